@@ -1,0 +1,156 @@
+//! BIP 340 keys and signatures, and the digests that they sign.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::LazyLock;
+
+use bitcoin::hashes::{Hash, HashEngine, sha256};
+use bitcoin::secp256k1::{All, Keypair, Message, Secp256k1, XOnlyPublicKey, schnorr};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+pub(crate) static SECP: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
+
+/// Starts every tag, which keeps our digests apart from all of Bitcoin's own.
+const TAG_PREFIX: &[u8] = b"larkspur/";
+
+macro_rules! hex_bytes {
+    ($(#[$attribute:meta])* $name:ident, $length:literal) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+
+        impl $name {
+            /// The raw bytes.
+            pub const fn as_bytes(&self) -> &[u8; $length] {
+                &self.0
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{}({self})", stringify!($name))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+    };
+}
+
+hex_bytes! {
+    /// An x-only public key, ordered by its bytes.
+    ///
+    /// Keys are copied and compared far more often than used, so the bytes are not checked to be a point on the
+    /// curve until then. Bytes that are not a point verify nothing.
+    Key, 32
+}
+
+hex_bytes! {
+    /// A BIP 340 signature.
+    Signature, 64
+}
+
+hex_bytes! {
+    /// What a key signs: a transaction's sighash, or the tagged hash of any other message.
+    Digest, 32
+}
+
+impl Key {
+    /// Whether these bytes are a point on the curve.
+    pub fn is_valid(&self) -> bool {
+        XOnlyPublicKey::from_slice(&self.0).is_ok()
+    }
+
+    /// Whether this key made `signature` over `digest`.
+    #[must_use]
+    pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
+        let (Ok(key), Ok(signature)) =
+            (XOnlyPublicKey::from_slice(&self.0), schnorr::Signature::from_slice(&signature.0))
+        else {
+            return false;
+        };
+        SECP.verify_schnorr(&signature, &Message::from_digest(digest.0), &key).is_ok()
+    }
+}
+
+impl Digest {
+    /// The BIP 340 tagged hash of the Borsh encoding of `message`, under the tag `larkspur/{tag}`.
+    ///
+    /// The keys that guard the vault also sign votes and attestations. If such a message could be made to hash
+    /// like a transaction, a vote would move funds. Whatever `tag` is, this never yields a sighash.
+    ///
+    /// # Panics
+    /// If `message` has no encoding, which takes a NaN or a collection of 2³² items.
+    pub fn of(tag: &str, message: &(impl BorshSerialize + ?Sized)) -> Self {
+        let mut engine = sha256::Hash::engine();
+        engine.input(TAG_PREFIX);
+        engine.input(tag.as_bytes());
+        let tag = sha256::Hash::from_engine(engine);
+
+        let mut engine = sha256::Hash::engine();
+        engine.input(tag.as_ref());
+        engine.input(tag.as_ref());
+        message.serialize(&mut engine).expect("messages are bounded and hold no floats");
+        Self(sha256::Hash::from_engine(engine).to_byte_array())
+    }
+}
+
+/// The secret half of a [`Key`]. It has no encoding, so that it cannot end up in a message or a log by accident.
+#[derive(Clone, PartialEq, Eq)]
+pub struct SecretKey {
+    pair: Keypair,
+    key: Key,
+}
+
+/// The bytes are not a secret key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a secret key must be above zero and below the order of the curve")]
+pub struct InvalidSecretKey;
+
+impl SecretKey {
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote, or 32 fresh random bytes.
+    pub fn from_bytes(bytes: [u8; 32]) -> Result<Self, InvalidSecretKey> {
+        let pair = Keypair::from_seckey_slice(&SECP, &bytes).map_err(|_| InvalidSecretKey)?;
+        Ok(Self { pair, key: Key(pair.x_only_public_key().0.serialize()) })
+    }
+
+    /// Derives a key for a test or a lab. It is exactly as secret as `seed`.
+    pub fn from_seed(seed: &[u8]) -> Self {
+        Self::from_bytes(Digest::of("key-from-seed", seed).0).expect("all but 2⁻¹²⁸ of hashes are keys")
+    }
+
+    /// The secret itself.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.pair.secret_bytes()
+    }
+
+    /// The public half.
+    pub const fn key(&self) -> Key {
+        self.key
+    }
+
+    /// Signs with a nonce derived from the key and the digest, so that a seeded run replays bit for bit.
+    pub fn sign(&self, digest: &Digest) -> Signature {
+        Signature(SECP.sign_schnorr_no_aux_rand(&Message::from_digest(digest.0), &self.pair).serialize())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(of {})", self.key)
+    }
+}

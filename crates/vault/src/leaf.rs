@@ -1,0 +1,222 @@
+//! One way to spend a vault coin: what it needs, what it weighs, what is signed, and the witness.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bitcoin::absolute::LockTime;
+use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::constants::SCHNORR_SIGNATURE_SIZE;
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::taproot::ControlBlock;
+use bitcoin::{
+    OutPoint, Script, ScriptBuf, Sequence, TapLeafHash, TapSighashType, Transaction, TxIn, TxOut, VarInt,
+    Witness,
+};
+
+use crate::{Digest, Path, Seat, Signature, SignerSet, VBytes, Weight};
+
+/// A transaction's version and lock time.
+const HEADER_BYTES: u64 = 4 + 4;
+/// The marker and flag that announce witnesses (BIP 144), in weight units.
+const SEGWIT_MARKER_WEIGHT: u64 = 2;
+/// A byte outside the witness weighs this much (BIP 141).
+const WEIGHT_PER_BYTE: u64 = 4;
+
+/// A leaf of a vault's script tree. Nothing outside this type depends on what the script looks like.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Leaf {
+    signers: SignerSet,
+    path: Path,
+    script: ScriptBuf,
+    hash: TapLeafHash,
+    control_block: Vec<u8>,
+    /// The weight of an input whose seats are all empty.
+    unsigned_weight: u64,
+}
+
+/// Signers who are enough for a leaf, with none to spare. Only [`Leaf::smallest_quorum`] makes one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Quorum {
+    /// In ascending order.
+    seats: Vec<Seat>,
+}
+
+/// Why a transaction has no sighashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the transaction has {inputs} inputs, but {spent} spent outputs were given")]
+pub struct SighashError {
+    /// How many inputs the transaction has.
+    pub inputs: usize,
+    /// How many spent outputs were given.
+    pub spent: usize,
+}
+
+impl Quorum {
+    /// The devices by number, then the members by rank.
+    pub fn seats(&self) -> impl ExactSizeIterator<Item = Seat> + Clone + '_ {
+        self.seats.iter().copied()
+    }
+
+    /// Whether the witness needs a signature from `seat`.
+    pub fn contains(&self, seat: Seat) -> bool {
+        self.seats.binary_search(&seat).is_ok()
+    }
+
+    /// How many members sign. It is all that the size of a spend depends on.
+    pub fn members(&self) -> usize {
+        self.seats().filter(|seat| matches!(seat, Seat::Member(_))).count()
+    }
+}
+
+impl Leaf {
+    pub(crate) fn new(signers: SignerSet, path: Path, script: ScriptBuf, proof: &ControlBlock) -> Self {
+        let hash = script.tapscript_leaf_hash();
+        let mut leaf =
+            Self { signers, path, script, hash, control_block: proof.serialize(), unsigned_weight: 0 };
+        leaf.unsigned_weight =
+            TxIn { witness: leaf.fill_seats(|_| None), ..TxIn::default() }.segwit_weight().to_wu();
+        leaf
+    }
+
+    /// The path that this leaf opens.
+    pub fn path(&self) -> Path {
+        self.path
+    }
+
+    /// Who sits in its seats.
+    pub fn signers(&self) -> &SignerSet {
+        &self.signers
+    }
+
+    /// The script, for audits and display.
+    pub fn script(&self) -> &Script {
+        &self.script
+    }
+
+    /// The lock time of a transaction that spends by this leaf.
+    pub fn lock_time(&self) -> LockTime {
+        match self.path {
+            Path::Normal => LockTime::ZERO,
+            Path::Emergency => LockTime::from_consensus(self.signers.deadline().0),
+        }
+    }
+
+    /// The sequence of its inputs: replaceable, bound by the lock time, and with no relative lock.
+    pub fn sequence(&self) -> Sequence {
+        Sequence::ENABLE_RBF_NO_LOCKTIME
+    }
+
+    /// An unsigned input that spends `coin` by this leaf.
+    pub fn input(&self, coin: OutPoint) -> TxIn {
+        TxIn { previous_output: coin, sequence: self.sequence(), ..TxIn::default() }
+    }
+
+    /// The quorum among `present` with the smallest witness, if they are enough.
+    ///
+    /// Every signature is the same size, so it is the one with the fewest signers: the lowest-numbered devices,
+    /// and the heaviest members. Repeated and unknown seats count for nothing.
+    pub fn smallest_quorum(&self, present: impl IntoIterator<Item = Seat>) -> Option<Quorum> {
+        let present: BTreeSet<Seat> = present.into_iter().collect();
+        let mut devices_missing = self.signers.devices_needed(self.path);
+        let mut weight_missing = self.signers.weight_needed(self.path);
+        let mut seats = Vec::new();
+        for seat in self.signers.seats().filter(|seat| present.contains(seat)) {
+            match seat {
+                Seat::Device(_) if devices_missing > 0 => devices_missing -= 1,
+                Seat::Member(_) if weight_missing > Weight::ZERO => {
+                    weight_missing = weight_missing.saturating_sub(self.signers.weight_at(seat));
+                }
+                _ => continue,
+            }
+            seats.push(seat);
+        }
+        (devices_missing == 0 && weight_missing == Weight::ZERO).then_some(Quorum { seats })
+    }
+
+    /// The fewest member signatures that a quorum can have: when the heaviest members sign.
+    pub fn fewest_members(&self) -> usize {
+        self.members_until_enough(self.signers.members().iter().map(|member| member.weight))
+    }
+
+    /// The most member signatures that a smallest quorum can have: when only the lightest members sign.
+    pub fn most_members(&self) -> usize {
+        self.members_until_enough(self.signers.members().iter().rev().map(|member| member.weight))
+    }
+
+    fn members_until_enough(&self, weights: impl Iterator<Item = Weight>) -> usize {
+        let needed = self.signers.weight_needed(self.path);
+        let sums_before =
+            weights.scan(Weight::ZERO, |sum, weight| Some(std::mem::replace(sum, *sum + weight)));
+        sums_before.take_while(|&sum| sum < needed).count()
+    }
+
+    /// The exact weight of one input and its witness, signed by the needed devices and this many members.
+    pub fn input_weight(&self, member_signatures: usize) -> bitcoin::Weight {
+        // An empty seat already pays for the length byte that its signature will have.
+        let signatures = self.signers.devices_needed(self.path).saturating_add(member_signatures) as u64;
+        let signature_bytes = signatures.saturating_mul(SCHNORR_SIGNATURE_SIZE as u64);
+        bitcoin::Weight::from_wu(self.unsigned_weight.saturating_add(signature_bytes))
+    }
+
+    /// The exact size of a signed transaction whose inputs all spend by this leaf, with `member_signatures` each.
+    ///
+    /// `output_bytes` is the sum of the serialized sizes of its `outputs` outputs.
+    pub fn spend_size(
+        &self,
+        inputs: usize,
+        member_signatures: usize,
+        outputs: usize,
+        output_bytes: u64,
+    ) -> VBytes {
+        let counts = (VarInt::from(inputs).size() + VarInt::from(outputs).size()) as u64;
+        let frame = (HEADER_BYTES + counts).saturating_add(output_bytes).saturating_mul(WEIGHT_PER_BYTE);
+        let inputs = self.input_weight(member_signatures).to_wu().saturating_mul(inputs as u64);
+        bitcoin::Weight::from_wu(frame.saturating_add(inputs).saturating_add(SEGWIT_MARKER_WEIGHT)).into()
+    }
+
+    /// What each signer signs, input by input. `spent` holds the outputs that the inputs spend, in their order.
+    ///
+    /// A sighash commits to this leaf, to the whole transaction, and to the amount and script of every spent
+    /// output. A signer who was lied to about a coin therefore makes a signature that is good for nothing.
+    pub fn sighashes(&self, transaction: &Transaction, spent: &[TxOut]) -> Result<Vec<Digest>, SighashError> {
+        let mismatch = SighashError { inputs: transaction.input.len(), spent: spent.len() };
+        if mismatch.inputs != mismatch.spent {
+            return Err(mismatch);
+        }
+        let (mut cache, spent) = (SighashCache::new(transaction), Prevouts::All(spent));
+        (0..transaction.input.len())
+            .map(|input| {
+                cache.taproot_script_spend_signature_hash(input, &spent, self.hash, TapSighashType::Default)
+            })
+            .map(|sighash| sighash.map(|sighash| Digest(sighash.to_byte_array())).map_err(|_| mismatch))
+            .collect()
+    }
+
+    /// One input's witness, from the signatures of `quorum` over that input's sighash. They are not verified here.
+    ///
+    /// `None` if a signature is missing, or if `quorum` is not one that this leaf would have picked.
+    pub fn witness(
+        &self,
+        quorum: &Quorum,
+        signature_of: impl Fn(Seat) -> Option<Signature>,
+    ) -> Option<Witness> {
+        if self.smallest_quorum(quorum.seats()).as_ref() != Some(quorum) {
+            return None;
+        }
+        let signatures: Vec<Signature> = quorum.seats().map(signature_of).collect::<Option<_>>()?;
+        Some(self.fill_seats(|seat| signatures.get(quorum.seats.binary_search(&seat).ok()?).copied()))
+    }
+
+    /// A witness with whatever `signature_of` gives in each seat, be it enough or not.
+    pub(crate) fn fill_seats(&self, signature_of: impl Fn(Seat) -> Option<Signature>) -> Witness {
+        let signatures: Vec<_> = self.signers.seats().rev().map(signature_of).collect();
+        let seats = signatures.iter().map(|seat| seat.as_ref().map_or(&[][..], |signature| &signature.0));
+        Witness::from_slice(&seats.chain([self.script.as_bytes(), &self.control_block]).collect::<Vec<_>>())
+    }
+}
+
+impl fmt::Debug for Leaf {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Leaf({}, {})", self.signers.epoch(), self.path)
+    }
+}

@@ -1,0 +1,57 @@
+//! The Tapscript that guards a vault coin.
+//!
+//! ```text
+//! <deadline> CHECKLOCKTIMEVERIFY DROP                     on the emergency path only
+//!
+//! <device 0> CHECKSIG
+//! <device 1> CHECKSIGADD                                  and so on, for each device
+//! <devices needed> GREATERTHANOREQUAL VERIFY
+//!
+//! 0
+//! SWAP <member 0> CHECKSIG IF <weight 0> ADD ENDIF        and so on, for each member
+//! <weight needed> GREATERTHANOREQUAL
+//! ```
+//!
+//! It takes one stack item for each seat, with device 0 on top: a signature, or nothing. Tapscript fails outright
+//! on any other item, so a seat can be filled only by its own key.
+
+use bitcoin::ScriptBuf;
+use bitcoin::opcodes::all::{
+    OP_ADD, OP_CHECKSIG, OP_CHECKSIGADD, OP_CLTV, OP_DROP, OP_ENDIF, OP_GREATERTHANOREQUAL, OP_IF, OP_SWAP,
+};
+use bitcoin::script::Builder;
+
+use crate::{Path, SignerSet};
+
+/// The script of the leaf for `path`.
+pub(crate) fn build(signers: &SignerSet, path: Path) -> ScriptBuf {
+    let script = match path {
+        Path::Normal => Builder::new(),
+        Path::Emergency => {
+            Builder::new().push_int(signers.deadline().0.into()).push_opcode(OP_CLTV).push_opcode(OP_DROP)
+        }
+    };
+    let script = count_devices(script, signers, path).push_verify();
+    weigh_members(script, signers, path).into_script()
+}
+
+fn count_devices(mut script: Builder, signers: &SignerSet, path: Path) -> Builder {
+    for (index, device) in signers.devices().iter().enumerate() {
+        script =
+            script.push_slice(device.0).push_opcode(if index == 0 { OP_CHECKSIG } else { OP_CHECKSIGADD });
+    }
+    script.push_int(signers.devices_needed(path) as i64).push_opcode(OP_GREATERTHANOREQUAL)
+}
+
+fn weigh_members(mut script: Builder, signers: &SignerSet, path: Path) -> Builder {
+    script = script.push_int(0);
+    for member in signers.members() {
+        script = script.push_opcode(OP_SWAP).push_slice(member.key.0).push_opcode(OP_CHECKSIG);
+        script = script
+            .push_opcode(OP_IF)
+            .push_int(member.weight.0.into())
+            .push_opcode(OP_ADD)
+            .push_opcode(OP_ENDIF);
+    }
+    script.push_int(signers.weight_needed(path).0.into()).push_opcode(OP_GREATERTHANOREQUAL)
+}

@@ -1,0 +1,124 @@
+//! Signer sets whose secrets everybody knows, for tests and benchmarks. Misuse panics, as a test should.
+
+use bitcoin::transaction::Version;
+use bitcoin::{OutPoint, Transaction, TxOut, Witness};
+
+use crate::{
+    BasaltHeight, Epoch, Federation, Leaf, Member, Path, Seat, SecretKey, Signature, SignerSet, Vault, Weight,
+};
+
+/// Twenty members with shares like those of Bitcoin's pools: the first two hold just over half.
+pub const POOL_WEIGHTS: [u32; 20] =
+    [864, 547, 374, 288, 144, 115, 86, 72, 58, 43, 35, 29, 26, 23, 20, 17, 14, 12, 9, 6];
+
+/// Twenty equal members: the committee with the largest witness.
+pub const EQUAL_WEIGHTS: [u32; 20] = [144; 20];
+
+/// The secret of device number `index`.
+pub fn device(index: usize) -> SecretKey {
+    SecretKey::from_seed(format!("test device {index}").as_bytes())
+}
+
+/// The secret of producer number `index`.
+pub fn producer(index: usize) -> SecretKey {
+    SecretKey::from_seed(format!("test producer {index}").as_bytes())
+}
+
+/// A federation of the first `devices` [`device`]s.
+pub fn federation(devices: usize, threshold: usize, emergency_threshold: usize) -> Federation {
+    Federation::new((0..devices).map(|index| device(index).key()).collect(), threshold, emergency_threshold)
+        .expect("the thresholds are sound")
+}
+
+/// A vault together with the secret of every seat.
+#[derive(Clone, Debug)]
+pub struct Keyring {
+    vault: Vault,
+    secrets: Vec<SecretKey>,
+}
+
+impl Keyring {
+    /// 11 of 15 [`device`]s (8 in an emergency), and the first [`producer`]s with `weights`.
+    pub fn new(epoch: Epoch, weights: &[u32], deadline: BasaltHeight) -> Self {
+        let members = weights.iter().enumerate().map(|(index, &weight)| (producer(index), Weight(weight)));
+        Self::with(epoch, federation(15, 11, 8), members, deadline)
+    }
+
+    /// Any members, beside a federation made by [`federation`].
+    pub fn with(
+        epoch: Epoch,
+        federation: Federation,
+        members: impl IntoIterator<Item = (SecretKey, Weight)>,
+        deadline: BasaltHeight,
+    ) -> Self {
+        let (members, mut secrets): (_, Vec<_>) = members
+            .into_iter()
+            .map(|(secret, weight)| (Member { key: secret.key(), weight }, secret))
+            .unzip();
+        secrets.extend((0..federation.devices().len()).map(device));
+        let signers = SignerSet::new(epoch, federation, members, deadline).expect("the members are sound");
+        Self { vault: Vault::new(signers), secrets }
+    }
+
+    /// The vault.
+    pub fn vault(&self) -> &Vault {
+        &self.vault
+    }
+
+    /// Its signer set.
+    pub fn signers(&self) -> &SignerSet {
+        self.vault.signers()
+    }
+
+    /// The secret of whoever sits in `seat`.
+    pub fn secret(&self, seat: Seat) -> &SecretKey {
+        let key = self.signers().key_at(seat);
+        self.secrets.iter().find(|secret| Some(secret.key()) == key).expect("the seat exists")
+    }
+
+    /// Signs every input with the smallest quorum among `present`. `None` if they are not enough.
+    pub fn sign(
+        &self,
+        path: Path,
+        transaction: &Transaction,
+        spent: &[TxOut],
+        present: impl IntoIterator<Item = Seat>,
+    ) -> Option<Transaction> {
+        let leaf = self.vault.leaf(path);
+        let quorum = leaf.smallest_quorum(present)?;
+        let mut signed = transaction.clone();
+        for (input, sighash) in signed.input.iter_mut().zip(leaf.sighashes(transaction, spent).ok()?) {
+            input.witness = leaf.witness(&quorum, |seat| Some(self.secret(seat).sign(&sighash)))?;
+        }
+        Some(signed)
+    }
+
+    /// Signs every input with exactly `seats`, be they too few or too many.
+    pub fn sign_unchecked(
+        &self,
+        path: Path,
+        transaction: &Transaction,
+        spent: &[TxOut],
+        seats: &[Seat],
+    ) -> Transaction {
+        let leaf = self.vault.leaf(path);
+        let sighashes = leaf.sighashes(transaction, spent).expect("each input has its spent output");
+        let mut signed = transaction.clone();
+        for (input, sighash) in signed.input.iter_mut().zip(sighashes) {
+            input.witness =
+                leaf.fill_seats(|seat| seats.contains(&seat).then(|| self.secret(seat).sign(&sighash)));
+        }
+        signed
+    }
+}
+
+/// An unsigned transaction that spends `coins` by `leaf`.
+pub fn spend(leaf: &Leaf, coins: impl IntoIterator<Item = OutPoint>, outputs: Vec<TxOut>) -> Transaction {
+    let input = coins.into_iter().map(|coin| leaf.input(coin)).collect();
+    Transaction { version: Version::TWO, lock_time: leaf.lock_time(), input, output: outputs }
+}
+
+/// A witness with whatever `signature_of` gives in each seat, as an attacker would build it.
+pub fn forge_witness(leaf: &Leaf, signature_of: impl Fn(Seat) -> Option<Signature>) -> Witness {
+    leaf.fill_seats(signature_of)
+}
