@@ -1,0 +1,55 @@
+//! The disk, as the rules see it.
+//!
+//! The state machines own no disk. They are handed a [`Store`]: a real database in a node, a
+//! [`MemoryStore`] in a simulation.
+//!
+//! Failure is latched instead of being returned from every read. A read that fails looks like a missing
+//! value, so **whoever drives a state machine must call [`Store::health`] before it lets anything that the
+//! machine produced leave the process**, and must stop if that fails.
+
+mod memory;
+mod table;
+
+pub use memory::MemoryStore;
+pub use table::{Table, TableKey};
+
+/// A store that several state machines in one node write to, so that one sync covers them all.
+pub type SharedStore = std::sync::Arc<dyn Store>;
+
+/// Ordered tables of bytes. Reads see every earlier write, synced or not.
+///
+/// A crash loses all writes since the last [`sync`](Store::sync) and no others, so the tables always come
+/// back as they all stood at one moment.
+pub trait Store: Send + Sync {
+    /// The value under `key`.
+    fn get(&self, table: &'static str, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Up to `limit` entries from `from` upwards, `from` included.
+    fn scan(&self, table: &'static str, from: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)>;
+
+    /// The entry with the greatest key that is not above `key`.
+    fn floor(&self, table: &'static str, key: &[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
+
+    /// Sets the value under `key`, or removes it.
+    fn put(&self, table: &'static str, key: Vec<u8>, value: Option<Vec<u8>>);
+
+    /// Makes every write so far durable. Costs nothing when there is none.
+    fn sync(&self) -> Result<(), StoreError>;
+
+    /// Latches a failure that a caller found, such as a value that does not decode.
+    fn fail(&self, error: StoreError);
+
+    /// The first failure, if there has been one. After it no sync succeeds.
+    fn health(&self) -> Result<(), StoreError>;
+}
+
+/// Why a node must stop, named for what its operator has to do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The contents cannot be trusted. Set the store aside and let the node rebuild it from its peers.
+    #[error("the store is corrupt: {0}")]
+    Corrupt(String),
+    /// The contents are fine but the disk is not, as when it is full. Mend it and start the node again.
+    #[error("the disk failed: {0}")]
+    Disk(String),
+}

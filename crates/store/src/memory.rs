@@ -1,0 +1,130 @@
+//! A store in memory that can crash, for tests and the simulation.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::{Store, StoreError};
+
+type Place = (&'static str, Vec<u8>);
+
+/// A [`Store`] that remembers which writes were synced.
+#[derive(Default)]
+pub struct MemoryStore(Mutex<Contents>);
+
+#[derive(Default)]
+struct Contents {
+    entries: BTreeMap<Place, Vec<u8>>,
+    /// What each place held at the last sync, for the places written since.
+    at_last_sync: BTreeMap<Place, Option<Vec<u8>>>,
+    failure: Option<StoreError>,
+}
+
+impl MemoryStore {
+    /// An empty disk.
+    pub fn shared() -> Arc<Self> {
+        Arc::default()
+    }
+
+    /// A copy of what would be found after a power cut now.
+    pub fn after_crash(&self) -> Arc<Self> {
+        let contents = self.lock();
+        let mut entries = contents.entries.clone();
+        for (place, value) in &contents.at_last_sync {
+            set(&mut entries, place.clone(), value.clone());
+        }
+        Arc::new(Self(Mutex::new(Contents { entries, ..Contents::default() })))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Contents> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn set(entries: &mut BTreeMap<Place, Vec<u8>>, place: Place, value: Option<Vec<u8>>) -> Option<Vec<u8>> {
+    match value {
+        Some(value) => entries.insert(place, value),
+        None => entries.remove(&place),
+    }
+}
+
+impl Store for MemoryStore {
+    fn get(&self, table: &'static str, key: &[u8]) -> Option<Vec<u8>> {
+        self.lock().entries.get(&(table, key.to_vec())).cloned()
+    }
+
+    fn scan(&self, table: &'static str, from: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let contents = self.lock();
+        let in_table = contents.entries.range((table, from.to_vec())..).take_while(|((t, _), _)| *t == table);
+        in_table.take(limit).map(|((_, key), value)| (key.clone(), value.clone())).collect()
+    }
+
+    fn floor(&self, table: &'static str, key: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+        let contents = self.lock();
+        let ((_, key), value) =
+            contents.entries.range((table, Vec::new())..=(table, key.to_vec())).next_back()?;
+        Some((key.clone(), value.clone()))
+    }
+
+    fn put(&self, table: &'static str, key: Vec<u8>, value: Option<Vec<u8>>) {
+        let mut contents = self.lock();
+        let before = set(&mut contents.entries, (table, key.clone()), value);
+        contents.at_last_sync.entry((table, key)).or_insert(before);
+    }
+
+    fn sync(&self) -> Result<(), StoreError> {
+        self.health()?;
+        self.lock().at_last_sync.clear();
+        Ok(())
+    }
+
+    fn fail(&self, error: StoreError) {
+        self.lock().failure.get_or_insert(error);
+    }
+
+    fn health(&self) -> Result<(), StoreError> {
+        self.lock().failure.clone().map_or(Ok(()), Err)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Table;
+
+    const NUMBERS: Table<u64, u32> = Table::new("numbers");
+
+    #[test]
+    fn a_crash_keeps_what_was_synced_and_nothing_else() {
+        let store = MemoryStore::shared();
+        NUMBERS.put(&*store, &1, &10);
+        NUMBERS.put(&*store, &256, &20);
+        store.sync().unwrap();
+        NUMBERS.put(&*store, &1, &11);
+        NUMBERS.remove(&*store, &256);
+        NUMBERS.put(&*store, &3, &30);
+
+        assert_eq!(NUMBERS.scan(&*store, &0, 9), [11, 30]);
+        assert_eq!(NUMBERS.scan(&*store.after_crash(), &0, 9), [10, 20]);
+    }
+
+    #[test]
+    fn a_lookup_never_strays_into_a_neighbouring_table() {
+        let store = MemoryStore::shared();
+        Table::<u64, u32>::new("a").put(&*store, &1, &1);
+        Table::<u64, u32>::new("z").put(&*store, &1, &1);
+        NUMBERS.put(&*store, &5, &50);
+
+        assert_eq!(NUMBERS.floor(&*store, &4), None);
+        assert_eq!(NUMBERS.floor(&*store, &9), Some(50));
+        assert_eq!(NUMBERS.scan(&*store, &0, 9), [50]);
+    }
+
+    #[test]
+    fn a_value_that_does_not_decode_stops_the_store() {
+        let store = MemoryStore::shared();
+        Table::<u64, u8>::new("numbers").put(&*store, &1, &1);
+
+        assert_eq!(NUMBERS.get(&*store, &1), None);
+        assert!(matches!(store.sync(), Err(StoreError::Corrupt(_))));
+    }
+}

@@ -1,0 +1,85 @@
+//! Typed tables over a store's bytes.
+
+use std::marker::PhantomData;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Store, StoreError};
+
+/// A key whose bytes sort as the key does.
+pub trait TableKey {
+    /// The key as it is stored.
+    fn to_key_bytes(&self) -> Vec<u8>;
+}
+
+/// The key of a table that holds one value.
+impl TableKey for () {
+    fn to_key_bytes(&self) -> Vec<u8> {
+        Vec::new()
+    }
+}
+
+impl TableKey for u64 {
+    fn to_key_bytes(&self) -> Vec<u8> {
+        self.to_be_bytes().to_vec()
+    }
+}
+
+impl<const N: usize> TableKey for [u8; N] {
+    fn to_key_bytes(&self) -> Vec<u8> {
+        self.to_vec()
+    }
+}
+
+impl<A: TableKey, B: TableKey> TableKey for (A, B) {
+    fn to_key_bytes(&self) -> Vec<u8> {
+        [self.0.to_key_bytes(), self.1.to_key_bytes()].concat()
+    }
+}
+
+/// A table's name and types. Declare each one as a constant beside the code that owns it.
+pub struct Table<K, V> {
+    name: &'static str,
+    types: PhantomData<fn(K) -> V>,
+}
+
+impl<K: TableKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
+    /// Names a table. The name is part of the format on disk.
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, types: PhantomData }
+    }
+
+    /// The value under `key`.
+    pub fn get(&self, store: &dyn Store, key: &K) -> Option<V> {
+        self.decode(store, &store.get(self.name, &key.to_key_bytes())?)
+    }
+
+    /// Up to `limit` values in the order of their keys, starting at `from`.
+    pub fn scan(&self, store: &dyn Store, from: &K, limit: usize) -> Vec<V> {
+        let entries = store.scan(self.name, &from.to_key_bytes(), limit);
+        entries.iter().map_while(|(_, bytes)| self.decode(store, bytes)).collect()
+    }
+
+    /// The value with the greatest key that is not above `key`.
+    pub fn floor(&self, store: &dyn Store, key: &K) -> Option<V> {
+        self.decode(store, &store.floor(self.name, &key.to_key_bytes())?.1)
+    }
+
+    /// Sets the value under `key`.
+    pub fn put(&self, store: &dyn Store, key: &K, value: &V) {
+        match borsh::to_vec(value) {
+            Ok(bytes) => store.put(self.name, key.to_key_bytes(), Some(bytes)),
+            Err(error) => store.fail(StoreError::Disk(format!("a value for {}: {error}", self.name))),
+        }
+    }
+
+    /// Removes the value under `key`.
+    pub fn remove(&self, store: &dyn Store, key: &K) {
+        store.put(self.name, key.to_key_bytes(), None);
+    }
+
+    fn decode(&self, store: &dyn Store, bytes: &[u8]) -> Option<V> {
+        let corrupt = |error| store.fail(StoreError::Corrupt(format!("a value in {}: {error}", self.name)));
+        borsh::from_slice(bytes).map_err(corrupt).ok()
+    }
+}
