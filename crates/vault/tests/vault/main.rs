@@ -1,0 +1,6 @@
+//! The vault by itself. Whether a ledger accepts its spends is tested in `basalt/tests/vault`.
+
+mod keys;
+mod leaves;
+mod signer_sets;
+mod units;
