@@ -1,5 +1,7 @@
 //! The vault by itself. Whether a ledger accepts its spends is tested in `basalt/tests/vault`.
 
+#![cfg(test)]
+
 mod keys;
 mod leaves;
 mod signer_sets;
