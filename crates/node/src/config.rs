@@ -1,0 +1,218 @@
+//! The node's settings, as an operator writes them in TOML.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use vault::Key;
+
+use crate::{Identity, PeerAddress};
+
+/// All that a node starts from. Relative paths are taken from the directory of the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network's genesis file.
+    pub genesis: PathBuf,
+    /// Where the node keeps its store. All of it can be rebuilt from peers.
+    pub data_dir: PathBuf,
+    /// Opens the fault controls to anyone who can reach the API. Never set it where there is money.
+    #[serde(default)]
+    pub testing: bool,
+    /// The key files.
+    pub keys: Keys,
+    /// The rigs that this node mines with.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rigs: Vec<RigConfig>,
+    /// How it finds its peers, and they it.
+    #[serde(default)]
+    pub p2p: P2p,
+    /// The HTTP API and the dashboard.
+    #[serde(default)]
+    pub api: Api,
+    /// Its own view of Basalt.
+    pub basalt: Basalt,
+    /// Faults that hold from the first instant. They need `testing`.
+    #[serde(default, skip_serializing_if = "Faults::is_none")]
+    pub faults: Faults,
+}
+
+/// The key files, each in the format of [`keys`](crate::keys).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Keys {
+    /// The one key by which peers know this node.
+    pub identity: PathBuf,
+    /// A device's key, or a producer's keys. A node with none only follows.
+    #[serde(default)]
+    pub signing: Vec<PathBuf>,
+    /// The owner keys of the rigs, in any order.
+    #[serde(default)]
+    pub rig_owners: Vec<PathBuf>,
+}
+
+/// What to do with one of the genesis file's rigs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RigConfig {
+    /// Its place in the genesis file's list.
+    pub index: u32,
+    /// The key that its blocks earn weight for.
+    pub target: Key,
+    /// The hashrate to use. Without one, the rig runs at its ceiling.
+    pub hashrate: Option<u64>,
+}
+
+/// The peer-to-peer network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct P2p {
+    /// Where to accept peers. Only the federation's hosts and bootstrap nodes must be reachable.
+    pub listen: SocketAddr,
+    /// A few nodes to ask for others.
+    pub bootstrap: Vec<PeerAddress>,
+    /// All the federation's hosts. The list may include this node.
+    pub federation: Vec<PeerAddress>,
+}
+
+/// The HTTP API.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Api {
+    /// Where to serve it.
+    pub listen: SocketAddr,
+}
+
+/// A Basalt server that this node's operator trusts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Basalt {
+    /// Such as `http://127.0.0.1:8332`. It may carry `user:password@`.
+    pub url: String,
+}
+
+/// What a test has done to this node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Faults {
+    /// The peers on the other side of a partition.
+    pub cut_off: Vec<Identity>,
+    /// How far the node's wall clock is ahead, or behind if negative.
+    pub clock_offset_ms: i64,
+    /// Whether the node is hostile.
+    pub compromised: bool,
+}
+
+/// Why a configuration file cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("configuration {}: {problem}", path.display())]
+pub struct ConfigError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it.
+    pub problem: ConfigProblem,
+}
+
+/// What is wrong with a configuration file.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigProblem {
+    /// It cannot be read.
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    /// It is not TOML, or a setting is missing, unknown or of the wrong kind.
+    #[error("{0}")]
+    Syntax(#[from] Box<toml::de::Error>),
+    /// It asks for faults on a node that is not for tests.
+    #[error("[faults] needs `testing = true`")]
+    FaultsWithoutTesting,
+}
+
+impl Config {
+    /// Reads and checks a file, and resolves its paths.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let read = || Self::parse(&fs::read_to_string(path)?, path.parent().unwrap_or(Path::new("")));
+        read().map_err(|problem| ConfigError { path: path.into(), problem })
+    }
+
+    /// The text of a file with these settings. Fails on a path that is not Unicode.
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string_pretty(self)
+    }
+
+    fn parse(text: &str, directory: &Path) -> Result<Self, ConfigProblem> {
+        let mut config: Self = toml::from_str(text).map_err(Box::new)?;
+        if !config.testing && !config.faults.is_none() {
+            return Err(ConfigProblem::FaultsWithoutTesting);
+        }
+        let Keys { identity, signing, rig_owners } = &mut config.keys;
+        let fixed = [&mut config.genesis, &mut config.data_dir, identity];
+        for path in fixed.into_iter().chain(signing).chain(rig_owners) {
+            *path = directory.join(&*path);
+        }
+        Ok(config)
+    }
+}
+
+impl Faults {
+    fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Default for P2p {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 7700).into(), bootstrap: Vec::new(), federation: Vec::new() }
+    }
+}
+
+impl Default for Api {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 7780).into() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SMALLEST: &str = r#"
+        genesis = "genesis.json"
+        data_dir = "/var/lib/larkspur"
+        keys.identity = "identity.key"
+        basalt.url = "http://127.0.0.1:8332"
+    "#;
+
+    fn parse(extra: &str) -> Result<Config, ConfigProblem> {
+        Config::parse(&format!("{SMALLEST}{extra}"), Path::new("/etc/larkspur"))
+    }
+
+    #[test]
+    fn a_node_that_is_told_nothing_listens_on_loopback_and_has_no_fault_controls() {
+        let config = parse("").unwrap();
+
+        assert!(config.p2p.listen.ip().is_loopback() && config.api.listen.ip().is_loopback());
+        assert!(!config.testing);
+    }
+
+    #[test]
+    fn relative_paths_start_from_the_file() {
+        let config = parse("").unwrap();
+
+        assert_eq!(config.keys.identity, Path::new("/etc/larkspur/identity.key"));
+        assert_eq!(config.data_dir, Path::new("/var/lib/larkspur"));
+    }
+
+    #[test]
+    fn a_misspelt_setting_is_refused_by_name() {
+        assert!(parse("p2p.bootsrap = []").unwrap_err().to_string().contains("unknown field `bootsrap`"));
+    }
+
+    #[test]
+    fn faults_need_testing() {
+        assert!(matches!(parse("faults.compromised = true"), Err(ConfigProblem::FaultsWithoutTesting)));
+
+        let config = parse("faults.compromised = true\ntesting = true").unwrap();
+        assert_eq!(Config::parse(&config.to_toml().unwrap(), Path::new("")).unwrap(), config);
+    }
+}

@@ -1,0 +1,143 @@
+//! Key files: one secret a line, in hex, readable by their owner alone.
+//!
+//! No error from here quotes a file's contents, so a secret cannot reach a log by way of a typing mistake.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use vault::SecretKey;
+
+use crate::{Identity, PeerAddress};
+
+/// Room for some 50,000 keys.
+const MAX_FILE_BYTES: u64 = 8 << 20;
+
+/// Why a key file cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("key file {}: {problem}", path.display())]
+pub struct KeyFileError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it.
+    pub problem: KeyFileProblem,
+}
+
+/// What is wrong with a key file.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyFileProblem {
+    /// It cannot be read or written.
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    /// Its mode lets others in.
+    #[error("other users can open it; run `chmod 600` on it")]
+    Exposed,
+    /// It is far larger than a key file.
+    #[error("it is too large to be a key file")]
+    TooLarge,
+    /// A line is neither a key nor a comment.
+    #[error("line {0} is not a secret key of 64 hex digits")]
+    BadLine(usize),
+    /// It was expected to hold one key.
+    #[error("it must hold exactly one key, not {0}")]
+    NotOneKey(usize),
+}
+
+/// A fresh key from the operating system's randomness.
+pub fn generate() -> SecretKey {
+    loop {
+        if let Ok(key) = SecretKey::from_bytes(rand::random()) {
+            return key;
+        }
+    }
+}
+
+/// Writes a new key file. It refuses to replace one, since that could destroy the only copy of a key.
+pub fn write(path: &Path, keys: &[SecretKey]) -> Result<(), KeyFileError> {
+    let line = |key: &SecretKey| format!("{} # public key {}\n", hex::encode(key.to_bytes()), key.key());
+    let text: String = keys.iter().map(line).collect();
+    let create = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    create().map_err(|error| KeyFileError { path: path.into(), problem: error.into() })
+}
+
+/// Reads every key in a file.
+pub fn read(path: &Path) -> Result<Vec<SecretKey>, KeyFileError> {
+    let keys = read_private(path).and_then(|text| parse(&text));
+    keys.map_err(|problem| KeyFileError { path: path.into(), problem })
+}
+
+/// Reads a file that holds a single key.
+pub fn read_one(path: &Path) -> Result<SecretKey, KeyFileError> {
+    let one = <[SecretKey; 1]>::try_from(read(path)?).map(|[key]| key);
+    one.map_err(|keys| KeyFileError { path: path.into(), problem: KeyFileProblem::NotOneKey(keys.len()) })
+}
+
+/// The address at which others reach a node that has this identity key and listens on `socket`.
+pub fn peer_address(identity: &SecretKey, socket: SocketAddr) -> PeerAddress {
+    PeerAddress { identity: Identity::of(identity), host: socket.ip().into(), port: socket.port() }
+}
+
+fn read_private(path: &Path) -> Result<String, KeyFileProblem> {
+    let file = File::open(path)?;
+    if file.metadata()?.permissions().mode() & 0o077 != 0 {
+        return Err(KeyFileProblem::Exposed);
+    }
+    let mut text = String::new();
+    if file.take(MAX_FILE_BYTES).read_to_string(&mut text)? as u64 == MAX_FILE_BYTES {
+        return Err(KeyFileProblem::TooLarge);
+    }
+    Ok(text)
+}
+
+fn parse(text: &str) -> Result<Vec<SecretKey>, KeyFileProblem> {
+    let without_comments = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
+    let secret = |line: &str| SecretKey::from_bytes(hex::FromHex::from_hex(line).ok()?).ok();
+    (1..)
+        .zip(without_comments)
+        .filter(|(_, line)| !line.is_empty())
+        .map(|(number, line)| secret(line).ok_or(KeyFileProblem::BadLine(number)))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn keys_come_back_as_they_were_written_and_are_never_overwritten() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("producers.key");
+        let keys = [generate(), generate()];
+        write(&path, &keys).unwrap();
+
+        assert!(write(&path, &[generate()]).is_err());
+        assert_eq!(read(&path).unwrap(), keys);
+        assert!(matches!(read_one(&path).unwrap_err().problem, KeyFileProblem::NotOneKey(2)));
+    }
+
+    #[test]
+    fn a_file_that_others_can_read_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("device.key");
+        write(&path, &[generate()]).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+
+        assert!(matches!(read(&path).unwrap_err().problem, KeyFileProblem::Exposed));
+    }
+
+    #[test]
+    fn an_error_names_the_line_but_does_not_quote_it() {
+        let secret = hex::encode(generate().to_bytes());
+        let problem = parse(&format!("# a comment\n{secret}0\n")).unwrap_err();
+
+        assert_eq!(problem.to_string(), "line 2 is not a secret key of 64 hex digits");
+    }
+}
