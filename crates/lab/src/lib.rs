@@ -1,0 +1,4 @@
+//! The laboratory: whole networks of real processes on one machine.
+
+pub mod generate;
+pub mod scenario;

@@ -1,0 +1,232 @@
+//! A day in the life of the network, as a file describes it. The format is in `docs/scenarios.md`.
+
+mod parse;
+mod recipient;
+#[cfg(test)]
+mod tests;
+mod validate;
+mod who;
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+
+use serde::{Deserialize, Serialize};
+use vault::Sats;
+
+pub use parse::{BadScenario, Parsed};
+pub use recipient::{Kind, Recipient};
+pub use who::Who;
+
+/// Seconds of chain time between Larkspur blocks, on average.
+pub const BLOCK_SECONDS: u64 = 30;
+/// What an account pays for a withdrawal in every scenario.
+pub const WITHDRAWAL_FEE: Sats = Sats(2_000);
+/// The length of an epoch in Larkspur blocks, unless the file says otherwise.
+pub const DEFAULT_EPOCH_BLOCKS: u32 = 2_880;
+/// The emergency delay in Basalt blocks, unless the file says otherwise.
+pub const DEFAULT_EMERGENCY_DELAY_BLOCKS: u32 = 4_032;
+
+/// A network's starting point, and what then happens to it.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Scenario {
+    /// The title of the report.
+    pub name: String,
+    /// The vault's coins at the start.
+    pub vault_outputs: Vec<Sats>,
+    /// The relative hashrate of each producer key.
+    pub producers: Vec<f64>,
+    /// The fixed layer.
+    pub federation: FederationSize,
+    /// The length of an epoch, in Larkspur blocks.
+    pub epoch_blocks: u32,
+    /// Basalt blocks from an election to its deadline.
+    pub emergency_delay_blocks: u32,
+    /// In the order in which they fire.
+    #[serde(skip)]
+    pub events: Vec<Event>,
+}
+
+/// `m` of `n` devices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FederationSize {
+    /// How many devices there are.
+    pub n: usize,
+    /// How many of them a seal and a normal spend need.
+    pub m: usize,
+}
+
+impl FederationSize {
+    /// How many devices a spend needs after the deadline: a majority (8 of 15), but always fewer than `m`.
+    pub fn emergency(self) -> usize {
+        (self.n / 2 + 1).min(self.m.saturating_sub(1))
+    }
+}
+
+impl Default for FederationSize {
+    fn default() -> Self {
+        Self { n: 15, m: 11 }
+    }
+}
+
+/// Seconds of chain time since genesis.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Deserialize)]
+#[serde(transparent)]
+pub struct ChainTime(pub f64);
+
+impl ChainTime {
+    /// The Larkspur height at which this time begins, and the seconds left to wait from there.
+    pub fn split(self) -> (u64, f64) {
+        ((self.0 / BLOCK_SECONDS as f64) as u64, self.0 % BLOCK_SECONDS as f64)
+    }
+}
+
+impl Serialize for ChainTime {
+    /// Whole seconds are written as integers, as people write them.
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.0.fract() == 0.0 {
+            serializer.serialize_u64(self.0 as u64)
+        } else {
+            serializer.serialize_f64(self.0)
+        }
+    }
+}
+
+/// A client's account, by the number that the file gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct AccountId(pub u64);
+
+/// Something that happens, and when.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Event {
+    /// When it fires.
+    pub at: ChainTime,
+    /// What happens.
+    #[serde(flatten)]
+    pub action: Action,
+}
+
+/// What an event does.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(tag = "do", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the fields are those of the file, and each variant's line explains them")]
+pub enum Action {
+    /// `account` asks for `sats` to be paid to a recipient on Basalt.
+    Withdraw {
+        account: AccountId,
+        #[serde(flatten)]
+        recipient: Recipient,
+        sats: Sats,
+    },
+    /// A Basalt payment for `account`, to the address of `epoch_lag` epochs ago.
+    Deposit { account: AccountId, sats: Sats, epoch_lag: u32 },
+    /// A plain Basalt payment to the vault, which feeds the fee reserve.
+    TopUp { sats: Sats },
+    /// The hashrate of key `producer` becomes `share`.
+    Hashrate { producer: usize, share: f64 },
+    /// Basalt mines nothing that pays less from now on.
+    Feerate { sat_per_vb: f64 },
+    /// SIGKILL.
+    Kill { who: Who },
+    /// Starts a killed process again.
+    Restart { who: Who },
+    /// SIGSTOP.
+    Pause { who: Who },
+    /// SIGCONT.
+    Resume { who: Who },
+    /// Deletes everything but a killed process's keys and settings.
+    Wipe { who: Who },
+    /// Puts back a killed process's disk as it was at `from`.
+    StaleDisk { who: Who, from: ChainTime },
+    /// Splits the network. Nodes on no side join the first.
+    Partition { sides: Vec<Vec<Who>> },
+    /// Ends the partition.
+    Heal,
+    /// A longer branch replaces the newest `depth` blocks of `chain`.
+    Reorg { chain: Ledger, depth: u32 },
+    /// A recipient of the pending payout hangs a large, cheap child on it.
+    Pin,
+    /// The process turns hostile for good.
+    Compromise { who: Who },
+}
+
+/// One of the two chains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[serde(rename_all = "snake_case")]
+pub enum Ledger {
+    /// The sidechain.
+    Larkspur,
+    /// The chain that holds the vault.
+    Basalt,
+}
+
+/// One `withdraw` event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// Its index in the file's events.
+    pub event: usize,
+    /// Who pays.
+    pub account: AccountId,
+    /// Who is paid.
+    pub recipient: Recipient,
+    /// What the recipient gets.
+    pub sats: Sats,
+}
+
+/// Whose the vault's coins are at the start. The three parts add up to the vault exactly.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Funding {
+    /// Each account that withdraws, with exactly what its withdrawals and their fees come to.
+    pub accounts: BTreeMap<AccountId, Sats>,
+    /// The fee reserve.
+    pub reserve: Sats,
+    /// The rest, which belongs to an account that does nothing.
+    pub bystander: Sats,
+}
+
+impl Scenario {
+    /// The `withdraw` events, in order.
+    pub fn orders(&self) -> impl Iterator<Item = Order> + '_ {
+        self.events.iter().enumerate().filter_map(|(event, Event { action, .. })| match *action {
+            Action::Withdraw { account, recipient, sats } => Some(Order { event, account, recipient, sats }),
+            _ => None,
+        })
+    }
+
+    /// Shares out the vault. A valid scenario's vault covers its accounts.
+    pub fn funding(&self) -> Funding {
+        let mut accounts = BTreeMap::<AccountId, Sats>::new();
+        for order in self.orders() {
+            *accounts.entry(order.account).or_default() += order.sats + WITHDRAWAL_FEE;
+        }
+        let vault: Sats = self.vault_outputs.iter().sum();
+        let left = vault.saturating_sub(accounts.values().sum());
+        let reserve = left.min(Sats(vault.0 / 100));
+        Funding { accounts, reserve, bystander: left.saturating_sub(reserve) }
+    }
+
+    /// Each key's highest share at any time.
+    pub fn highest_shares(&self) -> Vec<f64> {
+        let mut highest = self.producers.clone();
+        for event in &self.events {
+            if let Action::Hashrate { producer, share } = event.action
+                && let Some(highest) = highest.get_mut(producer)
+            {
+                *highest = highest.max(share);
+            }
+        }
+        highest
+    }
+
+    /// Writes the file, one event a line so that it can be read, searched and diffed.
+    pub fn write(&self, mut out: impl Write) -> io::Result<()> {
+        let head = serde_json::to_string(self)?;
+        write!(out, "{},\n\"events\":[", head.strip_suffix('}').unwrap_or(&head))?;
+        for (index, event) in self.events.iter().enumerate() {
+            out.write_all(if index == 0 { b"\n" } else { b",\n" })?;
+            serde_json::to_writer(&mut out, event)?;
+        }
+        out.write_all(b"\n]}\n")?;
+        out.flush()
+    }
+}

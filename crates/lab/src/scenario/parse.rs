@@ -1,0 +1,176 @@
+//! Reading a scenario file, with errors that name the place.
+
+use std::path::Path;
+
+use serde::Deserialize;
+use vault::Sats;
+
+use super::{
+    AccountId, Action, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
+    FederationSize, Kind, Ledger, Recipient, Scenario, Who,
+};
+
+/// So that a file with a comment on every event does not bury the terminal.
+const MAX_IGNORED: usize = 5;
+
+/// Why a file is not a scenario.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{place}: {problem}")]
+pub struct BadScenario {
+    /// The path to the value at fault, such as `events[12].sats`.
+    pub place: String,
+    /// What is wrong with it.
+    pub problem: String,
+}
+
+impl BadScenario {
+    pub(super) fn at(place: impl ToString, problem: impl ToString) -> Self {
+        Self { place: place.to_string(), problem: problem.to_string() }
+    }
+}
+
+/// A valid scenario, and what else its file held.
+#[derive(Debug)]
+pub struct Parsed {
+    /// The scenario.
+    pub scenario: Scenario,
+    /// The first few fields that mean nothing to us. They may be comments, or they may be typing errors.
+    pub ignored: Vec<String>,
+}
+
+impl Scenario {
+    /// Reads and validates a file.
+    pub fn read(path: &Path) -> Result<Parsed, BadScenario> {
+        Self::parse(&std::fs::read(path).map_err(|error| BadScenario::at("cannot read the file", error))?)
+    }
+
+    /// Parses and validates the text of a file.
+    pub fn parse(json: &[u8]) -> Result<Parsed, BadScenario> {
+        let mut ignored = Vec::new();
+        let mut note = |path: serde_ignored::Path| {
+            if ignored.len() < MAX_IGNORED {
+                ignored.push(path.to_string());
+            }
+        };
+        let mut reader = serde_json::Deserializer::from_slice(json);
+        let file: File =
+            serde_path_to_error::deserialize(serde_ignored::Deserializer::new(&mut reader, &mut note))
+                .map_err(|error| match error.path().iter().next() {
+                    Some(_) => BadScenario::at(error.path(), error.inner()),
+                    None => BadScenario::at("the top level", error.inner()),
+                })?;
+        reader.end().map_err(|error| BadScenario::at("after the scenario", error))?;
+
+        let scenario = Self {
+            name: file.name.unwrap_or_else(|| "unnamed".into()),
+            vault_outputs: file.vault_outputs,
+            producers: file.producers,
+            federation: file.federation.unwrap_or_default(),
+            epoch_blocks: file.epoch_blocks.unwrap_or(DEFAULT_EPOCH_BLOCKS),
+            emergency_delay_blocks: file.emergency_delay_blocks.unwrap_or(DEFAULT_EMERGENCY_DELAY_BLOCKS),
+            events: file.events,
+        };
+        scenario.validate()?;
+        Ok(Parsed { scenario, ignored })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "a scenario")]
+struct File {
+    name: Option<String>,
+    vault_outputs: Vec<Sats>,
+    producers: Vec<f64>,
+    federation: Option<FederationSize>,
+    epoch_blocks: Option<u32>,
+    emergency_delay_blocks: Option<u32>,
+    events: Vec<Event>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Verb {
+    Withdraw,
+    Deposit,
+    TopUp,
+    Hashrate,
+    Feerate,
+    Kill,
+    Restart,
+    Pause,
+    Resume,
+    Wipe,
+    StaleDisk,
+    Partition,
+    Heal,
+    Reorg,
+    Pin,
+    Compromise,
+}
+
+/// Every field that any event can have. Serde reads a tagged enum through a buffer, which loses the name of a
+/// bad field; a flat struct keeps it.
+#[derive(Deserialize)]
+#[serde(expecting = "an event")]
+struct Fields {
+    at: ChainTime,
+    #[serde(rename = "do")]
+    verb: Verb,
+    account: Option<AccountId>,
+    to: Option<u64>,
+    kind: Option<Kind>,
+    sats: Option<Sats>,
+    epoch_lag: Option<u32>,
+    producer: Option<usize>,
+    share: Option<f64>,
+    sat_per_vb: Option<f64>,
+    who: Option<Who>,
+    from: Option<ChainTime>,
+    sides: Option<Vec<Vec<Who>>>,
+    chain: Option<Ledger>,
+    depth: Option<u32>,
+}
+
+impl Fields {
+    /// The action, or the name of a field that it lacks.
+    fn action(self) -> Result<Action, &'static str> {
+        let (account, sats, who) =
+            (self.account.ok_or("account"), self.sats.ok_or("sats"), self.who.ok_or("who"));
+        Ok(match self.verb {
+            Verb::Withdraw => Action::Withdraw {
+                account: account?,
+                recipient: Recipient { to: self.to.ok_or("to")?, kind: self.kind.ok_or("kind")? },
+                sats: sats?,
+            },
+            Verb::Deposit => {
+                Action::Deposit { account: account?, sats: sats?, epoch_lag: self.epoch_lag.unwrap_or(0) }
+            }
+            Verb::TopUp => Action::TopUp { sats: sats? },
+            Verb::Hashrate => Action::Hashrate {
+                producer: self.producer.ok_or("producer")?,
+                share: self.share.ok_or("share")?,
+            },
+            Verb::Feerate => Action::Feerate { sat_per_vb: self.sat_per_vb.ok_or("sat_per_vb")? },
+            Verb::Kill => Action::Kill { who: who? },
+            Verb::Restart => Action::Restart { who: who? },
+            Verb::Pause => Action::Pause { who: who? },
+            Verb::Resume => Action::Resume { who: who? },
+            Verb::Wipe => Action::Wipe { who: who? },
+            Verb::StaleDisk => Action::StaleDisk { who: who?, from: self.from.ok_or("from")? },
+            Verb::Partition => Action::Partition { sides: self.sides.ok_or("sides")? },
+            Verb::Heal => Action::Heal,
+            Verb::Reorg => {
+                Action::Reorg { chain: self.chain.ok_or("chain")?, depth: self.depth.ok_or("depth")? }
+            }
+            Verb::Pin => Action::Pin,
+            Verb::Compromise => Action::Compromise { who: who? },
+        })
+    }
+}
+
+impl<'de> Deserialize<'de> for Event {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let fields = Fields::deserialize(deserializer)?;
+        Ok(Self { at: fields.at, action: fields.action().map_err(serde::de::Error::missing_field)? })
+    }
+}

@@ -1,0 +1,126 @@
+//! The file format, from the outside.
+
+use serde_json::{Value, json};
+
+use super::*;
+
+fn file(events: Value) -> Value {
+    json!({
+        "name": "test",
+        "vault_outputs": [60_000_000, 40_000_000],
+        "producers": [0.7, 0.3],
+        "federation": {"n": 4, "m": 3},
+        "events": events,
+    })
+}
+
+fn parse(file: &Value) -> Result<Parsed, BadScenario> {
+    Scenario::parse(file.to_string().as_bytes())
+}
+
+fn withdraw(account: u64, sats: u64) -> Value {
+    json!({"at": 14, "do": "withdraw", "account": account, "to": 3, "kind": "p2wpkh", "sats": sats})
+}
+
+#[test]
+fn every_event_survives_being_written_and_read_again() {
+    let events = json!([
+        withdraw(7, 5_000),
+        {"at": 15.5, "do": "deposit", "account": 1, "sats": 9_000, "epoch_lag": 2},
+        {"at": 16, "do": "top_up", "sats": 9_000},
+        {"at": 16, "do": "hashrate", "producer": 1, "share": 0.9},
+        {"at": 16, "do": "feerate", "sat_per_vb": 2.5},
+        {"at": 17, "do": "kill", "who": "member:0"},
+        {"at": 17, "do": "wipe", "who": "member:0"},
+        {"at": 17, "do": "stale_disk", "who": "member:0", "from": 3},
+        {"at": 18, "do": "restart", "who": "member:0"},
+        {"at": 19, "do": "pause", "who": "basalt"},
+        {"at": 19, "do": "resume", "who": "basalt"},
+        {"at": 20, "do": "partition", "sides": [[], ["device:3", "producer:1"]]},
+        {"at": 21, "do": "heal"},
+        {"at": 22, "do": "reorg", "chain": "larkspur", "depth": 11},
+        {"at": 23, "do": "pin"},
+        {"at": 24, "do": "compromise", "who": "device:0"},
+    ]);
+    let scenario = parse(&file(events.clone())).unwrap().scenario;
+    assert_eq!((scenario.epoch_blocks, scenario.emergency_delay_blocks), (2_880, 4_032));
+
+    let mut written = Vec::new();
+    scenario.write(&mut written).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&written).unwrap()["events"], events);
+    assert_eq!(Scenario::parse(&written).unwrap().scenario, scenario);
+}
+
+#[test]
+fn a_bad_event_is_named_by_index_and_field() {
+    for (event, place, problem) in [
+        (json!({"at": 20, "do": "explode"}), "events[1].do", "explode"),
+        (json!({"at": 20, "do": "kill"}), "events[1]", "missing field `who`"),
+        (json!({"at": 20, "do": "kill", "who": "miner:1"}), "events[1].who", "miner:1"),
+        (json!({"at": 20, "do": "kill", "who": "device:4"}), "events[1].who", "there are 4"),
+        (json!({"at": 20, "do": "wipe", "who": "device:0"}), "events[1].who", "must be killed"),
+        (json!({"at": 20, "do": "top_up", "sats": -1}), "events[1].sats", "-1"),
+        (json!({"at": 20, "do": "hashrate", "producer": 2, "share": 1}), "events[1].producer", "are 2"),
+        (json!({"at": 13, "do": "heal"}), "events[1].at", "in order"),
+        (withdraw(1, 99_991_001), "events[1].sats", "more than `vault_outputs`"),
+        (withdraw(1, u64::MAX), "events[1].sats", "more than `vault_outputs`"),
+    ] {
+        let error = parse(&file(json!([withdraw(0, 5_000), event]))).unwrap_err();
+        assert_eq!(error.place, place);
+        assert!(error.problem.contains(problem), "{error}");
+    }
+}
+
+#[test]
+fn a_bad_network_is_named_by_field() {
+    for (field, value, place) in [
+        ("vault_outputs", json!([]), "vault_outputs"),
+        ("vault_outputs", json!([1, "two"]), "vault_outputs[1]"),
+        ("producers", json!([0, 0]), "producers"),
+        ("producers", json!([1, -1]), "producers[1]"),
+        ("federation", json!({"n": 4, "m": 5}), "federation.m"),
+        ("epoch_blocks", json!(0), "epoch_blocks"),
+    ] {
+        let mut file = file(json!([]));
+        file[field] = value;
+        assert_eq!(parse(&file).unwrap_err().place, place);
+    }
+}
+
+#[test]
+fn broken_json_is_named_by_line() {
+    let error = Scenario::parse(b"{\n\"name\": \"x\",\n oops }").unwrap_err();
+    assert!(error.problem.contains("line 3"), "{error}");
+}
+
+#[test]
+fn an_unknown_field_is_reported_and_not_refused() {
+    let mut file = file(json!([]));
+    file["epoch_block"] = json!(10);
+    assert_eq!(parse(&file).unwrap().ignored, ["epoch_block"]);
+}
+
+#[test]
+fn accounts_get_exactly_enough_and_the_reserve_one_percent() {
+    let events = json!([withdraw(7, 5_000), withdraw(7, 5_000), withdraw(9, 1_000)]);
+    let funding = parse(&file(events)).unwrap().scenario.funding();
+    assert_eq!(funding.accounts, [(AccountId(7), Sats(14_000)), (AccountId(9), Sats(3_000))].into());
+    assert_eq!((funding.reserve, funding.bystander), (Sats(1_000_000), Sats(98_983_000)));
+}
+
+#[test]
+fn the_reserve_is_all_that_is_left_when_that_is_under_one_percent() {
+    let funding = parse(&file(json!([withdraw(0, 99_990_000)]))).unwrap().scenario.funding();
+    assert_eq!((funding.reserve, funding.bystander), (Sats(8_000), Sats::ZERO));
+}
+
+#[test]
+fn a_recipient_gets_the_kind_of_script_it_asked_for() {
+    let script = |kind| Recipient { to: 3, kind }.script();
+    assert!(script(Kind::P2wpkh).is_p2wpkh());
+    assert!(script(Kind::P2tr).is_p2tr());
+    assert!(script(Kind::P2pkh).is_p2pkh());
+    assert!(script(Kind::P2sh).is_p2sh());
+    assert!(script(Kind::P2wsh).is_p2wsh());
+    assert_ne!(script(Kind::P2tr), Recipient { to: 4, kind: Kind::P2tr }.script());
+}

@@ -1,0 +1,160 @@
+//! What makes a well-formed file a scenario that can be played.
+
+use std::collections::BTreeSet;
+
+use vault::{MAX_DEVICES, MAX_MEMBERS, Sats};
+
+use super::{Action, BadScenario, ChainTime, Event, Scenario, WITHDRAWAL_FEE, Who};
+
+/// All the coins that Basalt can ever have.
+const MAX_MONEY: Sats = Sats(21_000_000 * 100_000_000);
+/// About thirty years. Any later time is a mistake, and this one keeps all arithmetic on times in range.
+const MAX_TIME: ChainTime = ChainTime(1e9);
+/// Bounds the warm-up draw, and keeps a deadline a height rather than a date.
+const MAX_BLOCKS: u32 = 10_000_000;
+/// The lab mines a reorg's branch in one go.
+const MAX_REORG_DEPTH: u32 = 10_000;
+
+/// A field, and what is wrong with it.
+type Flaw = (&'static str, String);
+
+fn require(holds: bool, field: &'static str, problem: impl FnOnce() -> String) -> Result<(), Flaw> {
+    if holds { Ok(()) } else { Err((field, problem())) }
+}
+
+impl Scenario {
+    /// Checks everything that can be known before the run.
+    pub fn validate(&self) -> Result<(), BadScenario> {
+        if let Some(index) = self.vault_outputs.iter().position(|&sats| sats == Sats::ZERO) {
+            return Err(BadScenario::at(format!("vault_outputs[{index}]"), "a coin cannot be empty"));
+        }
+        if let Some(index) = self.producers.iter().position(|&share| !is_amount(share)) {
+            return Err(BadScenario::at(format!("producers[{index}]"), "a hashrate cannot be negative"));
+        }
+        self.validate_network().map_err(|(field, problem)| BadScenario::at(field, problem))?;
+
+        let mut so_far = SoFar { unspoken_for: self.vault_outputs.iter().sum(), ..SoFar::default() };
+        for (index, event) in self.events.iter().enumerate() {
+            self.validate_event(event, &mut so_far)
+                .map_err(|(field, problem)| BadScenario::at(format!("events[{index}].{field}"), problem))?;
+        }
+        Ok(())
+    }
+
+    fn validate_network(&self) -> Result<(), Flaw> {
+        let vault: Sats = self.vault_outputs.iter().sum();
+        require(vault > Sats::ZERO, "vault_outputs", || "the vault needs at least one coin".into())?;
+        require(vault <= MAX_MONEY, "vault_outputs", || "they add up to more than 21 million coins".into())?;
+        let hashrate: f64 = self.producers.iter().sum();
+        require(hashrate.is_normal(), "producers", || "at least one key must have some hashrate".into())?;
+
+        let (n, m) = (self.federation.n, self.federation.m);
+        require((2..=MAX_DEVICES).contains(&n), "federation.n", || format!("must be 2 to {MAX_DEVICES}"))?;
+        require((2..=n).contains(&m), "federation.m", || {
+            format!("must be 2 to {n}, since no single device may move anything")
+        })?;
+        let blocks = || format!("must be 1 to {MAX_BLOCKS}");
+        require((1..=MAX_BLOCKS).contains(&self.epoch_blocks), "epoch_blocks", blocks)?;
+        require((1..=MAX_BLOCKS).contains(&self.emergency_delay_blocks), "emergency_delay_blocks", blocks)
+    }
+
+    fn validate_event(&self, Event { at, action }: &Event, so_far: &mut SoFar) -> Result<(), Flaw> {
+        require(is_amount(at.0) && *at <= MAX_TIME, "at", || format!("must be 0 to {} seconds", MAX_TIME.0))?;
+        require(*at >= so_far.time, "at", || {
+            format!("events must be in order, but {} comes after {}", at.0, so_far.time.0)
+        })?;
+        so_far.time = *at;
+        match action {
+            Action::Withdraw { sats, .. } => so_far.withdraw(*sats),
+            Action::Deposit { sats, .. } | Action::TopUp { sats } => {
+                require(*sats <= MAX_MONEY, "sats", || "more than 21 million coins".into())
+            }
+            Action::Hashrate { producer, share } => {
+                self.validate_who(Who::Producer(*producer), "producer")?;
+                require(is_amount(*share), "share", || "a hashrate cannot be negative".into())
+            }
+            Action::Feerate { sat_per_vb } => {
+                require(is_amount(*sat_per_vb), "sat_per_vb", || "a rate cannot be negative".into())
+            }
+            Action::Kill { who } => {
+                so_far.killed.insert(*who);
+                self.validate_who(*who, "who")
+            }
+            Action::Restart { who } => {
+                so_far.killed.remove(who);
+                self.validate_who(*who, "who")
+            }
+            Action::Pause { who } | Action::Resume { who } => self.validate_who(*who, "who"),
+            Action::Wipe { who } => self.validate_node(*who, "who").and(so_far.require_killed(*who)),
+            Action::StaleDisk { who, from } => {
+                require(is_amount(from.0) && from <= at, "from", || format!("must be 0 to {}", at.0))?;
+                self.validate_node(*who, "who").and(so_far.require_killed(*who))
+            }
+            Action::Partition { sides } => self.validate_sides(sides),
+            Action::Reorg { depth, .. } => require((1..=MAX_REORG_DEPTH).contains(depth), "depth", || {
+                format!("must be 1 to {MAX_REORG_DEPTH}")
+            }),
+            Action::Compromise { who } => self.validate_node(*who, "who"),
+            Action::Heal | Action::Pin => Ok(()),
+        }
+    }
+
+    fn validate_sides(&self, sides: &[Vec<Who>]) -> Result<(), Flaw> {
+        require(!sides.is_empty(), "sides", || "a partition needs sides".into())?;
+        for (index, side) in sides.iter().enumerate() {
+            for who in side {
+                self.validate_node(*who, "sides")?;
+                let twice = sides.iter().take(index).any(|earlier| earlier.contains(who));
+                require(!twice, "sides", || format!("{who} is on two sides"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_node(&self, who: Who, field: &'static str) -> Result<(), Flaw> {
+        require(who != Who::Basalt, field, || {
+            "Basalt can only be killed, restarted, paused or resumed".into()
+        })?;
+        self.validate_who(who, field)
+    }
+
+    fn validate_who(&self, who: Who, field: &'static str) -> Result<(), Flaw> {
+        let (number, count) = match who {
+            Who::Device(number) => (number, self.federation.n),
+            Who::Producer(number) => (number, self.producers.len()),
+            Who::Member(rank) => (rank, MAX_MEMBERS),
+            Who::Basalt => return Ok(()),
+        };
+        require(number < count, field, || format!("there is no {who}: there are {count}, numbered from 0"))
+    }
+}
+
+/// What the events before this one have done.
+#[derive(Default)]
+struct SoFar {
+    time: ChainTime,
+    unspoken_for: Sats,
+    killed: BTreeSet<Who>,
+}
+
+impl SoFar {
+    fn withdraw(&mut self, sats: Sats) -> Result<(), Flaw> {
+        self.unspoken_for = self.unspoken_for.checked_sub(sats + WITHDRAWAL_FEE).ok_or_else(|| {
+            let fee = WITHDRAWAL_FEE;
+            ("sats", format!("the withdrawals up to here, at {fee} each, come to more than `vault_outputs`"))
+        })?;
+        Ok(())
+    }
+
+    /// Many names can mean one producer's process, and which do is known only in the run.
+    fn require_killed(&self, who: Who) -> Result<(), Flaw> {
+        let is_producer = |who: &Who| matches!(who, Who::Producer(_) | Who::Member(_));
+        let may_be_dead =
+            self.killed.contains(&who) || is_producer(&who) && self.killed.iter().any(is_producer);
+        require(may_be_dead, "who", || format!("{who} must be killed before its disk is changed"))
+    }
+}
+
+fn is_amount(number: f64) -> bool {
+    number.is_finite() && number >= 0.0
+}
