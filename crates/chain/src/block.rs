@@ -1,0 +1,131 @@
+//! A Larkspur block as it travels: nothing about it has been checked.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vault::{BasaltHeight, Digest, Key, SecretKey, Signature};
+
+use crate::lottery::{RigId, Ticket};
+use crate::{Action, BlockHash, BlockId, Credit, GenesisHash, Height, Request, Seq, Slot, codec};
+
+/// The most requests in a block on any network. A genesis file sets a lower limit.
+pub const MAX_BLOCK_REQUESTS: usize = 2_000;
+
+/// The most credits in a block.
+pub const MAX_BLOCK_CREDITS: usize = 500;
+
+/// No block that decodes is larger than this.
+pub const MAX_BLOCK_BYTES: usize = 600_000;
+
+/// What a rig's owner signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Header {
+    /// The block before.
+    pub parent: BlockHash,
+    /// One more than the parent's.
+    pub height: Height,
+    /// The slot that the rig won. It is later than the parent's.
+    pub slot: Slot,
+    /// The rig that won it.
+    pub rig: RigId,
+    /// The advertised key that the block counts for in the election.
+    pub producer: Key,
+    /// A Basalt height that was buried when the block was made. It never falls.
+    pub basalt_height: BasaltHeight,
+    /// How many withdrawals this block and its ancestors record.
+    pub withdrawals: Seq,
+    /// The [`Body::digest`].
+    pub body: Digest,
+}
+
+/// What a block records. The credits apply first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Body {
+    /// The next entries of the deposit log.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_BLOCK_CREDITS, _, _>")]
+    pub credits: Vec<Credit>,
+    /// Requests, in the order in which they apply and join the queue.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_BLOCK_REQUESTS, _, _>")]
+    pub requests: Vec<Request>,
+}
+
+/// A header, its signature and its body.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Block {
+    /// The header.
+    pub header: Header,
+    /// By the owner of the header's rig.
+    pub signature: Signature,
+    /// The body.
+    pub body: Body,
+}
+
+impl Header {
+    /// The header of `body` on top of this block.
+    pub fn child(&self, ticket: Ticket, producer: Key, basalt_height: BasaltHeight, body: &Body) -> Self {
+        Self {
+            parent: self.hash(),
+            height: self.height.next(),
+            slot: ticket.slot,
+            rig: ticket.rig,
+            producer,
+            basalt_height,
+            withdrawals: self.withdrawals.plus(body.withdrawal_count()),
+            body: body.digest(),
+        }
+    }
+
+    /// The block's hash.
+    pub fn hash(&self) -> BlockHash {
+        BlockHash(Digest::of("header", self).0)
+    }
+
+    /// The block's height and hash.
+    pub fn id(&self) -> BlockId {
+        BlockId { height: self.height, hash: self.hash() }
+    }
+
+    /// The parent's height and hash, if the header is honest about its own height.
+    pub fn parent_id(&self) -> BlockId {
+        BlockId { height: self.height.minus(1), hash: self.parent }
+    }
+
+    /// The ticket that the block claims to have won with.
+    pub fn ticket(&self) -> Ticket {
+        Ticket { slot: self.slot, rig: self.rig }
+    }
+
+    /// What the rig's owner signs.
+    pub fn digest(&self, network: GenesisHash) -> Digest {
+        Digest::of("block", &(network, self.hash()))
+    }
+}
+
+impl Body {
+    /// Commits to every byte of the body, signatures included.
+    pub fn digest(&self) -> Digest {
+        Digest::of("body", self)
+    }
+
+    /// How many of the requests are withdrawals.
+    pub fn withdrawal_count(&self) -> u64 {
+        self.requests.iter().filter(|request| matches!(request.action, Action::Withdraw { .. })).count()
+            as u64
+    }
+}
+
+impl Block {
+    /// Signs `header` as the `owner` of its rig.
+    pub fn sign(network: GenesisHash, header: Header, body: Body, owner: &SecretKey) -> Self {
+        Self { header, signature: owner.sign(&header.digest(network)), body }
+    }
+
+    /// The block's hash.
+    pub fn hash(&self) -> BlockHash {
+        self.header.hash()
+    }
+
+    /// The block's height and hash.
+    pub fn id(&self) -> BlockId {
+        self.header.id()
+    }
+}

@@ -1,0 +1,176 @@
+//! The file that founds a network: its clock, its signers, its rigs and its first balances.
+
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+use vault::{
+    BasaltHeight, Digest, Epoch, Federation, Key, MAX_MEMBERS, Member, Sats, SignerSet, SignerSetError, Vault,
+};
+
+use crate::block::MAX_BLOCK_REQUESTS;
+use crate::lottery::{Rig, RigId};
+use crate::{BlockHash, Body, GenesisHash, Header, Height, Millis, Params, Seq, Slot, codec};
+
+/// Everything that two nodes must share before they can talk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// What people call this network.
+    pub name: String,
+    /// The Unix time at which slot 0 begins.
+    pub start_ms: Millis,
+    /// Seconds of chain time in a real second.
+    pub speed: u32,
+    /// The settings.
+    #[serde(default)]
+    pub params: Params,
+    /// The devices.
+    pub federation: Federation,
+    /// All the hashrate there is. A rig's index here is its [`RigId`].
+    pub rigs: Vec<Rig>,
+    /// The producer keys that count as advertised from the start.
+    pub advertised: Vec<Key>,
+    /// The members of epoch 0.
+    pub committee: Vec<Member>,
+    /// The opening balances.
+    pub accounts: Vec<(Key, Sats)>,
+    /// Where on Basalt the vault begins.
+    pub basalt: BasaltStart,
+}
+
+/// The Basalt block in which the vault's first coins and its baton are made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BasaltStart {
+    /// That block's height.
+    pub height: BasaltHeight,
+    /// Its hash.
+    #[borsh(serialize_with = "codec::write")]
+    pub block: bitcoin::BlockHash,
+    /// The output from which every true baton descends.
+    #[borsh(serialize_with = "codec::write")]
+    pub baton: OutPoint,
+}
+
+/// What is wrong with a genesis file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    /// A setting that no network could run with.
+    #[error("`{name}` must be from 1 to {most}")]
+    OutOfRange {
+        /// The setting.
+        name: &'static str,
+        /// Its greatest value.
+        most: u64,
+    },
+    /// No block could ever be made.
+    #[error("a network needs at least one rig and one advertised key")]
+    NoProducers,
+    /// The key could win an election and then make no signer set.
+    #[error("advertised key {0} is a device's, or is not a point on the curve")]
+    IneligibleKey(Key),
+    /// It is unclear which balance is meant.
+    #[error("account {0} is listed twice")]
+    DuplicateAccount(Key),
+    /// The vault could not hold what is owed.
+    #[error("the accounts hold more than the 21 million coins that exist")]
+    TooMuchMoney,
+    /// The first vault cannot be built.
+    #[error("the committee of epoch 0: {0}")]
+    Committee(#[from] SignerSetError),
+}
+
+/// The vault of epoch 0, made in the Basalt block at `height`. That block pays it, so it is needed before a
+/// [`Genesis`] can be written.
+pub fn first_vault(
+    federation: &Federation,
+    committee: &[Member],
+    params: &Params,
+    height: BasaltHeight,
+) -> Result<Vault, SignerSetError> {
+    let deadline = height.plus(params.emergency_delay_blocks);
+    SignerSet::new(Epoch::ZERO, federation.clone(), committee.to_vec(), deadline).map(Vault::new)
+}
+
+impl Genesis {
+    /// Names this network. It reads every account, so keep the result.
+    pub fn hash(&self) -> GenesisHash {
+        GenesisHash(Digest::of("genesis", self).0)
+    }
+
+    /// Whether a network can run from this file.
+    pub fn check(&self) -> Result<(), GenesisError> {
+        let (params, any) = (&self.params, u64::from(u32::MAX));
+        for (name, value, most) in [
+            ("speed", self.speed.into(), any),
+            ("block_seconds", params.block_seconds, any),
+            ("basalt_block_seconds", params.basalt_block_seconds, any),
+            // The vault's script adds weights up in signed 32 bits.
+            ("epoch_blocks", params.epoch_blocks, any / 2),
+            ("committee_size", params.committee_size as u64, MAX_MEMBERS as u64),
+            ("emergency_delay_blocks", params.emergency_delay_blocks.into(), any),
+            ("max_block_requests", params.max_block_requests as u64, MAX_BLOCK_REQUESTS as u64),
+        ] {
+            if !(1..=most).contains(&value) {
+                return Err(GenesisError::OutOfRange { name, most });
+            }
+        }
+        if self.rigs.is_empty() || self.advertised.is_empty() {
+            return Err(GenesisError::NoProducers);
+        }
+        let ineligible = |key: &&Key| !key.is_valid() || self.federation.index_of(key).is_some();
+        if let Some(&key) = self.advertised.iter().find(ineligible) {
+            return Err(GenesisError::IneligibleKey(key));
+        }
+        let mut seen = BTreeSet::new();
+        if let Some(&(key, _)) = self.accounts.iter().find(|(key, _)| !seen.insert(key)) {
+            return Err(GenesisError::DuplicateAccount(key));
+        }
+        if self.supply() > bitcoin::Amount::MAX_MONEY.into() {
+            return Err(GenesisError::TooMuchMoney);
+        }
+        self.first_vault()?;
+        Ok(())
+    }
+
+    /// The vault of epoch 0. It exists if the file passes its [`check`](Self::check).
+    pub fn first_vault(&self) -> Result<Vault, SignerSetError> {
+        first_vault(&self.federation, &self.committee, &self.params, self.basalt.height)
+    }
+
+    /// What Larkspur owes at the start.
+    pub fn supply(&self) -> Sats {
+        self.accounts.iter().map(|(_, balance)| balance).sum()
+    }
+
+    /// The header at height 0, which nobody produced. It costs a [`hash`](Self::hash).
+    pub fn header(&self) -> Header {
+        Header {
+            parent: BlockHash(self.hash().0),
+            height: Height::ZERO,
+            slot: Slot::ZERO,
+            rig: RigId(0),
+            producer: Key([0; 32]),
+            basalt_height: self.basalt.height,
+            withdrawals: Seq::ZERO,
+            body: Body::default().digest(),
+        }
+    }
+
+    /// The slot that is running at Unix time `wall`.
+    pub fn slot_at(&self, wall: Millis) -> Slot {
+        Slot(wall.since(self.start_ms).times(self.speed.into()).0 / 1000)
+    }
+
+    /// The first Unix time at which `slot` has begun.
+    pub fn start_of(&self, slot: Slot) -> Millis {
+        self.start_ms + self.real_time(slot.0)
+    }
+
+    /// How long `chain_seconds` take on the wall clock, rounded up.
+    pub fn real_time(&self, chain_seconds: u64) -> Millis {
+        Millis(chain_seconds.saturating_mul(1000).div_ceil(self.speed.max(1).into()))
+    }
+}

@@ -1,0 +1,81 @@
+//! The numbers that every node of one network must agree on.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vault::{Epoch, FeeRate, Sats, VBytes};
+
+use crate::Height;
+
+/// A network's settings. A genesis file may leave out any of them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Params {
+    /// Seconds of chain time between Larkspur blocks, on average.
+    pub block_seconds: u64,
+    /// Seconds of chain time between Basalt blocks, on average.
+    pub basalt_block_seconds: u64,
+    /// Larkspur blocks in an epoch.
+    pub epoch_blocks: u64,
+    /// The most members that an election seats.
+    pub committee_size: usize,
+    /// Basalt blocks from the close of an election to its address's deadline.
+    pub emergency_delay_blocks: u32,
+    /// What a withdrawal costs on top of its amount. It feeds the reserve.
+    pub withdrawal_fee: Sats,
+    /// What is kept back from a deposit. It feeds the reserve.
+    pub deposit_fee: Sats,
+    /// The highest rate that signers will pay Basalt, in satoshis per 1,000 vB.
+    pub fee_cap: FeeRate,
+    /// The most that signers will pay to replace what others hang on a pending payout.
+    pub pin_budget: Sats,
+    /// The most that an epoch may spend on sweeping coins worth less than their sweep.
+    pub dust_budget: Sats,
+    /// The largest transaction that Basalt relays.
+    pub max_tx_size: VBytes,
+    /// The largest unconfirmed cluster that Basalt keeps.
+    pub max_cluster_size: VBytes,
+    /// The most transactions in such a cluster.
+    pub max_cluster_count: usize,
+    /// What a replacement must add in fees for its own size, in satoshis per 1,000 vB.
+    pub replacement_rate: FeeRate,
+    /// The size that a sweep aims for.
+    pub sweep_size: VBytes,
+    /// The most requests in a Larkspur block.
+    pub max_block_requests: usize,
+}
+
+impl Default for Params {
+    fn default() -> Self {
+        Self {
+            block_seconds: 30,
+            basalt_block_seconds: 600,
+            epoch_blocks: 2_880,
+            committee_size: 20,
+            emergency_delay_blocks: 4_032,
+            withdrawal_fee: Sats(2_000),
+            deposit_fee: Sats(5_000),
+            fee_cap: FeeRate::from_sat_per_vb(1_000),
+            pin_budget: Sats(3_000_000),
+            dust_budget: Sats(1_000_000),
+            max_tx_size: VBytes(100_000),
+            max_cluster_size: VBytes(101_000),
+            max_cluster_count: 64,
+            replacement_rate: FeeRate::from_sat_per_kvb(100),
+            sweep_size: VBytes(50_000),
+            max_block_requests: 1_000,
+        }
+    }
+}
+
+impl Params {
+    /// The epoch of the last election that closes at or below `height`. With epochs of L blocks, heights
+    /// eL + 1 to (e + 1)L elect epoch e + 1.
+    pub fn epoch_closed_by(&self, height: Height) -> Epoch {
+        Epoch(u32::try_from(height.0.checked_div(self.epoch_blocks).unwrap_or(0)).unwrap_or(u32::MAX))
+    }
+
+    /// The height of the block that closes the election of `epoch`.
+    pub fn closing_height(&self, epoch: Epoch) -> Height {
+        Height(self.epoch_blocks.saturating_mul(epoch.0.into()))
+    }
+}

@@ -1,0 +1,84 @@
+//! Why a request is not taken, in words for the person who sent it.
+
+use vault::{Epoch, Key, Sats};
+
+/// Why a request cannot be recorded. A block that holds such a request is invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// A signature does not verify.
+    #[error("the signature is wrong: check the key, and that the request was signed for this network")]
+    BadSignature,
+    /// A transfer of zero.
+    #[error("a transfer must move at least 1 sat")]
+    NothingToTransfer,
+    /// Basalt would not relay the payment.
+    #[error("the recipient must be a P2PKH, P2SH, P2WPKH, P2WSH or P2TR address")]
+    NonStandardRecipient,
+    /// Basalt would not relay the payment.
+    #[error("{amount} is dust: withdraw at least {least} to this kind of address")]
+    Dust {
+        /// What was asked.
+        amount: Sats,
+        /// The limit for the recipient's kind.
+        least: Sats,
+    },
+    /// The money would never leave.
+    #[error("the recipient is the vault itself (its address for {0}): withdraw to an address of your own")]
+    RecipientIsVault(Epoch),
+    /// The account cannot pay.
+    #[error("the balance is too low: this takes {needed}, fee included, and the account has {available}")]
+    InsufficientBalance {
+        /// The amount and the fee.
+        needed: Sats,
+        /// The balance, less the account's earlier requests.
+        available: Sats,
+    },
+    /// Another request was recorded with this nonce.
+    #[error("another request has used this nonce: sign again with nonce {next}")]
+    NonceUsed {
+        /// The first nonce that is not recorded.
+        next: u64,
+    },
+    /// Earlier requests are missing. The pool tolerates a gap; a block does not.
+    #[error("the nonce is too far ahead: the account's next is {next}")]
+    NonceAhead {
+        /// The first nonce that is not recorded.
+        next: u64,
+    },
+    /// Another request with this nonce is waiting for a block.
+    #[error("another request with this nonce is waiting: sign again with nonce {next}")]
+    NoncePending {
+        /// The first nonce that is neither recorded nor waiting.
+        next: u64,
+    },
+    /// A key is advertised once.
+    #[error("this key has already been advertised")]
+    AlreadyAdvertised,
+    /// One signature would count in both layers of the vault.
+    #[error("a device's key cannot be a producer key")]
+    DeviceKey,
+    /// There is nothing to replace.
+    #[error("key {0} was never advertised, or has already been replaced")]
+    NothingToReplace(Key),
+    /// A balance or a nonce would not fit in 64 bits.
+    #[error("the request would overflow an account")]
+    Overflow,
+    /// This node has no room.
+    #[error("too many requests are waiting at this node: try again shortly, or at another")]
+    PoolFull,
+}
+
+impl Refusal {
+    /// Whether every node refuses this request whatever its state, so that a peer which relays it is at fault.
+    pub fn is_forgery(&self) -> bool {
+        matches!(
+            self,
+            Self::BadSignature | Self::NothingToTransfer | Self::NonStandardRecipient | Self::Dust { .. }
+        )
+    }
+
+    /// Whether the same request may well be taken if it is sent again later.
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::PoolFull | Self::NonceAhead { .. })
+    }
+}

@@ -1,0 +1,199 @@
+//! What users sign, and the checks on it that need no state.
+
+use bitcoin::{Script, ScriptBuf};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vault::{Digest, Key, Sats, SecretKey, Signature};
+
+use crate::{GenesisHash, Height, Params, Refusal, RequestId, Seq, codec};
+
+/// Bounds the decoder. No recipient that can be paid takes more than 35 bytes.
+const MAX_SCRIPT_BYTES: usize = 128;
+
+/// Something that an account asks for, as it arrives: nothing about it has been checked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Request {
+    /// Who asks.
+    pub account: Key,
+    /// How many of the account's requests come before this one. Each number is recorded once.
+    pub nonce: u64,
+    /// What is asked.
+    pub action: Action,
+    /// The account's signature over the network and the request's [`id`](Self::id).
+    pub signature: Signature,
+}
+
+/// What a request does.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Moves money to another Larkspur account.
+    Transfer {
+        /// The recipient.
+        to: Key,
+        /// What it gets.
+        amount: Sats,
+    },
+    /// Joins the queue of payments on Basalt. The account pays the withdrawal fee on top.
+    Withdraw {
+        /// The recipient.
+        #[borsh(
+            serialize_with = "codec::write",
+            deserialize_with = "codec::read_at_most::<MAX_SCRIPT_BYTES, _, _>"
+        )]
+        script: ScriptBuf,
+        /// Exactly what it gets.
+        amount: Sats,
+    },
+    /// Makes the account's key a producer key. The request's signature is the proof of possession.
+    Advertise {
+        /// A key that gives way to this one, and can never be elected again.
+        replaces: Option<Replaced>,
+    },
+}
+
+/// An advertised key's consent to being replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Replaced {
+    /// The old key.
+    pub key: Key,
+    /// Its signature over the network and the new key.
+    pub signature: Signature,
+}
+
+/// A withdrawal that a block has recorded.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// Its place in the queue.
+    pub seq: Seq,
+    /// The request that asked for it.
+    pub request: RequestId,
+    /// Who asked.
+    pub account: Key,
+    /// The recipient.
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub script: ScriptBuf,
+    /// Exactly what the recipient gets.
+    pub amount: Sats,
+    /// The height of the block that records it.
+    pub height: Height,
+}
+
+/// A request that has passed every check that needs no state, its signatures included.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckedRequest {
+    id: RequestId,
+    request: Request,
+}
+
+impl Request {
+    /// Signs `action` as the account's request number `nonce`.
+    pub fn sign(network: GenesisHash, secret: &SecretKey, nonce: u64, action: Action) -> Self {
+        let account = secret.key();
+        let signature = secret.sign(&request_digest(network, request_id(account, nonce, &action)));
+        Self { account, nonce, action, signature }
+    }
+
+    /// A signed [`Action::Transfer`].
+    pub fn transfer(network: GenesisHash, secret: &SecretKey, nonce: u64, to: Key, amount: Sats) -> Self {
+        Self::sign(network, secret, nonce, Action::Transfer { to, amount })
+    }
+
+    /// A signed [`Action::Withdraw`].
+    pub fn withdraw(
+        network: GenesisHash,
+        secret: &SecretKey,
+        nonce: u64,
+        script: ScriptBuf,
+        amount: Sats,
+    ) -> Self {
+        Self::sign(network, secret, nonce, Action::Withdraw { script, amount })
+    }
+
+    /// A signed [`Action::Advertise`] for `secret`'s key, in place of `old`'s if there is one.
+    pub fn advertise(network: GenesisHash, secret: &SecretKey, nonce: u64, old: Option<&SecretKey>) -> Self {
+        let consent = replacement_digest(network, secret.key());
+        let replaces = old.map(|old| Replaced { key: old.key(), signature: old.sign(&consent) });
+        Self::sign(network, secret, nonce, Action::Advertise { replaces })
+    }
+
+    /// Names this request.
+    pub fn id(&self) -> RequestId {
+        request_id(self.account, self.nonce, &self.action)
+    }
+
+    /// What the request takes from its account.
+    pub fn cost(&self, params: &Params) -> Sats {
+        match self.action {
+            Action::Transfer { amount, .. } => amount,
+            Action::Withdraw { amount, .. } => amount + params.withdrawal_fee,
+            Action::Advertise { .. } => Sats::ZERO,
+        }
+    }
+
+    /// Runs the checks that need no state. What fails them can never be recorded.
+    pub fn check(self, network: GenesisHash) -> Result<CheckedRequest, Refusal> {
+        match &self.action {
+            // A transfer moves something.
+            Action::Transfer { amount: Sats::ZERO, .. } => return Err(Refusal::NothingToTransfer),
+            Action::Transfer { .. } | Action::Advertise { replaces: None } => {}
+            // Basalt must relay the payment, or it would block the queue for ever.
+            Action::Withdraw { script, amount } => {
+                let least = dust_limit(script).ok_or(Refusal::NonStandardRecipient)?;
+                if *amount < least {
+                    return Err(Refusal::Dust { amount: *amount, least });
+                }
+            }
+            // Only a key's holder can retire it.
+            Action::Advertise { replaces: Some(old) } => {
+                if !old.key.verify(&replacement_digest(network, self.account), &old.signature) {
+                    return Err(Refusal::BadSignature);
+                }
+            }
+        }
+        // The account signed this very request, for this network.
+        let id = self.id();
+        if !self.account.verify(&request_digest(network, id), &self.signature) {
+            return Err(Refusal::BadSignature);
+        }
+        Ok(CheckedRequest { id, request: self })
+    }
+}
+
+impl CheckedRequest {
+    /// Names the request.
+    pub fn id(&self) -> RequestId {
+        self.id
+    }
+
+    /// The request itself.
+    pub fn request(&self) -> &Request {
+        &self.request
+    }
+}
+
+/// The least that can be withdrawn to `script`, which is Bitcoin Core's dust limit for it. `None` unless it is
+/// P2PKH, P2SH, P2WPKH, P2WSH or P2TR.
+pub fn dust_limit(script: &Script) -> Option<Sats> {
+    let payable =
+        script.is_p2pkh() || script.is_p2sh() || script.is_p2wpkh() || script.is_p2wsh() || script.is_p2tr();
+    payable.then(|| script.minimal_non_dust().into())
+}
+
+fn request_id(account: Key, nonce: u64, action: &Action) -> RequestId {
+    let digest = match action {
+        Action::Advertise { replaces } => {
+            Digest::of("advertisement-id", &(account, nonce, replaces.map(|old| old.key)))
+        }
+        payment => Digest::of("payment-id", &(account, nonce, payment)),
+    };
+    RequestId(digest.0)
+}
+
+fn request_digest(network: GenesisHash, id: RequestId) -> Digest {
+    Digest::of("request", &(network, id))
+}
+
+fn replacement_digest(network: GenesisHash, new: Key) -> Digest {
+    Digest::of("replace-key", &(network, new))
+}

@@ -1,0 +1,151 @@
+//! The seal's data: what members attest, what devices agree on, and the proof that both did.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vault::{BasaltHeight, Digest, Epoch, Key, MAX_DEVICES, MAX_MEMBERS, SecretKey, Signature, Vault};
+
+use crate::{BlockId, GenesisHash, SealNumber, StatementId, codec};
+
+/// The most attestations in a seal: every sitting member and every incoming one.
+pub const MAX_ATTESTATIONS: usize = 2 * MAX_MEMBERS;
+
+/// A member's word that a block was at depth 12 of its best chain. It is no lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The member.
+    pub key: Key,
+    /// The block.
+    pub block: BlockId,
+    /// The newest seal that the member knew. The attestation counts only in a seal with a greater number, so
+    /// devices that all came back with old disks cannot decide an old number again.
+    pub after_seal: SealNumber,
+    /// The member's signature over the above and the network.
+    pub signature: Signature,
+}
+
+/// What the devices agree on.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Statement {
+    /// Which seal this is.
+    pub number: SealNumber,
+    /// The block that becomes final.
+    pub block: BlockId,
+    /// The epoch in office before this seal.
+    pub sitting: Epoch,
+    /// The epoch in office after it.
+    pub office: Epoch,
+    /// Every device, once. The first proposed this statement, and leads round 0 of the next number.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_DEVICES, _, _>")]
+    pub succession: Vec<u8>,
+    /// Basalt's height as the proposer saw it. For information: no rule reads it.
+    pub basalt_height: BasaltHeight,
+}
+
+/// A statement with the proof that both layers stand behind it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Seal {
+    /// What was agreed.
+    pub statement: Statement,
+    /// The round in which it was.
+    pub round: u32,
+    /// Devices by number, each with its signature over the [`precommit_digest`].
+    #[borsh(deserialize_with = "codec::bounded::<MAX_DEVICES, _, _>")]
+    pub commit: Vec<(u8, Signature)>,
+    /// The members' word for the block.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_ATTESTATIONS, _, _>")]
+    pub attestations: Vec<Attestation>,
+}
+
+/// A signer set that has taken office.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Office {
+    /// Its address.
+    pub vault: Vault,
+    /// Basalt's height at the time, as the seal's proposer saw it.
+    pub basalt_height: BasaltHeight,
+    /// The seal in which it took office: 0 for the set of genesis.
+    pub seal: SealNumber,
+    /// That seal's block.
+    pub block: BlockId,
+}
+
+/// Evidence that both layers have sealed a block which is neither an ancestor nor a descendant of ours.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[error("seal {} names {}, which conflicts with the sealed {ours}", theirs.number(), theirs.block())]
+pub struct Conflict {
+    /// The block that was sealed here.
+    pub ours: BlockId,
+    /// The other seal.
+    pub theirs: Seal,
+}
+
+/// What a device signs to precommit a statement.
+pub fn precommit_digest(
+    network: GenesisHash,
+    number: SealNumber,
+    round: u32,
+    statement: StatementId,
+) -> Digest {
+    Digest::of("precommit", &(network, number, round, statement))
+}
+
+impl Attestation {
+    /// Attests `block` as the member that holds `secret`.
+    pub fn sign(network: GenesisHash, secret: &SecretKey, block: BlockId, after_seal: SealNumber) -> Self {
+        let signature = secret.sign(&attestation_digest(network, block, after_seal));
+        Self { key: secret.key(), block, after_seal, signature }
+    }
+
+    /// Whether the signature is the key's. It says nothing of whether the key is a member's.
+    #[must_use]
+    pub fn verify(&self, network: GenesisHash) -> bool {
+        self.key.verify(&attestation_digest(network, self.block, self.after_seal), &self.signature)
+    }
+}
+
+impl Statement {
+    /// Names this statement in votes.
+    pub fn id(&self) -> StatementId {
+        StatementId(Digest::of("statement", self).0)
+    }
+
+    /// Whether a new signer set takes office in it.
+    pub fn changes_office(&self) -> bool {
+        self.office != self.sitting
+    }
+}
+
+impl Seal {
+    /// Which seal this is.
+    pub fn number(&self) -> SealNumber {
+        self.statement.number
+    }
+
+    /// The block that it makes final.
+    pub fn block(&self) -> BlockId {
+        self.statement.block
+    }
+}
+
+impl Office {
+    /// The epoch that the set was elected for.
+    pub fn epoch(&self) -> Epoch {
+        self.vault.epoch()
+    }
+}
+
+fn attestation_digest(network: GenesisHash, block: BlockId, after_seal: SealNumber) -> Digest {
+    Digest::of("attestation", &(network, block, after_seal))
+}
