@@ -1,0 +1,85 @@
+//! Assembling blocks that Bitcoin's own tools accept: coinbase, commitments and proof of work.
+
+use bitcoin::block::{Header, Version};
+use bitcoin::hashes::Hash;
+use bitcoin::opcodes::all::OP_RETURN;
+use bitcoin::script::Builder;
+use bitcoin::{
+    Amount, Block, BlockHash, CompactTarget, ScriptBuf, Transaction, TxIn, TxMerkleNode, TxOut, Witness,
+    absolute, transaction,
+};
+
+/// 2025-01-01, so that block 0 depends on its outputs alone.
+const GENESIS_TIME: u32 = 1_735_689_600;
+/// Regtest's target, which every second hash meets.
+const BITS: u32 = 0x207f_ffff;
+/// `OP_RETURN`, a push of 36 bytes, and the tag of BIP 141.
+const COMMITMENT_PREFIX: [u8; 6] = [0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
+
+/// Where and when a block is mined.
+#[derive(Clone, Copy)]
+pub(crate) struct Position {
+    pub(crate) parent: BlockHash,
+    pub(crate) height: u32,
+    pub(crate) time: u32,
+    /// Tells apart blocks that would otherwise be equal, on rival branches.
+    pub(crate) serial: usize,
+}
+
+/// Block 0: one coinbase transaction with exactly these outputs, which can be spent at once.
+pub fn genesis_block(outputs: &[TxOut]) -> Block {
+    let at = Position { parent: BlockHash::all_zeros(), height: 0, time: GENESIS_TIME, serial: 0 };
+    grant_block(at, outputs.to_vec())
+}
+
+/// A block that does nothing but create `outputs`.
+pub(crate) fn grant_block(at: Position, outputs: Vec<TxOut>) -> Block {
+    solve(unsolved(at, outputs, Vec::new()))
+}
+
+/// A block of `transactions`, whose coinbase collects their `fees`.
+///
+/// There is no subsidy, and the fees go to a script that nobody can satisfy. So no spend ever depends on a
+/// coinbase that a reorg could undo, and Basalt needs no maturity rule.
+pub(crate) fn mined_block(at: Position, transactions: Vec<Transaction>, fees: Amount) -> Block {
+    let script_pubkey = Builder::new().push_opcode(OP_RETURN).into_script().to_p2wsh();
+    let mut block = unsolved(at, vec![TxOut { value: fees, script_pubkey }], transactions);
+    if let (Some(root), Some(coinbase)) = (block.witness_root(), block.txdata.first_mut()) {
+        let reserved = [0; 32];
+        let commitment = Block::compute_witness_commitment(&root, &reserved);
+        let script = [&COMMITMENT_PREFIX[..], commitment.as_byte_array()].concat();
+        coinbase.output.push(TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::from_bytes(script) });
+        coinbase.input[0].witness = Witness::from_slice(&[reserved]);
+    }
+    solve(block)
+}
+
+fn unsolved(at: Position, output: Vec<TxOut>, transactions: Vec<Transaction>) -> Block {
+    // BIP 34: the coinbase begins with the height.
+    let script_sig = Builder::new().push_int(at.height.into()).push_slice((at.serial as u64).to_le_bytes());
+    let coinbase = Transaction {
+        version: transaction::Version::TWO,
+        lock_time: absolute::LockTime::ZERO,
+        input: vec![TxIn { script_sig: script_sig.into_script(), ..TxIn::default() }],
+        output,
+    };
+    let header = Header {
+        version: Version::NO_SOFT_FORK_SIGNALLING,
+        prev_blockhash: at.parent,
+        merkle_root: TxMerkleNode::all_zeros(),
+        time: at.time,
+        bits: CompactTarget::from_consensus(BITS),
+        nonce: 0,
+    };
+    Block { header, txdata: std::iter::once(coinbase).chain(transactions).collect() }
+}
+
+fn solve(mut block: Block) -> Block {
+    if let Some(root) = block.compute_merkle_root() {
+        block.header.merkle_root = root;
+    }
+    while !block.header.target().is_met_by(block.block_hash()) {
+        block.header.nonce += 1;
+    }
+    block
+}

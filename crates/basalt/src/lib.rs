@@ -1,0 +1,20 @@
+//! Basalt, a simulated Bitcoin: its formats, its script interpreter and its mempool rules.
+//!
+//! [`Ledger`] is the whole of the rules, with no clock, disk or randomness, so that a seeded simulation can
+//! drive it. See `docs/basalt.md` for what is simulated and what is not.
+
+mod block;
+mod ledger;
+mod mempool;
+mod mining;
+mod reject;
+mod rules;
+mod scripts;
+mod standard;
+
+pub use block::genesis_block;
+pub use ledger::{Branch, Candidate, ChainError, Coin, KnownBlock, Ledger, TxLocation, Verified};
+pub use mempool::{Entry, Mempool};
+pub use reject::Reject;
+pub use rules::{Rate, Rules};
+pub use scripts::verify_input;
