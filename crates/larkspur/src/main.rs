@@ -1,0 +1,23 @@
+//! The one binary. It reads the command line and hands over to a file under `commands/`.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Larkspur's withdrawal network, and a simulated Bitcoin to run it against.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+#[allow(unreachable_code, reason = "there is no subcommand yet")]
+fn main() -> ExitCode {
+    Cli::parse().command.run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
