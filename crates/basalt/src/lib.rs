@@ -1,7 +1,13 @@
 //! Basalt, a simulated Bitcoin: its formats, its script interpreter and its mempool rules.
 //!
 //! [`Ledger`] is the whole of the rules, with no clock, disk or randomness, so that a seeded simulation can
-//! drive it. See `docs/basalt.md` for what is simulated and what is not.
+//! drive it. [`server`] puts it on a disk and behind Bitcoin Core's RPC, and [`control`] steers that server in
+//! tests. See `docs/basalt.md` for what is simulated and what is not.
+
+pub mod control;
+pub mod faucet;
+pub mod log;
+pub mod server;
 
 mod block;
 mod ledger;

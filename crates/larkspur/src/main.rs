@@ -14,7 +14,6 @@ struct Cli {
     command: commands::Command,
 }
 
-#[allow(unreachable_code, reason = "there is no subcommand yet")]
 fn main() -> ExitCode {
     Cli::parse().command.run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -107,13 +107,18 @@ impl Ledger {
         Ok(undone.iter().map(|block| block.block_hash()).collect())
     }
 
-    /// Extends the chain with a block that this ledger mined in an earlier life. Its spends are not checked.
-    pub fn replay(&mut self, block: Block) -> Result<(), ChainError> {
-        if block.header.prev_blockhash != self.tip() {
+    /// Adopts a block again after a restart, without checking its spends. Blocks must come in the order in
+    /// which they were first adopted, stale ones included.
+    pub(crate) fn replay(&mut self, block: Block) -> Result<Vec<BlockHash>, ChainError> {
+        let parent = block.header.prev_blockhash;
+        let height = self.known_block(&parent).ok_or(ChainError::WrongTip)?.height;
+        if self.block_hash(height) != Some(parent) {
             return Err(ChainError::WrongTip);
         }
-        self.connect(Arc::new(block));
-        Ok(())
+        let blocks = vec![Arc::new(block)];
+        let stale = self.adopt(&Branch { planned_at: self.tip(), first_height: height + 1, blocks })?;
+        self.mempool.drain();
+        Ok(stale)
     }
 
     /// Drops the bodies of the `stale` blocks and of all but the newest `keep`, which bounds later reorgs.

@@ -1,0 +1,114 @@
+//! A wallet that pays whatever a test asks for, in ordinary transactions through the mempool.
+//!
+//! It holds many coins and spends them in turn, so its unconfirmed chains stay far below the cluster limits,
+//! even when a reorg returns a few blocks of them. It saves nothing: the ledger says which coins it has.
+
+use std::collections::VecDeque;
+
+use bitcoin::opcodes::OP_TRUE;
+use bitcoin::opcodes::all::OP_DROP;
+use bitcoin::script::Builder;
+use bitcoin::{
+    Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness, absolute, transaction,
+};
+
+use crate::{Ledger, Rate, standard};
+
+const COINS: usize = 1024;
+const COIN_VALUE: Amount = Amount::from_int_btc(10_000);
+const MIN_CHANGE: Amount = Amount::from_sat(10_000);
+/// What the faucet bids above the market when it is given no rate.
+const PREMIUM_SAT_PER_KVB: u64 = 100;
+
+/// The faucet's coins. The server creates them in block 1, unless they are among the genesis outputs.
+pub fn endowment() -> Vec<TxOut> {
+    vec![TxOut { value: COIN_VALUE, script_pubkey: script().to_p2wsh() }; COINS]
+}
+
+/// Anyone can satisfy it; the tag only keeps the faucet's coins apart from others of that kind.
+fn script() -> ScriptBuf {
+    Builder::new().push_slice(b"faucet").push_opcode(OP_DROP).push_opcode(OP_TRUE).into_script()
+}
+
+/// The faucet's coins do not cover a payment, or all wait behind transactions that are not mined.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the faucet cannot fund this payment")]
+pub struct Dry;
+
+/// Builds payments from the [`endowment`].
+#[derive(Clone, Debug, Default)]
+pub struct Faucet {
+    /// The coins that have not had their turn. When they run out, the ledger is searched again.
+    unused: VecDeque<OutPoint>,
+}
+
+impl Faucet {
+    /// A transaction with `outputs`, in order, and then change. It pays `rate`, or just above the market.
+    /// Submit it before asking for the next.
+    pub fn pay(
+        &mut self,
+        ledger: &Ledger,
+        outputs: &[TxOut],
+        rate: Option<Rate>,
+    ) -> Result<Transaction, Dry> {
+        let market = ledger.market_rate().max(ledger.rules().min_relay_rate);
+        let rate =
+            rate.unwrap_or(Rate::from_sat_per_kvb(market.sat_per_kvb().saturating_add(PREMIUM_SAT_PER_KVB)));
+        let payment = self.fund(ledger, outputs, rate).or_else(|| {
+            self.unused = find_coins(ledger);
+            self.fund(ledger, outputs, rate)
+        });
+        payment.ok_or(Dry)
+    }
+
+    fn fund(&mut self, ledger: &Ledger, outputs: &[TxOut], rate: Rate) -> Option<Transaction> {
+        let owed = standard::total_value(outputs)?;
+        let change = TxOut { value: Amount::ZERO, script_pubkey: script().to_p2wsh() };
+        let mut tx = Transaction {
+            version: transaction::Version::TWO,
+            lock_time: absolute::LockTime::ZERO,
+            input: Vec::new(),
+            output: outputs.iter().cloned().chain([change]).collect(),
+        };
+        let mut funds = Amount::ZERO;
+        loop {
+            let previous_output = self.unused.pop_front()?;
+            let Some(coin) = ledger.spendable_coin(&previous_output) else { continue };
+            if is_held_up(ledger, &previous_output) {
+                continue;
+            }
+            funds = funds.checked_add(coin.output.value)?;
+            let witness = Witness::from_slice(&[script()]);
+            tx.input.push(TxIn { previous_output, sequence: Sequence::MAX, witness, ..TxIn::default() });
+            let left = funds.checked_sub(owed).and_then(|left| left.checked_sub(rate.fee(tx.vsize() as u64)));
+            if let Some(left) = left.filter(|left| *left >= MIN_CHANGE) {
+                tx.output.last_mut()?.value = left;
+                return Some(tx);
+            }
+        }
+    }
+}
+
+/// Whether a spend of this coin would wait behind a transaction below the market, or crowd a cluster.
+fn is_held_up(ledger: &Ledger, coin: &OutPoint) -> bool {
+    let (cluster, rules) = (ledger.mempool().cluster(coin.txid), ledger.rules());
+    cluster.len() > rules.max_cluster_transactions / 2
+        || cluster.iter().map(|entry| entry.vbytes).sum::<u64>() > rules.max_cluster_vbytes / 2
+        || cluster.iter().any(|entry| entry.rate() < ledger.market_rate())
+}
+
+/// The faucet's unspent coins, the mined ones first.
+pub(crate) fn find_coins(ledger: &Ledger) -> VecDeque<OutPoint> {
+    let ours = script().to_p2wsh();
+    let mined = ledger.coins().into_iter().map(|(outpoint, coin)| (outpoint, &coin.output));
+    let pending = ledger.mempool().entries().flat_map(|entry| {
+        (0..).zip(&entry.tx.output).map(|(vout, output)| (OutPoint::new(entry.txid, vout), output))
+    });
+    mined
+        .chain(pending)
+        .filter(|(outpoint, output)| {
+            output.script_pubkey == ours && ledger.mempool().spender(outpoint).is_none()
+        })
+        .map(|(outpoint, _)| outpoint)
+        .collect()
+}

@@ -1,0 +1,118 @@
+//! The calls that read the mempool and the price of leaving it.
+
+use bitcoin::{Amount, OutPoint, Txid};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::call::{Answer, Code, Failure, Params, btc_per_kvb};
+use crate::server::service::Service;
+use crate::{Entry, Ledger, Mempool};
+
+/// The furthest that Core estimates.
+const MAX_TARGET_BLOCKS: u32 = 1008;
+
+pub(super) async fn spenders(service: &Service, params: Params<'_>) -> Answer {
+    #[derive(Deserialize)]
+    struct Asked {
+        txid: Txid,
+        vout: u32,
+    }
+    let asked: Vec<Asked> = params.required(0)?;
+    if asked.is_empty() {
+        return Err(Code::InvalidParameter.saying("Invalid parameter, outputs are missing"));
+    }
+    let ledger = service.ledger().await;
+    let spender =
+        |asked: &Asked| Some(ledger.mempool().spender(&OutPoint::new(asked.txid, asked.vout))?.txid);
+    let spenders: Vec<Option<Txid>> = asked.iter().map(spender).collect();
+    drop(ledger);
+    let answers = asked.iter().zip(spenders).map(|(Asked { txid, vout }, spender)| match spender {
+        Some(spender) => json!({"txid": txid, "vout": vout, "spendingtxid": spender}),
+        None => json!({"txid": txid, "vout": vout}),
+    });
+    Ok(answers.collect())
+}
+
+pub(super) async fn entry(service: &Service, params: Params<'_>) -> Answer {
+    let ledger = service.ledger().await;
+    Ok(describe(ledger.mempool(), find(ledger.mempool(), params)?))
+}
+
+/// Basalt keeps no chunks, so each transaction is reported as one, parents first.
+pub(super) async fn cluster(service: &Service, params: Params<'_>) -> Answer {
+    let ledger = service.ledger().await;
+    let cluster = ledger.mempool().cluster(find(ledger.mempool(), params)?.txid);
+    let weight = |entry: &&Entry| entry.tx.weight().to_wu();
+    let chunk = |e: &&Entry| json!({"chunkfee": e.fee.to_btc(), "chunkweight": weight(e), "txs": [e.txid]});
+    Ok(json!({
+        "clusterweight": cluster.iter().map(weight).sum::<u64>(),
+        "txcount": cluster.len(),
+        "chunks": cluster.iter().map(chunk).collect::<Value>(),
+    }))
+}
+
+pub(super) async fn list(service: &Service, params: Params<'_>) -> Answer {
+    let verbose = params.verbose(0, false)?;
+    let ledger = service.ledger().await;
+    let mempool = ledger.mempool();
+    Ok(if verbose {
+        mempool.entries().map(|entry| (entry.txid.to_string(), describe(mempool, entry))).collect()
+    } else {
+        mempool.entries().map(|entry| json!(entry.txid)).collect()
+    })
+}
+
+pub(super) fn info(ledger: &Ledger) -> Value {
+    let (mempool, rules) = (ledger.mempool(), ledger.rules());
+    json!({
+        "loaded": true,
+        "size": mempool.entries().len(),
+        "bytes": mempool.vbytes(),
+        "total_fee": mempool.entries().map(|entry| entry.fee).sum::<Amount>().to_btc(),
+        "maxmempool": rules.max_mempool_vbytes,
+        "mempoolminfee": btc_per_kvb(rules.min_relay_rate),
+        "minrelaytxfee": btc_per_kvb(rules.min_relay_rate),
+        "incrementalrelayfee": btc_per_kvb(rules.incremental_rate),
+        "fullrbf": true,
+        "maxdatacarriersize": rules.max_op_return_bytes,
+        "limitclustercount": rules.max_cluster_transactions,
+        "limitclustersize": rules.max_cluster_vbytes,
+    })
+}
+
+pub(super) async fn estimate(service: &Service, params: Params<'_>) -> Answer {
+    let blocks = params.required(0)?;
+    if !(1..=MAX_TARGET_BLOCKS).contains(&blocks) {
+        let message = format!("Invalid conf_target, must be between 1 and {MAX_TARGET_BLOCKS}");
+        return Err(Code::InvalidParameter.saying(message));
+    }
+    Ok(json!({"feerate": btc_per_kvb(service.ledger().await.estimate_rate(blocks)), "blocks": blocks}))
+}
+
+fn find<'a>(mempool: &'a Mempool, params: Params<'_>) -> Result<&'a Entry, Failure> {
+    mempool.get(&params.required(0)?).ok_or_else(|| Code::NotFound.saying("Transaction not in mempool"))
+}
+
+fn describe(mempool: &Mempool, entry: &Entry) -> Value {
+    let (ancestors, descendants) = (mempool.with_ancestors(entry.txid), mempool.with_descendants(entry.txid));
+    let vbytes = |entries: &[&Entry]| entries.iter().map(|entry| entry.vbytes).sum::<u64>();
+    let fees = |entries: &[&Entry]| entries.iter().map(|entry| entry.fee).sum::<Amount>().to_btc();
+    json!({
+        "vsize": entry.vbytes,
+        "weight": entry.tx.weight().to_wu(),
+        "height": entry.height,
+        "descendantcount": descendants.len(),
+        "descendantsize": vbytes(&descendants),
+        "ancestorcount": ancestors.len(),
+        "ancestorsize": vbytes(&ancestors),
+        "wtxid": entry.wtxid,
+        "fees": {
+            "base": entry.fee.to_btc(),
+            "modified": entry.fee.to_btc(),
+            "ancestor": fees(&ancestors),
+            "descendant": fees(&descendants),
+        },
+        "depends": mempool.parents(&entry.tx),
+        "spentby": mempool.children(entry.txid),
+    })
+}

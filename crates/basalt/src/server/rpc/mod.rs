@@ -1,0 +1,113 @@
+//! JSON-RPC as Bitcoin Core frames it: both dialects, batches, and its HTTP statuses.
+
+mod blocks;
+mod call;
+mod mempool;
+mod transactions;
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde_json::{Value, json};
+
+pub(super) use self::blocks::rest_block;
+use self::call::{Answer, Code, Params};
+use super::service::Service;
+
+const MAX_BATCH_CALLS: usize = 10_000;
+const MAX_BATCH_REPLY_BYTES: usize = 256 << 20;
+
+pub(super) async fn serve(State(service): State<Arc<Service>>, body: Bytes) -> Response {
+    let reply = match serde_json::from_slice(&body) {
+        Ok(Value::Array(calls)) => return batch(&service, calls).await,
+        Ok(call) => reply_to(&service, call).await,
+        Err(_) => Some(legacy_reply(Value::Null, Err(Code::Parse.saying("Parse error")))),
+    };
+    reply
+        .map_or(StatusCode::NO_CONTENT.into_response(), |(status, body)| (status, Json(body)).into_response())
+}
+
+async fn batch(service: &Arc<Service>, calls: Vec<Value>) -> Response {
+    let too_large = || {
+        let (status, body) =
+            legacy_reply(Value::Null, Err(Code::InvalidRequest.saying("Batch is too large")));
+        (status, Json(body)).into_response()
+    };
+    if calls.len() > MAX_BATCH_CALLS {
+        return too_large();
+    }
+    let (mut replies, mut bytes) = (Vec::new(), 0);
+    for call in calls {
+        if let Some((_, reply)) = reply_to(service, call).await {
+            let reply = reply.to_string();
+            bytes += reply.len();
+            replies.push(reply);
+        }
+        if bytes > MAX_BATCH_REPLY_BYTES {
+            return too_large();
+        }
+    }
+    ([("content-type", "application/json")], format!("[{}]", replies.join(","))).into_response()
+}
+
+/// A 2.0 call without an id is a notification, and gets no reply.
+async fn reply_to(service: &Arc<Service>, call: Value) -> Option<(StatusCode, Value)> {
+    let answer = match (call["method"].as_str(), &call["params"]) {
+        (Some(method), Value::Array(params)) => dispatch(service, method, Params(params)).await,
+        (Some(method), Value::Null) => dispatch(service, method, Params(&[])).await,
+        (Some(_), _) => Err(Code::InvalidRequest.saying("Params must be an array")),
+        (None, _) => Err(Code::InvalidRequest.saying("Method must be a string")),
+    };
+    if call["jsonrpc"] != "2.0" {
+        return Some(legacy_reply(call["id"].clone(), answer));
+    }
+    let mut reply = json!({"jsonrpc": "2.0", "id": call.get("id")?});
+    match answer {
+        Ok(result) => reply["result"] = result,
+        Err(failure) => reply["error"] = failure.to_json(),
+    }
+    Some((StatusCode::OK, reply))
+}
+
+/// Before 2.0, a reply has both fields and an error shows in the HTTP status too.
+fn legacy_reply(id: Value, answer: Answer) -> (StatusCode, Value) {
+    let mut reply = json!({"result": null, "error": null, "id": id});
+    match answer {
+        Ok(result) => {
+            reply["result"] = result;
+            (StatusCode::OK, reply)
+        }
+        Err(failure) => {
+            reply["error"] = failure.to_json();
+            (failure.http_status(), reply)
+        }
+    }
+}
+
+async fn dispatch(service: &Arc<Service>, method: &str, params: Params<'_>) -> Answer {
+    match method {
+        "getblockchaininfo" => Ok(blocks::chain_info(&*service.ledger().await)),
+        "getblockcount" => Ok(json!(service.tip().height)),
+        "getbestblockhash" => Ok(json!(service.tip().hash)),
+        "getblockhash" => blocks::hash_at(service, params).await,
+        "getblockheader" => blocks::header(service, params).await,
+        "getblock" => blocks::block(service, params).await,
+        "waitfornewblock" => blocks::wait_for_new_block(service, params).await,
+        "waitforblockheight" => blocks::wait_for_height(service, params).await,
+        "sendrawtransaction" => transactions::send(service, params).await,
+        "testmempoolaccept" => transactions::test_accept(service, params).await,
+        "getrawtransaction" => transactions::get(service, params).await,
+        "gettxout" => transactions::output(service, params).await,
+        "gettxspendingprevout" => mempool::spenders(service, params).await,
+        "getmempoolentry" => mempool::entry(service, params).await,
+        "getmempoolcluster" => mempool::cluster(service, params).await,
+        "getrawmempool" => mempool::list(service, params).await,
+        "getmempoolinfo" => Ok(mempool::info(&*service.ledger().await)),
+        "estimatesmartfee" => mempool::estimate(service, params).await,
+        _ => Err(Code::MethodNotFound.saying("Method not found")),
+    }
+}

@@ -1,0 +1,232 @@
+//! The ledger, shared between callers. Its lock is never held while scripts run or the disk syncs.
+//!
+//! Whatever changes the ledger is a blocking method, run by [`Service::blocking`]. It therefore runs to its end
+//! even if the caller hangs up, and a block is never left saved but not adopted.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use axum::body::Bytes;
+use bitcoin::consensus::deserialize;
+use bitcoin::hashes::{Hash, sha256};
+use bitcoin::{BlockHash, Transaction, TxOut, Txid};
+use tokio::sync::{Mutex, RwLock, RwLockReadGuard, Semaphore, watch};
+
+use super::store::{EncodedBlock, Store};
+use super::{Config, Error};
+use crate::faucet::{self, Faucet};
+use crate::log::{self, Event};
+use crate::scripts::MAX_INLINE_INPUTS;
+use crate::{Branch, Ledger, Rate, Reject, genesis_block, standard};
+
+/// The ledger keeps this many blocks in memory, to undo them.
+const MAX_REORG_DEPTH: u32 = 100;
+/// This many blocks are kept encoded: the new ones, and those that reach the depth at which deposits count.
+const RECENT_BLOCKS: usize = 16;
+/// Each sweep that waits for the script threads occupies a blocking thread, and payouts need those too.
+const MAX_LARGE_CHECKS: usize = 64;
+
+/// The newest block.
+#[derive(Clone, Copy, serde::Serialize)]
+pub(super) struct Tip {
+    pub(super) hash: BlockHash,
+    pub(super) height: u32,
+}
+
+/// Its lock is held from planning a branch to adopting it, so the tip cannot move in between.
+struct Miner {
+    paused: bool,
+}
+
+pub(super) struct Service {
+    ledger: RwLock<Ledger>,
+    miner: Mutex<Miner>,
+    faucet: Mutex<Faucet>,
+    store: Store,
+    log: log::Writer,
+    /// Newest first.
+    recent: ArcSwap<Vec<EncodedBlock>>,
+    tip: watch::Sender<Tip>,
+    large_checks: Arc<Semaphore>,
+    credential: Option<sha256::Hash>,
+}
+
+impl Service {
+    pub(super) fn open(config: Config) -> Result<Self, Error> {
+        standard::total_value(&config.genesis_outputs).ok_or(Error::GenesisTooLarge)?;
+        let genesis = EncodedBlock::new(&genesis_block(&config.genesis_outputs));
+        let store = Store::open(&config.data_dir, genesis, config.market_rate)?;
+        let mut ledger = Ledger::new(config.rules, config.genesis_outputs);
+        ledger.set_market_rate(store.market_rate()?.unwrap_or(config.market_rate));
+        replay(&store, &mut ledger)?;
+
+        let tip = Tip { hash: ledger.tip(), height: ledger.height() };
+        let log = log::Writer::open(config.acceptance_log.as_deref())?;
+        log.note(Event::Started { height: tip.height, hash: tip.hash });
+        log.note(Event::MarketRate { sat_per_vb: ledger.market_rate() });
+        log.flush();
+        let needs_grant = tip.height == 0 && faucet::find_coins(&ledger).is_empty();
+        let grant = needs_grant.then(|| ledger.plan_grant(faucet::endowment()));
+        let service = Self {
+            ledger: RwLock::new(ledger),
+            miner: Mutex::new(Miner { paused: config.start_paused }),
+            faucet: Mutex::default(),
+            store,
+            log,
+            recent: ArcSwap::default(),
+            tip: watch::Sender::new(tip),
+            large_checks: Arc::new(Semaphore::new(MAX_LARGE_CHECKS)),
+            credential: (!config.credential.is_empty()).then(|| Hash::hash(config.credential.as_bytes())),
+        };
+        if let Some(grant) = grant {
+            service.save_and_adopt(&mut service.miner.blocking_lock(), &grant)?;
+        }
+        Ok(service)
+    }
+
+    /// Runs `work` on a thread that may block.
+    pub(super) async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let service = self.clone();
+        tokio::task::spawn_blocking(move || work(&service)).await.map_err(std::io::Error::from)?
+    }
+
+    /// Like [`Self::blocking`] for work that checks the scripts of `tx`. Only large transactions queue here.
+    pub(super) async fn checking<T: Send + 'static>(
+        self: &Arc<Self>,
+        tx: Transaction,
+        work: impl FnOnce(&Self, Transaction) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let large = tx.input.len() > MAX_INLINE_INPUTS;
+        let turn = if large { self.large_checks.clone().acquire_owned().await.ok() } else { None };
+        self.blocking(move |service| {
+            let _turn = turn;
+            Ok(work(service, tx))
+        })
+        .await
+    }
+
+    pub(super) async fn ledger(&self) -> RwLockReadGuard<'_, Ledger> {
+        self.ledger.read().await
+    }
+
+    pub(super) fn tip(&self) -> Tip {
+        *self.tip.borrow()
+    }
+
+    pub(super) fn watch_tip(&self) -> watch::Receiver<Tip> {
+        self.tip.subscribe()
+    }
+
+    /// Hashes are compared, so that the time this takes says nothing about the credential.
+    pub(super) fn is_credential(&self, offered: &str) -> bool {
+        self.credential == Some(Hash::hash(offered.as_bytes()))
+    }
+
+    /// A block's bytes. Every node asks for a new block at once, so a recent one costs no lock and no copy.
+    pub(super) async fn block(self: &Arc<Self>, hash: BlockHash) -> Result<Option<Bytes>, Error> {
+        let recent = self.recent.load().iter().find(|block| block.hash == hash).map(|b| b.bytes.clone());
+        match recent {
+            Some(bytes) => Ok(Some(bytes)),
+            None => self.blocking(move |service| Ok(service.store.block(&hash)?)).await,
+        }
+    }
+
+    pub(super) fn prepare(&self, tx: Transaction) -> Result<crate::Candidate, Reject> {
+        self.ledger.blocking_read().prepare(tx)
+    }
+
+    pub(super) fn admit(&self, candidate: crate::Candidate) -> Result<Txid, Reject> {
+        let event = Event::accepted(candidate.entry());
+        let verified = candidate.verify_scripts()?;
+        let mut ledger = self.ledger.blocking_write();
+        let txid = ledger.accept(verified)?;
+        self.log.note(event);
+        drop(ledger);
+        self.log.flush();
+        Ok(txid)
+    }
+
+    pub(super) fn pay(&self, outputs: &[TxOut], rate: Option<Rate>) -> Result<Txid, Error> {
+        let mut faucet = self.faucet.blocking_lock();
+        let tx = faucet.pay(&self.ledger.blocking_read(), outputs, rate)?;
+        Ok(self.admit(self.prepare(tx)?)?)
+    }
+
+    pub(super) fn set_market_rate(&self, rate: Rate) -> Result<(), Error> {
+        let _miner = self.miner.blocking_lock();
+        self.store.set_market_rate(rate)?;
+        self.ledger.blocking_write().set_market_rate(rate);
+        self.log.note(Event::MarketRate { sat_per_vb: rate });
+        self.log.flush();
+        Ok(())
+    }
+
+    pub(super) async fn set_paused(&self, paused: bool) {
+        self.miner.lock().await.paused = paused;
+    }
+
+    pub(super) fn mine_unless_paused(&self) -> Result<(), Error> {
+        let mut miner = self.miner.blocking_lock();
+        if miner.paused { Ok(()) } else { self.mine_one(&mut miner).map(drop) }
+    }
+
+    pub(super) fn mine(&self, blocks: u32) -> Result<Vec<BlockHash>, Error> {
+        (0..blocks).map(|_| self.mine_one(&mut self.miner.blocking_lock())).collect()
+    }
+
+    pub(super) fn reorg(&self, depth: u32) -> Result<Vec<BlockHash>, Error> {
+        let mut miner = self.miner.blocking_lock();
+        let branch = self.ledger.blocking_read().plan_reorg(depth, unix_time())?;
+        self.save_and_adopt(&mut miner, &branch)?;
+        Ok(branch.blocks().map(|(_, block)| block.block_hash()).collect())
+    }
+
+    fn mine_one(&self, miner: &mut Miner) -> Result<BlockHash, Error> {
+        let branch = self.ledger.blocking_read().plan_block(unix_time());
+        self.save_and_adopt(miner, &branch)?;
+        Ok(self.tip().hash)
+    }
+
+    /// The order matters: nobody can learn of a block before it is synced, or before it can be fetched.
+    fn save_and_adopt(&self, _: &mut Miner, branch: &Branch) -> Result<(), Error> {
+        let encoded: Vec<EncodedBlock> = branch.blocks().map(|(_, block)| EncodedBlock::new(block)).collect();
+        self.store.append(&encoded)?;
+        let older = self.recent.load_full();
+        self.recent
+            .store(Arc::new(encoded.iter().rev().chain(&*older).take(RECENT_BLOCKS).cloned().collect()));
+
+        let mut ledger = self.ledger.blocking_write();
+        let old_height = ledger.height();
+        let stale = ledger.adopt(branch)?;
+        ledger.forget_bodies(MAX_REORG_DEPTH, &stale);
+        for (height, hash) in (0..=old_height).rev().zip(stale) {
+            self.log.note(Event::Disconnected { height, hash });
+        }
+        for (height, block) in branch.blocks() {
+            self.log.note(Event::Connected { height, hash: block.block_hash() });
+        }
+        self.tip.send_replace(Tip { hash: ledger.tip(), height: ledger.height() });
+        drop(ledger);
+        self.log.flush();
+        Ok(())
+    }
+}
+
+fn replay(store: &Store, ledger: &mut Ledger) -> Result<(), Error> {
+    let mut hashes = store.hashes()?.into_iter();
+    if hashes.next() != Some(ledger.tip()) {
+        return Err(Error::OtherGenesis);
+    }
+    for hash in hashes {
+        let stale = ledger.replay(deserialize(&store.block(&hash)?.unwrap_or_default())?)?;
+        ledger.forget_bodies(MAX_REORG_DEPTH, &stale);
+    }
+    Ok(())
+}
+
+fn unix_time() -> u32 {
+    u32::try_from(log::now_ms() / 1000).unwrap_or(u32::MAX)
+}

@@ -1,0 +1,89 @@
+//! What survives a crash: every block in the order of adoption, stale ones included, and the market rate.
+//!
+//! The coins and the best chain follow from that order, so they are rebuilt at each start and can never
+//! disagree with the blocks.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use axum::body::Bytes;
+use bitcoin::BlockHash;
+use bitcoin::hashes::Hash;
+use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
+
+use crate::Rate;
+
+const BLOCKS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("blocks");
+const ORDER: TableDefinition<u64, [u8; 32]> = TableDefinition::new("order");
+const MARKET_RATE: TableDefinition<(), u64> = TableDefinition::new("market_rate");
+const CACHE_BYTES: usize = 64 << 20;
+
+/// A block in Bitcoin's serialization. Clones share the bytes.
+#[derive(Clone)]
+pub(super) struct EncodedBlock {
+    pub(super) hash: BlockHash,
+    pub(super) bytes: Bytes,
+}
+
+impl EncodedBlock {
+    pub(super) fn new(block: &bitcoin::Block) -> Self {
+        Self { hash: block.block_hash(), bytes: bitcoin::consensus::serialize(block).into() }
+    }
+}
+
+/// Every write is atomic, and synced before it returns.
+pub(super) struct Store(Database);
+
+impl Store {
+    /// Opens the store in `dir`, or creates it with `genesis` and `market_rate`.
+    pub(super) fn open(dir: &Path, genesis: EncodedBlock, market_rate: Rate) -> Result<Self, redb::Error> {
+        let path = dir.join("blocks.redb");
+        if !path.try_exists()? {
+            // Built under another name, so that a crash cannot leave a store that is half made.
+            fs::create_dir_all(dir)?;
+            let draft = path.with_extension("new");
+            File::create(&draft)?;
+            let store = Self(Database::create(&draft)?);
+            store.append(&[genesis])?;
+            store.set_market_rate(market_rate)?;
+            drop(store);
+            fs::rename(draft, &path)?;
+            File::open(dir)?.sync_all()?;
+        }
+        Ok(Self(Database::builder().set_cache_size(CACHE_BYTES).open(path)?))
+    }
+
+    pub(super) fn append(&self, blocks: &[EncodedBlock]) -> Result<(), redb::Error> {
+        let write = self.0.begin_write()?;
+        {
+            let (mut bodies, mut order) = (write.open_table(BLOCKS)?, write.open_table(ORDER)?);
+            for block in blocks {
+                bodies.insert(block.hash.to_byte_array(), &*block.bytes)?;
+                order.insert(order.len()?, block.hash.to_byte_array())?;
+            }
+        }
+        Ok(write.commit()?)
+    }
+
+    /// The hash of every block, in the order of adoption.
+    pub(super) fn hashes(&self) -> Result<Vec<BlockHash>, redb::Error> {
+        let order = self.0.begin_read()?.open_table(ORDER)?;
+        order.iter()?.map(|row| Ok(BlockHash::from_byte_array(row?.1.value()))).collect()
+    }
+
+    pub(super) fn block(&self, hash: &BlockHash) -> Result<Option<Bytes>, redb::Error> {
+        let body = self.0.begin_read()?.open_table(BLOCKS)?.get(hash.to_byte_array())?;
+        Ok(body.map(|body| Bytes::copy_from_slice(body.value())))
+    }
+
+    pub(super) fn market_rate(&self) -> Result<Option<Rate>, redb::Error> {
+        let rate = self.0.begin_read()?.open_table(MARKET_RATE)?.get(())?;
+        Ok(rate.map(|rate| Rate::from_sat_per_kvb(rate.value())))
+    }
+
+    pub(super) fn set_market_rate(&self, rate: Rate) -> Result<(), redb::Error> {
+        let write = self.0.begin_write()?;
+        write.open_table(MARKET_RATE)?.insert((), rate.sat_per_kvb())?;
+        Ok(write.commit()?)
+    }
+}

@@ -1,0 +1,26 @@
+//! `larkspur basalt`: runs the simulated Bitcoin as a process of its own.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use basalt::server::{Config, Server};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The server's settings, in TOML (see docs/basalt.md).
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[tokio::main]
+pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
+    let reading = || format!("reading {}", args.config.display());
+    let text = std::fs::read_to_string(&args.config).with_context(reading)?;
+    let config: Config = toml::from_str(&text).with_context(reading)?;
+    let server = Server::bind(config).await.context("starting Basalt")?;
+    println!("Basalt is listening on {}", server.address());
+    server.serve().await?;
+    Ok(ExitCode::SUCCESS)
+}
