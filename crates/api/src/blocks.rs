@@ -1,0 +1,75 @@
+//! Larkspur's blocks, as far as a reader needs them.
+
+use chain::{BlockHash, BlockId, Height, Millis, RequestId, Slot};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use vault::{BasaltHeight, Key};
+
+/// Names a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockRef {
+    /// Genesis is 0.
+    pub height: Height,
+    /// The hash of its header.
+    pub hash: BlockHash,
+}
+
+/// A block of the best chain: its header, and the ids of its requests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockSummary {
+    /// Genesis is 0.
+    pub height: Height,
+    /// The hash of its header.
+    pub hash: BlockHash,
+    /// The block before it.
+    pub parent: BlockHash,
+    /// The second of chain time in which it was won.
+    pub slot: Slot,
+    /// When that slot began.
+    pub time_ms: Millis,
+    /// The rig that won it.
+    pub rig: u32,
+    /// The key that it counts for in the election.
+    pub producer: Key,
+    /// The buried Basalt height that it records.
+    pub basalt_height: BasaltHeight,
+    /// How many withdrawals the chain records up to and including it.
+    pub withdrawals: u64,
+    /// Its requests, in order.
+    pub requests: Vec<Recorded>,
+    /// Whether it can never be undone.
+    pub sealed: bool,
+}
+
+/// A request in a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Recorded {
+    /// Its id.
+    pub id: RequestId,
+    /// What it asks for.
+    pub kind: RequestKind,
+}
+
+/// What a request asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestKind {
+    /// To pay another Larkspur account.
+    Transfer,
+    /// To be paid on Basalt.
+    Withdraw,
+    /// To make a key eligible for the committee.
+    Advertise,
+}
+
+impl From<BlockId> for BlockRef {
+    fn from(BlockId { height, hash }: BlockId) -> Self {
+        Self { height, hash }
+    }
+}
+
+impl From<BlockRef> for BlockId {
+    fn from(BlockRef { height, hash }: BlockRef) -> Self {
+        Self { height, hash }
+    }
+}

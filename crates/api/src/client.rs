@@ -1,0 +1,290 @@
+//! A typed client: one method for each route. It never retries, since only the caller knows where else to ask.
+
+use std::time::Duration;
+
+use chain::{BlockHash, Genesis, Height, RequestId, Seq};
+use reqwest::{RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+use vault::{Epoch, Key};
+
+use crate::{
+    Account, BlockRef, BlockSummary, Coin, Committee, Cursor, DepositAddress, Election, Encoded, Error,
+    ErrorCode, Event, Fault, Lookup, Outcome, Page, PageQuery, Quote, QuoteQuery, RequestStatus, Signers,
+    Status, StatusQuery, Submitted, VaultSummary,
+};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+const MAX_EVENT_BYTES: usize = 1 << 20;
+
+/// Talks to one node. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    url: String,
+    timeout: Duration,
+}
+
+/// Why a call gave no result.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The node said no.
+    #[error(transparent)]
+    Api(#[from] Error),
+    /// The node did not answer. It may or may not have acted on the call.
+    #[error("no answer from the node")]
+    Unreachable(#[from] reqwest::Error),
+    /// Whatever answered does not speak this API.
+    #[error("the answer cannot be read: {0}")]
+    Garbled(String),
+}
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+impl ClientError {
+    /// Whether the very same call may succeed later, or at another node.
+    pub fn is_retryable(&self) -> bool {
+        !matches!(self, Self::Api(Error { retryable: false, .. }))
+    }
+
+    /// The node's code, if it answered.
+    pub fn code(&self) -> Option<ErrorCode> {
+        if let Self::Api(error) = self { Some(error.code) } else { None }
+    }
+}
+
+impl Client {
+    /// A client for the node at `url`, such as `http://127.0.0.1:7700`.
+    pub fn new(url: impl Into<String>) -> Self {
+        let url = url.into().trim_end_matches('/').to_owned();
+        let http =
+            reqwest::Client::builder().no_proxy().build().expect("a client without TLS has nothing to fail");
+        Self { http, url, timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// The same client, giving up on each call after `timeout` rather than ten seconds.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Where the node is.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Where the node stands. It answers even when it is not ready.
+    pub async fn status(&self) -> Result<Status> {
+        json(self.get("status")).await
+    }
+
+    /// The status, as soon as the tip is not `tip`, or after `wait`.
+    pub async fn status_after(&self, tip: BlockHash, wait: Duration) -> Result<Status> {
+        let query = StatusQuery { after_tip: Some(tip), wait: u64::try_from(wait.as_millis()).ok() };
+        json(self.get("status").query(&query).timeout(self.timeout.saturating_add(wait))).await
+    }
+
+    /// The network's genesis.
+    pub async fn genesis(&self) -> Result<Genesis> {
+        json(self.get("genesis")).await
+    }
+
+    /// Submits a signed request. Submitting it again is harmless.
+    pub async fn submit(&self, request: &chain::Request) -> Result<Submitted> {
+        json(self.post("requests").json(request)).await
+    }
+
+    /// Submits up to [`MAX_PAGE`](crate::MAX_PAGE) requests in order, and says what became of each.
+    pub async fn submit_batch(&self, requests: &[chain::Request]) -> Result<Vec<Outcome>> {
+        json(self.post("requests/batch").json(requests)).await
+    }
+
+    /// Hands the node a block, as a peer would.
+    pub async fn submit_block(&self, block: &chain::Block) -> Result<BlockRef> {
+        json(self.post("blocks").json(&Encoded::of(block))).await
+    }
+
+    /// Where a request is, if the node knows it.
+    pub async fn request(&self, id: RequestId) -> Result<Option<RequestStatus>> {
+        optional(json(self.get(&format!("requests/{id}"))).await)
+    }
+
+    /// Where up to [`MAX_PAGE`](crate::MAX_PAGE) requests are, in the order asked.
+    pub async fn requests(&self, ids: Vec<RequestId>) -> Result<Vec<Option<RequestStatus>>> {
+        json(self.post("requests/lookup").json(&Lookup { ids })).await
+    }
+
+    /// The withdrawal at one place in the queue, if the queue is that long.
+    pub async fn withdrawal(&self, seq: Seq) -> Result<Option<RequestStatus>> {
+        optional(json(self.get(&format!("withdrawals/{}", seq.0))).await)
+    }
+
+    /// The queue, by `seq`.
+    pub async fn withdrawals(&self, page: PageQuery) -> Result<Page<RequestStatus>> {
+        json(self.get("withdrawals").query(&page)).await
+    }
+
+    /// An account's balance and nonce.
+    pub async fn account(&self, key: Key) -> Result<Account> {
+        json(self.get(&format!("accounts/{key}"))).await
+    }
+
+    /// How to deposit to an account.
+    pub async fn deposit_address(&self, key: Key) -> Result<DepositAddress> {
+        json(self.get(&format!("accounts/{key}/deposit-address"))).await
+    }
+
+    /// What a withdrawal costs, and how long it should take.
+    pub async fn quote(&self, query: &QuoteQuery) -> Result<Quote> {
+        json(self.get("quote").query(query)).await
+    }
+
+    /// The best chain, by height. It starts at 1, since genesis is no block.
+    pub async fn blocks(&self, page: PageQuery) -> Result<Page<BlockSummary>> {
+        json(self.get("blocks").query(&page)).await
+    }
+
+    /// The block of the best chain at `height`, if the chain is that long.
+    pub async fn block(&self, height: Height) -> Result<Option<BlockSummary>> {
+        let page = self.blocks(PageQuery { from: Some(height.0), limit: Some(1) }).await?;
+        Ok(page.items.into_iter().find(|block| block.height == height))
+    }
+
+    /// The best chain's whole blocks, by height.
+    pub async fn raw_blocks(&self, page: PageQuery) -> Result<Page<chain::Block>> {
+        decoded(json(self.get("blocks/raw").query(&page)).await?)
+    }
+
+    /// The seals that changed the office, then the newest: all that it takes to check the sealed block.
+    pub async fn raw_seals(&self, page: PageQuery) -> Result<Page<chain::Seal>> {
+        decoded(json(self.get("seals/raw").query(&page)).await?)
+    }
+
+    /// Every committee that took office, oldest first.
+    pub async fn committees(&self) -> Result<Vec<Committee>> {
+        let (mut committees, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let page: Page<Committee> =
+                json(self.get("committees").query(&PageQuery::starting_at(from))).await?;
+            next = page.next.filter(|next| *next > from);
+            committees.extend(page.items);
+        }
+        Ok(committees)
+    }
+
+    /// The election under way.
+    pub async fn election(&self) -> Result<Election> {
+        json(self.get("election")).await
+    }
+
+    /// Each layer's live weight against its threshold.
+    pub async fn signers(&self) -> Result<Signers> {
+        json(self.get("signers")).await
+    }
+
+    /// The books.
+    pub async fn vault(&self) -> Result<VaultSummary> {
+        json(self.get("vault")).await
+    }
+
+    /// The coins at one epoch's address.
+    pub async fn coins(&self, epoch: Epoch, page: PageQuery) -> Result<Page<Coin>> {
+        json(self.get(&format!("vault/{}/coins", epoch.0)).query(&page)).await
+    }
+
+    /// Follows the queue from `cursor`, or from now.
+    pub async fn events(&self, cursor: Option<Cursor>) -> Result<EventStream> {
+        let query = cursor.map(|cursor| [("cursor", cursor.to_string())]);
+        let response = send(self.http.get(format!("{}/v1/events", self.url)).query(&query)).await?;
+        Ok(EventStream { response, unread: Vec::new(), cursor })
+    }
+
+    /// Injects a fault into a node that was started with `testing = true`.
+    pub async fn inject(&self, fault: &Fault) -> Result<()> {
+        let call = self.http.post(format!("{}/test/fault", self.url)).timeout(self.timeout);
+        send(call.json(fault)).await.map(drop)
+    }
+
+    fn get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}/v1/{path}", self.url)).timeout(self.timeout)
+    }
+
+    fn post(&self, path: &str) -> RequestBuilder {
+        self.http.post(format!("{}/v1/{path}", self.url)).timeout(self.timeout)
+    }
+}
+
+/// An open event stream.
+#[derive(Debug)]
+pub struct EventStream {
+    response: Response,
+    unread: Vec<u8>,
+    cursor: Option<Cursor>,
+}
+
+impl EventStream {
+    /// The next event, or `None` when the node ends the stream.
+    pub async fn next(&mut self) -> Result<Option<Event>> {
+        loop {
+            while let Some(end) = self.unread.windows(2).position(|pair| pair == b"\n\n") {
+                let message: Vec<u8> = self.unread.drain(..end + 2).collect();
+                let message = String::from_utf8_lossy(&message);
+                let field = |name| message.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+                if let Some(data) = field("data:") {
+                    let event = serde_json::from_str(data).map_err(garbled)?;
+                    self.cursor = field("id:").and_then(|id| id.parse().ok()).or(self.cursor);
+                    return Ok(Some(event));
+                }
+            }
+            if self.unread.len() > MAX_EVENT_BYTES {
+                return Err(garbled("an event is too long"));
+            }
+            let Some(chunk) = self.response.chunk().await? else { return Ok(None) };
+            self.unread.extend_from_slice(&chunk);
+        }
+    }
+
+    /// Where to resume, at this node or any other, so as to miss and repeat nothing.
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.cursor
+    }
+}
+
+async fn send(call: RequestBuilder) -> Result<Response> {
+    let response = call.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    Err(serde_json::from_slice(&body(response).await?).map_or_else(|_| garbled(status), ClientError::Api))
+}
+
+async fn body(mut response: Response) -> Result<Vec<u8>> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        body.extend_from_slice(&chunk);
+        if body.len() > MAX_ANSWER_BYTES {
+            return Err(garbled("it is too long"));
+        }
+    }
+    Ok(body)
+}
+
+async fn json<T: DeserializeOwned>(call: RequestBuilder) -> Result<T> {
+    serde_json::from_slice(&body(send(call).await?).await?).map_err(garbled)
+}
+
+fn optional<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn decoded<T: borsh::BorshDeserialize>(page: Page<Encoded>) -> Result<Page<T>> {
+    let items = page.items.iter().map(|item| item.decode().map_err(garbled)).collect::<Result<_>>()?;
+    Ok(Page { items, next: page.next })
+}
+
+fn garbled(why: impl ToString) -> ClientError {
+    ClientError::Garbled(why.to_string())
+}

@@ -1,0 +1,31 @@
+//! What a lab can do to a node that was started with `testing = true`. Other nodes have no such route.
+
+use serde::{Deserialize, Serialize};
+use vault::Key;
+
+/// The body of `POST /test/fault`. A node forgets its faults when it restarts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case")]
+pub enum Fault {
+    /// Lose touch with exactly these peers. An empty list heals.
+    Partition {
+        /// Each as its [`Status::node`](crate::Status::node).
+        blocked: Vec<String>,
+    },
+    /// Change a rig's hashrate, its target or both.
+    Steer {
+        /// Its index in genesis.
+        rig: u32,
+        /// In the units of its ceiling.
+        hashrate: Option<u64>,
+        /// An advertised key.
+        target: Option<Key>,
+    },
+    /// Put the wall clock ahead of the machine's, or behind.
+    SkewClock {
+        /// Negative is behind.
+        millis: i64,
+    },
+    /// Turn hostile: sign anything, and try to steal and to stall.
+    Compromise,
+}

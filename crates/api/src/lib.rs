@@ -1,0 +1,34 @@
+//! A node's HTTP API as its users see it: the JSON on the wire, and a [`Client`] that speaks it.
+//!
+//! Amounts are whole satoshis. Keys, hashes and scripts are hex. A field that ends in `_ms` is Unix time in
+//! milliseconds, and one that ends in `_seconds` is a wall-clock duration. `docs/api.md` is the guide.
+
+mod blocks;
+mod client;
+mod encoded;
+mod error;
+mod events;
+mod faults;
+mod money;
+mod paging;
+mod requests;
+pub mod schema;
+mod signers;
+mod status;
+
+pub use blocks::{BlockRef, BlockSummary, Recorded, RequestKind};
+pub use client::{Client, ClientError, EventStream};
+pub use encoded::Encoded;
+pub use error::{Error, ErrorCode};
+pub use events::{Cursor, Event};
+pub use faults::Fault;
+pub use money::{
+    Account, AddressRole, Balance, Coin, DepositAddress, Quote, QuoteQuery, VaultAddress, VaultSummary,
+};
+pub use paging::{MAX_PAGE, Page, PageQuery};
+pub use requests::{Lookup, Outcome, Payment, RequestStatus, State, Submitted, WithdrawalStatus};
+pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
+pub use status::{Alarm, Counts, Delay, DelayCause, Sample, Standing, Status, StatusQuery};
+
+/// Addresses are written as on Bitcoin's regtest, so that no wallet sends real coins to one.
+pub const NETWORK: bitcoin::Network = bitcoin::Network::Regtest;

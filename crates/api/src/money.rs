@@ -1,0 +1,144 @@
+//! Balances, prices, and the vault's books.
+
+use bitcoin::{OutPoint, ScriptBuf};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use vault::{BasaltHeight, Epoch, Key, Sats};
+
+use crate::Delay;
+
+/// An account. One that was never used has nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    /// The key that owns it.
+    pub key: Key,
+    /// At the tip, where a reorg can still change it.
+    pub latest: Balance,
+    /// At the sealed block.
+    pub saved: Balance,
+    /// The nonce for a new request, past those that wait in this node's pool.
+    pub next_nonce: u64,
+}
+
+/// An account at one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Balance {
+    /// What it holds.
+    pub balance: Sats,
+    /// How many of its requests are recorded.
+    pub nonce: u64,
+}
+
+/// The withdrawal to price.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct QuoteQuery {
+    /// What the recipient is to get, in satoshis.
+    #[param(value_type = u64)]
+    pub amount: Sats,
+    /// The recipient's address. With it, the quote fails if the withdrawal would be refused for its recipient.
+    pub address: Option<String>,
+}
+
+/// What a withdrawal costs, and how long it should take. The fee is fixed by genesis, so a quote never expires.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Quote {
+    /// What the recipient gets.
+    pub amount: Sats,
+    /// The exact fee.
+    pub fee: Sats,
+    /// What leaves the account.
+    pub total: Sats,
+    /// The least that can be withdrawn to this recipient, or to any if none was named.
+    pub minimum: Sats,
+    /// The recipient's output script, which is what a request names.
+    pub script: Option<ScriptBuf>,
+    /// How many unpaid withdrawals would be ahead of it.
+    pub ahead: u64,
+    /// The mean time until it is mined; null while payments are held up.
+    pub expected_seconds: Option<f64>,
+    /// Why payments are late, if they are.
+    pub delay: Option<Delay>,
+}
+
+/// How to deposit: one Basalt transaction that pays `script`, with `memo` as the very next output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DepositAddress {
+    /// The account that is credited.
+    pub account: Key,
+    /// The epoch at whose address the mined baton stands. Ask again before every deposit.
+    pub epoch: Epoch,
+    /// The address to pay.
+    pub address: String,
+    /// The same, as an output script.
+    pub script: ScriptBuf,
+    /// The script of the `OP_RETURN` output that names the account. Without it, the payment is a gift to the reserve.
+    pub memo: ScriptBuf,
+    /// What is taken from the deposit.
+    pub fee: Sats,
+    /// How deep on Basalt it must be before it is credited.
+    pub confirmations: u32,
+}
+
+/// The books, as of Basalt's best chain and Larkspur's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VaultSummary {
+    /// The value of the mined coins at all the vault's addresses.
+    pub holdings: Sats,
+    /// Balances, unpaid withdrawals, and deposits that are yet to be credited.
+    pub owed: Sats,
+    /// What the vault holds beyond that. It pays Basalt's fees.
+    pub reserve: Sats,
+    /// How many deposits Basalt's best chain has earned a credit for, buried or not.
+    pub deposits: u64,
+    /// How many of them Larkspur's best chain has credited.
+    pub deposits_credited: u64,
+    /// The mined baton.
+    pub baton: OutPoint,
+    /// How many payouts wait in Basalt's mempool.
+    pub pending_payouts: usize,
+    /// Every address that holds a coin or is in office, oldest first.
+    pub addresses: Vec<VaultAddress>,
+}
+
+/// One epoch's address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VaultAddress {
+    /// Whose it is.
+    pub epoch: Epoch,
+    /// What it is for now.
+    pub role: AddressRole,
+    /// The address.
+    pub address: String,
+    /// The same, as an output script.
+    pub script: ScriptBuf,
+    /// How many mined coins it holds.
+    pub coins: usize,
+    /// Their value.
+    pub value: Sats,
+    /// How many of them are worth more than it costs to sweep them.
+    pub coins_worth_sweeping: usize,
+    /// The Basalt height from which the emergency thresholds can spend them.
+    pub deadline: BasaltHeight,
+}
+
+/// What an address is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AddressRole {
+    /// The baton has left it, and its coins are being swept.
+    Retired,
+    /// The mined baton stands here, and deposits go here.
+    Current,
+    /// Its signers are in office, but the handover is not mined yet. Do not deposit here.
+    Incoming,
+}
+
+/// One of the vault's mined outputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Coin {
+    /// As `txid:vout`.
+    pub outpoint: OutPoint,
+    /// Its value.
+    pub value: Sats,
+}

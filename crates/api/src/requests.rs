@@ -1,0 +1,100 @@
+//! Where a request is, and when a withdrawal will arrive.
+
+use bitcoin::{ScriptBuf, Txid};
+use chain::{Height, RequestId, Seq};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use vault::{BasaltHeight, Key, Sats};
+
+use crate::{Delay, Error};
+
+/// How far a request has come. Only withdrawals go beyond `saved`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// In the node's pool, waiting for a block. Keep the signed request: a pool is not durable.
+    Submitted,
+    /// In a block that a reorg may still undo. If one does, the request is recorded again.
+    Recorded,
+    /// At depth 12 and sealed. From here on a withdrawal is paid exactly once.
+    Saved,
+    /// In a payout that Basalt has accepted. A longer payout may replace it, under another transaction id.
+    Pending,
+    /// In a payout that Basalt has mined.
+    Paid,
+}
+
+/// The node has taken a request. Sending it again, here or elsewhere, changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Submitted {
+    /// The id to follow it by.
+    pub id: RequestId,
+}
+
+/// What became of one request of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The node has taken it.
+    Submitted(Submitted),
+    /// It has not.
+    Refused(Error),
+}
+
+/// Several requests to look up at once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Lookup {
+    /// At most 1,000.
+    pub ids: Vec<RequestId>,
+}
+
+/// Where a request is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RequestStatus {
+    /// Its id.
+    pub id: RequestId,
+    /// How far it has come.
+    pub state: State,
+    /// The block that records it.
+    pub height: Option<Height>,
+    /// That block and those above it; 0 while it is only submitted.
+    pub depth: u64,
+    /// For a withdrawal, once it is recorded.
+    pub withdrawal: Option<WithdrawalStatus>,
+}
+
+/// A recorded withdrawal.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WithdrawalStatus {
+    /// Its place in the order of all withdrawals, from 0. A reorg can change it until it is saved.
+    pub seq: Seq,
+    /// Who asked.
+    pub account: Key,
+    /// The recipient's output script.
+    pub script: ScriptBuf,
+    /// The same, as an address.
+    pub address: Option<String>,
+    /// What the recipient gets, exactly.
+    pub amount: Sats,
+    /// How many unpaid withdrawals are ahead of it; null once it is paid.
+    pub ahead: Option<u64>,
+    /// The output that pays it, once it is pending or paid.
+    pub payment: Option<Payment>,
+    /// The mean time until it is mined; null once it is paid, and while payments are held up.
+    pub expected_seconds: Option<f64>,
+    /// Why it is late, if it is.
+    pub delay: Option<Delay>,
+}
+
+/// The Basalt output that pays a withdrawal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Payment {
+    /// The payout.
+    pub txid: Txid,
+    /// The output's index in it.
+    pub vout: u32,
+    /// The Basalt block that holds it, once it is mined.
+    pub basalt_height: Option<BasaltHeight>,
+    /// That block and those above it; 0 while it is pending.
+    pub confirmations: u32,
+}

@@ -1,0 +1,77 @@
+//! Describes [`chain::Request`] for the OpenAPI document. A test holds the two to the same JSON.
+
+use bitcoin::ScriptBuf;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use vault::{Key, Sats, Signature};
+
+/// Something that an account asks for. `docs/api.md` says how to compute its id and sign it.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignedRequest {
+    /// Who asks: an x-only public key.
+    pub account: Key,
+    /// How many of the account's requests come before this one.
+    pub nonce: u64,
+    /// What is asked.
+    pub action: Action,
+    /// BIP 340, over the genesis hash and the request's id.
+    pub signature: Signature,
+}
+
+/// What a request does.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Moves money to another Larkspur account.
+    Transfer {
+        /// The recipient.
+        to: Key,
+        /// What it gets.
+        amount: Sats,
+    },
+    /// Joins the queue of payments on Basalt. The fee comes on top.
+    Withdraw {
+        /// The recipient's output script.
+        script: ScriptBuf,
+        /// Exactly what it gets.
+        amount: Sats,
+    },
+    /// Makes the account's key eligible for the committee.
+    Advertise {
+        /// A key that gives way to this one.
+        replaces: Option<Replaced>,
+    },
+}
+
+/// An advertised key's consent to being replaced.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Replaced {
+    /// The old key.
+    pub key: Key,
+    /// Its signature over the genesis hash and the new key.
+    pub signature: Signature,
+}
+
+#[cfg(test)]
+mod tests {
+    use chain::{GenesisHash, Request};
+    use serde_json::{from_value, to_value};
+    use vault::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn the_documented_request_is_the_one_that_the_chain_reads() {
+        let (network, secret) = (GenesisHash([7; 32]), SecretKey::from_seed(b"account"));
+        for request in [
+            Request::transfer(network, &secret, 0, secret.key(), Sats(1)),
+            Request::withdraw(network, &secret, 1, ScriptBuf::from_bytes(vec![0x51]), Sats(2)),
+            Request::advertise(network, &secret, 2, Some(&SecretKey::from_seed(b"old"))),
+        ] {
+            let json = to_value(request).unwrap();
+            let documented: SignedRequest = from_value(json.clone()).unwrap();
+
+            assert_eq!(to_value(documented).unwrap(), json);
+        }
+    }
+}

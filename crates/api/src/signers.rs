@@ -1,0 +1,94 @@
+//! Who signs: the committees so far, the election under way, and who is online.
+
+use bitcoin::ScriptBuf;
+use chain::Height;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use vault::{BasaltHeight, Epoch, Key, Weight};
+
+/// A committee that took office in a seal. It is final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Committee {
+    /// Its epoch. An epoch whose committee never took office is missing from the list.
+    pub epoch: Epoch,
+    /// Its vault's output script.
+    pub script: ScriptBuf,
+    /// Heaviest first.
+    pub members: Vec<Candidate>,
+    /// The Basalt height from which the emergency thresholds apply to its coins.
+    pub deadline: BasaltHeight,
+    /// Basalt's height when it took office, according to the seal.
+    pub in_office_basalt_height: BasaltHeight,
+}
+
+/// A producer's key, and the blocks that count for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Candidate {
+    /// The key.
+    pub key: Key,
+    /// Its blocks.
+    pub weight: Weight,
+}
+
+/// The election under way at the tip. Nothing here is final, so it names no address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Election {
+    /// The epoch whose committee is being elected.
+    pub epoch: Epoch,
+    /// The last block that counts.
+    pub closes_at: Height,
+    /// How many blocks have been counted.
+    pub blocks_counted: u64,
+    /// How many will be.
+    pub epoch_blocks: u64,
+    /// How many keys win a seat.
+    pub seats: usize,
+    /// The leading keys, heaviest first: those that would win, and the next few.
+    pub leaders: Vec<Candidate>,
+}
+
+/// Who can sign for the address in office, as far as this node hears.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Signers {
+    /// The epoch in office.
+    pub epoch: Epoch,
+    /// The Basalt height from which the emergency thresholds apply.
+    pub deadline: BasaltHeight,
+    /// Whether Basalt has reached it.
+    pub emergency: bool,
+    /// Whether this node would hear from every signer that is up. If not, `live` is only a lower bound:
+    /// ask one of the federation's hosts.
+    pub hears_all: bool,
+    /// The federation. Each device weighs 1.
+    pub devices: Layer,
+    /// The committee.
+    pub members: Layer,
+    /// How few members make a majority of the weight.
+    pub fewest_members: usize,
+}
+
+/// One of the two layers that every spend needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Layer {
+    /// The weight heard from lately.
+    pub live: Weight,
+    /// The least weight that can sign.
+    pub needed: Weight,
+    /// The least weight that can sign after the deadline.
+    pub needed_in_emergency: Weight,
+    /// All its weight.
+    pub total: Weight,
+    /// In the order of the script.
+    pub signers: Vec<Signer>,
+}
+
+/// A device or a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Signer {
+    /// Its key.
+    pub key: Key,
+    /// Its say within its layer.
+    pub weight: Weight,
+    /// Whether it was heard from lately.
+    pub live: bool,
+}

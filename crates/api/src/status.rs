@@ -1,0 +1,142 @@
+//! Where a node stands, and what it is worried about.
+
+use chain::{BlockHash, GenesisHash, Millis, SealNumber};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use vault::{BasaltHeight, Epoch};
+
+use crate::BlockRef;
+
+/// A node's view at one instant. It is given in any standing, so read `standing` before the rest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The network's name.
+    pub network: String,
+    /// The hash of its genesis, to which every request is bound.
+    pub genesis: GenesisHash,
+    /// This node's name among its peers.
+    pub node: String,
+    /// Whether the rest is the present.
+    pub standing: Standing,
+    /// Why the node is not ready, for people.
+    pub reason: Option<String>,
+    /// The end of the best chain.
+    pub tip: BlockRef,
+    /// The newest block that can never be undone.
+    pub sealed: BlockRef,
+    /// The number of the newest seal: 0 before the first.
+    pub seal_number: SealNumber,
+    /// The epoch whose signer set is in office.
+    pub office: Epoch,
+    /// The height of Basalt's best chain, if the node has reached Basalt.
+    pub basalt_height: Option<BasaltHeight>,
+    /// How far the queue has come.
+    pub withdrawals: Counts,
+    /// Why payments are late, if they are.
+    pub delay: Option<Delay>,
+    /// What an operator must look at.
+    pub alarms: Vec<Alarm>,
+    /// How many peers are connected.
+    pub peers: usize,
+    /// The node's clock.
+    pub now_ms: Millis,
+}
+
+/// Whether a node may answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It is up to date with both chains.
+    Ready,
+    /// It is behind its peers or Basalt.
+    CatchingUp,
+    /// It cannot reach its peers or Basalt.
+    CutOff,
+    /// It saw something that must never happen, and waits for its operator.
+    Halted,
+}
+
+/// How many withdrawals have reached each state. The queue is one order, so a withdrawal has reached a
+/// state exactly if its `seq` is below that count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Counts {
+    /// In the best chain.
+    pub recorded: u64,
+    /// At or below the sealed block.
+    pub saved: u64,
+    /// In a payout that Basalt has accepted, mined or not.
+    pub accepted: u64,
+    /// In a mined payout.
+    pub paid: u64,
+}
+
+/// Why payments are late.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Delay {
+    /// For programs.
+    pub cause: DelayCause,
+    /// For people, with the figures.
+    pub message: String,
+}
+
+/// What holds payments up. None of these loses a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DelayCause {
+    /// Too few devices are online.
+    DevicesBelowQuorum,
+    /// Too little of the committee's weight is online.
+    CommitteeBelowQuorum,
+    /// Blocks at depth 12 are waiting for their seal.
+    AwaitingSeal,
+    /// The reserve cannot pay Basalt's fee.
+    ReserveEmpty,
+    /// Basalt's market rate is above the fee cap, or a replacement would cost more than its budget.
+    FeesTooHigh,
+    /// The coins for the next payment are still on their way from an old address, or are being gathered.
+    AwaitingCoins,
+    /// Signing has stopped with an alarm.
+    Halted,
+    /// Something else; see the message.
+    #[serde(other)]
+    Other,
+}
+
+/// Something that an operator must look at.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Alarm {
+    /// A fixed name, which `docs/runbook.md` explains.
+    pub name: String,
+    /// For people, with the figures.
+    pub message: String,
+    /// Whether the node has stopped signing because of it.
+    pub stops_signing: bool,
+}
+
+/// Turns a call for the status into a long poll.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct StatusQuery {
+    /// Wait until the tip is another block than this.
+    #[param(value_type = Option<String>)]
+    pub after_tip: Option<BlockHash>,
+    /// But no longer than this many milliseconds: 10,000 by default, and never more than 30,000.
+    pub wait: Option<u64>,
+}
+
+/// The queue at one moment of the node's recent past.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Sample {
+    /// When.
+    pub at_ms: Millis,
+    /// The epoch in office.
+    pub office: Epoch,
+    /// How far the queue had come.
+    pub withdrawals: Counts,
+    /// How long the oldest saved and unpaid withdrawal had waited since this node saw it saved.
+    pub oldest_wait_seconds: f64,
+    /// The same wait, in Basalt blocks.
+    pub oldest_wait_blocks: u32,
+    /// How many coins worth sweeping lay at retired addresses.
+    pub coins_to_sweep: usize,
+}
