@@ -1,0 +1,57 @@
+//! When and what a member attests.
+
+use chain::{Attestation, BlockId, Chain, Height, Millis, Now};
+use vault::{SecretKey, SignerSet};
+
+use crate::pace::after;
+use crate::world::{incoming, last_agreed, last_number};
+
+/// Shorter than a leader's time, so that one lost attestation does not cost an honest leader the lead.
+const REPEAT_MS: u64 = 250;
+
+/// Members see a burst of blocks in different pieces, so each attests the blocks that it passed as well as the one
+/// where it stopped. After a long jump only the newest matter.
+const MOST_BLOCKS_AT_ONCE: u64 = 4;
+
+/// Attests for all the producer keys of one process. An attestation is no lock, so nothing here needs a disk.
+pub struct Attester {
+    keys: Vec<SecretKey>,
+    last: Option<(BlockId, Millis)>,
+}
+
+impl Attester {
+    /// The keys need not be members': each attests only while it is one.
+    pub fn new(keys: Vec<SecretKey>) -> Self {
+        Self { keys, last: None }
+    }
+
+    /// The attestations to send to every device now: of blocks that have reached depth 12, or a repeat of the
+    /// newest until it is sealed.
+    ///
+    /// Call it whenever the chain changes and about every 100 ms, but not while the node is catching up.
+    pub fn attest(&mut self, chain: &Chain, now: Now) -> Vec<Attestation> {
+        let deep = chain.deep();
+        let from = match self.last {
+            Some((block, at)) if block == deep && now.steady < after(at, REPEAT_MS) => return Vec::new(),
+            Some((block, _)) => (block.height.0 + 1).min(deep.height.0),
+            None => deep.height.0,
+        };
+        self.last = Some((deep, now.steady));
+        let from = from.max(deep.height.0.saturating_sub(MOST_BLOCKS_AT_ONCE - 1));
+        // Newest first, so that a leader does not start on a block that is already overtaken.
+        let blocks = (from..=deep.height.0).rev().filter_map(|height| chain.best_at(Height(height)));
+        blocks.flat_map(|block| self.attest_block(chain, block)).collect()
+    }
+
+    fn attest_block(&self, chain: &Chain, block: BlockId) -> Vec<Attestation> {
+        let incoming = incoming(chain, block);
+        let agreed = last_agreed(chain).height;
+        if block.height < agreed || (block.height == agreed && incoming.is_none()) {
+            return Vec::new();
+        }
+        let sets = [Some(chain.office().vault.signers()), incoming];
+        let members = || sets.into_iter().flatten().flat_map(SignerSet::members);
+        let seated = self.keys.iter().filter(|secret| members().any(|member| member.key == secret.key()));
+        seated.map(|secret| Attestation::sign(chain.network(), secret, block, last_number(chain))).collect()
+    }
+}

@@ -1,0 +1,320 @@
+//! One device's part in deciding one seal number: the engine, what it is fed, and what is signed at its word.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chain::{Millis, Seal, SealNumber, StatementId};
+use store::SharedStore;
+
+use crate::engine::{Effect, Engine, Step};
+use crate::leadership::Succession;
+use crate::message::{Candidate, Lock, Message, Phase, Polka, Proposal, Vote};
+use crate::pace::{Pace, Wait};
+use crate::record::Record;
+use crate::roster::Roster;
+use crate::world::World;
+
+/// The engine never forgets a proposal, so in a long stall it is rebuilt from the record once in so many rounds.
+const ROUNDS_PER_ENGINE: u32 = 64;
+
+/// One proposal for a round is needed to vote; a second shows equivocation and may be the one with the polka.
+const PROPOSALS_PER_ROUND: usize = 2;
+
+pub(crate) struct Ballot {
+    roster: Roster,
+    store: SharedStore,
+    succession: Succession,
+    record: Record,
+    engine: Engine,
+    pace: Pace,
+    /// The valid candidates that the engine has been given, by round.
+    candidates: BTreeMap<u32, Vec<(StatementId, Candidate)>>,
+    /// The valid candidate with the newest polka known, be it ours or another device's.
+    newest_polka: Option<Arc<Lock>>,
+    decision: Option<Seal>,
+    outbox: Vec<Message>,
+}
+
+impl Ballot {
+    /// Goes on from `record`, which is blank for a number on which this device has said nothing.
+    pub(crate) fn resume(roster: Roster, store: SharedStore, succession: Succession, record: Record) -> Self {
+        let (round, engine) = (record.round(), reenact(&roster, &succession, &record));
+        let mut pace = Pace::new(&roster, round, succession.leader(round));
+        record.votes().for_each(|vote| pace.note(&vote));
+        let locked = record.lock.iter().map(|lock| (lock.polka.round, &lock.candidate));
+        Self {
+            candidates: locked.map(|(round, it)| (round, vec![(it.statement.id(), it.clone())])).collect(),
+            newest_polka: record.lock.clone(),
+            decision: None,
+            outbox: Vec::new(),
+            roster,
+            store,
+            succession,
+            record,
+            engine,
+            pace,
+        }
+    }
+
+    pub(crate) fn number(&self) -> SealNumber {
+        self.record.number
+    }
+
+    pub(crate) fn round(&self) -> u32 {
+        self.engine.round()
+    }
+
+    pub(crate) fn succession(&self) -> &Succession {
+        &self.succession
+    }
+
+    pub(crate) fn record(&self) -> &Record {
+        &self.record
+    }
+
+    pub(crate) fn newest_polka(&self) -> Option<&Arc<Lock>> {
+        self.newest_polka.as_ref()
+    }
+
+    pub(crate) fn decision(&self) -> Option<&Seal> {
+        self.decision.as_ref()
+    }
+
+    pub(crate) fn next_deadline(&self) -> Option<Millis> {
+        self.pace.next_deadline().filter(|_| self.decision.is_none()).map(|(deadline, _)| deadline)
+    }
+
+    /// What has been signed and recorded since the last call.
+    pub(crate) fn take_outbox(&mut self) -> Vec<Message> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    /// All that another device can need from this one, whatever it has missed.
+    pub(crate) fn last_words(&self) -> impl Iterator<Item = Message> {
+        let proposal = self.record.proposal.clone().filter(|proposal| proposal.round == self.round());
+        let lock = self.newest_polka.clone().map(Message::Lock);
+        proposal.map(Message::Proposal).into_iter().chain(self.record.votes().map(Message::Vote)).chain(lock)
+    }
+
+    /// Whether it is too late for anything from `round` to matter. The round just left can still be decided.
+    pub(crate) fn is_past(&self, round: u32) -> bool {
+        self.decision.is_some() || round < self.round().saturating_sub(1)
+    }
+
+    /// Whether a vote for this number could tell us anything.
+    pub(crate) fn wants_vote(&self, vote: &Vote) -> bool {
+        let counted = self.engine.votes(vote.round, vote.phase, vote.statement);
+        let has_polka = vote.statement.is_some() && counted.len() >= self.roster.quorum();
+        !self.is_past(vote.round) && !has_polka && counted.iter().all(|&(device, _)| device != vote.device)
+    }
+
+    /// Whether a proposal for this number could tell us anything.
+    pub(crate) fn wants_proposal(&self, proposal: &Proposal) -> bool {
+        let (id, held) = (proposal.candidate.statement.id(), self.candidates_in(proposal.round));
+        !self.is_past(proposal.round)
+            && proposal.device == self.succession.leader(proposal.round)
+            && held.len() < PROPOSALS_PER_ROUND
+            && held.iter().all(|(other, _)| *other != id)
+    }
+
+    pub(crate) fn has_proposal(&self, round: u32) -> bool {
+        !self.candidates_in(round).is_empty()
+    }
+
+    pub(crate) fn wants_polka(&self, polka: &Polka) -> bool {
+        self.decision.is_none() && self.newest_polka.iter().all(|known| known.polka.round < polka.round)
+    }
+
+    /// Whether this device leads the round and has yet to propose.
+    pub(crate) fn is_to_propose(&self) -> bool {
+        self.succession.leader(self.round()) == self.roster.me()
+            && self.engine.step() == Step::Propose
+            && self.record.may_propose(self.round())
+    }
+
+    /// Takes a verified vote for this number. One from a later round must be offered again when we get there.
+    pub(crate) fn add_vote(&mut self, vote: &Vote, world: &World) {
+        self.pace.note(vote);
+        if vote.round <= self.round() && !self.is_past(vote.round) {
+            self.engine.add_vote(vote);
+            self.obey_engine(world);
+        }
+    }
+
+    /// Takes a wanted proposal, not from a later round, whose candidate is valid.
+    pub(crate) fn add_proposal(&mut self, proposal: &Proposal, world: &World) {
+        let Proposal { round, candidate, polka, device, .. } = proposal;
+        let id = candidate.statement.id();
+        self.candidates.entry(*round).or_default().push((id, candidate.clone()));
+        if let Some(polka) = polka {
+            self.engine.add_polka(id, polka);
+            self.add_lock(Arc::new(Lock { candidate: candidate.clone(), polka: polka.clone() }));
+        }
+        self.engine.add_proposal(*round, *device, id, polka.as_ref().map(|polka| polka.round));
+        self.obey_engine(world);
+    }
+
+    /// Takes a verified polka whose candidate is valid.
+    pub(crate) fn add_lock(&mut self, lock: Arc<Lock>) {
+        if self.wants_polka(&lock.polka) {
+            self.newest_polka = Some(lock);
+        }
+    }
+
+    /// Prevotes nil in `round`, if that is the current one and we have yet to prevote.
+    pub(crate) fn refuse(&mut self, round: u32, world: &World) {
+        if round == self.round() {
+            self.engine.give_up(Phase::Prevote);
+            self.obey_engine(world);
+        }
+    }
+
+    pub(crate) fn propose(&mut self, candidate: Candidate, polka: Option<Polka>, world: &World) {
+        let signer = (self.roster.me(), self.roster.secret());
+        let proposal = Arc::new(Proposal::sign(self.roster.network(), signer, self.round(), candidate, polka));
+        self.record.proposal = Some(proposal.clone());
+        self.record.save(&*self.store);
+        self.outbox.push(Message::Proposal(proposal.clone()));
+        self.add_proposal(&proposal, world);
+    }
+
+    /// Ends one wait, or moves to another round, if it is time. Says whether it did.
+    pub(crate) fn keep_pace(&mut self, has_work: bool, world: &World) -> bool {
+        let waiting_to_vote = match self.engine.step() {
+            Step::Propose => Some(Phase::Prevote),
+            Step::Prevote => Some(Phase::Precommit),
+            Step::Precommit => None,
+            Step::Unstarted | Step::Commit => return false,
+        };
+        let (round, now) = (self.round(), world.now.steady);
+        self.pace.watch(waiting_to_vote, has_work || self.newest_polka.is_some(), now);
+        let expired = self.pace.next_deadline().filter(|&(deadline, _)| deadline <= now).map(|(_, wait)| wait);
+        let vetoed = self.engine.votes(round, Phase::Precommit, None).len() >= self.roster.veto();
+        match (self.pace.round_to_join(), expired) {
+            (Some(later), _) => self.enter(later),
+            (None, Some(Wait::Proposal)) => self.engine.give_up(Phase::Prevote),
+            (None, Some(Wait::Polka)) => self.engine.give_up(Phase::Precommit),
+            (None, expired) if (expired.is_some() || vetoed) && round < u32::MAX - 1 => self.enter(round + 1),
+            (None, _) => return false,
+        }
+        self.obey_engine(world);
+        true
+    }
+
+    /// Lets go of a lock on a block that Basalt has ruled out, which would otherwise block every seal for ever.
+    /// A seal of that block would be a conflict whether or not its number were decided again.
+    pub(crate) fn release_dead_lock(&mut self, world: &World) {
+        let is_dead = |lock: &mut Arc<Lock>| world.has_ruled_out(lock.candidate.statement.block);
+        self.newest_polka.take_if(is_dead);
+        if self.record.lock.take_if(is_dead).is_some() {
+            self.record.save(&*self.store);
+            self.start_over();
+        }
+    }
+
+    fn start_over(&mut self) {
+        let fresh = Self::resume(self.roster.clone(), self.store.clone(), self.succession.clone(), self.record.clone());
+        let old = std::mem::replace(self, fresh);
+        (self.outbox, self.decision) = (old.outbox, old.decision);
+    }
+
+    fn enter(&mut self, round: u32) {
+        if round / ROUNDS_PER_ENGINE != self.round() / ROUNDS_PER_ENGINE {
+            self.start_over();
+        }
+        let leader = self.succession.leader(round);
+        tracing::info!(number = %self.number(), round, leader, "the seal needs another round");
+        self.candidates = self.candidates.split_off(&round.saturating_sub(1));
+        self.engine.enter(round, leader);
+        self.pace.enter(round, leader);
+        // We may be the only device that saw the polka, and would then prevote nil on all else.
+        self.outbox.extend(self.newest_polka.clone().map(Message::Lock));
+    }
+
+    fn obey_engine(&mut self, world: &World) {
+        loop {
+            self.note_own_polka();
+            match self.engine.next_effect() {
+                Some(Effect::Vote { round, phase, statement }) => self.vote(round, phase, statement, world),
+                Some(Effect::Decide { round, statement }) => self.decision = self.seal(round, statement),
+                None => return,
+            }
+        }
+    }
+
+    fn note_own_polka(&mut self) {
+        if let Some((round, id)) = self.engine.valid()
+            && self.newest_polka.iter().all(|known| known.polka.round < round)
+            && let Some(lock) = self.lock_on(round, id)
+        {
+            self.newest_polka = Some(lock);
+        }
+    }
+
+    /// The only place where a vote is signed. It is in the store before it is in the outbox.
+    fn vote(&mut self, round: u32, phase: Phase, statement: Option<StatementId>, world: &World) {
+        if !self.record.may_vote(round, phase) {
+            return;
+        }
+        // The guard is read again here, since the device may have signed a payout after it saw the proposal.
+        let allowed = |id: &StatementId| self.candidate(round, *id).is_some_and(|it| world.allows(it.statement.block));
+        let mut statement = statement.filter(allowed);
+        if let (Phase::Precommit, Some(id)) = (phase, statement) {
+            match self.lock_on(round, id) {
+                Some(lock) => self.record.lock = Some(lock),
+                None => statement = None,
+            }
+        }
+        let signer = (self.roster.me(), self.roster.secret());
+        let vote = Vote::sign(self.roster.network(), signer, (self.number(), round, phase), statement);
+        match phase {
+            Phase::Prevote => self.record.prevote = Some(vote),
+            Phase::Precommit => self.record.precommit = Some(vote),
+        }
+        self.record.save(&*self.store);
+        self.outbox.push(Message::Vote(vote));
+        self.pace.note(&vote);
+        self.engine.add_vote(&vote);
+    }
+
+    fn lock_on(&self, round: u32, id: StatementId) -> Option<Arc<Lock>> {
+        let prevotes = self.engine.votes(round, Phase::Prevote, Some(id)).get(..self.roster.quorum())?.to_vec();
+        Some(Arc::new(Lock { candidate: self.candidate(round, id)?.clone(), polka: Polka { round, prevotes } }))
+    }
+
+    fn seal(&self, round: u32, id: StatementId) -> Option<Seal> {
+        let Candidate { statement, attestations } = self.candidate(round, id)?.clone();
+        let commit = self.engine.votes(round, Phase::Precommit, Some(id)).get(..self.roster.quorum())?.to_vec();
+        Some(Seal { statement, round, commit, attestations })
+    }
+
+    fn candidate(&self, round: u32, id: StatementId) -> Option<&Candidate> {
+        self.candidates_in(round).iter().find(|(other, _)| *other == id).map(|(_, candidate)| candidate)
+    }
+
+    fn candidates_in(&self, round: u32) -> &[(StatementId, Candidate)] {
+        self.candidates.get(&round).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// Malachite cannot be handed a state, so it is led through the events that left the device locked and at its
+/// last step. What it asks for along the way has been said already, and is ignored.
+fn reenact(roster: &Roster, succession: &Succession, record: &Record) -> Engine {
+    let last = record.round();
+    let first = record.lock.as_ref().map_or(last, |lock| lock.polka.round);
+    let mut engine = Engine::new(roster, record.number, first, succession.leader(first));
+    if let Some(lock) = &record.lock {
+        let id = lock.candidate.statement.id();
+        engine.add_proposal(first, succession.leader(first), id, None);
+        engine.add_polka(id, &lock.polka);
+    }
+    if last > first {
+        engine.enter(last, succession.leader(last));
+    }
+    for vote in record.votes().filter(|vote| vote.round == last) {
+        engine.give_up(vote.phase);
+        engine.add_vote(&vote);
+    }
+    while engine.next_effect().is_some() {}
+    engine
+}

@@ -1,0 +1,182 @@
+//! What is sent to devices. Every message proves itself, so it does not matter who delivers it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{Attestation, GenesisHash, MAX_ATTESTATIONS, SealNumber, Statement, StatementId, codec, precommit_digest};
+use vault::{Digest, MAX_DEVICES, SecretKey, Signature};
+
+use crate::roster::Roster;
+
+/// No sound [`Message`] is longer, even with the largest federation and two full committees.
+pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
+
+/// From a member or a device, to every device.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// A member has this block at depth 12.
+    Attestation(Attestation),
+    /// A round's leader asks for votes.
+    Proposal(Arc<Proposal>),
+    /// A device votes.
+    Vote(Vote),
+    /// Some device may be locked on this candidate, so the next leader should propose it again.
+    Lock(Arc<Lock>),
+}
+
+/// Why no honest node would have sent a message. Drop the peer that did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Forged {
+    /// The signer's number is not in the federation.
+    #[error("there is no such device")]
+    NoSuchDevice,
+    /// The signature does not verify.
+    #[error("a signature is wrong")]
+    Signature,
+    /// Not exactly a quorum of distinct prevotes, or not from an earlier round.
+    #[error("a polka is malformed")]
+    Polka,
+}
+
+/// A seal but for its commit.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Candidate {
+    /// What the devices vote on.
+    pub statement: Statement,
+    /// The members' backing for it.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_ATTESTATIONS, _, _>")]
+    pub attestations: Vec<Attestation>,
+}
+
+/// The two votes of a round, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Phase {
+    /// "This statement is valid, and my lock allows it."
+    Prevote,
+    /// "A quorum prevoted it, and I am now locked on it."
+    Precommit,
+}
+
+/// One device's vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    /// Which seal is being decided.
+    pub number: SealNumber,
+    /// Which attempt at it, from 0.
+    pub round: u32,
+    /// Which of the round's two votes.
+    pub phase: Phase,
+    /// The id of the statement, or `None` for nil.
+    pub statement: Option<StatementId>,
+    /// The voter's number in the federation.
+    pub device: u8,
+    /// By the device key. A precommit's goes into the seal as it is.
+    pub signature: Signature,
+}
+
+impl Vote {
+    /// A vote by `device`, whose key is `secret`, on the network with this genesis hash.
+    pub fn sign(
+        network: GenesisHash,
+        (device, secret): (u8, &SecretKey),
+        (number, round, phase): (SealNumber, u32, Phase),
+        statement: Option<StatementId>,
+    ) -> Self {
+        let signature = secret.sign(&vote_digest(network, number, round, phase, statement));
+        Self { number, round, phase, statement, device, signature }
+    }
+
+    pub(crate) fn verify(&self, roster: &Roster) -> Result<(), Forged> {
+        let digest = vote_digest(roster.network(), self.number, self.round, self.phase, self.statement);
+        roster.verify(self.device, &digest, &self.signature)
+    }
+}
+
+fn vote_digest(network: GenesisHash, number: SealNumber, round: u32, phase: Phase, id: Option<StatementId>) -> Digest {
+    match (phase, id) {
+        (Phase::Precommit, Some(id)) => precommit_digest(network, number, round, id),
+        _ => Digest::of("seal/vote", &(network, number, round, phase, id)),
+    }
+}
+
+/// Tendermint's word for a quorum of prevotes for one statement in one round.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Polka {
+    /// The round of the prevotes.
+    pub round: u32,
+    /// Exactly a quorum of them, by ascending device.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_DEVICES, _, _>")]
+    pub prevotes: Vec<(u8, Signature)>,
+}
+
+impl Polka {
+    fn verify(&self, statement: &Statement, roster: &Roster) -> Result<(), Forged> {
+        if self.prevotes.len() != roster.quorum() || !self.prevotes.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(Forged::Polka);
+        }
+        let id = Some(statement.id());
+        let digest = vote_digest(roster.network(), statement.number, self.round, Phase::Prevote, id);
+        self.prevotes.iter().try_for_each(|(device, signature)| roster.verify(*device, &digest, signature))
+    }
+}
+
+/// A candidate and its polka: what a device locks on, and the proof that lets the others follow it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lock {
+    /// What was prevoted.
+    pub candidate: Candidate,
+    /// By whom, and when.
+    pub polka: Polka,
+}
+
+impl Lock {
+    pub(crate) fn verify(&self, roster: &Roster) -> Result<(), Forged> {
+        self.polka.verify(&self.candidate.statement, roster)
+    }
+}
+
+/// A leader's candidate for its round.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// Which attempt, from 0. The seal's number is in the statement.
+    pub round: u32,
+    /// What is proposed.
+    pub candidate: Candidate,
+    /// Present when the candidate comes from an earlier round. Votes are not gossiped, so the proof must come along.
+    pub polka: Option<Polka>,
+    /// The leader's number in the federation.
+    pub device: u8,
+    /// By the device key, over all of the above, so that nobody else can spoil the attestations.
+    pub signature: Signature,
+}
+
+impl Proposal {
+    /// A proposal by `device`, whose key is `secret`, on the network with this genesis hash.
+    pub fn sign(
+        network: GenesisHash,
+        (device, secret): (u8, &SecretKey),
+        round: u32,
+        candidate: Candidate,
+        polka: Option<Polka>,
+    ) -> Self {
+        let unsigned = Self { round, candidate, polka, device, signature: Signature([0; 64]) };
+        Self { signature: secret.sign(&unsigned.digest(network)), ..unsigned }
+    }
+
+    pub(crate) fn number(&self) -> SealNumber {
+        self.candidate.statement.number
+    }
+
+    pub(crate) fn verify(&self, roster: &Roster) -> Result<(), Forged> {
+        roster.verify(self.device, &self.digest(roster.network()), &self.signature)?;
+        match &self.polka {
+            Some(polka) if polka.round >= self.round => Err(Forged::Polka),
+            Some(polka) => polka.verify(&self.candidate.statement, roster),
+            None => Ok(()),
+        }
+    }
+
+    fn digest(&self, network: GenesisHash) -> Digest {
+        Digest::of("seal/proposal", &(network, self.round, &self.candidate, &self.polka))
+    }
+}

@@ -1,0 +1,137 @@
+//! The attestations that a device holds, and the best seal that they allow.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use chain::{Attestation, BlockId, Chain, Relation};
+use vault::{Epoch, Key, Path, SignerSet, Weight};
+
+use crate::message::Forged;
+use crate::world::{Progress, World, incoming, last_agreed, next_number};
+
+/// Each member has its own shelf, so that a hostile one can crowd out only itself.
+const BLOCKS_PER_MEMBER: usize = 32;
+
+/// A block that could be sealed now, with just the attestations that it needs.
+pub(crate) struct Backing {
+    pub(crate) block: BlockId,
+    /// The epoch in office afterwards.
+    pub(crate) office: Epoch,
+    /// An election that has closed at this block, but whose members have yet to attest it.
+    pub(crate) missing: Option<Epoch>,
+    pub(crate) attestations: Vec<Attestation>,
+}
+
+impl Backing {
+    pub(crate) fn progress(&self) -> Progress {
+        Progress { office: self.office, height: self.block.height }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Pool {
+    /// Verified, oldest first, at most one per block.
+    shelves: BTreeMap<Key, VecDeque<Attestation>>,
+}
+
+impl Pool {
+    /// Keeps the attestation if it could help a seal. Only then is its signature checked.
+    pub(crate) fn add(&mut self, attestation: Attestation, chain: &Chain) -> Result<(), Forged> {
+        let Attestation { key, block, after_seal, .. } = attestation;
+        let known = self.get(&key, block).is_some_and(|held| held.after_seal <= after_seal);
+        if known || !could_be_sealed(chain, block) || !self.lacks(&key, block, chain) {
+            return Ok(());
+        }
+        if !attestation.verify(chain.network()) {
+            return Err(Forged::Signature);
+        }
+        let shelf = self.shelves.entry(key).or_default();
+        shelf.retain(|held| held.block != block);
+        shelf.push_back(attestation);
+        if shelf.len() > BLOCKS_PER_MEMBER {
+            shelf.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Forgets what the last seal has overtaken, and with it in time the members who have left office.
+    pub(crate) fn prune(&mut self, chain: &Chain) {
+        self.shelves.retain(|_, shelf| {
+            shelf.retain(|held| could_be_sealed(chain, held.block));
+            !shelf.is_empty()
+        });
+    }
+
+    /// The seal that would achieve most, among those that this device may vote for.
+    pub(crate) fn best(&self, world: &World) -> Option<Backing> {
+        let chain = world.chain;
+        let blocks: BTreeSet<BlockId> = self.shelves.values().flatten().map(|held| held.block).collect();
+        let mut best: Option<Backing> = None;
+        for backing in blocks.into_iter().rev().filter_map(|block| self.backing(block, chain)) {
+            let to_beat = best.as_ref().map_or(Progress::so_far(chain), Backing::progress);
+            if backing.progress() > to_beat
+                && chain.relation(backing.block, chain.sealed()) == Relation::Compatible
+                && world.allows(backing.block)
+            {
+                best = Some(backing);
+            }
+        }
+        best
+    }
+
+    fn backing(&self, block: BlockId, chain: &Chain) -> Option<Backing> {
+        let sitting = chain.office().vault.signers();
+        // A quorum on the easiest path is cheap to rule out, and most blocks here lack even that.
+        self.quorum(sitting, Path::Emergency, block, chain)?;
+        let attestations = self.quorum(sitting, chain.attest_path(block)?, block, chain)?;
+        let mut backing = Backing { block, office: sitting.epoch(), missing: None, attestations };
+        if let Some(elected) = incoming(chain, block).filter(|_| block.height >= last_agreed(chain).height) {
+            match self.quorum(elected, Path::Normal, block, chain) {
+                Some(more) => {
+                    backing.office = elected.epoch();
+                    backing.attestations.extend(more);
+                }
+                None => backing.missing = Some(elected.epoch()),
+            }
+        }
+        backing.attestations.sort_by_key(|attestation| attestation.key);
+        backing.attestations.dedup();
+        Some(backing)
+    }
+
+    /// The fewest attestations of `block` that carry the weight for `path`.
+    fn quorum(&self, set: &SignerSet, path: Path, block: BlockId, chain: &Chain) -> Option<Vec<Attestation>> {
+        let (number, needed) = (next_number(chain), set.weight_needed(path));
+        let (mut weight, mut chosen) = (Weight::ZERO, Vec::new());
+        for member in set.members() {
+            // A member that already knows the seal which we are about to decide shows that we are behind.
+            if let Some(attestation) = self.get(&member.key, block).filter(|held| held.after_seal < number) {
+                chosen.push(*attestation);
+                weight = weight + member.weight;
+                if weight >= needed {
+                    return Some(chosen);
+                }
+            }
+        }
+        None
+    }
+
+    /// Whether `key` sits in a set that has no quorum for `block` yet. The block may not have reached us, in which
+    /// case our own tip is the best guess at who has been elected.
+    fn lacks(&self, key: &Key, block: BlockId, chain: &Chain) -> bool {
+        let sets = [Some(chain.office().vault.signers()), incoming(chain, block), incoming(chain, chain.tip())];
+        sets.into_iter().flatten().any(|set| {
+            set.members().iter().any(|member| member.key == *key)
+                && self.quorum(set, Path::Normal, block, chain).is_none()
+        })
+    }
+
+    fn get(&self, key: &Key, block: BlockId) -> Option<&Attestation> {
+        self.shelves.get(key)?.iter().rev().find(|held| held.block == block)
+    }
+}
+
+/// A block above the last seal's could be; that block itself only for a change of office.
+fn could_be_sealed(chain: &Chain, block: BlockId) -> bool {
+    let agreed = last_agreed(chain);
+    block.height > agreed.height || (block == agreed && incoming(chain, block).is_some())
+}

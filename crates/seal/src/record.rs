@@ -1,0 +1,56 @@
+//! What a device must remember so as never to contradict itself: its last words, and its lock.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::SealNumber;
+use store::{Store, Table};
+
+use crate::message::{Lock, Phase, Proposal, Vote};
+
+const RECORD: Table<(), Record> = Table::new("seal/record");
+
+/// One small value, overwritten in place. Earlier votes need no remembering, because a device never goes back to
+/// an earlier round.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Record {
+    pub(crate) number: SealNumber,
+    pub(crate) proposal: Option<Arc<Proposal>>,
+    pub(crate) prevote: Option<Vote>,
+    pub(crate) precommit: Option<Vote>,
+    /// What it last precommitted, other than nil.
+    pub(crate) lock: Option<Arc<Lock>>,
+}
+
+impl Record {
+    pub(crate) fn blank(number: SealNumber) -> Self {
+        Self { number, proposal: None, prevote: None, precommit: None, lock: None }
+    }
+
+    pub(crate) fn load(store: &dyn Store) -> Option<Self> {
+        RECORD.get(store, &())
+    }
+
+    pub(crate) fn save(&self, store: &dyn Store) {
+        RECORD.put(store, &(), self);
+    }
+
+    pub(crate) fn votes(&self) -> impl Iterator<Item = Vote> + use<> {
+        self.prevote.into_iter().chain(self.precommit)
+    }
+
+    /// The last round in which the device signed anything.
+    pub(crate) fn round(&self) -> u32 {
+        let proposed = self.proposal.iter().map(|proposal| proposal.round);
+        self.votes().map(|vote| vote.round).chain(proposed).max().unwrap_or(0)
+    }
+
+    /// Whether the device has yet to say anything at or after this point.
+    pub(crate) fn may_vote(&self, round: u32, phase: Phase) -> bool {
+        self.votes().all(|vote| (vote.round, vote.phase) < (round, phase))
+    }
+
+    pub(crate) fn may_propose(&self, round: u32) -> bool {
+        self.may_vote(round, Phase::Prevote) && self.proposal.iter().all(|proposal| proposal.round < round)
+    }
+}

@@ -1,0 +1,93 @@
+//! What a device knows besides the votes, and its judgement of a candidate in that light.
+
+use chain::{BlockId, Chain, Now, Relation, SealNumber, Statement};
+use vault::{BasaltHeight, Epoch};
+
+use crate::message::Candidate;
+
+/// The rest of the node, at one moment.
+#[derive(Clone, Copy)]
+pub struct World<'a> {
+    /// The node's own chain.
+    pub chain: &'a Chain,
+    /// The time.
+    pub now: Now,
+    /// Whether the node has caught up and has no alarm. Until then the device only listens.
+    pub ready: bool,
+    /// Blocks on which this device's payouts rely. It proposes and votes only for blocks known to be on one
+    /// chain with each of them; otherwise a seal could orphan a withdrawal that Basalt has already paid.
+    pub must_agree: &'a [BlockId],
+    /// Basalt's tip, which a statement records for information.
+    pub basalt_height: BasaltHeight,
+}
+
+/// How much a seal achieves. A change of office outranks any number of blocks, which the next seal can take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Progress {
+    pub(crate) office: Epoch,
+    pub(crate) height: chain::Height,
+}
+
+impl Progress {
+    pub(crate) fn of(statement: &Statement) -> Self {
+        Self { office: statement.office, height: statement.block.height }
+    }
+
+    /// That of the last seal, which the next must exceed.
+    pub(crate) fn so_far(chain: &Chain) -> Self {
+        Self { office: chain.office().epoch(), height: last_agreed(chain).height }
+    }
+}
+
+pub(crate) enum Verdict {
+    Valid,
+    NotYet,
+    Never,
+}
+
+impl World<'_> {
+    pub(crate) fn allows(&self, block: BlockId) -> bool {
+        self.must_agree.iter().all(|&other| self.chain.relation(block, other) == Relation::Compatible)
+    }
+
+    /// Whether `block` can never be sealed, because Basalt has settled another branch.
+    pub(crate) fn has_ruled_out(&self, block: BlockId) -> bool {
+        self.chain.relation(block, self.chain.sealed()) == Relation::Conflicting
+    }
+
+    pub(crate) fn judge(&self, Candidate { statement, attestations }: &Candidate) -> Verdict {
+        if Progress::of(statement) <= Progress::so_far(self.chain) {
+            return Verdict::Never;
+        }
+        if !self.allows(statement.block) {
+            return Verdict::NotYet;
+        }
+        match self.chain.check_statement(statement, attestations) {
+            Ok(()) => Verdict::Valid,
+            Err(error) if error.is_not_yet() => Verdict::NotYet,
+            Err(error) => {
+                tracing::warn!(%error, number = %statement.number, "a candidate for the next seal is invalid");
+                Verdict::Never
+            }
+        }
+    }
+}
+
+pub(crate) fn last_number(chain: &Chain) -> SealNumber {
+    chain.last_seal().map_or(SealNumber(0), |seal| seal.number())
+}
+
+pub(crate) fn next_number(chain: &Chain) -> SealNumber {
+    SealNumber(last_number(chain).0.saturating_add(1))
+}
+
+/// The block of the last seal that the devices agreed on. Basalt may since have settled a higher one.
+pub(crate) fn last_agreed(chain: &Chain) -> BlockId {
+    chain.last_seal().map_or(chain.office().block, |seal| seal.block())
+}
+
+/// The set that could take office in a seal of `block`.
+pub(crate) fn incoming(chain: &Chain, block: BlockId) -> Option<&vault::SignerSet> {
+    let elected = chain.newest_election(block)?.signers();
+    (elected.epoch() > chain.office().epoch()).then_some(elected)
+}
