@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Attestation, GenesisHash, MAX_ATTESTATIONS, SealNumber, Statement, StatementId, codec, precommit_digest};
+use chain::{
+    Attestation, GenesisHash, MAX_ATTESTATIONS, SealNumber, Statement, StatementId, codec, precommit_digest,
+};
 use vault::{Digest, MAX_DEVICES, SecretKey, Signature};
 
 use crate::roster::Roster;
@@ -92,7 +94,13 @@ impl Vote {
     }
 }
 
-fn vote_digest(network: GenesisHash, number: SealNumber, round: u32, phase: Phase, id: Option<StatementId>) -> Digest {
+fn vote_digest(
+    network: GenesisHash,
+    number: SealNumber,
+    round: u32,
+    phase: Phase,
+    id: Option<StatementId>,
+) -> Digest {
     match (phase, id) {
         (Phase::Precommit, Some(id)) => precommit_digest(network, number, round, id),
         _ => Digest::of("seal/vote", &(network, number, round, phase, id)),
