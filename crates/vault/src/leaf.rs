@@ -138,7 +138,7 @@ impl Leaf {
         self.members_until_enough(self.signers.members().iter().map(|member| member.weight))
     }
 
-    /// The most member signatures that a smallest quorum can have: when only the lightest members sign.
+    /// A bound on the member signatures of a smallest quorum, whoever is present: any this many are enough.
     pub fn most_members(&self) -> usize {
         self.members_until_enough(self.signers.members().iter().rev().map(|member| member.weight))
     }
