@@ -1,0 +1,182 @@
+//! Over random signer sets: a spend is mined exactly when both layers reach their thresholds, at the predicted size.
+
+use basalt::Reject;
+use bitcoin::{Amount, ScriptBuf, Transaction, TxOut, WitnessProgram, WitnessVersion};
+use proptest::prelude::*;
+use proptest::sample::{select, subsequence};
+use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, federation, producer};
+use vault::{BasaltHeight, Epoch, MAX_DEVICES, Path, Seat, VBytes, Weight};
+
+use crate::funded::{Funded, SCRIPT_FAILS};
+
+/// A signer set, a leaf, and those who sign.
+#[derive(Clone, Debug)]
+struct Case {
+    devices: usize,
+    threshold: usize,
+    emergency_threshold: usize,
+    /// By rank.
+    weights: Vec<u32>,
+    deadline: BasaltHeight,
+    path: Path,
+    present: Vec<Seat>,
+}
+
+impl Case {
+    /// The rule as the design states it, worked out with no help from the vault.
+    fn is_quorum(&self, seats: &[Seat]) -> bool {
+        let devices = seats.iter().filter(|seat| matches!(seat, Seat::Device(_))).count();
+        let ranked = (0..).map(Seat::Member).zip(&self.weights);
+        let signed: u64 =
+            ranked.filter(|(seat, _)| seats.contains(seat)).map(|(_, &weight)| u64::from(weight)).sum();
+        let total: u64 = self.weights.iter().copied().map(u64::from).sum();
+        match self.path {
+            Path::Normal => devices >= self.threshold && 2 * signed > total,
+            Path::Emergency => devices >= self.emergency_threshold && 3 * signed > total,
+        }
+    }
+
+    /// The vault with `coins` coins, once its deadline has come.
+    fn fund(&self, coins: usize) -> Funded {
+        let federation = federation(self.devices, self.threshold, self.emergency_threshold);
+        let members = (0..).map(producer).zip(self.weights.iter().copied().map(Weight));
+        let mut funded = Funded::new(Keyring::with(Epoch(1), federation, members, self.deadline), coins);
+        funded.mine_to(self.deadline);
+        funded
+    }
+}
+
+/// Small weights often land exactly on a threshold; the larger ones need every length of script number.
+fn weights() -> impl Strategy<Value = Vec<u32>> {
+    select(&[1, 3, 200, 40_000, 100_000_000u32])
+        .prop_flat_map(|most| prop::collection::vec(1..=most, 1..=20))
+        .prop_map(|mut weights| {
+            weights.sort_unstable_by(|a, b| b.cmp(a));
+            weights
+        })
+}
+
+/// Devices, threshold and emergency threshold: the default, or anything sound.
+fn federations() -> impl Strategy<Value = (usize, usize, usize)> {
+    let any = (2..=20usize)
+        .prop_flat_map(|devices| (Just(devices), 2..=devices))
+        .prop_flat_map(|(devices, threshold)| (Just(devices), Just(threshold), 1..threshold));
+    prop_oneof![Just((15, 11, 8)), any]
+}
+
+fn cases() -> impl Strategy<Value = Case> {
+    let sets = (federations(), weights(), 0..200u32, select(&[Path::Normal, Path::Emergency]));
+    sets.prop_flat_map(|((devices, threshold, emergency_threshold), weights, deadline, path)| {
+        let some = |seat: fn(u8) -> Seat, count: usize| {
+            subsequence(Vec::from_iter((0..count as u8).map(seat)), 0..=count)
+        };
+        (some(Seat::Device, devices), some(Seat::Member, weights.len())).prop_map(
+            move |(present, members)| Case {
+                devices,
+                threshold,
+                emergency_threshold,
+                weights: weights.clone(),
+                deadline: BasaltHeight(deadline),
+                path,
+                present: [present, members].concat(),
+            },
+        )
+    })
+}
+
+fn cases_with_quorum() -> impl Strategy<Value = Case> {
+    cases().prop_filter("those present must be enough", |case| case.is_quorum(&case.present))
+}
+
+/// Payments with scripts of every length that a witness program can have.
+fn payments() -> impl Strategy<Value = Vec<TxOut>> {
+    let payment = (2..=40usize).prop_map(|length| {
+        let program = WitnessProgram::new(WitnessVersion::V2, &vec![7; length]).unwrap();
+        TxOut { value: Amount::from_sat(1000), script_pubkey: ScriptBuf::new_witness_program(&program) }
+    });
+    prop::collection::vec(payment, 0..400)
+}
+
+fn predicted_size(funded: &Funded, path: Path, members: usize) -> VBytes {
+    let output_bytes = funded.outputs.iter().map(|output| output.size() as u64).sum();
+    funded.keyring.vault().leaf(path).spend_size(
+        funded.spent.len(),
+        members,
+        funded.outputs.len(),
+        output_bytes,
+    )
+}
+
+fn real_size(spend: &Transaction) -> VBytes {
+    VBytes(spend.vsize() as u64)
+}
+
+proptest! {
+    #[test]
+    fn a_spend_is_mined_exactly_when_both_thresholds_are_met(case in cases()) {
+        let funded = case.fund(1);
+        let enough = case.is_quorum(&case.present);
+
+        let by_hand = funded.signed_by(case.path, case.present.clone());
+        prop_assert_eq!(funded.attempt(&by_hand), if enough { Ok(()) } else { SCRIPT_FAILS });
+
+        let assembled = funded.assembled(case.path, case.present.clone());
+        prop_assert_eq!(assembled.map(|spend| funded.attempt(&spend)), enough.then_some(Ok(())));
+    }
+
+    #[test]
+    fn the_predicted_size_is_the_real_one(case in cases_with_quorum(), coins in 1..5usize, payments in payments()) {
+        let mut funded = case.fund(coins);
+        funded.outputs.extend(payments);
+        let leaf = funded.keyring.vault().leaf(case.path);
+        let members = leaf.smallest_quorum(case.present.clone()).unwrap().members();
+
+        let spend = funded.assembled(case.path, case.present.clone()).unwrap();
+
+        prop_assert_eq!(funded.attempt(&spend), Ok(()));
+        prop_assert_eq!(predicted_size(&funded, case.path, members), real_size(&spend));
+        prop_assert_eq!(leaf.input_weight(members), spend.input[0].segwit_weight());
+    }
+
+    #[test]
+    fn no_witness_with_one_signature_fewer_is_mined(case in cases_with_quorum()) {
+        let funded = case.fund(1);
+        let quorum = funded.keyring.vault().leaf(case.path).smallest_quorum(case.present.clone()).unwrap();
+        let assembled = funded.assembled(case.path, case.present.clone()).unwrap();
+        prop_assert_eq!(&assembled, &funded.signed_by(case.path, quorum.seats()));
+        prop_assert_eq!(funded.attempt(&assembled), Ok(()));
+
+        // Devices are all alike, and the best chance for one member fewer lies with the heaviest.
+        let (devices, members): (Vec<Seat>, Vec<Seat>) = case.present.iter().partition(|seat| matches!(seat, Seat::Device(_)));
+        let fewer_devices = [&devices[..quorum.seats().len() - quorum.members() - 1], &members].concat();
+        let fewer_members = [&devices, &members[..quorum.members() - 1]].concat();
+        prop_assert_eq!(funded.attempt(&funded.signed_by(case.path, fewer_devices)), SCRIPT_FAILS);
+        prop_assert_eq!(funded.attempt(&funded.signed_by(case.path, fewer_members)), SCRIPT_FAILS);
+    }
+}
+
+#[test]
+fn the_largest_signer_set_that_can_be_built_can_spend() {
+    let mut weights = [100_000_000; 20];
+    weights[0] += i32::MAX as u32 - weights.iter().sum::<u32>();
+    let federation = federation(MAX_DEVICES, MAX_DEVICES, MAX_DEVICES - 1);
+    let members = (0..).map(producer).zip(weights.map(Weight));
+    let funded = Funded::new(Keyring::with(Epoch(u32::MAX), federation, members, BasaltHeight(0)), 1);
+
+    for path in [Path::Normal, Path::Emergency] {
+        assert_eq!(funded.attempt(&funded.signed_by(path, funded.keyring.signers().seats())), Ok(()));
+    }
+}
+
+#[test]
+fn the_prediction_says_exactly_how_many_inputs_fit_a_transaction() {
+    for (weights, members, most) in [(POOL_WEIGHTS, 2, 165), (EQUAL_WEIGHTS, 11, 132)] {
+        let sweep_of = |coins| Funded::new(Keyring::new(Epoch(1), &weights, BasaltHeight(4032)), coins);
+        let (full, overfull) = (sweep_of(most), sweep_of(most + 1));
+
+        assert!(predicted_size(&full, Path::Normal, members) <= VBytes(100_000));
+        assert_eq!(full.attempt(&full.honest(Path::Normal)), Ok(()));
+        assert!(predicted_size(&overfull, Path::Normal, members) > VBytes(100_000));
+        assert_eq!(overfull.attempt(&overfull.honest(Path::Normal)), Err(Reject::NonStandard("tx-size")));
+    }
+}
