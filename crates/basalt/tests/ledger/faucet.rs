@@ -1,0 +1,43 @@
+//! The faucet under the load of a run.
+
+use basalt::faucet::{Dry, Faucet, endowment};
+use basalt::{Ledger, Rate, Rules};
+use bitcoin::Txid;
+
+use crate::kit::{COIN, mined, output};
+
+fn pay(faucet: &mut Faucet, ledger: &mut Ledger, sats: u64) -> Txid {
+    let tx = faucet.pay(ledger, &[output(sats)], None).unwrap();
+    assert_eq!(tx.output[0], output(sats));
+    ledger.submit(tx).unwrap()
+}
+
+#[test]
+fn thousands_of_payments_wait_side_by_side_and_all_survive_a_reorg() {
+    let (mut faucet, mut ledger) = (Faucet::default(), Ledger::new(Rules::default(), endowment()));
+    let mut paid = Vec::new();
+    for _ in 0..2 {
+        paid.extend((0..3000).map(|_| pay(&mut faucet, &mut ledger, COIN)));
+        assert_eq!(mined(&ledger.mine()).len(), 3000);
+    }
+    ledger.reorg(2).unwrap();
+    ledger.mine();
+    assert!(paid.iter().all(|txid| ledger.locate(txid).is_some()));
+}
+
+#[test]
+fn a_payment_does_not_wait_behind_one_that_the_market_has_left_behind() {
+    let (mut faucet, mut ledger) =
+        (Faucet::default(), Ledger::new(Rules::default(), endowment()[..2].to_vec()));
+    pay(&mut faucet, &mut ledger, COIN);
+    ledger.set_market_rate(Rate::from_sat_per_vb(50));
+    let later = [(); 4].map(|()| pay(&mut faucet, &mut ledger, COIN));
+    assert_eq!(mined(&ledger.mine()), later);
+}
+
+#[test]
+fn a_large_payment_joins_coins_and_one_too_large_is_refused() {
+    let (mut faucet, mut ledger) = (Faucet::default(), Ledger::new(Rules::default(), endowment()));
+    assert_eq!(faucet.pay(&ledger, &[output(20_000_000 * COIN)], None), Err(Dry));
+    pay(&mut faucet, &mut ledger, 35_000 * COIN);
+}

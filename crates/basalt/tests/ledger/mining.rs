@@ -1,0 +1,94 @@
+//! What goes into a block, in which order, and what the estimate makes of it.
+
+use basalt::{Rate, Rules};
+use bitcoin::{Amount, Weight};
+
+use crate::kit::{COIN, World, first_output, mined, output};
+
+/// Blocks with room for two transactions of 100 outputs, and a small one.
+fn small_blocks() -> World {
+    World::with(Rules { max_block_vbytes: 9_150, ..Rules::default() }, vec![output(COIN); 20])
+}
+
+#[test]
+fn a_block_is_filled_from_the_highest_rate_down_and_skips_what_does_not_fit() {
+    let mut world = small_blocks();
+    let small = world.send(world.coin(0), 1, 2);
+    let [third, first, second] =
+        [(1, 3), (2, 9), (3, 5)].map(|(vout, rate)| world.send(world.coin(vout), 100, rate));
+    assert_eq!(mined(&world.ledger.mine()), [first, second, small]);
+    assert_eq!(mined(&world.ledger.mine()), [third]);
+}
+
+#[test]
+fn a_rich_child_moves_its_parent_up_the_queue() {
+    let mut world = small_blocks();
+    let rival = world.send(world.coin(0), 100, 5);
+    world.send(world.coin(1), 100, 4);
+    let parent = world.send(world.coin(2), 100, 1);
+    let child = world.send(first_output(parent), 1, 1000);
+    assert_eq!(mined(&world.ledger.mine()), [parent, child, rival]);
+}
+
+#[test]
+fn a_poor_child_does_not_ride_in_on_a_rich_parent() {
+    let mut world = small_blocks();
+    let parent = world.send(world.coin(0), 100, 100);
+    world.send(first_output(parent), 100, 1);
+    let rival = world.send(world.coin(1), 100, 2);
+    assert_eq!(mined(&world.ledger.mine()), [parent, rival]);
+}
+
+#[test]
+fn nothing_below_the_market_rate_is_mined_even_with_a_rich_child() {
+    let mut world = World::new();
+    world.ledger.set_market_rate(Rate::from_sat_per_vb(10));
+    let exact = world.send(world.coin(0), 1, 10);
+    let below = world.ledger.submit(world.paying(world.coin(1), 1, 959)).unwrap();
+    let child = world.send(first_output(below), 1, 100);
+    assert_eq!(mined(&world.ledger.mine()), [exact]);
+
+    world.ledger.set_market_rate(Rate::from_sat_per_vb(9));
+    assert_eq!(mined(&world.ledger.mine()), [below, child]);
+}
+
+#[test]
+fn a_full_block_is_a_valid_bitcoin_block_whose_coinbase_collects_the_fees() {
+    let mut world = World::new();
+    (0..20).for_each(|_| drop(world.ledger.mine()));
+    for vout in 0..200 {
+        world.send(world.coin(vout), if vout < 10 { 2300 } else { 1 }, 2);
+    }
+    let block = world.ledger.mine();
+
+    assert!(block.weight() <= Weight::MAX_BLOCK);
+    // Sizes are rounded up one by one, and 300 vB are set aside for the header and the coinbase.
+    let room_left = 1_000_000 - 300 - block.txdata[1..].iter().map(|tx| tx.vsize() as u64).sum::<u64>();
+    assert!(world.ledger.mempool().entries().map(|entry| entry.vbytes).min().unwrap() > room_left);
+    assert!(block.check_merkle_root() && block.check_witness_commitment());
+    block.header.validate_pow(block.header.target()).unwrap();
+    assert_eq!(block.bip34_block_height(), Ok(21));
+    let supply: Amount = world.ledger.coins().iter().map(|(_, coin)| coin.output.value).sum();
+    assert_eq!(supply.to_sat(), 200 * COIN);
+}
+
+#[test]
+fn the_estimate_is_the_market_rate_until_the_mempool_is_deeper_than_the_target() {
+    let mut world = small_blocks();
+    world.ledger.set_market_rate(Rate::from_sat_per_vb(3));
+    for (vout, rate) in (0..).zip([9, 8, 7, 2, 2, 2]) {
+        world.send(world.coin(vout), 100, rate);
+    }
+    assert_eq!(world.ledger.estimate_rate(1), Rate::from_sat_per_kvb(7001));
+    assert_eq!(world.ledger.estimate_rate(2), Rate::from_sat_per_vb(3));
+}
+
+#[test]
+fn genesis_holds_exactly_its_outputs_even_beyond_the_size_of_a_block() {
+    let outputs: Vec<_> = (0..100_000).map(|index| output(10_000 + index)).collect();
+    let mut world = World::with(Rules::default(), outputs.clone());
+    let genesis = basalt::genesis_block(&outputs);
+    assert_eq!(world.ledger.tip(), genesis.block_hash());
+    assert!(genesis.txdata.len() == 1 && genesis.txdata[0].output == outputs);
+    world.send(world.coin(99_999), 1, 1);
+}
