@@ -32,7 +32,7 @@ pub enum ClientError {
     #[error(transparent)]
     Api(#[from] Error),
     /// The node did not answer. It may or may not have acted on the call.
-    #[error("no answer from the node")]
+    #[error("no answer from {}", .0.url().map_or("the node".into(), |url| url.origin().ascii_serialization()))]
     Unreachable(#[from] reqwest::Error),
     /// Whatever answered does not speak this API.
     #[error("the answer cannot be read: {0}")]

@@ -3,6 +3,7 @@
 //! Amounts are whole satoshis. Keys, hashes and scripts are hex. A field that ends in `_ms` is Unix time in
 //! milliseconds, and one that ends in `_seconds` is a wall-clock duration. `docs/api.md` is the guide.
 
+mod address;
 mod blocks;
 mod client;
 mod encoded;
@@ -16,6 +17,7 @@ pub mod schema;
 mod signers;
 mod status;
 
+pub use address::{NETWORK, address_of, script_of};
 pub use blocks::{BlockRef, BlockSummary, Recorded, RequestKind};
 pub use client::{Client, ClientError, EventStream};
 pub use encoded::Encoded;
@@ -29,6 +31,3 @@ pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use requests::{Lookup, Outcome, Payment, RequestStatus, State, Submitted, WithdrawalStatus};
 pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
 pub use status::{Alarm, Counts, Delay, DelayCause, Sample, Standing, Status, StatusQuery};
-
-/// Addresses are written as on Bitcoin's regtest, so that no wallet sends real coins to one.
-pub const NETWORK: bitcoin::Network = bitcoin::Network::Regtest;

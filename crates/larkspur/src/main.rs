@@ -1,6 +1,8 @@
 //! The one binary. It reads the command line and hands over to a file under `commands/`.
 
+mod amount;
 mod commands;
+mod output;
 
 use std::process::ExitCode;
 

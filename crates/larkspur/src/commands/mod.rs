@@ -1,6 +1,9 @@
 //! The subcommands, one to a file. Each starts the runtime and the logging that suit it.
 
 mod basalt;
+mod genesis;
+mod keygen;
+mod wallet;
 
 use std::process::ExitCode;
 
@@ -9,12 +12,24 @@ use std::process::ExitCode;
 pub(crate) enum Command {
     /// Run Basalt, the simulated Bitcoin.
     Basalt(basalt::Args),
+    /// Deposit, withdraw, and look a withdrawal up.
+    Wallet(wallet::Args),
+    /// Make a key file that only you can read, and show its public key.
+    Keygen(keygen::Args),
+    /// Show the public key of a key file.
+    Pubkey(keygen::Args),
+    /// Build a network's genesis from its founders' public keys.
+    Genesis(genesis::Args),
 }
 
 impl Command {
     pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Basalt(args) => basalt::run(args),
+            Self::Wallet(args) => wallet::run(args),
+            Self::Keygen(args) => keygen::generate(args),
+            Self::Pubkey(args) => keygen::inspect(args),
+            Self::Genesis(args) => genesis::run(args),
         }
     }
 }

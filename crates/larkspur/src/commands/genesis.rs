@@ -1,0 +1,150 @@
+//! `larkspur genesis`: turns a list of public keys into the files that found a network.
+//!
+//! The result depends on the plan alone, so each party can build it and compare hashes instead of trusting a copy.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use bitcoin::{OutPoint, TxOut};
+use chain::{BasaltStart, Genesis, Hashrate, Millis, Params, Rig};
+use serde::Deserialize;
+use serde_json::json;
+use vault::{BasaltHeight, Federation, Key, Member, Sats, Weight};
+
+use crate::amount::Amount;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The founders' public keys and the network's settings (see deploy/network.toml).
+    plan: PathBuf,
+    /// Where to write genesis.json, for every node, and basalt.toml, for the Basalt that funds its vault.
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Plan {
+    name: String,
+    start_ms: Millis,
+    speed: u32,
+    reserve: Amount,
+    federation: Devices,
+    producers: Vec<Producer>,
+    rigs: Vec<PlannedRig>,
+    #[serde(default)]
+    accounts: Vec<Account>,
+    #[serde(default)]
+    params: Params,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Devices {
+    devices: Vec<Key>,
+    threshold: usize,
+    emergency_threshold: usize,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Producer {
+    key: Key,
+    /// In the committee of epoch 0, which no blocks could elect.
+    weight: Option<Weight>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlannedRig {
+    owner: Key,
+    share: f64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Account {
+    key: Key,
+    balance: Amount,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.output.finish(found(&args))
+}
+
+fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
+    let build = || toml::from_str::<Plan>(&fs::read_to_string(plan)?)?.build();
+    let (genesis, genesis_outputs) = build().with_context(|| format!("plan {}", plan.display()))?;
+    let basalt = basalt::server::Config {
+        listen: ([127, 0, 0, 1], 8332).into(),
+        block_interval_ms: Some(genesis.real_time(genesis.params.basalt_block_seconds).0),
+        genesis_outputs,
+        ..Default::default()
+    };
+
+    let (genesis_file, basalt_file) = (out.join("genesis.json"), out.join("basalt.toml"));
+    fs::create_dir_all(out).with_context(|| format!("making {}", out.display()))?;
+    write_new(&genesis_file, &serde_json::to_string_pretty(&genesis)?)?;
+    write_new(&basalt_file, &toml::to_string_pretty(&basalt)?)?;
+
+    let (hash, address) = (genesis.hash(), genesis.first_vault()?.address(api::NETWORK).to_string());
+    let rows = [
+        ("wrote", format!("{} and {}", genesis_file.display(), basalt_file.display())),
+        ("genesis hash", format!("{hash}  (every party must get the same)")),
+        ("first vault", address.clone()),
+    ];
+    output.show(&json!({"genesis": hash, "address": address}), &rows)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Plan {
+    /// The genesis, and the outputs of Basalt's block 0. The baton comes first and holds all the vault's money.
+    fn build(self) -> anyhow::Result<(Genesis, Vec<TxOut>)> {
+        let Devices { devices, threshold, emergency_threshold } = self.federation;
+        let federation = Federation::new(devices, threshold, emergency_threshold)?;
+        let seat = |producer: &Producer| Some(Member { key: producer.key, weight: producer.weight? });
+        let committee: Vec<Member> = self.producers.iter().filter_map(seat).collect();
+        let vault = chain::first_vault(&federation, &committee, &self.params, BasaltHeight::ZERO)?;
+        ensure!(self.rigs.iter().all(|rig| rig.share > 0.0), "every rig's share must be above 0");
+
+        let accounts: Vec<(Key, Sats)> = self.accounts.iter().map(|it| (it.key, it.balance.0)).collect();
+        let baton = vault.output(accounts.iter().map(|(_, balance)| balance).sum::<Sats>() + self.reserve.0);
+        ensure!(baton.value <= bitcoin::Amount::MAX_MONEY, "the vault would hold more than 21 million BTC");
+        ensure!(self.reserve.0 >= baton.script_pubkey.minimal_non_dust().into(), "the reserve is dust");
+        let outputs = [vec![baton], basalt::faucet::endowment()].concat();
+        let block = basalt::genesis_block(&outputs);
+        let grant = block.coinbase().context("Basalt's block 0 is empty")?.compute_txid();
+
+        let rig = |rig: &PlannedRig| Rig { owner: rig.owner, ceiling: Hashrate::from_share(rig.share) };
+        let genesis = Genesis {
+            name: self.name,
+            start_ms: self.start_ms,
+            speed: self.speed,
+            params: self.params,
+            federation,
+            rigs: self.rigs.iter().map(rig).collect(),
+            advertised: self.producers.iter().map(|producer| producer.key).collect(),
+            committee,
+            accounts,
+            basalt: BasaltStart {
+                height: BasaltHeight::ZERO,
+                block: block.block_hash(),
+                baton: OutPoint::new(grant, 0),
+            },
+        };
+        genesis.check()?;
+        Ok((genesis, outputs))
+    }
+}
+
+/// A network's genesis is never replaced: nodes that ran from the old one could not start again.
+fn write_new(path: &Path, text: &str) -> anyhow::Result<()> {
+    let written = File::create_new(path).and_then(|mut file| writeln!(file, "{text}"));
+    written.with_context(|| format!("writing {}", path.display()))
+}

@@ -1,0 +1,40 @@
+//! `larkspur keygen` and `larkspur pubkey`: each party makes its own keys, and hands out only what is printed.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use node::{Identity, keys};
+use serde_json::json;
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The key file.
+    file: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub(crate) fn generate(Args { file, output }: Args) -> anyhow::Result<ExitCode> {
+    let written = keys::write(&file, &[keys::generate()]).map_err(anyhow::Error::from);
+    output.finish(written.and_then(|()| show(&file, output)))
+}
+
+pub(crate) fn inspect(Args { file, output }: Args) -> anyhow::Result<ExitCode> {
+    output.finish(show(&file, output))
+}
+
+fn show(file: &Path, output: Output) -> anyhow::Result<ExitCode> {
+    for secret in keys::read(file)? {
+        let (key, identity) = (secret.key(), Identity::of(&secret));
+        output.show(
+            &json!({"key": key, "identity": identity}),
+            &[
+                ("public key", format!("{key}  (of a device, a producer, a rig or an account)")),
+                ("identity", format!("{identity}  (of a node, if this is its keys.identity)")),
+            ],
+        )?;
+    }
+    Ok(ExitCode::SUCCESS)
+}

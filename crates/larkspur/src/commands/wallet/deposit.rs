@@ -1,0 +1,82 @@
+//! Deposit instructions, and on a test network the means to follow them.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Context;
+use api::DepositAddress;
+use bitcoin::TxOut;
+use serde_json::json;
+use vault::Sats;
+
+use super::Wallet;
+use super::follow::spinner;
+use crate::amount::Amount;
+use crate::output::advise;
+
+const POLL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub(super) struct Args {
+    /// On a test network: have Basalt's faucet make a deposit of this much, and wait for the credit.
+    #[arg(long, value_name = "AMOUNT", requires = "credential")]
+    faucet: Option<Amount>,
+    /// Where that Basalt listens.
+    #[arg(long, env = "LARKSPUR_BASALT", value_name = "IP:PORT", default_value = "127.0.0.1:8332")]
+    basalt: SocketAddr,
+    /// The credential of its test controls.
+    #[arg(long, env = "LARKSPUR_BASALT_CREDENTIAL", hide_env_values = true)]
+    credential: Option<String>,
+}
+
+impl Wallet {
+    pub(super) async fn deposit(&self, args: Args) -> anyhow::Result<()> {
+        let to = self.node.deposit_address(self.secret()?.key()).await?;
+        if let Some((amount, credential)) = args.faucet.zip(args.credential) {
+            return self.tap(&basalt::control::Client::new(args.basalt, credential)?, amount, to).await;
+        }
+        let rows = [
+            ("", "Send one Basalt transaction with these two outputs, one right after the other:\n".into()),
+            ("  the amount", format!("to {}", to.address)),
+            ("  0 sat", format!("to the script {:x}\n", to.memo)),
+            ("", "The second names your account. Without it the payment cannot be credited.".into()),
+            (
+                "",
+                format!("It is credited after {} confirmations, less a fee of {}.", to.confirmations, to.fee),
+            ),
+            ("", "The address changes every epoch, so ask again before each deposit.".into()),
+        ];
+        self.output.show(&to, &rows)
+    }
+
+    async fn tap(
+        &self,
+        basalt: &basalt::control::Client,
+        amount: Amount,
+        to: DepositAddress,
+    ) -> anyhow::Result<()> {
+        if amount.0 <= to.fee {
+            return Err(advise(format!("the deposit fee is {}", to.fee), "Deposit more than that.").into());
+        }
+        let before = self.node.account(to.account).await?.latest.balance;
+        let output = |value: Sats, script_pubkey| TxOut { value: value.into(), script_pubkey };
+        let outputs = vec![output(amount.0, to.script), output(Sats::ZERO, to.memo)];
+        let txid = basalt.faucet(outputs, None).await.context("asking the faucet")?;
+
+        let progress = spinner();
+        progress.set_message(format!(
+            "sent as {txid:.16}; waiting for {} Basalt confirmations",
+            to.confirmations
+        ));
+        let balance = loop {
+            match self.node.account(to.account).await {
+                Ok(account) if account.latest.balance > before => break account.latest.balance,
+                Err(error) if !error.is_retryable() => return Err(error.into()),
+                _ => tokio::time::sleep(POLL).await,
+            }
+        };
+        progress.finish_and_clear();
+        let rows = [("transaction", txid.to_string()), ("balance", Amount(balance).to_string())];
+        self.output.show(&json!({"txid": txid, "balance": balance}), &rows)
+    }
+}

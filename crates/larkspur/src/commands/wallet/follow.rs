@@ -1,0 +1,144 @@
+//! Telling someone where a request is, once or until it has arrived.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use api::{ClientError, ErrorCode, RequestStatus, State};
+use chain::{Request, RequestId, SAVED_DEPTH, Seq};
+use indicatif::ProgressBar;
+
+use super::Wallet;
+use crate::amount::Amount;
+use crate::output::roughly;
+
+const POLL: Duration = Duration::from_millis(200);
+
+/// How someone names a withdrawal.
+#[derive(Clone, Copy)]
+pub(super) enum Name {
+    Id(RequestId),
+    Seq(Seq),
+}
+
+impl FromStr for Name {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let seq = |_| text.trim_start_matches('#').parse().map(|seq| Self::Seq(Seq(seq)));
+        text.parse().map(Self::Id).or_else(seq).map_err(|_| "give an id of 64 hex digits, or a number")
+    }
+}
+
+impl Wallet {
+    pub(super) async fn status(&self, name: Name, wait: bool) -> anyhow::Result<()> {
+        let id = match name {
+            Name::Id(id) => id,
+            Name::Seq(seq) => self.node.withdrawal(seq).await?.ok_or_else(unknown)?.id,
+        };
+        self.report(id, None, wait).await
+    }
+
+    /// Prints where request `id` is. Given the `signed` request, it sends that again if the node forgets it.
+    pub(super) async fn report(
+        &self,
+        id: RequestId,
+        signed: Option<&Request>,
+        wait: bool,
+    ) -> anyhow::Result<()> {
+        let status = if wait { self.follow(id, signed).await? } else { self.look(id, signed).await? };
+        let mut rows = rows(&status);
+        if !is_done(&status) {
+            rows.push(("follow it", format!("larkspur wallet status {id} --wait")));
+        }
+        self.output.show(&status, &rows)
+    }
+
+    async fn look(&self, id: RequestId, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
+        if let Some(status) = self.node.request(id).await? {
+            return Ok(status);
+        }
+        self.node.submit(signed.ok_or_else(unknown)?).await?;
+        Ok(self.node.request(id).await?.ok_or_else(unknown)?)
+    }
+
+    /// Progress goes to standard error: a line for each new state, and on a terminal a live one.
+    async fn follow(&self, id: RequestId, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
+        let (progress, mut announced) = (spinner(), None);
+        loop {
+            match self.look(id, signed).await {
+                Ok(status) if is_done(&status) => return Ok(status),
+                Ok(status) => {
+                    let cause = status.withdrawal.as_ref().and_then(|it| Some(it.delay.as_ref()?.cause));
+                    if announced.replace((status.state, cause)) != Some((status.state, cause)) {
+                        progress.suspend(|| eprintln!("  {}", summary(&status)));
+                    }
+                    progress.set_message(summary(&status));
+                }
+                Err(error) if error.is_retryable() => progress.set_message(format!("still trying: {error}")),
+                Err(error) => return Err(error),
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    }
+}
+
+/// One live line on standard error, if that is a terminal. It is wiped when dropped.
+pub(super) fn spinner() -> ProgressBar {
+    let spinner = ProgressBar::new_spinner();
+    spinner.enable_steady_tick(POLL / 2);
+    spinner
+}
+
+fn unknown() -> api::Error {
+    let what_to_do =
+        "Check the id. If the command that made it did not finish, run that command again.".into();
+    api::Error { what_to_do, ..api::Error::new(ErrorCode::NotFound, "this node knows no such request") }
+}
+
+fn is_done(status: &RequestStatus) -> bool {
+    status.state == if status.withdrawal.is_some() { State::Paid } else { State::Saved }
+}
+
+fn state(status: &RequestStatus) -> String {
+    let payment = status.withdrawal.as_ref().and_then(|withdrawal| withdrawal.payment);
+    match (status.state, payment.and_then(|payment| Some((payment.basalt_height?, payment.confirmations)))) {
+        (State::Submitted, _) => "submitted, waiting for a block".into(),
+        (State::Recorded, _) if status.depth < SAVED_DEPTH => {
+            format!("recorded, at depth {} of {SAVED_DEPTH}", status.depth)
+        }
+        (State::Recorded, _) => format!("recorded, at depth {} and waiting for the seal", status.depth),
+        (State::Saved, _) => "saved, and can no longer be undone".into(),
+        (State::Pending, _) => "pending on Basalt, waiting for a block".into(),
+        (State::Paid, Some((height, 1))) => format!("paid at {height}, with 1 confirmation"),
+        (State::Paid, Some((height, depth))) => format!("paid at {height}, with {depth} confirmations"),
+        (State::Paid, None) => "paid".into(),
+    }
+}
+
+fn outlook(status: &RequestStatus) -> Option<(&'static str, String)> {
+    let withdrawal = status.withdrawal.as_ref()?;
+    Some(match &withdrawal.delay {
+        Some(delay) => ("late because", delay.message.clone()),
+        None => ("expected", format!("in about {}", roughly(withdrawal.expected_seconds?))),
+    })
+}
+
+fn summary(status: &RequestStatus) -> String {
+    outlook(status)
+        .map_or_else(|| state(status), |(label, text)| format!("{}; {label} {text}", state(status)))
+}
+
+fn rows(status: &RequestStatus) -> Vec<(&'static str, String)> {
+    let mut rows = vec![("id", status.id.to_string()), ("state", state(status))];
+    let Some(withdrawal) = &status.withdrawal else { return rows };
+    rows.push(("amount", Amount(withdrawal.amount).to_string()));
+    rows.extend(withdrawal.address.clone().map(|address| ("to", address)));
+    let ahead = withdrawal.ahead.map(|ahead| format!(", with {ahead} ahead of it")).unwrap_or_default();
+    rows.push(("in the queue", format!("number {}{ahead}", withdrawal.seq)));
+    rows.extend(outlook(status));
+    let caveat = if status.state == State::Pending { " (a longer payout may replace it)" } else { "" };
+    rows.extend(
+        withdrawal.payment.map(|it| ("transaction", format!("{}, output {}{caveat}", it.txid, it.vout))),
+    );
+    rows
+}

@@ -1,0 +1,166 @@
+//! `larkspur wallet`: everything that an account's owner does, through any node's API. The key never leaves here.
+
+mod deposit;
+mod follow;
+mod outbox;
+mod send;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use api::{Client, QuoteQuery};
+use serde_json::json;
+use vault::{Key, SecretKey};
+
+use crate::amount::Amount;
+use crate::output::{Output, advise, roughly};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Any node's API.
+    #[arg(
+        long,
+        global = true,
+        env = "LARKSPUR_NODE",
+        value_name = "URL",
+        default_value = "http://127.0.0.1:7780"
+    )]
+    node: String,
+    /// The account's key file.
+    #[arg(long, global = true, env = "LARKSPUR_KEY", value_name = "FILE", default_value = "wallet.key")]
+    key: PathBuf,
+    #[command(flatten)]
+    output: Output,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make the key of a new account.
+    New,
+    /// Show how to deposit from Basalt.
+    Deposit(deposit::Args),
+    /// Show what an account holds.
+    Balance {
+        /// Someone else's account.
+        account: Option<Key>,
+    },
+    /// Show the exact fee and the expected wait of a withdrawal.
+    Quote {
+        /// Such as 0.05btc or 5000000sat.
+        amount: Amount,
+        /// The recipient's Basalt address.
+        address: Option<String>,
+    },
+    /// Be paid on Basalt. If it fails or is interrupted, run it again: that never makes a second withdrawal.
+    Withdraw {
+        /// What the recipient gets, such as 0.05btc or 5000000sat. The fee comes on top.
+        amount: Amount,
+        /// The recipient's Basalt address.
+        address: String,
+        #[command(flatten)]
+        options: send::Options,
+    },
+    /// Pay another Larkspur account.
+    Transfer {
+        /// Such as 0.05btc or 5000000sat.
+        amount: Amount,
+        /// The recipient's public key.
+        account: Key,
+        #[command(flatten)]
+        options: send::Options,
+    },
+    /// Make this key eligible for the committee.
+    Advertise {
+        /// The key file of a producer key that gives way to this one, for good.
+        #[arg(long, value_name = "FILE")]
+        replaces: Option<PathBuf>,
+        #[command(flatten)]
+        options: send::Options,
+    },
+    /// Look a withdrawal up.
+    Status {
+        /// Its id, or its number in the queue.
+        id: follow::Name,
+        /// Follow it until it is paid.
+        #[arg(long)]
+        wait: bool,
+    },
+}
+
+/// What every wallet command works with.
+struct Wallet {
+    node: Client,
+    key_file: PathBuf,
+    output: Output,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn run(Args { node, key, output, command }: Args) -> anyhow::Result<ExitCode> {
+    let wallet = Wallet { node: Client::new(node), key_file: key, output };
+    let outcome = match command {
+        Command::New => wallet.create(),
+        Command::Deposit(args) => wallet.deposit(args).await,
+        Command::Balance { account } => wallet.balance(account).await,
+        Command::Quote { amount, address } => wallet.quote(amount, address).await,
+        Command::Withdraw { amount, address, options } => wallet.withdraw(amount, &address, options).await,
+        Command::Transfer { amount, account, options } => wallet.transfer(amount, account, options).await,
+        Command::Advertise { replaces, options } => wallet.advertise(replaces, options).await,
+        Command::Status { id, wait } => wallet.status(id, wait).await,
+    };
+    output.finish(outcome.map(|()| ExitCode::SUCCESS))
+}
+
+impl Wallet {
+    fn secret(&self) -> anyhow::Result<SecretKey> {
+        if !self.key_file.exists() {
+            let missing = format!("there is no key file {}", self.key_file.display());
+            return Err(
+                advise(missing, "Make one with `larkspur wallet new`, or name yours with --key.").into()
+            );
+        }
+        Ok(node::keys::read_one(&self.key_file)?)
+    }
+
+    fn create(&self) -> anyhow::Result<()> {
+        let file = self.key_file.display();
+        if self.key_file.exists() {
+            return Err(advise(format!("{file} already exists"), "Name another file with --key.").into());
+        }
+        let secret = node::keys::generate();
+        node::keys::write(&self.key_file, std::slice::from_ref(&secret))?;
+        let rows = [
+            ("account", secret.key().to_string()),
+            ("key file", format!("{file}  (back it up: whoever has it has the money)")),
+        ];
+        self.output.show(&json!({"account": secret.key(), "key_file": self.key_file}), &rows)
+    }
+
+    async fn balance(&self, key: Option<Key>) -> anyhow::Result<()> {
+        let key = key.map_or_else(|| self.secret().map(|secret| secret.key()), Ok)?;
+        let account = self.node.account(key).await?;
+        let mut rows =
+            vec![("account", key.to_string()), ("balance", Amount(account.latest.balance).to_string())];
+        if account.saved.balance != account.latest.balance {
+            rows.push((
+                "saved",
+                format!("{}, until the newest blocks are sealed", Amount(account.saved.balance)),
+            ));
+        }
+        self.output.show(&account, &rows)
+    }
+
+    async fn quote(&self, amount: Amount, address: Option<String>) -> anyhow::Result<()> {
+        let quote = self.node.quote(&QuoteQuery { amount: amount.0, address }).await?;
+        let mut rows = vec![
+            ("recipient gets", Amount(quote.amount).to_string()),
+            ("fee", Amount(quote.fee).to_string()),
+            ("you pay", Amount(quote.total).to_string()),
+            ("ahead of you", quote.ahead.to_string()),
+        ];
+        rows.extend(quote.expected_seconds.map(|wait| ("expected wait", format!("about {}", roughly(wait)))));
+        rows.extend(quote.delay.as_ref().map(|delay| ("late because", delay.message.clone())));
+        self.output.show(&quote, &rows)
+    }
+}

@@ -1,0 +1,62 @@
+//! Every result and every error is printed in one of two ways: for people, or as one line of JSON.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use api::{ClientError, ErrorCode};
+use serde::Serialize;
+
+/// How to print.
+#[derive(Clone, Copy, clap::Args)]
+pub(crate) struct Output {
+    /// Print JSON, for programs. An error is printed in the API's format.
+    #[arg(long, global = true)]
+    pub(crate) json: bool,
+}
+
+impl Output {
+    /// Prints `value` for programs, or the labelled `rows` for people. A row without a label is a sentence.
+    pub(crate) fn show(self, value: &impl Serialize, rows: &[(&str, String)]) -> anyhow::Result<()> {
+        let mut out = io::stdout().lock();
+        if self.json {
+            return Ok(writeln!(out, "{}", serde_json::to_string(value)?)?);
+        }
+        let width = rows.iter().map(|(label, _)| label.len()).max().unwrap_or(0);
+        for (label, text) in rows {
+            if label.is_empty() { writeln!(out, "{text}") } else { writeln!(out, "{label:width$}  {text}") }?;
+        }
+        Ok(())
+    }
+
+    /// Ends a command. People get their errors from `main`.
+    pub(crate) fn finish(self, outcome: anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
+        let Err(error) = outcome else { return outcome };
+        let error = explain(&error);
+        if !self.json {
+            anyhow::bail!("{}", format!("{}.\n{}", error.message, error.what_to_do).trim_end());
+        }
+        self.show(&error, &[]).map(|()| ExitCode::FAILURE)
+    }
+}
+
+/// An error that arose here rather than at the node, with advice of its own.
+pub(crate) fn advise(message: impl ToString, what_to_do: impl ToString) -> api::Error {
+    api::Error { what_to_do: what_to_do.to_string(), ..api::Error::new(ErrorCode::Other, message) }
+}
+
+/// Any error, in the API's format.
+pub(crate) fn explain(error: &anyhow::Error) -> api::Error {
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(error), _) | (_, Some(ClientError::Api(error))) => error.clone(),
+        (_, Some(silence)) => {
+            let advice = "Check that the node is running, or name another with --node.";
+            api::Error { retryable: true, ..advise(silence, advice) }
+        }
+        (None, None) => advise(format!("{error:#}").trim_end(), ""),
+    }
+}
+
+/// A wait, as roughly as anyone can know it.
+pub(crate) fn roughly(seconds: f64) -> String {
+    if seconds < 90.0 { format!("{:.0} s", seconds.ceil()) } else { format!("{:.0} min", seconds / 60.0) }
+}
