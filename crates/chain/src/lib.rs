@@ -1,18 +1,45 @@
 //! Larkspur: its blocks, its lottery, its accounts, its elections and its seals.
+//!
+//! A [`Chain`] is one node's view, as a state machine with no clock, socket or randomness of its own. It is given
+//! [requests](Chain::submit), [blocks](Chain::add_block) and [seals](Chain::add_seal), and answers three questions
+//! for the layers above: which [withdrawals](Chain::withdrawals) are recorded and in what order, how far that is
+//! [final](Chain::sealed), and which signer set is [in office](Chain::office).
+//!
+//! | To learn about | Read |
+//! |---|---|
+//! | who may make a block | [`lottery`] |
+//! | what makes one valid | `validate.rs`, then `request.rs` and `draft.rs` |
+//! | who is elected | `election.rs` |
+//! | which chain is best | `chain/fork_choice.rs`, `tree.rs` |
+//! | what makes a block final | `chain/seals.rs` |
+//! | what is in memory and what on disk | `state.rs`, `tables.rs` |
 
 mod block;
+mod chain;
 pub mod codec;
 mod credit;
+mod draft;
+mod election;
 mod genesis;
 mod ids;
 pub mod lottery;
 mod params;
+mod pool;
 mod refusal;
 mod request;
 mod seal;
+mod seal_error;
+mod state;
+mod tables;
+pub mod testing;
 mod time;
+mod tree;
+mod validate;
 
 pub use block::{Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_REQUESTS};
+pub use chain::{
+    Added, BlockError, Chain, MAX_LOCATOR, OpenError, Relation, RequestStatus, SettleError, Submitted, Update,
+};
 pub use credit::{Credit, Peg, deposit_memo, memo_account};
 pub use genesis::{BasaltStart, Genesis, GenesisError, first_vault};
 pub use ids::{
@@ -21,7 +48,11 @@ pub use ids::{
 };
 pub use lottery::{Hashrate, Lottery, Rig, RigId, Ticket};
 pub use params::Params;
+pub use pool::{MAX_PENDING, MAX_PENDING_PER_ACCOUNT};
 pub use refusal::Refusal;
 pub use request::{Action, CheckedRequest, Replaced, Request, Withdrawal, dust_limit};
 pub use seal::{Attestation, Conflict, MAX_ATTESTATIONS, Office, Seal, Statement, precommit_digest};
+pub use seal_error::{Never, NotYet, SealError};
+pub use state::{Account, Candidacy};
 pub use time::{Millis, Now};
+pub use validate::Invalid;

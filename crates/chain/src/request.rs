@@ -122,12 +122,12 @@ impl Request {
         request_id(self.account, self.nonce, &self.action)
     }
 
-    /// What the request takes from its account.
-    pub fn cost(&self, params: &Params) -> Sats {
+    /// What the request takes from its account, unless that overflows.
+    pub fn cost(&self, params: &Params) -> Option<Sats> {
         match self.action {
-            Action::Transfer { amount, .. } => amount,
-            Action::Withdraw { amount, .. } => amount + params.withdrawal_fee,
-            Action::Advertise { .. } => Sats::ZERO,
+            Action::Transfer { amount, .. } => Some(amount),
+            Action::Withdraw { amount, .. } => amount.checked_add(params.withdrawal_fee),
+            Action::Advertise { .. } => Some(Sats::ZERO),
         }
     }
 
@@ -161,6 +161,11 @@ impl Request {
 }
 
 impl CheckedRequest {
+    /// A request out of a block in this node's own store, which was checked on its way in.
+    pub(crate) fn from_stored_block(request: Request) -> Self {
+        Self { id: request.id(), request }
+    }
+
     /// Names the request.
     pub fn id(&self) -> RequestId {
         self.id

@@ -1,0 +1,132 @@
+//! Taking blocks in: validating them, parking those that this node cannot vouch for yet, and trying them again.
+
+use super::{Chain, Update};
+use crate::tables::{self, BLOCKS, DELTAS, TREE, TreeRow};
+use crate::tree::Node;
+use crate::validate::{ValidBlock, WonBlock};
+use crate::{Block, BlockId, Credit, Header, Invalid, Millis, Now, Peg, Request};
+
+/// How far ahead of this node's clock a block may be and still be kept.
+const MAX_CLOCK_SKEW: Millis = Millis(10_000);
+
+/// What became of a valid block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Added {
+    /// It was here already.
+    Known,
+    /// It is kept, and counts for nothing until this node's clock and its view of Basalt agree with it and its
+    /// ancestors, or a seal names it or a descendant.
+    Parked,
+    /// It takes part in fork choice. The update is empty if it is on a losing branch.
+    Accepted(Update),
+}
+
+/// Why a block was not kept, named for what the caller should do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    /// Fetch the ancestors and offer it again. Its ticket and signature are good.
+    #[error("its parent, {0}, is unknown")]
+    UnknownParent(BlockId),
+    /// Ignore it: the sender may just be behind, or cut off from the seals.
+    #[error("it is on a branch that forks below the sealed block")]
+    BelowSeal,
+    /// Ignore it: either clock may be the wrong one.
+    #[error("its slot is too far in the future")]
+    FromTheFuture,
+    /// Drop the peer that sent it.
+    #[error("the block is invalid: {0}")]
+    Invalid(#[from] Invalid),
+}
+
+impl Chain {
+    /// Validates a block and, if it is good, keeps it and runs fork choice.
+    pub fn add_block(&mut self, block: Block, now: Now, peg: &dyn Peg) -> Result<Added, BlockError> {
+        let (id, header) = (block.id(), block.header);
+        // First, because a forgery can share its header, and so its hash, with a block that is known.
+        let won = WonBlock::new(block, &self.genesis, &self.lottery)?;
+        if self.knows(id) {
+            return Ok(Added::Known);
+        }
+        if header.slot > self.genesis.slot_at(now.wall + MAX_CLOCK_SKEW) {
+            return Err(BlockError::FromTheFuture);
+        }
+        let Some(parent) = self.tree.get(header.parent_id()) else {
+            // No node reorganizes below its sealed block.
+            if id.height <= self.sealed().height || self.is_outcast(header.parent_id()) {
+                self.cast_out(id);
+                return Err(BlockError::BelowSeal);
+            }
+            return Err(BlockError::UnknownParent(header.parent_id()));
+        };
+
+        let check_request = |request: &Request| match self.pool.checked(request) {
+            Some(checked) => Ok(checked.clone()),
+            None => request.clone().check(self.network()),
+        };
+        let checked = won.follow(&parent.header, check_request)?;
+        let ValidBlock { block, delta, state } =
+            checked.execute(&self.genesis, self.state_at(header.parent_id()))?;
+
+        let parked = parent.parked
+            || !self.vouches_for_header(&header, now, peg)
+            || !vouches_for_credits(&block.body.credits, peg);
+        let election = delta.elected.clone().unwrap_or_else(|| parent.election.clone());
+        let coin_toss = self.lottery.coin_toss(header.ticket());
+        BLOCKS.put(&*self.store, &id, &block);
+        DELTAS.put(&*self.store, &id, &delta);
+        TREE.put(&*self.store, &id, &TreeRow { header, parked, elected: delta.elected });
+        self.tree.insert(id, Node { header, election, coin_toss, parked });
+        self.side_state = Some((id, state));
+
+        self.evict_surplus(id);
+        Ok(if parked { Added::Parked } else { Added::Accepted(self.consider(vec![id])) })
+    }
+
+    /// Tries the parked blocks again. Call it as time passes and as Basalt grows; it is cheap when none is ready.
+    pub fn retry(&mut self, now: Now, peg: &dyn Peg) -> Update {
+        let mut waiting: Vec<_> = self.tree.waiting().collect();
+        let mut freed = Vec::new();
+        while let Some(id) = waiting.pop() {
+            let is_ready =
+                self.tree.get(id).is_some_and(|node| self.vouches_for_header(&node.header, now, peg))
+                    && tables::promised(&*self.store, &BLOCKS, id)
+                        .is_some_and(|block| vouches_for_credits(&block.body.credits, peg));
+            if is_ready {
+                waiting.extend(self.unpark(id));
+                freed.push(id);
+            }
+        }
+        self.consider(freed)
+    }
+
+    /// Unparks a block whose parent is not parked, and returns its children.
+    pub(super) fn unpark(&mut self, id: BlockId) -> Vec<BlockId> {
+        if let Some(row) = tables::promised(&*self.store, &TREE, id) {
+            TREE.put(&*self.store, &id, &TreeRow { parked: false, ..row });
+        }
+        self.tree.unpark(id)
+    }
+
+    fn vouches_for_header(&self, header: &Header, now: Now, peg: &dyn Peg) -> bool {
+        let parent = self.tree.get(header.parent_id());
+        // A block's slot has begun.
+        header.slot <= self.genesis.slot_at(now.wall)
+            // Its Basalt height is buried. A block that repeats its parent's claims nothing new.
+            && (parent.is_some_and(|parent| parent.header.basalt_height == header.basalt_height)
+                || peg.buried() >= Some(header.basalt_height))
+    }
+
+    /// Keeps the tree, and the disk under it, in proportion to the tickets won since the sealed block.
+    fn evict_surplus(&mut self, newest: BlockId) {
+        if let Some(surplus) = self.tree.surplus(newest, self.preferred) {
+            for id in self.tree.cut(surplus) {
+                tables::discard(&*self.store, id);
+            }
+        }
+    }
+}
+
+/// Each credit is the very entry that this node's own log has under that number.
+fn vouches_for_credits(credits: &[Credit], peg: &dyn Peg) -> bool {
+    credits.iter().all(|credit| peg.credit(credit.number).as_ref() == Some(credit))
+}

@@ -1,0 +1,175 @@
+//! Moving the tip and the sealed block.
+//!
+//! The best chain is the heaviest that contains the sealed block and, when it can, the preferred one.
+
+use std::cmp::Reverse;
+
+use super::Chain;
+use crate::state::State;
+use crate::tables::{self, BLOCKS, DELTAS};
+use crate::{BlockId, CheckedRequest, Request};
+
+/// How many outcasts are remembered. Forgetting one only turns "conflicting" back into "unknown".
+const MAX_OUTCASTS: usize = 4_096;
+
+/// The pool is searched for stuck requests each time the tip passes a multiple of this.
+const EXPIRY_INTERVAL_BLOCKS: u64 = 64;
+
+/// How a call changed the best chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Update {
+    /// The blocks that left it, highest first.
+    pub disconnected: Vec<BlockId>,
+    /// The blocks that joined it, lowest first.
+    pub connected: Vec<BlockId>,
+    /// Requests that only the disconnected blocks held. They are back in the pool, and other nodes may never
+    /// have seen them.
+    pub requeued: Vec<Request>,
+}
+
+/// Why a block cannot be made the sealed one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SettleError {
+    /// Fetch it and try again.
+    #[error("{0} is unknown")]
+    Unknown(BlockId),
+    /// Stop signing: Basalt has paid from another history.
+    #[error("{0} conflicts with the sealed block")]
+    Conflicting(BlockId),
+}
+
+impl Update {
+    /// Whether the tip stayed where it was.
+    pub fn is_empty(&self) -> bool {
+        self.connected.is_empty() && self.disconnected.is_empty()
+    }
+}
+
+impl Chain {
+    /// Favours chains that contain `block`, whenever it is known, not parked, and extends the sealed block.
+    pub fn prefer(&mut self, block: Option<BlockId>) -> Update {
+        if self.preferred == block {
+            return Update::default();
+        }
+        self.preferred = block;
+        self.save_head();
+        self.move_tip(self.tree.heaviest_from(self.anchor(self.sealed())))
+    }
+
+    /// Makes `block` final because a buried emergency payout relies on it. Nobody takes office this way. A block
+    /// that is already final changes nothing.
+    pub fn settle(&mut self, block: BlockId) -> Result<Update, SettleError> {
+        if self.knows(block) {
+            Ok(self.finalize(block))
+        } else if self.is_outcast(block) {
+            Err(SettleError::Conflicting(block))
+        } else {
+            Err(SettleError::Unknown(block))
+        }
+    }
+
+    /// Runs fork choice for blocks that have just entered it.
+    pub(super) fn consider(&mut self, mut entrants: Vec<BlockId>) -> Update {
+        let anchor = self.anchor(self.sealed());
+        if entrants.contains(&anchor) {
+            return self.move_tip(self.tree.heaviest_from(anchor));
+        }
+        let to_beat = self.tree.rank(self.tip());
+        entrants.retain(|&id| self.tree.rank(id) > to_beat);
+        entrants.sort_by_key(|&id| Reverse(self.tree.rank(id)));
+        let winner = entrants.into_iter().find(|&id| self.tree.descends(id, anchor));
+        winner.map(|id| self.move_tip(id)).unwrap_or_default()
+    }
+
+    /// Makes a known block final, on whatever branch it is and however short that is.
+    pub(super) fn finalize(&mut self, block: BlockId) -> Update {
+        if block.height <= self.sealed().height {
+            return Update::default();
+        }
+        let mut update = Update::default();
+        if !self.tree.on_best(block) {
+            // Both layers have vouched for these blocks, which outweighs this node's clock and its Basalt.
+            let parked = self.tree.lineage(block).take_while(|(_, node)| node.parked).map(|(id, _)| id);
+            for id in parked.collect::<Vec<_>>().into_iter().rev() {
+                self.unpark(id);
+            }
+            update = self.move_tip(self.tree.heaviest_from(self.anchor(block)));
+        }
+        for _ in 0..block.height.since(self.sealed().height) {
+            let losers = self.tree.advance_root();
+            let delta = tables::promised(&*self.store, &DELTAS, self.sealed()).unwrap_or_default();
+            self.sealed_state.apply(&delta);
+            tables::seal(&*self.store, self.sealed(), &delta);
+            for id in losers {
+                tables::discard(&*self.store, id);
+                self.cast_out(id);
+            }
+        }
+        self.save_head();
+        update
+    }
+
+    /// The state after a block of the tree.
+    pub(super) fn state_at(&self, block: BlockId) -> State {
+        if let Some((_, state)) = self.side_state.as_ref().filter(|(id, _)| *id == block) {
+            return state.clone();
+        }
+        let delta = |id| tables::promised(&*self.store, &DELTAS, id).unwrap_or_default();
+        let (leave, enter) = self.tree.route_from_tip(block);
+        let mut state = self.tip_state.clone();
+        leave.into_iter().for_each(|id| state.revert(&delta(id)));
+        enter.into_iter().for_each(|id| state.apply(&delta(id)));
+        state
+    }
+
+    /// Remembers that a block does not descend from the sealed one, so that a seal on it is seen as a conflict.
+    pub(super) fn cast_out(&mut self, id: BlockId) {
+        self.outcasts.insert(id);
+        if self.outcasts.len() > MAX_OUTCASTS {
+            self.outcasts.pop_first();
+        }
+    }
+
+    /// The block that the best chain must contain, given that it must contain `base`.
+    fn anchor(&self, base: BlockId) -> BlockId {
+        self.preferred.filter(|&id| !self.tree.is_parked(id) && self.tree.descends(id, base)).unwrap_or(base)
+    }
+
+    fn move_tip(&mut self, to: BlockId) -> Update {
+        let from = self.tip();
+        if to == from {
+            return Update::default();
+        }
+        let (disconnected, connected) = self.tree.route_from_tip(to);
+        let state = self.state_at(to);
+        self.side_state = Some((from, std::mem::replace(&mut self.tip_state, state)));
+        self.tree.reroute(disconnected.len(), &connected);
+
+        let store = &*self.store;
+        let load = |&id| tables::promised(store, &BLOCKS, id);
+        let mut requeued = Vec::new();
+        // Oldest first, so that the requests keep their order, and a full pool leaves no gaps.
+        for block in disconnected.iter().rev().filter_map(load) {
+            tables::disconnect(store, &block);
+            for request in block.body.requests {
+                let is_unrecorded = request.nonce >= self.tip_state.account(&request.account).nonce;
+                if is_unrecorded
+                    && self.pool.requeue(CheckedRequest::from_stored_block(request.clone()), to.height)
+                {
+                    requeued.push(request);
+                }
+            }
+        }
+        for block in connected.iter().filter_map(load) {
+            tables::connect(store, &block);
+            for request in &block.body.requests {
+                self.pool.remove(request.account, request.nonce);
+            }
+        }
+        if to.height.0 / EXPIRY_INTERVAL_BLOCKS > from.height.0 / EXPIRY_INTERVAL_BLOCKS {
+            self.pool.expire(&self.genesis, &self.tip_state, to.height);
+        }
+        self.save_head();
+        Update { disconnected, connected, requeued }
+    }
+}

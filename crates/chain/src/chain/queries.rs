@@ -1,0 +1,226 @@
+//! What the chain says. Unless a name says "sealed", an answer is about the best chain, and a reorg can change it.
+
+use std::sync::Arc;
+
+use vault::{Key, Member, Vault};
+
+use super::Chain;
+use crate::tables::{BEST, BLOCKS, SEALS, WITHDRAWALS};
+use crate::{
+    Account, Block, BlockId, Candidacy, Conflict, Credit, Genesis, GenesisHash, Header, Height, Lottery,
+    Office, SAVED_DEPTH, Seal, SealNumber, Seq, Withdrawal, election,
+};
+
+/// How two blocks stand to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// This node lacks the blocks to tell.
+    Unknown,
+    /// They are the same, or one descends from the other.
+    Compatible,
+    /// Neither descends from the other.
+    Conflicting,
+}
+
+impl Chain {
+    /// The network's founding file.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    /// That file's hash.
+    pub fn network(&self) -> GenesisHash {
+        self.lottery.network()
+    }
+
+    /// The network's lottery.
+    pub fn lottery(&self) -> &Lottery {
+        &self.lottery
+    }
+
+    /// The end of the best chain.
+    pub fn tip(&self) -> BlockId {
+        self.tree.tip()
+    }
+
+    /// The tip's header.
+    pub fn tip_header(&self) -> Header {
+        self.tree.get(self.tip()).expect("the best chain is part of the tree").header
+    }
+
+    /// The newest final block, by a seal or by [`settle`](Self::settle). At first it is genesis.
+    pub fn sealed(&self) -> BlockId {
+        self.tree.root()
+    }
+
+    /// The block at depth 12 of the best chain, or the sealed one if that is higher.
+    pub fn deep(&self) -> BlockId {
+        self.tree.best_at(self.tip().height.minus(SAVED_DEPTH - 1)).unwrap_or(self.sealed())
+    }
+
+    /// How many blocks are held that are not final, on all branches.
+    pub fn unsealed_blocks(&self) -> usize {
+        self.tree.unsealed()
+    }
+
+    /// The best chain's block at `height`.
+    pub fn id_at(&self, height: Height) -> Option<BlockId> {
+        if height < self.sealed().height {
+            self.header_at(height).map(|header| header.id())
+        } else {
+            self.tree.best_at(height)
+        }
+    }
+
+    /// The best chain's header at `height`.
+    pub fn header_at(&self, height: Height) -> Option<Header> {
+        if height < self.sealed().height {
+            BEST.get(&*self.store, &height)
+        } else {
+            self.tree.get(self.tree.best_at(height)?).map(|node| node.header)
+        }
+    }
+
+    /// The best chain's block at `height`. Genesis has only a header.
+    pub fn block_at(&self, height: Height) -> Option<Block> {
+        self.block(self.id_at(height)?)
+    }
+
+    /// The header of a block that this node holds, on any branch.
+    pub fn header(&self, id: BlockId) -> Option<Header> {
+        let final_one = || self.header_at(id.height).filter(|header| header.id() == id);
+        self.tree.get(id).map(|node| node.header).or_else(final_one)
+    }
+
+    /// A block that this node holds, on any branch.
+    pub fn block(&self, id: BlockId) -> Option<Block> {
+        BLOCKS.get(&*self.store, &id)
+    }
+
+    /// Whether this node holds the block: final, on any branch, or parked.
+    pub fn knows(&self, id: BlockId) -> bool {
+        self.tree.get(id).is_some() || self.on_best_chain(id)
+    }
+
+    /// Whether the block is held, and waits for this node's clock or its view of Basalt.
+    pub fn is_parked(&self, id: BlockId) -> bool {
+        self.tree.is_parked(id)
+    }
+
+    /// Whether the block is on the best chain, at any height.
+    pub fn on_best_chain(&self, id: BlockId) -> bool {
+        self.id_at(id.height) == Some(id)
+    }
+
+    /// The ancestor at `height` of a block that this node holds, or that block at its own height.
+    pub fn ancestor(&self, id: BlockId, height: Height) -> Option<BlockId> {
+        if height >= self.sealed().height {
+            self.tree.ancestor(id, height)
+        } else {
+            (height <= id.height && self.knows(id)).then(|| self.id_at(height)).flatten()
+        }
+    }
+
+    /// How two blocks stand. Holding the higher one is enough to tell.
+    pub fn relation(&self, a: BlockId, b: BlockId) -> Relation {
+        let (low, high) = (a.min(b), a.max(b));
+        match self.ancestor(high, low.height) {
+            Some(ancestor) if ancestor == low => Relation::Compatible,
+            Some(_) => Relation::Conflicting,
+            None if low.height == high.height && low != high => Relation::Conflicting,
+            None if self.tree.get(low).is_some() && self.is_outcast(high) => Relation::Conflicting,
+            None => Relation::Unknown,
+        }
+    }
+
+    /// Whether the block is known to conflict with the sealed one.
+    pub(super) fn is_outcast(&self, id: BlockId) -> bool {
+        if id.height <= self.sealed().height { !self.on_best_chain(id) } else { self.outcasts.contains(&id) }
+    }
+
+    /// How many withdrawals are recorded up to and including a block of the best chain.
+    pub fn recorded_at(&self, id: BlockId) -> Option<Seq> {
+        self.on_best_chain(id).then(|| self.header(id)).flatten().map(|header| header.withdrawals)
+    }
+
+    /// Up to `limit` withdrawals of the best chain, sealed or not, in order from `from`.
+    pub fn withdrawals(&self, from: Seq, limit: usize) -> Vec<Withdrawal> {
+        WITHDRAWALS.scan(&*self.store, &from, limit)
+    }
+
+    /// The newest credit on the best chain.
+    pub fn last_credit(&self) -> Option<&Credit> {
+        self.tip_state.last_credit.as_ref()
+    }
+
+    /// The newest credit that is final.
+    pub fn last_sealed_credit(&self) -> Option<&Credit> {
+        self.sealed_state.last_credit.as_ref()
+    }
+
+    /// An account at the tip.
+    pub fn account(&self, key: Key) -> Account {
+        self.tip_state.account(&key)
+    }
+
+    /// An account at the sealed block.
+    pub fn sealed_account(&self, key: Key) -> Account {
+        self.sealed_state.account(&key)
+    }
+
+    /// Where a key stands at the tip, if it has been advertised.
+    pub fn candidacy(&self, key: Key) -> Option<Candidacy> {
+        self.tip_state.producers.get(&key).copied()
+    }
+
+    /// The election that is open at the tip: every eligible key with a block in it, by rank.
+    pub fn tally(&self) -> Vec<Member> {
+        election::standings(&self.tip_state)
+    }
+
+    /// The newest address elected at or below a block: that of genesis, until an election closes. `None` if the
+    /// block is unknown. Never show it as a deposit address: it may lose a reorg, or never take office.
+    pub fn newest_election(&self, at: BlockId) -> Option<&Vault> {
+        if let Some(node) = self.tree.get(at) {
+            return Some(&node.election);
+        }
+        let closed = self.on_best_chain(at).then(|| self.genesis.params.epoch_closed_by(at.height))?;
+        self.sealed_state.elections.iter().rev().find(|vault| vault.epoch() <= closed)
+    }
+
+    /// The signer set in office.
+    pub fn office(&self) -> &Office {
+        &self.office
+    }
+
+    /// Every set that has taken office, oldest first.
+    pub fn offices(&self) -> &[Office] {
+        &self.offices
+    }
+
+    /// The newest seal. The sealed block is above its block if one was settled since.
+    pub fn last_seal(&self) -> Option<&Seal> {
+        self.last_seal.as_ref()
+    }
+
+    /// The newest seal's number: 0 before the first.
+    pub fn last_seal_number(&self) -> SealNumber {
+        self.last_seal.as_ref().map_or(SealNumber::ZERO, Seal::number)
+    }
+
+    /// The newest seal's succession. Before the first seal it is the devices in their own order.
+    pub fn succession(&self) -> Vec<u8> {
+        let in_order = || (0..=u8::MAX).take(self.genesis.federation.devices().len()).collect();
+        self.last_seal.as_ref().map_or_else(in_order, |seal| seal.statement.succession.clone())
+    }
+
+    /// The seal with that number, unless this node skipped it.
+    pub fn seal(&self, number: SealNumber) -> Option<Seal> {
+        SEALS.get(&*self.store, &number)
+    }
+
+    /// Evidence of two conflicting seals. Once there is any it stays, through restarts, and nothing may be signed.
+    pub fn conflict(&self) -> Option<&Conflict> {
+        self.conflict.as_ref()
+    }
+}

@@ -1,0 +1,144 @@
+//! The rules that need the state: what a block's credits and requests do to it.
+//!
+//! Building a block and validating one both run a [`Draft`], so a producer cannot make a block that it would
+//! itself refuse.
+
+use vault::{BasaltHeight, Key, Sats, Weight};
+
+use crate::state::{Account, Candidacy, Change, Delta, State};
+use crate::{Action, CheckedRequest, Credit, Genesis, Header, Invalid, Refusal, Request, election};
+
+/// A state part of the way through a block. A step that fails changes nothing.
+pub(crate) struct Draft<'a> {
+    genesis: &'a Genesis,
+    state: State,
+    delta: Delta,
+}
+
+impl<'a> Draft<'a> {
+    pub(crate) fn on(genesis: &'a Genesis, parent: State) -> Self {
+        Self { genesis, state: parent, delta: Delta::default() }
+    }
+
+    pub(crate) fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Records `credit` in a block that names Basalt height `recorded`.
+    pub(crate) fn credit(&mut self, credit: &Credit, recorded: BasaltHeight) -> Result<(), Invalid> {
+        // The log is recorded in order, each entry once.
+        if credit.number != self.state.next_credit() {
+            return Err(Invalid::CreditOutOfOrder);
+        }
+        // A block credits only what it claims to be buried.
+        if credit.basalt_height > recorded {
+            return Err(Invalid::CreditNotBuried);
+        }
+        let account = self.state.account(&credit.account);
+        let balance = account.balance.checked_add(credit.amount).ok_or(Invalid::CreditOverflows)?;
+        self.set_account(credit.account, Account { balance, ..account });
+
+        let previous = self.state.last_credit.replace(credit.clone());
+        let before_block = self.delta.last_credit.take().map_or(previous, |(before, _)| before);
+        self.delta.last_credit = Some((before_block, credit.clone()));
+        Ok(())
+    }
+
+    pub(crate) fn request(&mut self, request: &CheckedRequest) -> Result<(), Refusal> {
+        let request = request.request();
+        let sender = self.state.account(&request.account);
+        // An account's requests are recorded in the order of their nonces, each nonce once.
+        if request.nonce < sender.nonce {
+            return Err(Refusal::NonceUsed { next: sender.nonce });
+        }
+        if request.nonce > sender.nonce {
+            return Err(Refusal::NonceAhead { next: sender.nonce });
+        }
+        let balance = admit(self.genesis, &self.state, request, sender.balance)?;
+        let sender = Account { balance, nonce: sender.nonce.checked_add(1).ok_or(Refusal::Overflow)? };
+
+        match request.action {
+            Action::Transfer { to, amount } => {
+                let payee = if to == request.account { sender } else { self.state.account(&to) };
+                let balance = payee.balance.checked_add(amount).ok_or(Refusal::Overflow)?;
+                self.set_account(request.account, sender);
+                self.set_account(to, Account { balance, ..payee });
+            }
+            Action::Withdraw { .. } => self.set_account(request.account, sender),
+            Action::Advertise { replaces } => {
+                self.set_account(request.account, sender);
+                self.set_candidacy(request.account, Candidacy::Eligible);
+                if let Some(old) = replaces {
+                    self.set_candidacy(old.key, Candidacy::Replaced);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts the block for its producer and, if it is the last of an epoch, holds the election.
+    pub(crate) fn finish(mut self, header: &Header) -> Result<(State, Delta), Invalid> {
+        // A block counts for an advertised key. It may carry that advertisement itself.
+        if !self.state.producers.contains_key(&header.producer) {
+            return Err(Invalid::UnknownProducer(header.producer));
+        }
+        let blocks = self.state.tally.get(&header.producer).copied().unwrap_or_default();
+        self.set_tally(header.producer, Some(blocks + Weight(1)));
+
+        if let Some(epoch) = election::closed_by(self.genesis, header) {
+            self.delta.elected = election::elect(self.genesis, &self.state, epoch, header);
+            self.state.elections.extend(self.delta.elected.clone());
+            for (key, _) in self.state.tally.clone() {
+                self.set_tally(key, None);
+            }
+        }
+        Ok((self.state, self.delta))
+    }
+
+    fn set_account(&mut self, key: Key, account: Account) {
+        self.delta.accounts.push(Change::make(&mut self.state.accounts, key, Some(account)));
+    }
+
+    fn set_candidacy(&mut self, key: Key, candidacy: Candidacy) {
+        self.delta.producers.push(Change::make(&mut self.state.producers, key, Some(candidacy)));
+    }
+
+    fn set_tally(&mut self, key: Key, blocks: Option<Weight>) {
+        self.delta.tally.push(Change::make(&mut self.state.tally, key, blocks));
+    }
+}
+
+/// Every rule on a request but its nonce's, for an account with `available` to spend. Returns what is left.
+pub(crate) fn admit(
+    genesis: &Genesis,
+    state: &State,
+    request: &Request,
+    available: Sats,
+) -> Result<Sats, Refusal> {
+    match &request.action {
+        Action::Transfer { .. } => {}
+        // A withdrawal leaves the vault: it pays no address that was ever elected, in office or not.
+        Action::Withdraw { script, .. } => {
+            if let Some(epoch) = state.vault_paid_by(script) {
+                return Err(Refusal::RecipientIsVault(epoch));
+            }
+        }
+        Action::Advertise { replaces } => {
+            // No key sits in both layers.
+            if genesis.federation.index_of(&request.account).is_some() {
+                return Err(Refusal::DeviceKey);
+            }
+            // A key is advertised once, so whoever steals a replaced key cannot bring it back.
+            if state.producers.contains_key(&request.account) {
+                return Err(Refusal::AlreadyAdvertised);
+            }
+            // Only an eligible key can be replaced.
+            if let Some(old) = replaces.filter(|old| !state.is_eligible(&old.key)) {
+                return Err(Refusal::NothingToReplace(old.key));
+            }
+        }
+    }
+    // The account pays the amount and the fee.
+    let needed = request.cost(&genesis.params).ok_or(Refusal::Overflow)?;
+    available.checked_sub(needed).ok_or(Refusal::InsufficientBalance { needed, available })
+}

@@ -1,0 +1,31 @@
+//! From an epoch's blocks to the next signer set.
+//!
+//! The election reads the blocks and nothing else, so nodes that share a chain share its result.
+
+use vault::{Epoch, Member, SignerSet, Vault};
+
+use crate::state::State;
+use crate::{Genesis, Header};
+
+/// The eligible keys that have blocks in the open election: most blocks first, and ties by ascending key.
+pub(crate) fn standings(state: &State) -> Vec<Member> {
+    let candidates = state.tally.iter().filter(|(key, _)| state.is_eligible(key));
+    let mut members: Vec<_> = candidates.map(|(&key, &weight)| Member { key, weight }).collect();
+    members.sort_unstable_by_key(Member::rank_order);
+    members
+}
+
+/// The epoch whose election `header` closes, if it is the last block of one.
+pub(crate) fn closed_by(genesis: &Genesis, header: &Header) -> Option<Epoch> {
+    let epoch = genesis.params.epoch_closed_by(header.height);
+    (genesis.params.closing_height(epoch) == header.height).then_some(epoch)
+}
+
+/// The address elected for `epoch`, given the `state` after its `closing` block. With no eligible producer there
+/// is none, and whoever is in office stays.
+pub(crate) fn elect(genesis: &Genesis, state: &State, epoch: Epoch, closing: &Header) -> Option<Vault> {
+    let mut members = standings(state);
+    members.truncate(genesis.params.committee_size);
+    let deadline = closing.basalt_height.plus(genesis.params.emergency_delay_blocks);
+    SignerSet::new(epoch, genesis.federation.clone(), members, deadline).ok().map(Vault::new)
+}

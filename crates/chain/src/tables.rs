@@ -1,0 +1,181 @@
+//! What the chain keeps on disk.
+//!
+//! Every call that changes the chain leaves these tables consistent, so the store may be synced between any two.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use imbl::OrdMap;
+use store::{Store, StoreError, Table};
+use vault::{Key, Vault, Weight};
+
+use crate::state::{Account, Candidacy, Change, Delta, State};
+use crate::{
+    Action, Block, BlockHash, BlockId, Conflict, Credit, GenesisHash, Header, Height, Office, RequestId,
+    Seal, SealNumber, Seq, Withdrawal,
+};
+
+/// Rows read at a time when a whole table is loaded.
+const PAGE: usize = 1_024;
+
+/// Where the chain stands.
+pub(crate) const HEAD: Table<(), Head> = Table::new("chain/head");
+/// The sealed blocks and those of the tree.
+pub(crate) const BLOCKS: Table<BlockId, Block> = Table::new("chain/blocks");
+
+// The tree. These rows go when their block is sealed or dropped.
+pub(crate) const TREE: Table<BlockId, TreeRow> = Table::new("chain/tree");
+pub(crate) const DELTAS: Table<BlockId, Delta> = Table::new("chain/deltas");
+
+// Indexes of the best chain, sealed or not. A reorg rewrites their ends.
+pub(crate) const BEST: Table<Height, Header> = Table::new("chain/best");
+pub(crate) const WITHDRAWALS: Table<Seq, Withdrawal> = Table::new("chain/withdrawals");
+pub(crate) const REQUESTS: Table<RequestId, (Height, Option<Seq>)> = Table::new("chain/requests");
+
+// The state at the sealed block, as far as it differs from genesis. Sealing a block writes only what it changed.
+const ACCOUNTS: Rows<Account> = Table::new("chain/accounts");
+const PRODUCERS: Rows<Candidacy> = Table::new("chain/producers");
+const TALLY: Rows<Weight> = Table::new("chain/tally");
+const ELECTIONS: Table<u64, Vault> = Table::new("chain/elections");
+const LAST_CREDIT: Table<(), Credit> = Table::new("chain/last-credit");
+
+// Seals, which are kept for ever.
+pub(crate) const SEALS: Table<SealNumber, Seal> = Table::new("chain/seals");
+pub(crate) const SEAL_AT_HEIGHT: Table<Height, SealNumber> = Table::new("chain/seal-at-height");
+pub(crate) const OFFICES: Table<SealNumber, Office> = Table::new("chain/offices");
+pub(crate) const CONFLICT: Table<(), Conflict> = Table::new("chain/conflict");
+
+/// One of a state's maps. A scan returns only values, so each repeats its key.
+type Rows<V> = Table<[u8; 32], (Key, V)>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Head {
+    pub(crate) network: GenesisHash,
+    pub(crate) sealed: BlockId,
+    pub(crate) tip: BlockId,
+    pub(crate) preferred: Option<BlockId>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct TreeRow {
+    pub(crate) header: Header,
+    pub(crate) parked: bool,
+    /// The address that this very block elects.
+    pub(crate) elected: Option<Vault>,
+}
+
+/// Reads a row that other rows promise. If it is missing the store is marked corrupt, which stops the node
+/// before anything computed without the row can leave it.
+pub(crate) fn promised<V: BorshSerialize + BorshDeserialize>(
+    store: &dyn Store,
+    table: &Table<BlockId, V>,
+    id: BlockId,
+) -> Option<V> {
+    let row = table.get(store, &id);
+    if row.is_none() {
+        store.fail(StoreError::Corrupt(format!("part of {id} is missing")));
+    }
+    row
+}
+
+/// Indexes a block that has joined the best chain.
+pub(crate) fn connect(store: &dyn Store, block: &Block) {
+    let height = block.header.height;
+    BEST.put(store, &height, &block.header);
+    let mut seq = block.header.withdrawals.minus(block.body.withdrawal_count());
+    for request in &block.body.requests {
+        let id = request.id();
+        let Action::Withdraw { script, amount } = request.action.clone() else {
+            REQUESTS.put(store, &id, &(height, None));
+            continue;
+        };
+        let withdrawal = Withdrawal { seq, request: id, account: request.account, script, amount, height };
+        WITHDRAWALS.put(store, &seq, &withdrawal);
+        REQUESTS.put(store, &id, &(height, Some(seq)));
+        seq = seq.next();
+    }
+}
+
+/// Undoes [`connect`].
+pub(crate) fn disconnect(store: &dyn Store, block: &Block) {
+    BEST.remove(store, &block.header.height);
+    for back in 1..=block.body.withdrawal_count() {
+        WITHDRAWALS.remove(store, &block.header.withdrawals.minus(back));
+    }
+    for request in &block.body.requests {
+        REQUESTS.remove(store, &request.id());
+    }
+}
+
+/// Folds a newly sealed block into the sealed state.
+pub(crate) fn seal(store: &dyn Store, id: BlockId, delta: &Delta) {
+    save_rows(store, &ACCOUNTS, &delta.accounts);
+    save_rows(store, &PRODUCERS, &delta.producers);
+    save_rows(store, &TALLY, &delta.tally);
+    if let Some(vault) = &delta.elected {
+        ELECTIONS.put(store, &vault.epoch().0.into(), vault);
+    }
+    if let Some((_, credit)) = &delta.last_credit {
+        LAST_CREDIT.put(store, &(), credit);
+    }
+    TREE.remove(store, &id);
+    DELTAS.remove(store, &id);
+}
+
+/// Forgets a block of the tree.
+pub(crate) fn discard(store: &dyn Store, id: BlockId) {
+    TREE.remove(store, &id);
+    DELTAS.remove(store, &id);
+    BLOCKS.remove(store, &id);
+}
+
+/// Brings the state of genesis up to the sealed block.
+pub(crate) fn load_sealed(store: &dyn Store, mut state: State) -> State {
+    load_rows(store, &ACCOUNTS, &mut state.accounts);
+    load_rows(store, &PRODUCERS, &mut state.producers);
+    load_rows(store, &TALLY, &mut state.tally);
+    state.elections.extend(ELECTIONS.scan(store, &0, usize::MAX));
+    state.last_credit = LAST_CREDIT.get(store, &());
+    state
+}
+
+/// The tree's rows, parents before children.
+pub(crate) fn tree_rows(store: &dyn Store) -> impl Iterator<Item = TreeRow> {
+    let first = BlockId { height: Height::ZERO, hash: BlockHash([0; 32]) };
+    paged(move |after: Option<&TreeRow>| TREE.scan(store, &after.map_or(first, |row| row.header.id()), PAGE))
+}
+
+fn save_rows<V: Copy + BorshSerialize + BorshDeserialize>(
+    store: &dyn Store,
+    table: &Rows<V>,
+    changes: &[Change<V>],
+) {
+    for &Change { key, after, .. } in changes {
+        match after {
+            Some(value) => table.put(store, &key.0, &(key, value)),
+            None => table.remove(store, &key.0),
+        }
+    }
+}
+
+fn load_rows<V: Copy + BorshSerialize + BorshDeserialize>(
+    store: &dyn Store,
+    table: &Rows<V>,
+    map: &mut OrdMap<Key, V>,
+) {
+    map.extend(paged(|after: Option<&(Key, V)>| {
+        table.scan(store, &after.map_or([0; 32], |row| row.0.0), PAGE)
+    }));
+}
+
+/// A whole table, without holding it all at once. `page` scans from the given row, or from the start.
+fn paged<V>(page: impl Fn(Option<&V>) -> Vec<V>) -> impl Iterator<Item = V> {
+    let mut next = Some(page(None));
+    let pages = std::iter::from_fn(move || {
+        let mut rows = next.take()?;
+        if rows.len() == PAGE {
+            // The last row opens the next page.
+            next = Some(page(rows.pop().as_ref()));
+        }
+        Some(rows)
+    });
+    pages.flatten()
+}

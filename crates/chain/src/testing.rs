@@ -1,0 +1,273 @@
+//! A small network whose secrets everybody knows, for tests. Misuse panics, as a test should.
+//!
+//! Producer `i` holds [`producer(i)`](producer), which is both its advertised key and the owner of rig `i`.
+
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, ScriptBuf, Txid, WPubkeyHash};
+use store::{MemoryStore, SharedStore};
+pub use vault::testing::{device, federation, producer};
+use vault::{BasaltHeight, Digest, Federation, Key, Member, Sats, SecretKey, Vault, Weight};
+
+use crate::{
+    Attestation, BasaltStart, Block, BlockId, Body, Chain, Credit, Genesis, GenesisHash, Hashrate, Header,
+    Lottery, Millis, Now, Params, Peg, Request, Rig, RigId, Seal, Slot, Statement, Ticket, precommit_digest,
+};
+
+/// The secret of account number `index`.
+pub fn account(index: usize) -> SecretKey {
+    SecretKey::from_seed(format!("test account {index}").as_bytes())
+}
+
+/// The script of recipient number `index`: a P2WPKH.
+pub fn recipient(index: usize) -> ScriptBuf {
+    ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(&(index as u64).to_le_bytes()))
+}
+
+/// What a test network is made of.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// One weight for each producer. The first of them are the committee of epoch 0.
+    pub weights: Vec<u32>,
+    /// The devices. They must be [`device`]s.
+    pub federation: Federation,
+    /// How many [`account`]s there are.
+    pub accounts: usize,
+    /// What each starts with.
+    pub balance: Sats,
+    /// The settings.
+    pub params: Params,
+}
+
+impl Default for Setup {
+    /// Four producers, 11 of 15 devices, four accounts of ten coins, and epochs of 20 blocks.
+    fn default() -> Self {
+        Self {
+            weights: vec![8, 6, 4, 2],
+            federation: federation(15, 11, 8),
+            accounts: 4,
+            balance: Sats(1_000_000_000),
+            params: Params { epoch_blocks: 20, ..Params::default() },
+        }
+    }
+}
+
+impl Setup {
+    /// The genesis file, to change further or to pass to [`Network::with`]. Every rig's ceiling is the whole
+    /// network's hashrate, and chain time starts at Unix time 0 and runs at real speed.
+    pub fn genesis(&self) -> Genesis {
+        let keys: Vec<_> = (0..self.weights.len()).map(|index| producer(index).key()).collect();
+        let members =
+            keys.iter().zip(&self.weights).map(|(&key, &weight)| Member { key, weight: Weight(weight) });
+        Genesis {
+            name: "test".into(),
+            start_ms: Millis::ZERO,
+            speed: 1,
+            params: self.params.clone(),
+            federation: self.federation.clone(),
+            rigs: keys.iter().map(|&owner| Rig { owner, ceiling: Hashrate::NETWORK }).collect(),
+            committee: members.take(self.params.committee_size).collect(),
+            advertised: keys,
+            accounts: (0..self.accounts).map(|index| (account(index).key(), self.balance)).collect(),
+            basalt: BasaltStart {
+                height: BasaltHeight::ZERO,
+                block: bitcoin::BlockHash::all_zeros(),
+                baton: OutPoint::new(Txid::all_zeros(), 0),
+            },
+        }
+    }
+}
+
+/// A view of Basalt that a test sets by hand.
+#[derive(Clone, Debug, Default)]
+pub struct FixedPeg {
+    /// The newest buried height.
+    pub buried: Option<BasaltHeight>,
+    /// The log.
+    pub credits: Vec<Credit>,
+}
+
+impl FixedPeg {
+    /// A Basalt that is buried up to `height`, with no deposits.
+    pub fn at(height: u32) -> Self {
+        Self { buried: Some(BasaltHeight(height)), credits: Vec::new() }
+    }
+
+    /// Buries one more block, with a credit in it.
+    pub fn deposit(&mut self, account: Key, amount: Sats) -> Credit {
+        let (number, basalt_height) = (self.credits.len() as u64, self.buried.unwrap_or_default().plus(1));
+        let salt = Digest::of("test deposit", &(number, account, amount)).0;
+        let deposit = OutPoint::new(Txid::from_byte_array(salt), 0);
+        let basalt_block = bitcoin::BlockHash::from_byte_array(salt);
+        let credit = Credit { number, account, amount, deposit, basalt_height, basalt_block };
+        self.buried = Some(basalt_height);
+        self.credits.push(credit.clone());
+        credit
+    }
+}
+
+impl Peg for FixedPeg {
+    fn buried(&self) -> Option<BasaltHeight> {
+        self.buried
+    }
+
+    fn credit(&self, number: u64) -> Option<Credit> {
+        self.credits.get(usize::try_from(number).ok()?).cloned()
+    }
+}
+
+/// Makes valid requests, blocks and seals for one genesis.
+#[derive(Clone, Debug)]
+pub struct Network {
+    /// The founding file.
+    pub genesis: Arc<Genesis>,
+    /// What [`grow`](Self::grow) and [`feed`](Self::feed) take Basalt to be.
+    pub peg: FixedPeg,
+    lottery: Lottery,
+    producers: Vec<SecretKey>,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self::new(&Setup::default())
+    }
+}
+
+impl Network {
+    /// A time by which every slot that a test can reach has begun.
+    pub const LATE: Now = Now { wall: Millis(1 << 45), steady: Millis::ZERO };
+
+    /// The network of `setup`.
+    pub fn new(setup: &Setup) -> Self {
+        Self::with(setup.genesis())
+    }
+
+    /// The network of a genesis that began as a [`Setup::genesis`].
+    pub fn with(genesis: Genesis) -> Self {
+        let (lottery, producers) = (Lottery::new(&genesis), (0..genesis.rigs.len()).map(producer).collect());
+        Self { genesis: Arc::new(genesis), peg: FixedPeg::default(), lottery, producers }
+    }
+
+    /// The genesis hash.
+    pub fn id(&self) -> GenesisHash {
+        self.lottery.network()
+    }
+
+    /// A new node's chain.
+    pub fn chain(&self) -> Chain {
+        self.open(MemoryStore::shared())
+    }
+
+    /// The chain in `store`.
+    pub fn open(&self, store: SharedStore) -> Chain {
+        Chain::open(self.genesis.clone(), store).expect("the store opens")
+    }
+
+    /// The moment at which `slot` begins.
+    pub fn time_of(&self, slot: Slot) -> Now {
+        let wall = self.genesis.start_of(slot);
+        Now { wall, steady: wall.since(self.genesis.start_ms) }
+    }
+
+    /// A withdrawal by [`account`] number `from` to [`recipient`] number `from`.
+    pub fn withdrawal(&self, from: usize, nonce: u64, amount: Sats) -> Request {
+        Request::withdraw(self.id(), &account(from), nonce, recipient(from), amount)
+    }
+
+    /// The first ticket after `slot` that producer `by` wins.
+    pub fn ticket(&self, by: usize, slot: Slot) -> Ticket {
+        let rig = RigId(u32::try_from(by).expect("the rig exists"));
+        self.lottery.next_win(rig, Hashrate::MAX, slot.next()..=Slot::MAX).expect("the rig has hashrate")
+    }
+
+    /// Producer `by`'s next block on `parent`, holding `body` whether or not that is valid.
+    pub fn block(&self, parent: &Header, by: usize, body: Body) -> Block {
+        let credited = body.credits.iter().map(|credit| credit.basalt_height);
+        let basalt_height = credited.fold(parent.basalt_height, Ord::max);
+        let header =
+            parent.child(self.ticket(by, parent.slot), self.producers[by].key(), basalt_height, &body);
+        self.sign(header, body)
+    }
+
+    /// Any header, signed by the owner of its rig.
+    pub fn sign(&self, header: Header, body: Body) -> Block {
+        Block::sign(self.id(), header, body, &self.producers[header.rig.0 as usize])
+    }
+
+    /// A branch of empty blocks on `parent`, one for each producer named.
+    pub fn branch(&self, parent: &Header, by: impl IntoIterator<Item = usize>) -> Vec<Block> {
+        let mut parent = *parent;
+        let mine = |by| {
+            let block = self.block(&parent, by, Body::default());
+            parent = block.header;
+            block
+        };
+        by.into_iter().map(mine).collect()
+    }
+
+    /// Extends `chain`'s tip as a node would, from its pool and the peg, by a block for each producer named.
+    pub fn grow(&self, chain: &mut Chain, by: impl IntoIterator<Item = usize>) -> Vec<Block> {
+        let mine = |by| {
+            let (ticket, owner) = (self.ticket(by, chain.tip_header().slot), &self.producers[by]);
+            let block = chain.build_block(ticket, owner.key(), owner, &self.peg).expect("the block builds");
+            self.feed(chain, [&block]);
+            block
+        };
+        by.into_iter().map(mine).collect()
+    }
+
+    /// Gives `chain` blocks that it must keep.
+    pub fn feed<'a>(&self, chain: &mut Chain, blocks: impl IntoIterator<Item = &'a Block>) {
+        for block in blocks {
+            chain.add_block(block.clone(), Self::LATE, &self.peg).expect("the block is kept");
+        }
+    }
+
+    /// The next statement for `chain`, on `block`. The newest election there takes office, if it has not.
+    pub fn statement(&self, chain: &Chain, block: BlockId) -> Statement {
+        let sitting = chain.office().epoch();
+        Statement {
+            number: chain.last_seal_number().next(),
+            block,
+            sitting,
+            office: chain.newest_election(block).map_or(sitting, Vault::epoch).max(sitting),
+            succession: chain.succession(),
+            basalt_height: self.peg.buried.unwrap_or_default(),
+        }
+    }
+
+    /// Attestations that count for `statement`, from the producers named.
+    pub fn attest(&self, statement: &Statement, by: impl IntoIterator<Item = usize>) -> Vec<Attestation> {
+        let sign = |by: usize| {
+            Attestation::sign(self.id(), &self.producers[by], statement.block, statement.number.minus(1))
+        };
+        by.into_iter().map(sign).collect()
+    }
+
+    /// Any statement, committed in round 0 by just enough devices.
+    pub fn commit(&self, statement: Statement, attestations: Vec<Attestation>) -> Seal {
+        let digest = precommit_digest(self.id(), statement.number, 0, statement.id());
+        let devices = (0..=u8::MAX).take(self.genesis.federation.threshold());
+        let commit = devices.map(|index| (index, device(index.into()).sign(&digest))).collect();
+        Seal { statement, round: 0, commit, attestations }
+    }
+
+    /// The next seal for `chain`, on `block`, attested by every sitting and incoming member.
+    pub fn seal(&self, chain: &Chain, block: BlockId) -> Seal {
+        let sets = [Some(&chain.office().vault), chain.newest_election(block)];
+        let is_member = |&index: &usize| {
+            sets.iter().flatten().any(|vault| vault.signers().seat_of(&self.producers[index].key()).is_some())
+        };
+        let statement = self.statement(chain, block);
+        let attestations = self.attest(&statement, (0..self.producers.len()).filter(is_member));
+        self.commit(statement, attestations)
+    }
+
+    /// Seals `chain`'s block at depth 12, and returns the seal.
+    pub fn seal_deep(&self, chain: &mut Chain) -> Seal {
+        let seal = self.seal(chain, chain.deep());
+        chain.add_seal(seal.clone()).expect("the seal is good");
+        seal
+    }
+}

@@ -1,0 +1,210 @@
+//! The headers that are not final yet: a tree whose root is the sealed block.
+//!
+//! Every block in it is valid. A *parked* one is valid but not yet vouched for by this node's clock or its view
+//! of Basalt, or it descends from such a block. Fork choice passes over parked blocks.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use vault::Vault;
+
+use crate::{BlockHash, BlockId, Header, Height, Slot, Ticket};
+
+/// How many blocks of one ticket are kept. The owner of a ticket can sign any number, so without a limit one
+/// ticket could fill the memory. It leaves room for the best chain, the preferred chain, the newest arrival and
+/// one more.
+pub(crate) const MAX_BLOCKS_PER_TICKET: usize = 4;
+
+pub(crate) struct Node {
+    pub(crate) header: Header,
+    /// The newest election closed at this block.
+    pub(crate) election: Vault,
+    pub(crate) coin_toss: u64,
+    pub(crate) parked: bool,
+}
+
+/// Fork choice: the greatest rank wins. Every block weighs the same. Between equal heights the earlier slot
+/// wins, then chance, so nodes that hold the same blocks choose alike whatever order they came in.
+pub(crate) type Rank = (Height, Reverse<Slot>, u64, BlockHash);
+
+pub(crate) struct Tree {
+    root: BlockId,
+    nodes: BTreeMap<BlockId, Node>,
+    /// The best chain above the root.
+    best: VecDeque<BlockHash>,
+    by_ticket: BTreeSet<(Ticket, BlockId)>,
+    /// The parked blocks whose parents are not.
+    waiting: BTreeSet<BlockId>,
+}
+
+const LEAST_HASH: BlockHash = BlockHash([0; 32]);
+
+impl Tree {
+    pub(crate) fn new(root: Node) -> Self {
+        let id = root.header.id();
+        let nodes = BTreeMap::from([(id, root)]);
+        Self { root: id, nodes, best: VecDeque::new(), by_ticket: BTreeSet::new(), waiting: BTreeSet::new() }
+    }
+
+    pub(crate) fn root(&self) -> BlockId {
+        self.root
+    }
+
+    pub(crate) fn tip(&self) -> BlockId {
+        let height = self.root.height.plus(self.best.len() as u64);
+        self.best.back().map_or(self.root, |&hash| BlockId { height, hash })
+    }
+
+    /// How many blocks there are besides the root.
+    pub(crate) fn unsealed(&self) -> usize {
+        self.nodes.len().saturating_sub(1)
+    }
+
+    pub(crate) fn get(&self, id: BlockId) -> Option<&Node> {
+        self.nodes.get(&id)
+    }
+
+    pub(crate) fn is_parked(&self, id: BlockId) -> bool {
+        self.get(id).is_some_and(|node| node.parked)
+    }
+
+    pub(crate) fn waiting(&self) -> impl Iterator<Item = BlockId> {
+        self.waiting.iter().copied()
+    }
+
+    pub(crate) fn rank(&self, id: BlockId) -> Option<Rank> {
+        self.get(id).map(|node| (id.height, Reverse(node.header.slot), node.coin_toss, id.hash))
+    }
+
+    /// The best chain's block at `height`, from the root to the tip.
+    pub(crate) fn best_at(&self, height: Height) -> Option<BlockId> {
+        if height == self.root.height {
+            return Some(self.root);
+        }
+        let index = usize::try_from(height.0.checked_sub(self.root.height.next().0)?).ok()?;
+        self.best.get(index).map(|&hash| BlockId { height, hash })
+    }
+
+    pub(crate) fn on_best(&self, id: BlockId) -> bool {
+        self.best_at(id.height) == Some(id)
+    }
+
+    /// `id`, its parent, and so on down to the root. Nothing, if `id` is not in the tree.
+    pub(crate) fn lineage(&self, id: BlockId) -> impl Iterator<Item = (BlockId, &Node)> {
+        let entry = |id| self.get(id).map(|node| (id, node));
+        std::iter::successors(entry(id), move |&(id, node)| {
+            (id != self.root).then(|| entry(node.header.parent_id())).flatten()
+        })
+    }
+
+    /// The block at `height` on the way from the root to `id`.
+    pub(crate) fn ancestor(&self, id: BlockId, height: Height) -> Option<BlockId> {
+        let (found, _) = self.lineage(id).find(|&(id, _)| id.height <= height || self.on_best(id))?;
+        if found.height > height { self.best_at(height) } else { (found.height == height).then_some(found) }
+    }
+
+    /// Whether `id` is `ancestor` or one of its descendants.
+    pub(crate) fn descends(&self, id: BlockId, ancestor: BlockId) -> bool {
+        self.ancestor(id, ancestor.height) == Some(ancestor)
+    }
+
+    /// The way from the tip to `id`: the blocks to leave, highest first, and those to enter, lowest first.
+    pub(crate) fn route_from_tip(&self, id: BlockId) -> (Vec<BlockId>, Vec<BlockId>) {
+        let mut enter: Vec<_> =
+            self.lineage(id).map(|(id, _)| id).take_while(|&id| !self.on_best(id)).collect();
+        enter.reverse();
+        let fork = id.height.minus(enter.len() as u64);
+        let leave = self.lineage(self.tip()).map(|(id, _)| id).take_while(|id| id.height > fork).collect();
+        (leave, enter)
+    }
+
+    /// The block of greatest rank that descends from `anchor` and is not parked.
+    pub(crate) fn heaviest_from(&self, anchor: BlockId) -> BlockId {
+        let candidates = self.subtree(anchor).into_iter().filter(|&id| !self.is_parked(id));
+        candidates.max_by_key(|&id| self.rank(id)).unwrap_or(anchor)
+    }
+
+    /// The block to give up when `newest` is one too many for its ticket: of the others, the one whose
+    /// descendants reach least high. The newest always stays, so any branch can still be fetched block by block.
+    pub(crate) fn surplus(&self, newest: BlockId, preferred: Option<BlockId>) -> Option<BlockId> {
+        let ticket = self.get(newest)?.header.ticket();
+        let from = (ticket, BlockId { height: Height::ZERO, hash: LEAST_HASH });
+        let rivals =
+            self.by_ticket.range(from..).take_while(|(other, _)| *other == ticket).map(|&(_, id)| id);
+        if rivals.clone().count() <= MAX_BLOCKS_PER_TICKET {
+            return None;
+        }
+        let needed =
+            |id| id == newest || self.on_best(id) || preferred.is_some_and(|to| self.descends(to, id));
+        rivals.filter(|&id| !needed(id)).min_by_key(|&id| self.subtree(id).last().map(|top| top.height))
+    }
+
+    /// Adds a child of a block in the tree.
+    pub(crate) fn insert(&mut self, id: BlockId, node: Node) {
+        if node.parked && !self.is_parked(node.header.parent_id()) {
+            self.waiting.insert(id);
+        }
+        self.by_ticket.insert((node.header.ticket(), id));
+        self.nodes.insert(id, node);
+    }
+
+    /// Unparks a waiting block. Its children wait in its place, and are returned.
+    pub(crate) fn unpark(&mut self, id: BlockId) -> Vec<BlockId> {
+        self.waiting.remove(&id);
+        self.nodes.entry(id).and_modify(|node| node.parked = false);
+        let level = self.level(id.height.next());
+        let children: Vec<_> = level.filter(|(_, parent)| *parent == id.hash).map(|(id, _)| id).collect();
+        self.waiting.extend(&children);
+        children
+    }
+
+    /// Replaces the best chain's top `leave` blocks with `enter`.
+    pub(crate) fn reroute(&mut self, leave: usize, enter: &[BlockId]) {
+        self.best.truncate(self.best.len().saturating_sub(leave));
+        self.best.extend(enter.iter().map(|id| id.hash));
+    }
+
+    /// Removes a block off the best chain and all its descendants, and returns them.
+    pub(crate) fn cut(&mut self, id: BlockId) -> Vec<BlockId> {
+        let subtree = self.subtree(id);
+        for &id in &subtree {
+            self.remove(id);
+        }
+        subtree
+    }
+
+    /// Moves the root one block up the best chain. Returns the blocks that do not descend from the new root.
+    pub(crate) fn advance_root(&mut self) -> Vec<BlockId> {
+        let Some(hash) = self.best.pop_front() else { return Vec::new() };
+        self.remove(self.root);
+        self.root = BlockId { height: self.root.height.next(), hash };
+        let rivals = self.level(self.root.height).map(|(id, _)| id).filter(|&id| id != self.root);
+        rivals.collect::<Vec<_>>().into_iter().flat_map(|id| self.cut(id)).collect()
+    }
+
+    fn remove(&mut self, id: BlockId) {
+        if let Some(node) = self.nodes.remove(&id) {
+            self.by_ticket.remove(&(node.header.ticket(), id));
+            self.waiting.remove(&id);
+        }
+    }
+
+    /// The blocks at `height`, each with its parent.
+    fn level(&self, height: Height) -> impl Iterator<Item = (BlockId, BlockHash)> {
+        let from_there = self.nodes.range(BlockId { height, hash: LEAST_HASH }..);
+        from_there.take_while(move |(id, _)| id.height == height).map(|(&id, node)| (id, node.header.parent))
+    }
+
+    /// `id` and its descendants, lowest first.
+    fn subtree(&self, id: BlockId) -> Vec<BlockId> {
+        let mut found = vec![id];
+        let (mut height, mut parents) = (id.height, BTreeSet::from([id.hash]));
+        while !parents.is_empty() {
+            height = height.next();
+            let children = self.level(height).filter(|(_, parent)| parents.contains(parent));
+            parents = children.map(|(child, _)| child.hash).collect();
+            found.extend(parents.iter().map(|&hash| BlockId { height, hash }));
+        }
+        found
+    }
+}
