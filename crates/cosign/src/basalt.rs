@@ -1,0 +1,187 @@
+//! Everything that custody asks of Basalt, and the answers.
+//!
+//! A driver serves each [`Request`] with exactly one [`Reply`], failures included, and may serve several
+//! at once. Each can be answered by Bitcoin Core's RPC; the calls are named below.
+
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Transaction, TxOut, Txid};
+use vault::{BasaltHeight, FeeRate, Sats, VBytes};
+
+/// The confirmation target of [`Survey::urgent_rate`], in blocks.
+pub const URGENT_TARGET: u16 = 1;
+/// The confirmation target of [`Survey::patient_rate`]. It is far more than the sweeps that we keep
+/// pending, so that they never bid against each other.
+pub const PATIENT_TARGET: u16 = 25;
+
+/// A question for Basalt. At most one `Block` and one `Survey` are outstanding at a time.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// The block at `height` on the best chain. While Basalt's tip is `parent`, wait for it for up to half a
+    /// second (`waitfornewblock`, `getblockhash`, `getblock`).
+    Block {
+        /// The height after the last block that was read.
+        height: BasaltHeight,
+        /// The last block that was read, unless this is the first or the answer is wanted at once.
+        parent: Option<bitcoin::BlockHash>,
+    },
+    /// The fee market and our own transactions in the mempool (`estimatesmartfee`, `gettxspendingprevout`,
+    /// `getmempoolentry`, `getrawtransaction`).
+    Survey {
+        /// The mined baton, where the chain of pending payouts starts.
+        baton: OutPoint,
+        /// Coins that sweeps may be spending. Usually none.
+        coins: Vec<OutPoint>,
+    },
+    /// Submit a signed transaction (`sendrawtransaction`). One that Basalt already has counts as accepted.
+    Broadcast(Arc<Transaction>),
+}
+
+/// Basalt's answer to the [`Request`] of the same name.
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// See [`Fetched`].
+    Block(Fetched),
+    /// `None` if Basalt could not be reached, or its mempool changed in the middle of the survey.
+    Survey(Option<Survey>),
+    /// Whether the transaction is in the mempool now.
+    Broadcast {
+        /// The transaction.
+        txid: Txid,
+        /// Basalt's reject reason, or why it could not be reached.
+        outcome: Result<(), String>,
+    },
+}
+
+/// What came of asking for a block.
+#[derive(Clone, Debug)]
+pub enum Fetched {
+    /// The block at that height. After a reorg it is not a child of the one that was read before.
+    Block {
+        /// The block.
+        block: Arc<BasaltBlock>,
+        /// The height of Basalt's tip.
+        tip: BasaltHeight,
+    },
+    /// Basalt has no block at that height yet.
+    NoneYet {
+        /// The hash of Basalt's tip.
+        tip: bitcoin::BlockHash,
+    },
+    /// Basalt did not answer.
+    Unreachable,
+}
+
+/// A Basalt block without the witnesses, which are most of its bytes and tell custody nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BasaltBlock {
+    /// Its hash.
+    pub hash: bitcoin::BlockHash,
+    /// Its parent's hash.
+    pub parent: bitcoin::BlockHash,
+    /// Its transactions, in order.
+    pub transactions: Vec<BasaltTx>,
+}
+
+impl From<&bitcoin::Block> for BasaltBlock {
+    fn from(block: &bitcoin::Block) -> Self {
+        Self {
+            hash: block.block_hash(),
+            parent: block.header.prev_blockhash,
+            transactions: block.txdata.iter().map(BasaltTx::from).collect(),
+        }
+    }
+}
+
+/// What a transaction spends and makes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BasaltTx {
+    /// Its id.
+    pub txid: Txid,
+    /// Whether it has a lock time. Of our own transactions, only those on the emergency leaf do.
+    pub time_locked: bool,
+    /// The coins that it spends.
+    pub inputs: Vec<OutPoint>,
+    /// The coins that it makes.
+    pub outputs: Vec<TxOut>,
+}
+
+impl From<&Transaction> for BasaltTx {
+    fn from(tx: &Transaction) -> Self {
+        Self {
+            txid: tx.compute_txid(),
+            time_locked: tx.lock_time != bitcoin::absolute::LockTime::ZERO,
+            inputs: tx.input.iter().map(|input| input.previous_output).collect(),
+            outputs: tx.output.clone(),
+        }
+    }
+}
+
+/// The mempool, as far as it concerns the vault.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Survey {
+    /// The estimate for [`URGENT_TARGET`].
+    pub urgent_rate: FeeRate,
+    /// The estimate for [`PATIENT_TARGET`].
+    pub patient_rate: FeeRate,
+    /// The transaction that spends the baton, then the one that spends its first output, and so on.
+    pub payouts: Vec<PendingPayout>,
+    /// The transactions that spend the coins that were asked about.
+    pub sweeps: Vec<PendingSweep>,
+}
+
+/// A payout in the mempool.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PendingPayout {
+    /// The payout.
+    pub tx: Arc<BasaltTx>,
+    /// Its size and fee.
+    pub own: Load,
+    /// The same with all its descendants: what a replacement evicts.
+    pub with_descendants: Load,
+}
+
+/// A sweep in the mempool.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PendingSweep {
+    /// Those of the coins that were asked about that it spends.
+    pub coins: Vec<OutPoint>,
+    /// Its size and fee.
+    pub own: Load,
+}
+
+/// What some transactions in the mempool add up to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// How many they are.
+    pub count: u64,
+    /// Their size.
+    pub size: VBytes,
+    /// Their fees.
+    pub fee: Sats,
+}
+
+impl Load {
+    /// The rate that they pay together.
+    pub fn rate(&self) -> FeeRate {
+        FeeRate::of(self.fee, self.size)
+    }
+}
+
+impl std::ops::Add for Load {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            count: self.count.saturating_add(other.count),
+            size: self.size + other.size,
+            fee: self.fee + other.fee,
+        }
+    }
+}
+
+impl std::iter::Sum for Load {
+    fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
+        loads.fold(Self::default(), |sum, load| sum + load)
+    }
+}

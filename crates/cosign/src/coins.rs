@@ -1,0 +1,123 @@
+//! The coins that the books follow, kept by address and by size.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use bitcoin::{OutPoint, Script};
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::codec;
+use vault::{Key, Sats, Vault};
+
+/// A Taproot address, as its output key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Address([u8; 32]);
+
+impl Address {
+    /// The address that `script` pays, if it is a Taproot one.
+    pub(crate) fn of(script: &Script) -> Option<Self> {
+        script.is_p2tr().then(|| script.as_bytes().last_chunk().copied().map(Self))?
+    }
+}
+
+impl From<&Vault> for Address {
+    fn from(vault: &Vault) -> Self {
+        Self(vault.script_pubkey().as_bytes().last_chunk().copied().unwrap_or_default())
+    }
+}
+
+/// An unspent output.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Coin {
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(crate) outpoint: OutPoint,
+    pub(crate) address: Address,
+    pub(crate) amount: Sats,
+    /// The deposits in it that are not credited yet. They never add up to more than `amount`.
+    pub(crate) claims: Vec<Claim>,
+}
+
+/// A deposit that waits for its coin and the baton to meet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Claim {
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(crate) deposit: OutPoint,
+    pub(crate) account: Key,
+    pub(crate) amount: Sats,
+}
+
+impl Coin {
+    fn claimed(&self) -> Sats {
+        self.claims.iter().map(|claim| claim.amount).sum()
+    }
+}
+
+/// All that lies at one address.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Holding {
+    by_size: BTreeSet<(Reverse<Sats>, OutPoint)>,
+    pub(crate) value: Sats,
+    pub(crate) claimed: Sats,
+}
+
+impl Holding {
+    /// Every node must pick the same coins, so equal amounts go by outpoint.
+    pub(crate) fn largest_first(&self) -> impl ExactSizeIterator<Item = (OutPoint, Sats)> + '_ {
+        self.by_size.iter().map(|&(Reverse(amount), outpoint)| (outpoint, amount))
+    }
+}
+
+/// A set of coins.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Coins {
+    by_outpoint: BTreeMap<OutPoint, Coin>,
+    by_address: BTreeMap<Address, Holding>,
+}
+
+impl Coins {
+    pub(crate) fn get(&self, outpoint: &OutPoint) -> Option<&Coin> {
+        self.by_outpoint.get(outpoint)
+    }
+
+    pub(crate) fn at(&self, address: Address) -> &Holding {
+        static EMPTY: Holding = Holding { by_size: BTreeSet::new(), value: Sats::ZERO, claimed: Sats::ZERO };
+        self.by_address.get(&address).unwrap_or(&EMPTY)
+    }
+
+    pub(crate) fn insert(&mut self, coin: Coin) {
+        let holding = self.by_address.entry(coin.address).or_default();
+        holding.by_size.insert((Reverse(coin.amount), coin.outpoint));
+        holding.value += coin.amount;
+        holding.claimed += coin.claimed();
+        self.by_outpoint.insert(coin.outpoint, coin);
+    }
+
+    pub(crate) fn remove(&mut self, outpoint: &OutPoint) -> Option<Coin> {
+        let coin = self.by_outpoint.remove(outpoint)?;
+        let holding = self.by_address.get_mut(&coin.address)?;
+        holding.by_size.remove(&(Reverse(coin.amount), coin.outpoint));
+        holding.value = holding.value.saturating_sub(coin.amount);
+        holding.claimed = holding.claimed.saturating_sub(coin.claimed());
+        if holding.by_size.is_empty() {
+            self.by_address.remove(&coin.address);
+        }
+        Some(coin)
+    }
+}
+
+/// Only the coins are stored. The index by address is rebuilt.
+impl BorshSerialize for Coins {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.by_outpoint.values().collect::<Vec<_>>().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Coins {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut coins = Self::default();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            coins.insert(Coin::deserialize_reader(reader)?);
+        }
+        Ok(coins)
+    }
+}

@@ -1,0 +1,208 @@
+//! Drives one payout at a time from a plan to Basalt's mempool, and then starts on the next.
+
+use std::sync::Arc;
+
+use bitcoin::{Transaction, Txid};
+use chain::{BlockId, Millis};
+use vault::{Epoch, Key, Path, Vault};
+
+use super::collection::{Collection, Progress};
+use super::plan::{self, Plan};
+use super::roster::Roster;
+use super::turn::{self, Goal, Turn};
+use crate::basalt::{Load, PendingPayout, Request};
+use crate::context::Context;
+use crate::custody::Action;
+use crate::message::Terms;
+use crate::spend::Shape;
+use crate::surveyor::Ticket;
+use crate::timer::Timer;
+use crate::view::View;
+
+/// Longer than signers hold a proposal, so that it ends a round only if messages were lost.
+const ROUND_TIMEOUT: Millis = Millis(1_500);
+/// The least time between a failed round and the next.
+const PAUSE: Millis = Millis(25);
+/// How many prices for the same payments may be out at once.
+const MAX_PRICES: usize = 3;
+/// Seals have stopped when they are this many blocks behind depth 12.
+const STALLED_BLOCKS: u64 = 4;
+
+#[derive(Default)]
+pub(super) struct Payouts {
+    stage: Stage,
+    turn: Turn,
+    /// The plan, or the lack of one, and all that it was made from.
+    planned: Option<(Inputs, Option<Plan>)>,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Collecting(Round),
+    Broadcasting(PendingPayout),
+    /// Our view was wrong about something. Look again before the next try.
+    Recovering(Ticket, Timer),
+}
+
+/// The same payments, priced for one or more witnesses. The first to be signed wins.
+struct Round {
+    inputs: Inputs,
+    collections: Vec<Collection>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+struct Inputs {
+    basalt_block: bitcoin::BlockHash,
+    mempool_version: u64,
+    office: Epoch,
+    relies_on: BlockId,
+    /// The witness to expect after keeping none of the pending payouts, one of them, and so on.
+    shapes: Vec<Option<Shape>>,
+}
+
+impl Inputs {
+    fn read(cx: &Context, view: &View, roster: &Roster, mempool_version: u64) -> Self {
+        let chain = view.chain;
+        let shapes = |paths: &dyn Fn(&Vault) -> &'static [Path]| -> Vec<_> {
+            let vaults = (0..=view.pending.len()).map(|kept| view.vault_at(view.baton_after(kept).address));
+            vaults.map(|vault| vault.and_then(|vault| roster.shape(cx, vault, paths(vault)))).collect()
+        };
+        let in_emergency = chain.deep().height.since(chain.sealed().height) >= STALLED_BLOCKS
+            && view.is_past_deadline(&chain.office().vault);
+        let (relies_on, shapes) = if in_emergency {
+            (chain.deep(), shapes(&|_| &[Path::Emergency]))
+        } else {
+            (chain.sealed(), shapes(&|vault| view.open_paths(vault)))
+        };
+        let (basalt_block, office) = (view.books.block(), chain.office().vault.epoch());
+        Self { basalt_block, mempool_version, office, relies_on, shapes }
+    }
+
+    fn plan(&self, view: &View) -> Option<Plan> {
+        let shape_after = |kept| self.shapes.get(kept).copied().flatten();
+        plan::is_due(view, self.relies_on).then(|| plan::best(view, self.relies_on, shape_after).ok())?
+    }
+}
+
+impl Payouts {
+    pub(super) fn collection(&mut self, txid: Txid) -> Option<&mut Collection> {
+        let Stage::Collecting(round) = &mut self.stage else { return None };
+        round.collections.iter_mut().find(|collection| collection.spend.txid == txid)
+    }
+
+    pub(super) fn step(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        own_key: Key,
+        roster: &mut Roster,
+        version: u64,
+    ) {
+        self.stage = match std::mem::take(&mut self.stage) {
+            Stage::Collecting(round) => round.advance(cx, view, own_key, roster),
+            Stage::Recovering(survey, pause) if cx.surveyor.has(survey) && !pause.is_running(cx.now) => {
+                Stage::Idle
+            }
+            stage => stage,
+        };
+        if matches!(self.stage, Stage::Idle) {
+            self.begin(cx, view, own_key, Inputs::read(cx, view, roster, version));
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context, view: &View, own_key: Key, inputs: Inputs) {
+        self.planned.take_if(|(planned_from, _)| *planned_from != inputs);
+        let (_, plan) = self.planned.get_or_insert_with(|| (inputs.clone(), inputs.plan(view)));
+        let Some(Plan { terms, payout }) = plan else { return self.turn.rest() };
+        let rank = turn::rank(cx, view.genesis.federation.devices(), own_key);
+        if self.turn.is_ours(cx, view, rank, Goal { paid: payout.paid, to: terms.to }) {
+            let collection =
+                Collection::start(cx, view, own_key, payout.spend.clone(), Terms::Payout(*terms));
+            self.stage = Stage::Collecting(Round { inputs, collections: vec![collection] });
+        }
+    }
+
+    /// Takes Basalt's answer, if it is about our payout, and returns the payout if Basalt accepted it.
+    pub(super) fn broadcast_done(
+        &mut self,
+        cx: &mut Context,
+        txid: Txid,
+        accepted: bool,
+    ) -> Option<PendingPayout> {
+        let Stage::Broadcasting(payout) = &self.stage else { return None };
+        let payout = (payout.tx.txid == txid).then(|| payout.clone())?;
+        self.stage = if accepted { Stage::Idle } else { recover(cx) };
+        accepted.then_some(payout)
+    }
+}
+
+impl Round {
+    fn advance(mut self, cx: &mut Context, view: &View, own_key: Key, roster: &mut Roster) -> Stage {
+        // A newer seal is no reason to start again, or a round that is slower than the seals would never end.
+        if (self.inputs.basalt_block, self.inputs.office)
+            != (view.books.block(), view.chain.office().vault.epoch())
+        {
+            return Stage::Idle;
+        }
+        let progress: Vec<_> = self.collections.iter_mut().map(|collection| collection.advance(cx)).collect();
+        let Some(first) = self.collections.first() else { return Stage::Idle };
+        let (hopeless, mut oversize) =
+            (progress.iter().all(|progress| matches!(progress, Progress::Hopeless)), None);
+        for (index, (collection, progress)) in self.collections.iter().zip(progress).enumerate() {
+            match progress {
+                Progress::Signed(tx) => {
+                    if index > 0 {
+                        let devices = view.genesis.federation.devices();
+                        roster.doubt(cx, first.absent().into_iter().filter(|key| !devices.contains(key)));
+                    }
+                    return broadcast(cx, collection, tx);
+                }
+                Progress::Oversize { members } => oversize = Some(members),
+                Progress::Waiting | Progress::Hopeless => oversize = None,
+            }
+        }
+        let timed_out = cx.now.since(first.started) > ROUND_TIMEOUT;
+        // Refusals are mostly honest, and hold against the refusers only when there is another leaf to turn to.
+        if timed_out || (hopeless && view.is_past_deadline(&first.spend.vault)) {
+            roster.doubt(cx, first.absent());
+        }
+        if timed_out || hopeless {
+            return recover(cx);
+        }
+        if let Some(members) = oversize {
+            self.reprice(cx, view, own_key, members);
+        }
+        Stage::Collecting(self)
+    }
+
+    /// Enough have signed, but a member that the fee counted on has not. Instead of waiting to learn whether it is
+    /// slow or gone, ask again at a price that does without it, and leave the first request open.
+    fn reprice(&mut self, cx: &mut Context, view: &View, own_key: Key, members: u8) {
+        if self.collections.len() >= MAX_PRICES {
+            return;
+        }
+        let mut inputs = self.inputs.clone();
+        inputs.shapes.iter_mut().flatten().for_each(|shape| shape.members = members);
+        if let Some(Plan { terms, payout }) = inputs.plan(view)
+            && self.collections.iter().all(|collection| collection.spend.txid != payout.spend.txid)
+        {
+            self.collections.push(Collection::start(cx, view, own_key, payout.spend, Terms::Payout(terms)));
+        }
+    }
+}
+
+fn broadcast(cx: &mut Context, collection: &Collection, tx: Transaction) -> Stage {
+    let own = Load { count: 1, size: tx.weight().into(), fee: collection.spend.fee };
+    let (inputs, payments) = (tx.input.len(), tx.output.len().saturating_sub(2));
+    let took_ms = cx.now.since(collection.started).0;
+    tracing::info!(txid = %collection.spend.txid, inputs, payments, rate = %own.rate(), took_ms, "signed a payout");
+    let payout = PendingPayout { tx: Arc::new((&tx).into()), own, with_descendants: own };
+    cx.actions.push(Action::Basalt(Request::Broadcast(Arc::new(tx))));
+    Stage::Broadcasting(payout)
+}
+
+fn recover(cx: &mut Context) -> Stage {
+    Stage::Recovering(cx.surveyor.refresh(), Timer::started(cx.now, PAUSE))
+}

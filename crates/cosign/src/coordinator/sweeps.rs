@@ -1,0 +1,214 @@
+//! Keeps Basalt's mempool stocked with sweeps while any retired address has coins worth moving.
+//!
+//! It works in passes. Each starts from a survey of what is already pending, so it does not matter who made the
+//! earlier sweeps, or what became of them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Txid};
+use chain::Millis;
+use vault::{Epoch, Key, Sats, Vault};
+
+use super::collection::{Collection, Progress};
+use super::roster::Roster;
+use super::turn;
+use crate::basalt::{Load, Request};
+use crate::context::Context;
+use crate::custody::Action;
+use crate::message::Terms;
+use crate::spend::{Price, Shape};
+use crate::surveyor::Ticket;
+use crate::sweep::{self, SweepTerms, SweptCoin};
+use crate::timer::Timer;
+use crate::view::View;
+use crate::{fees, policy};
+
+/// About three blocks' worth. More would not be mined sooner, and would all have to be signed again if fees rose.
+const MAX_PENDING: usize = 64;
+/// A pass looks at this many of an address's largest coins, which is more than `MAX_PENDING` sweeps hold.
+const COINS_IN_SIGHT: usize = 8_192;
+/// How many sweeps are being signed or broadcast at once.
+const MAX_UNDER_WAY: usize = 6;
+/// How long to wait for the members that a sweep was priced for, once others would do, and how long in all.
+const OVERSIZE_TIMEOUT: Millis = Millis(1_000);
+const TIMEOUT: Millis = Millis(5_000);
+/// The time between passes for the device that goes first, and how much longer each later one waits.
+const REST: Millis = Millis(500);
+const PATIENCE: Millis = Millis(3_000);
+/// How long a device that had to step in goes on without waiting again.
+const STAND_IN_FOR: Millis = Millis(30_000);
+
+#[derive(Default)]
+pub(super) struct Sweeps {
+    survey: Option<Ticket>,
+    /// The Basalt block that the present pass was planned at.
+    planned_at: Option<bitcoin::BlockHash>,
+    to_do: VecDeque<Batch>,
+    collections: Vec<Collection>,
+    broadcasting: BTreeSet<Txid>,
+    rest: Timer,
+    /// What was left to do when we last looked and it was not our turn.
+    overdue: BTreeSet<OutPoint>,
+    standing_in: Timer,
+}
+
+/// The coins of one sweep, largest first.
+struct Batch {
+    from: Epoch,
+    coins: Vec<(OutPoint, Sats)>,
+    /// The pending sweep of the same coins that the market has left behind.
+    replaces: Option<Load>,
+}
+
+impl Sweeps {
+    pub(super) fn collection(&mut self, txid: Txid) -> Option<&mut Collection> {
+        self.collections.iter_mut().find(|collection| collection.spend.txid == txid)
+    }
+
+    pub(super) fn broadcast_done(&mut self, txid: Txid) {
+        self.broadcasting.remove(&txid);
+    }
+
+    pub(super) fn step(&mut self, cx: &mut Context, view: &View, own_key: Key, roster: &mut Roster) {
+        if self.planned_at.take_if(|block| *block != view.books.block()).is_some() {
+            self.to_do.clear();
+            self.collections.clear();
+            self.rest.stop();
+        }
+        if self.survey.take_if(|ticket| cx.surveyor.has(*ticket)).is_some() {
+            self.begin_pass(cx, view, own_key, roster);
+        }
+        self.collect(cx, roster);
+        while self.collections.len() + self.broadcasting.len() < MAX_UNDER_WAY
+            && let Some(batch) = self.to_do.pop_front()
+        {
+            self.collections.extend(batch.propose(cx, view, own_key, roster));
+        }
+        let is_idle = self.collections.is_empty() && self.broadcasting.is_empty() && self.survey.is_none();
+        if is_idle && !self.rest.is_running(cx.now) {
+            self.rest.start(cx.now, REST + PATIENCE.times(self.rank(cx, view, own_key)));
+            let coins = coins_to_survey(cx, view, roster);
+            self.survey = (!coins.is_empty()).then(|| cx.surveyor.refresh_with_sweeps(coins));
+        }
+    }
+
+    /// The devices go from the last to the first, so that the one that is busy with payouts is seldom asked.
+    fn rank(&self, cx: &Context, view: &View, own_key: Key) -> u64 {
+        let devices = view.genesis.federation.devices();
+        let is_free = |key: &&Key| cx.live.contains(key) && turn::rank(cx, devices, **key) > 0;
+        let before_us = devices.iter().rev().filter(is_free).take_while(|&&key| key != own_key).count();
+        if self.standing_in.is_running(cx.now) { 0 } else { before_us as u64 }
+    }
+
+    fn begin_pass(&mut self, cx: &Context, view: &View, own_key: Key, roster: &Roster) {
+        let batches = plan(cx, view, roster);
+        let coins: BTreeSet<_> =
+            batches.iter().flat_map(|batch| &batch.coins).map(|&(coin, _)| coin).collect();
+        if self.rank(cx, view, own_key) > 0 {
+            let neglected = coins.intersection(&self.overdue).count() * 2 > self.overdue.len();
+            if !neglected {
+                self.overdue = coins;
+                return;
+            }
+            tracing::info!("Basalt shows no progress on sweeps; stepping in");
+            self.standing_in.start(cx.now, STAND_IN_FOR);
+            self.rest.stop();
+        }
+        self.overdue.clear();
+        (self.to_do, self.planned_at) = (batches.into(), Some(view.books.block()));
+    }
+
+    fn collect(&mut self, cx: &mut Context, roster: &mut Roster) {
+        self.collections.retain_mut(|collection| {
+            let age = cx.now.since(collection.started);
+            match collection.advance(cx) {
+                Progress::Signed(tx) => {
+                    let (txid, inputs) = (collection.spend.txid, tx.input.len());
+                    tracing::info!(%txid, inputs, took_ms = age.0, "signed a sweep");
+                    self.broadcasting.insert(txid);
+                    cx.actions.push(Action::Basalt(Request::Broadcast(Arc::new(tx))));
+                }
+                Progress::Waiting if age < TIMEOUT => return true,
+                Progress::Oversize { .. } if age < OVERSIZE_TIMEOUT => return true,
+                Progress::Waiting | Progress::Oversize { .. } => roster.doubt(cx, collection.absent()),
+                Progress::Hopeless => self.to_do.retain(|batch| batch.from != collection.spend.vault.epoch()),
+            }
+            false
+        });
+    }
+}
+
+impl Batch {
+    fn propose(self, cx: &mut Context, view: &View, own_key: Key, roster: &Roster) -> Option<Collection> {
+        let from = view.vault_of(self.from)?;
+        let shape = roster.shape(cx, from, view.open_paths(from))?;
+        let rate = fees::sweep_rate(view.survey, self.coins.first()?.1);
+        let price = self.replaces.map_or(Price::at(rate), |rival| Price::replacing(rate, rival, rival));
+        let coins = self.coins.iter().map(|&(coin, _)| SweptCoin(coin)).collect();
+        let terms = SweepTerms { from: self.from, coins, shape, price };
+        let spend = policy::judge_sweep(view, &terms).ok()?;
+        Some(Collection::start(cx, view, own_key, spend, Terms::Sweep(terms)))
+    }
+}
+
+/// The retired addresses whose signers are there. One whose committee is gone holds up nothing else.
+fn reachable<'a>(cx: &Context, view: &View<'a>, roster: &Roster) -> Vec<(&'a Vault, Shape)> {
+    let with_shape = |vault| Some((vault, roster.shape(cx, vault, view.open_paths(vault))?));
+    view.retired().into_iter().filter_map(with_shape).collect()
+}
+
+fn in_sight(view: &View, from: &Vault, shape: Shape) -> Vec<(OutPoint, Sats)> {
+    sweep::affordable(view, from, shape, fees::highest_sweep_rate(view.survey)).take(COINS_IN_SIGHT).collect()
+}
+
+fn batches(
+    view: &View,
+    from: &Vault,
+    shape: Shape,
+    coins: Vec<(OutPoint, Sats)>,
+) -> Vec<Vec<(OutPoint, Sats)>> {
+    sweep::batches(view, from, shape, fees::highest_sweep_rate(view.survey), coins.into_iter()).collect()
+}
+
+/// Leaves out the addresses that hold nothing but dust, so that they cost no traffic.
+fn coins_to_survey(cx: &Context, view: &View, roster: &Roster) -> Vec<OutPoint> {
+    let worthwhile = |(from, shape)| {
+        let coins = in_sight(view, from, shape);
+        (!batches(view, from, shape, coins.clone()).is_empty()).then_some(coins)
+    };
+    reachable(cx, view, roster).into_iter().filter_map(worthwhile).flatten().map(|(coin, _)| coin).collect()
+}
+
+/// New sweeps for the coins that have none, and replacements for those that the market has left behind.
+fn plan(cx: &Context, view: &View, roster: &Roster) -> Vec<Batch> {
+    let mut planned = Vec::new();
+    for (from, shape) in reachable(cx, view, roster) {
+        let mut free: BTreeMap<_, _> = in_sight(view, from, shape).into_iter().collect();
+        let mut pending = 0;
+        for sweep in &view.survey.sweeps {
+            let coins = largest_first(sweep.coins.iter().filter_map(|coin| free.remove_entry(coin)));
+            pending += usize::from(!coins.is_empty());
+            if sweep.own.rate() < view.survey.patient_rate {
+                // Each replacement has one rival, so that it pays for one. Coins that no longer fit wait for the next pass.
+                let coins = batches(view, from, shape, coins).into_iter().next();
+                planned.extend(coins.map(|coins| Batch {
+                    from: from.epoch(),
+                    coins,
+                    replaces: Some(sweep.own),
+                }));
+            }
+        }
+        let fresh = batches(view, from, shape, largest_first(free)).into_iter();
+        let fresh = fresh.take(MAX_PENDING.saturating_sub(pending));
+        planned.extend(fresh.map(|coins| Batch { from: from.epoch(), coins, replaces: None }));
+    }
+    planned.sort_by_key(|batch| std::cmp::Reverse(batch.coins.first().map(|&(_, amount)| amount)));
+    planned
+}
+
+fn largest_first(coins: impl IntoIterator<Item = (OutPoint, Sats)>) -> Vec<(OutPoint, Sats)> {
+    let mut coins: Vec<_> = coins.into_iter().collect();
+    coins.sort_by_key(|&(outpoint, amount)| (std::cmp::Reverse(amount), outpoint));
+    coins
+}

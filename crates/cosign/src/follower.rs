@@ -1,0 +1,157 @@
+//! Keeps the books on Basalt's best chain, through reorgs, outages and restarts.
+//!
+//! All that it stores can be read from Basalt again, so it never asks for a sync.
+
+use std::sync::Arc;
+
+use chain::{BURIED_DEPTH, Credit, Genesis, Millis, Peg, Seq};
+use store::{SharedStore, Table};
+use vault::BasaltHeight;
+
+use crate::basalt::{BasaltBlock, Fetched, Request};
+use crate::baton::Baton;
+use crate::books::Books;
+use crate::status::{Alarm, PayoutRecord};
+use crate::timer::Timer;
+
+const SNAPSHOT: Table<(), Books> = Table::new("books");
+/// By number. Entries past the books' count are left over from a reorg and are never read.
+const CREDITS: Table<u64, Credit> = Table::new("credits");
+/// By first withdrawal.
+const PAYOUTS: Table<u64, PayoutRecord> = Table::new("payouts");
+
+/// A restart reads at most this many blocks again.
+const SNAPSHOT_EVERY: u32 = 8;
+/// For how long an answer from Basalt shows that we follow it.
+const FRESH_FOR: Millis = Millis(5_000);
+const RETRY_AFTER: Millis = Millis(200);
+
+/// A node's own reading of Basalt.
+pub(crate) struct Follower {
+    genesis: Arc<Genesis>,
+    store: SharedStore,
+    books: Option<Books>,
+    /// When the outstanding request was made.
+    asked_at: Option<Millis>,
+    retry: Timer,
+    /// Runs from the moment we asked, so that an answer that sat in a socket during a pause is already stale.
+    fresh: Timer,
+}
+
+impl Follower {
+    pub(crate) fn open(genesis: Arc<Genesis>, store: SharedStore) -> Self {
+        let books = SNAPSHOT.get(&*store, &());
+        Self { genesis, store, books, asked_at: None, retry: Timer::default(), fresh: Timer::default() }
+    }
+
+    pub(crate) fn books(&self) -> Option<&Books> {
+        self.books.as_ref()
+    }
+
+    /// The books, if Basalt has lately confirmed that they are at its tip.
+    pub(crate) fn current(&self, now: Millis) -> Option<&Books> {
+        self.books().filter(|_| self.fresh.is_running(now))
+    }
+
+    /// The next request, unless one is outstanding.
+    pub(crate) fn ask(&mut self, now: Millis) -> Option<Request> {
+        if self.asked_at.is_some() || self.retry.is_running(now) {
+            return None;
+        }
+        self.asked_at = Some(now);
+        Some(Request::Block {
+            height: self.books().map_or(self.genesis.basalt.height, |books| books.height().plus(1)),
+            parent: self.current(now).map(Books::block),
+        })
+    }
+
+    pub(crate) fn hear(&mut self, fetched: Fetched, now: Millis) -> Result<(), Alarm> {
+        let Some(asked_at) = self.asked_at.take() else { return Ok(()) };
+        self.fresh.stop();
+        let at_tip = match fetched {
+            Fetched::Block { block, tip } => {
+                self.read(&block).inspect_err(|_| self.retry.start(now, FRESH_FOR))?;
+                self.books().is_some_and(|books| books.block() == block.hash && books.height() >= tip)
+            }
+            Fetched::NoneYet { tip } if self.books().is_some_and(|books| books.block() == tip) => true,
+            // A Basalt whose tip is below ours, or beside it, is itself catching up.
+            Fetched::NoneYet { .. } | Fetched::Unreachable => {
+                self.retry.start(now, RETRY_AFTER);
+                false
+            }
+        };
+        if at_tip {
+            self.fresh.start(asked_at, FRESH_FOR);
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, block: &BasaltBlock) -> Result<(), Alarm> {
+        let store = &*self.store;
+        let Some(books) = &mut self.books else {
+            self.books = Some(Books::open(&self.genesis, block)?);
+            return Ok(());
+        };
+        if block.parent != books.block() {
+            self.step_back();
+            return Ok(());
+        }
+        let entries = books.enter(&self.genesis, block)?;
+        for credit in &entries.credits {
+            CREDITS.put(store, &credit.number, credit);
+        }
+        for payout in &entries.payouts {
+            // Payouts that a reorg undid may have started inside this one, and would shadow it.
+            let undone = PAYOUTS.scan(store, &payout.first.0, usize::from(u16::MAX));
+            for undone in undone.iter().take_while(|undone| undone.first < payout.end) {
+                PAYOUTS.remove(store, &undone.first.0);
+            }
+            PAYOUTS.put(store, &payout.first.0, payout);
+        }
+        if books.height().0 % SNAPSHOT_EVERY == 0 {
+            SNAPSHOT.put(store, &(), books);
+        }
+        Ok(())
+    }
+
+    /// Our newest block has lost a reorg. The logs are about to be overwritten from here on, so the snapshot must
+    /// not stay on the losing branch.
+    fn step_back(&mut self) {
+        self.books = self.books.take().and_then(|mut books| books.take_back().then_some(books));
+        match &self.books {
+            Some(books) => SNAPSHOT.put(&*self.store, &(), books),
+            None => SNAPSHOT.remove(&*self.store, &()),
+        }
+    }
+
+    /// The newest baton that is buried.
+    pub(crate) fn buried_baton(&self) -> Option<&Baton> {
+        self.books()?.baton_at_depth(BURIED_DEPTH as usize)
+    }
+
+    /// The mined payout that pays `seq`.
+    pub(crate) fn payout_of(&self, seq: Seq) -> Option<PayoutRecord> {
+        (seq < self.books()?.baton().paid).then(|| PAYOUTS.floor(&*self.store, &seq.0))?
+    }
+
+    /// Whether Basalt's best chain has reached the height of `credit` and does not hold it.
+    pub(crate) fn has_undone(&self, credit: &Credit, now: Millis) -> bool {
+        self.current(now).is_some_and(|books| books.height() >= credit.basalt_height)
+            && self.logged(credit.number).as_ref() != Some(credit)
+    }
+
+    fn logged(&self, number: u64) -> Option<Credit> {
+        (number < self.books()?.credits()).then(|| CREDITS.get(&*self.store, &number))?
+    }
+}
+
+impl Peg for Follower {
+    fn buried(&self) -> Option<BasaltHeight> {
+        let buried = self.books()?.height().0.saturating_sub(BURIED_DEPTH - 1);
+        Some(BasaltHeight(buried).max(self.genesis.basalt.height))
+    }
+
+    fn credit(&self, number: u64) -> Option<Credit> {
+        self.logged(number).filter(|credit| Some(credit.basalt_height) <= self.buried())
+    }
+}

@@ -1,0 +1,60 @@
+//! Signature work, packed up so that a driver can do it on other threads.
+
+use std::sync::Arc;
+
+use bitcoin::Txid;
+use vault::{Digest, Key, SecretKey};
+
+use crate::message::Share;
+use crate::spend::Spend;
+
+/// Pure CPU work. Run it anywhere, and hand the result back as an event.
+#[derive(Debug)]
+pub struct Job {
+    pub(crate) urgent: bool,
+    pub(crate) task: Task,
+}
+
+#[derive(Debug)]
+pub(crate) enum Task {
+    Sign { coordinator: Key, spend: Spend, keys: Vec<SecretKey> },
+    Verify { txid: Txid, signer: Key, sighashes: Arc<[Digest]>, share: Arc<Share> },
+}
+
+/// The result of a [`Job`].
+#[derive(Debug)]
+pub struct Done(pub(crate) Outcome);
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Signed { coordinator: Key, txid: Txid, shares: Vec<(Key, Share)> },
+    Verified { txid: Txid, signer: Key, share: Arc<Share>, valid: bool },
+}
+
+impl Job {
+    /// Whether a withdrawal is waiting on it. Such a job should not queue behind the others.
+    pub fn is_urgent(&self) -> bool {
+        self.urgent
+    }
+
+    /// Does the work.
+    pub fn run(self) -> Done {
+        Done(match self.task {
+            Task::Sign { coordinator, spend, keys } => {
+                let sighashes = spend.sighashes();
+                let share =
+                    |key: &SecretKey| Share(sighashes.iter().map(|sighash| key.sign(sighash)).collect());
+                let shares = keys.iter().map(|key| (key.key(), share(key))).collect();
+                Outcome::Signed { coordinator, txid: spend.txid, shares }
+            }
+            Task::Verify { txid, signer, sighashes, share } => {
+                let valid = share.0.len() == sighashes.len()
+                    && sighashes
+                        .iter()
+                        .zip(&share.0)
+                        .all(|(sighash, signature)| signer.verify(sighash, signature));
+                Outcome::Verified { txid, signer, share, valid }
+            }
+        })
+    }
+}

@@ -1,0 +1,47 @@
+//! Custody of the vault: paying each saved withdrawal once and in order, and moving the coins at each change of office.
+//!
+//! [`Custody`] is the way in. To see why it is safe, read in this order:
+//!
+//! 1. `baton`: why no withdrawal can be paid twice.
+//! 2. `books`: what the vault holds, and when a deposit is credited.
+//! 3. `payout` and `sweep`: the two kinds of transaction, and how each follows from a few terms.
+//! 4. `policy`: which terms a signer accepts.
+//!
+//! Everything under `coordinator` is about speed and cost alone.
+
+pub mod basalt;
+mod baton;
+mod books;
+mod coins;
+mod context;
+mod coordinator;
+mod custody;
+mod fees;
+mod follower;
+mod job;
+mod mempool;
+mod message;
+mod payout;
+mod pledges;
+mod policy;
+mod queries;
+mod refusal;
+mod signer;
+mod spend;
+mod status;
+mod surveyor;
+mod sweep;
+mod timer;
+mod view;
+
+pub use baton::Baton;
+pub use books::{Books, Entries};
+pub use coins::Address;
+pub use custody::{Action, Custody, Event, World};
+pub use job::{Done, Job};
+pub use message::{Message, Proposal, Share, Terms};
+pub use payout::PayoutTerms;
+pub use refusal::{Outlook, Refusal};
+pub use spend::{Price, Shape};
+pub use status::{AddressStatus, Alarm, Balance, Delay, PayoutRecord};
+pub use sweep::{SweepTerms, SweptCoin};

@@ -1,0 +1,139 @@
+//! The signing policy: whether a proposal may be signed, judged by the signer's own view and nothing else.
+//!
+//! The signer builds the transaction itself, so it cannot be made to sign a theft. What is left to judge are the
+//! terms: that they rely on what is final, do not stall the queue, and do not burn the reserve.
+
+use std::collections::BTreeSet;
+
+use chain::{BlockId, Millis, Relation};
+use vault::{FeeRate, Path, Sats, Vault};
+
+use crate::fees;
+use crate::message::{Proposal, Terms};
+use crate::payout::{Payout, PayoutTerms};
+use crate::pledges::Pledge;
+use crate::refusal::Refusal;
+use crate::spend::{Price, Shape, Spend};
+use crate::sweep::{self, SweepTerms};
+use crate::view::View;
+
+/// A seal is recent if it is one of this many, or of those that an honest round may be overtaken by.
+const RECENT_BLOCKS: u64 = 6;
+const LONGEST_HONEST_ROUND: Millis = Millis(2_000);
+
+/// A transaction that may be signed. Only [`judge`] makes one.
+pub(crate) struct Approved {
+    spend: Spend,
+    pledge: Option<Pledge>,
+}
+
+impl Approved {
+    /// What a device must be bound to before its signature leaves, if the payout relies on an unsealed block.
+    pub(crate) fn pledge(&self) -> Option<Pledge> {
+        self.pledge
+    }
+
+    pub(crate) fn into_spend(self) -> Spend {
+        self.spend
+    }
+}
+
+/// `lock` is the block that this signer last voted to seal, if that is still undecided.
+pub(crate) fn judge(view: &View, lock: Option<BlockId>, proposal: &Proposal) -> Result<Approved, Refusal> {
+    // Coins and the reserve are read at one Basalt block, so both sides must mean the same one.
+    require(proposal.basalt_height >= view.books.height(), Refusal::BehindOnBasalt)?;
+    require(proposal.basalt_block == view.books.block(), Refusal::AheadOnBasalt)?;
+    let approved = match &proposal.terms {
+        Terms::Payout(terms) => judge_payout(view, lock, terms)?,
+        Terms::Sweep(terms) => Approved { spend: judge_sweep(view, terms)?, pledge: None },
+    };
+    require(approved.spend.txid == proposal.txid, Refusal::DifferentTransaction)?;
+    Ok(approved)
+}
+
+fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Result<Approved, Refusal> {
+    let (chain, relies_on) = (view.chain, terms.relies_on);
+    let is_sealed = relies_on.height <= chain.sealed().height;
+    require(chain.on_best_chain(relies_on), Refusal::NotSealed)?;
+    if !is_sealed {
+        judge_unsealed(view, lock, terms)?;
+    }
+    let newest = if is_sealed { chain.sealed() } else { chain.deep() };
+    require(newest.height.since(relies_on.height) <= recent_blocks(view), Refusal::StaleSeal)?;
+    // An epoch that we do not know yet is caught in the building.
+    require(terms.to >= chain.office().vault.epoch(), Refusal::OutOfOffice)?;
+
+    let payout = Payout::build(view, terms)?;
+    // The parent's count of paid withdrawals means something only on the chain that it relies on.
+    let parent = view.baton_after(payout.kept);
+    let extends_parent = chain.on_best_chain(parent.relies_on) && parent.relies_on.height <= relies_on.height;
+    require(extends_parent, Refusal::OffParentsChain)?;
+    require(view.balance().shortfall == Sats::ZERO, Refusal::BooksDoNotBalance)?;
+    judge_shape(view, &payout.spend.vault, terms.shape)?;
+    require(payout.is_progress(view), Refusal::NothingNew)?;
+    judge_payout_fee(view, &payout)?;
+
+    let pledge = (!is_sealed).then_some(Pledge { block: relies_on, baton: parent.number + 1 });
+    Ok(Approved { spend: payout.spend, pledge })
+}
+
+/// Once the deadline of the set in office has passed, depth 12 is enough and Basalt decides between histories.
+fn judge_unsealed(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Result<(), Refusal> {
+    let chain = view.chain;
+    let in_emergency = terms.shape.path == Path::Emergency && view.is_past_deadline(&chain.office().vault);
+    require(in_emergency && terms.relies_on.height <= chain.deep().height, Refusal::NotSealed)?;
+    // The locked block may already have been sealed, somewhere out of our sight.
+    let agrees = |lock| chain.relation(lock, terms.relies_on) == Relation::Compatible;
+    require(lock.is_none_or(agrees), Refusal::AgainstLock)
+}
+
+fn recent_blocks(view: &View) -> u64 {
+    let block_time = view.genesis.real_time(view.genesis.params.block_seconds);
+    RECENT_BLOCKS.max(LONGEST_HONEST_ROUND.0 / block_time.0.max(1))
+}
+
+/// A fee above the fair band needs a reason in our own mempool: a rival that cannot be replaced for less.
+pub(crate) fn judge_payout_fee(view: &View, payout: &Payout) -> Result<(), Refusal> {
+    let (params, Spend { size, fee, .. }) = (&view.genesis.params, &payout.spend);
+    let excess = excess_fee(view, &payout.spend, view.survey.urgent_rate)?;
+    if excess == Sats::ZERO {
+        return Ok(());
+    }
+    let (rival, _) = view.pending.get(payout.kept).ok_or(Refusal::FeeTooHigh)?;
+    let demanded = Price::replacing(FeeRate::ZERO, rival.own, rival.with_descendants).fee_for(*size, params);
+    require(*fee <= demanded + fees::REPLACEMENT_SLACK.fee_for(*size), Refusal::FeeTooHigh)?;
+    require(excess <= params.pin_budget, Refusal::OverPinBudget)
+}
+
+pub(crate) fn judge_sweep(view: &View, terms: &SweepTerms) -> Result<Spend, Refusal> {
+    let spend = sweep::build(view, terms)?;
+    judge_shape(view, &spend.vault, terms.shape)?;
+    require(excess_fee(view, &spend, view.survey.patient_rate)? == Sats::ZERO, Refusal::FeeTooHigh)?;
+
+    let mut unaffordable: BTreeSet<_> = terms.coins.iter().map(|coin| coin.0).collect();
+    let rate = FeeRate::of(spend.fee, spend.size);
+    let all_found = |(outpoint, _)| unaffordable.remove(&outpoint) && unaffordable.is_empty();
+    require(
+        sweep::affordable(view, &spend.vault, terms.shape, rate).any(all_found),
+        Refusal::OverSweepBudget,
+    )?;
+    Ok(spend)
+}
+
+fn judge_shape(view: &View, vault: &Vault, shape: Shape) -> Result<(), Refusal> {
+    require(view.open_paths(vault).contains(&shape.path), Refusal::BeforeDeadline)?;
+    let leaf = vault.leaf(shape.path);
+    let possible = leaf.fewest_members()..=leaf.most_members();
+    require(possible.contains(&shape.members.into()), Refusal::ImpossibleWitness)
+}
+
+/// By how much the fee is above the fair band around `estimate`.
+fn excess_fee(view: &View, spend: &Spend, estimate: FeeRate) -> Result<Sats, Refusal> {
+    require(spend.fee <= view.genesis.params.fee_cap.fee_for(spend.size), Refusal::AboveFeeCap)?;
+    require(spend.fee >= fees::lowest_fair(estimate).fee_for(spend.size), Refusal::FeeTooLow)?;
+    Ok(spend.fee.saturating_sub(fees::highest_fair(estimate).fee_for(spend.size)))
+}
+
+fn require(rule: bool, otherwise: Refusal) -> Result<(), Refusal> {
+    if rule { Ok(()) } else { Err(otherwise) }
+}

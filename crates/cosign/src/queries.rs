@@ -1,0 +1,121 @@
+//! Answers to "where is my withdrawal?" and "is the money all there?".
+
+use bitcoin::OutPoint;
+use chain::{Chain, Now, Seq};
+use vault::{BasaltHeight, FeeRate, Path, Sats, Vault};
+
+use crate::baton::Baton;
+use crate::books::Books;
+use crate::coordinator::plan;
+use crate::custody::Custody;
+use crate::mempool::pending_after;
+use crate::spend::Shape;
+use crate::status::{AddressStatus, Balance, Delay, PayoutRecord};
+use crate::view::{self, View};
+use crate::{fees, sweep};
+
+impl Custody {
+    /// The height of the newest Basalt block that this node has read.
+    pub fn basalt_height(&self) -> Option<BasaltHeight> {
+        self.follower.books().map(Books::height)
+    }
+
+    /// The newest mined baton.
+    pub fn baton(&self) -> Option<&Baton> {
+        self.follower.books().map(Books::baton)
+    }
+
+    /// How many deposits Basalt's blocks entitle Larkspur to credit, buried or not.
+    pub fn credits(&self) -> u64 {
+        self.follower.books().map_or(0, Books::credits)
+    }
+
+    /// Where the mined baton is. This is the address to deposit to.
+    pub fn home<'a>(&self, chain: &'a Chain) -> Option<&'a Vault> {
+        view::vault_at(chain, self.baton()?.address)
+    }
+
+    /// The balance sheet.
+    pub fn balance(&self, chain: &Chain) -> Option<Balance> {
+        Some(self.follower.books()?.balance(view::vaults(chain)))
+    }
+
+    /// The coins at an address, largest first. The baton is not among them.
+    pub fn coins(&self, vault: &Vault) -> impl Iterator<Item = (OutPoint, Sats)> + use<'_> {
+        let address = vault.into();
+        self.follower.books().into_iter().flat_map(move |books| books.at(address).largest_first())
+    }
+
+    /// Every address that has been in office, oldest first.
+    pub fn addresses(&self, chain: &Chain) -> Vec<AddressStatus> {
+        let Some(books) = self.follower.books() else { return Vec::new() };
+        let home = self.home(chain).map(Vault::epoch);
+        let rate = self.mempool.survey().map_or(FeeRate::ZERO, fees::highest_sweep_rate);
+        let status = |vault: &Vault| {
+            let (epoch, holding) = (vault.epoch(), books.at(vault.into()));
+            let baton = (home == Some(epoch)).then_some(books.baton().amount);
+            let least = sweep::worth_sweeping(vault, largest_shape(vault), rate);
+            let worthwhile = holding.largest_first().take_while(|&(_, amount)| amount >= least);
+            AddressStatus {
+                epoch,
+                has_baton: baton.is_some(),
+                coins: holding.largest_first().len() + usize::from(baton.is_some()),
+                value: holding.value + baton.unwrap_or_default(),
+                worth_sweeping: if Some(epoch) < home { worthwhile.count() } else { 0 },
+            }
+        };
+        view::vaults(chain).map(status).collect()
+    }
+
+    /// The payout that pays withdrawal `seq`, mined or pending.
+    pub fn payout_of(&self, seq: Seq) -> Option<PayoutRecord> {
+        let pending = || self.pending().into_iter().find(|payout| payout.payment(seq).is_some());
+        self.follower.payout_of(seq).or_else(pending)
+    }
+
+    /// The payouts in Basalt's mempool, oldest first.
+    pub fn pending(&self) -> Vec<PayoutRecord> {
+        let Some((survey, mined)) = self.mempool.survey().zip(self.baton()) else { return Vec::new() };
+        let mut first = mined.paid;
+        let record = |(_, baton): (_, Baton)| PayoutRecord {
+            txid: baton.outpoint.txid,
+            first: std::mem::replace(&mut first, baton.paid),
+            end: baton.paid,
+            mined_at: None,
+        };
+        pending_after(survey, mined).into_iter().map(record).collect()
+    }
+
+    /// The rate that it takes to get into Basalt's next block.
+    pub fn market_rate(&self) -> Option<FeeRate> {
+        self.mempool.survey().map(|survey| survey.urgent_rate)
+    }
+
+    /// Why a saved withdrawal cannot be paid now even if all signers are there, if that is so.
+    pub fn delay(&self, chain: &Chain, now: Now) -> Option<Delay> {
+        let Some((books, survey)) = self.follower.current(now.steady).zip(self.mempool.survey()) else {
+            return Some(Delay::BasaltUnreachable);
+        };
+        let view = View::new(&self.genesis, chain, books, survey);
+        let shape_after = |kept| view.vault_at(view.baton_after(kept).address).map(smallest_shape);
+        let plan =
+            plan::is_due(&view, chain.sealed()).then(|| plan::best(&view, chain.sealed(), shape_after))?;
+        let pays_nothing =
+            |paid| paid == books.baton().paid && chain.recorded_at(chain.sealed()) > Some(paid);
+        let gathers =
+            |paid, to| (pays_nothing(paid) && to == books.baton().address).then_some(Delay::Gathering);
+        match plan {
+            Ok(plan) => gathers(plan.payout.paid, plan.payout.to),
+            Err(delay) if view.pending.is_empty() => delay,
+            Err(delay) => gathers(view.newest_baton().paid, view.newest_baton().address).or(delay),
+        }
+    }
+}
+
+fn smallest_shape(vault: &Vault) -> Shape {
+    Shape { path: Path::Normal, members: vault.leaf(Path::Normal).fewest_members() as u8 }
+}
+
+fn largest_shape(vault: &Vault) -> Shape {
+    Shape { path: Path::Normal, members: vault.leaf(Path::Normal).most_members() as u8 }
+}

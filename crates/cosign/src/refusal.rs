@@ -1,0 +1,90 @@
+//! Why a signer will not sign. Each reason is one rule of `docs/signing-policy.md`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::status::Delay;
+
+/// A signer's reason for not signing a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[expect(missing_docs, reason = "each variant's message is its description")]
+pub enum Refusal {
+    #[error("the signer is catching up, cut off or halted")]
+    NotReady,
+    #[error("the signer has too many proposals from this coordinator in hand")]
+    Busy,
+    #[error("it is built on a Basalt block that the signer has not read yet")]
+    AheadOnBasalt,
+    #[error("it is built on a Basalt block that is no longer the newest")]
+    BehindOnBasalt,
+    #[error("it spends neither the mined baton nor a pending payout's")]
+    UnknownBaton,
+    #[error("it names a signer set that has not taken office")]
+    UnknownEpoch,
+    #[error("it sends the baton to a signer set that is no longer in office")]
+    OutOfOffice,
+    #[error("it relies on a Larkspur block that is not sealed")]
+    NotSealed,
+    #[error("it relies on a Larkspur block that does not extend the one its parent relies on")]
+    OffParentsChain,
+    #[error("it relies on a Larkspur block that conflicts with the signer's vote")]
+    AgainstLock,
+    #[error("it relies on an old seal, and would leave saved withdrawals waiting")]
+    StaleSeal,
+    #[error("it uses the emergency leaf before the deadline")]
+    BeforeDeadline,
+    #[error("it is priced for a number of members that no quorum has")]
+    ImpossibleWitness,
+    #[error("it pays nothing that is not already being paid")]
+    NothingNew,
+    #[error("no payout can be made: {0}")]
+    Delayed(Delay),
+    #[error("the vault holds less than Larkspur owes")]
+    BooksDoNotBalance,
+    #[error("it sweeps an address that the mined baton has not left")]
+    NotRetired,
+    #[error("it sweeps a coin twice, or one that is not at that address")]
+    UnknownCoin,
+    #[error("it is larger than Basalt relays")]
+    TooLarge,
+    #[error("its fee leaves nothing to sweep")]
+    FeeEatsCoins,
+    #[error("it sweeps coins that the reserve or the dust budget cannot pay for")]
+    OverSweepBudget,
+    #[error("its rate is above the cap")]
+    AboveFeeCap,
+    #[error("its rate is too low to be mined")]
+    FeeTooLow,
+    #[error("its fee is more than the market or the mempool demands")]
+    FeeTooHigh,
+    #[error("replacing the pending payout would cost more than its budget")]
+    OverPinBudget,
+    #[error("the signer built a different transaction from the same terms")]
+    DifferentTransaction,
+}
+
+/// What a refusal means for the one who asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outlook {
+    /// The same proposal may pass once the signer has seen more of the two chains.
+    NotYet,
+    /// The same proposal may pass once the signer has looked at the mempool again.
+    NotYetSurveyed,
+    /// This proposal will not pass. Build another.
+    Never,
+}
+
+impl Refusal {
+    /// Whether waiting could help.
+    pub fn outlook(self) -> Outlook {
+        use Refusal::*;
+        match self {
+            NotReady | Busy | AheadOnBasalt | UnknownEpoch | NotSealed | OffParentsChain | AgainstLock => {
+                Outlook::NotYet
+            }
+            UnknownBaton | NothingNew | FeeTooLow | FeeTooHigh | OverPinBudget => Outlook::NotYetSurveyed,
+            BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline | ImpossibleWitness | Delayed(_)
+            | BooksDoNotBalance | NotRetired | UnknownCoin | TooLarge | FeeEatsCoins | OverSweepBudget
+            | AboveFeeCap | DifferentTransaction => Outlook::Never,
+        }
+    }
+}

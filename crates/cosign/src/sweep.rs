@@ -1,0 +1,131 @@
+//! Sweeps: moving the coins of a retired address to the baton's.
+//!
+//! A sweep pays only the vault, so it needs no baton and many can be pending side by side. It spends from an
+//! address that the mined baton has left, and payouts spend only mined coins beside the baton, so the two never
+//! share a coin or an unconfirmed cluster.
+
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::codec;
+use vault::{Epoch, FeeRate, Sats, VBytes, Vault};
+
+use crate::baton::SMALLEST_COIN;
+use crate::refusal::Refusal;
+use crate::spend::{Price, Shape, Spend, VAULT_OUTPUT_BYTES, input_size};
+use crate::view::View;
+
+/// More than fit a standard transaction, however small the signer set.
+const MAX_SWEEP_COINS: usize = 2_000;
+/// While there are coins that pay their way, dust takes at most this fraction of a sweep's inputs.
+const DUST_DIVISOR: usize = 8;
+
+/// What a coordinator chooses about a sweep. Its one output is not among the choices.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SweepTerms {
+    /// The address to sweep.
+    pub from: Epoch,
+    /// The coins to move.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_SWEEP_COINS, _, _>")]
+    pub coins: Vec<SweptCoin>,
+    /// The witness that it is priced for.
+    pub shape: Shape,
+    /// Its fee.
+    pub price: Price,
+}
+
+/// A coin that a sweep moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SweptCoin(
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] pub OutPoint,
+);
+
+/// Builds the sweep of `terms`, to the address of the mined baton.
+pub(crate) fn build(view: &View, terms: &SweepTerms) -> Result<Spend, Refusal> {
+    let from = view.vault_of(terms.from).ok_or(Refusal::UnknownEpoch)?;
+    let to = view.vault_at(view.books.baton().address).ok_or(Refusal::UnknownEpoch)?;
+    if from.epoch() >= to.epoch() {
+        return Err(Refusal::NotRetired);
+    }
+    let mut seen = BTreeSet::new();
+    let look_up = |&SweptCoin(outpoint): &SweptCoin| {
+        let coin = view.books.coin(&outpoint).filter(|coin| coin.address == from.into());
+        coin.filter(|_| seen.insert(outpoint)).map(|coin| (outpoint, coin.amount)).ok_or(Refusal::UnknownCoin)
+    };
+    let coins: Vec<_> = terms.coins.iter().map(look_up).collect::<Result<_, _>>()?;
+
+    let size = size(from, terms.shape, coins.len());
+    if size > view.genesis.params.max_tx_size {
+        return Err(Refusal::TooLarge);
+    }
+    let fee = terms.price.fee_for(size, &view.genesis.params);
+    let swept = coins.iter().map(|&(_, amount)| amount).sum::<Sats>().saturating_sub(fee);
+    if swept < SMALLEST_COIN {
+        return Err(Refusal::FeeEatsCoins);
+    }
+    Ok(Spend::new(from, terms.shape, &coins, vec![to.output(swept)]))
+}
+
+fn size(from: &Vault, shape: Shape, coins: usize) -> VBytes {
+    from.leaf(shape.path).spend_size(coins, shape.members.into(), 1, VAULT_OUTPUT_BYTES)
+}
+
+/// The least that a coin must hold to pay for a sweep of its own.
+pub(crate) fn worth_sweeping(from: &Vault, shape: Shape, rate: FeeRate) -> Sats {
+    rate.fee_for(size(from, shape, 1)) + SMALLEST_COIN
+}
+
+/// The coins at `from` that may be swept now at `rate`, largest first.
+///
+/// A signer does not know which other sweeps are pending. So the budgets are applied to the address as a whole:
+/// the run stops where sweeping all of it would overdraw the reserve or the dust allowance.
+pub(crate) fn affordable<'a>(
+    view: &View<'a>,
+    from: &Vault,
+    shape: Shape,
+    rate: FeeRate,
+) -> impl Iterator<Item = (OutPoint, Sats)> + use<'a> {
+    // The worst case, in which each coin goes in a sweep of its own.
+    let cost = rate.fee_for(size(from, shape, 1));
+    let input_fee = rate.fee_for(input_size(from, shape));
+    let budgets = (view.reserve_for_sweeps(), view.dust_allowance());
+    view.books.at(from.into()).largest_first().scan(budgets, move |(reserve, dust), (outpoint, amount)| {
+        *reserve = reserve.checked_sub(cost)?;
+        *dust = dust.checked_sub(input_fee.saturating_sub(amount))?;
+        Some((outpoint, amount))
+    })
+}
+
+/// Cuts `coins`, which come largest first, into sweeps.
+///
+/// Dust cannot pay for a transaction and no other address may chip in, so it rides with the coins that can.
+pub(crate) fn batches(
+    view: &View,
+    from: &Vault,
+    shape: Shape,
+    rate: FeeRate,
+    coins: impl Iterator<Item = (OutPoint, Sats)>,
+) -> impl Iterator<Item = Vec<(OutPoint, Sats)>> {
+    let params = &view.genesis.params;
+    let room = params.sweep_size.min(params.max_tx_size).saturating_sub(size(from, shape, 0));
+    let capacity = ((room.0 / input_size(from, shape).0.max(1)) as usize).clamp(1, MAX_SWEEP_COINS);
+    let input_fee = rate.fee_for(input_size(from, shape));
+    let (paying, dust): (Vec<_>, Vec<_>) = coins.partition(|&(_, amount)| amount > input_fee);
+    let (mut paying, mut dust) = (paying.into_iter(), dust.into_iter().peekable());
+    let pays_its_way =
+        move |value: Sats, coins| value >= rate.fee_for(size(from, shape, coins)) + SMALLEST_COIN;
+
+    std::iter::from_fn(move || {
+        let mut batch: Vec<_> =
+            paying.by_ref().take(capacity - dust.len().min(capacity / DUST_DIVISOR)).collect();
+        let mut value: Sats = batch.iter().map(|&(_, amount)| amount).sum();
+        while batch.len() < capacity
+            && let Some(rider) = dust.next_if(|&(_, amount)| pays_its_way(value + amount, batch.len() + 1))
+        {
+            value += rider.1;
+            batch.push(rider);
+        }
+        pays_its_way(value, batch.len()).then_some(batch)
+    })
+}

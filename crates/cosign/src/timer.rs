@@ -1,0 +1,27 @@
+//! A timer that is told the time.
+
+use chain::Millis;
+
+/// Runs from when it is started until its time is up. A new one is not running.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Timer {
+    until: Option<Millis>,
+}
+
+impl Timer {
+    pub(crate) fn started(now: Millis, length: Millis) -> Self {
+        Self { until: Some(now + length) }
+    }
+
+    pub(crate) fn start(&mut self, now: Millis, length: Millis) {
+        *self = Self::started(now, length);
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.until = None;
+    }
+
+    pub(crate) fn is_running(&self, now: Millis) -> bool {
+        self.until.is_some_and(|until| now < until)
+    }
+}

@@ -1,0 +1,105 @@
+//! One node's own view of both chains at one moment. Plans are made from it and proposals are judged by it.
+
+use chain::{Chain, Genesis};
+use vault::{Epoch, Path, Sats, Vault};
+
+use crate::basalt::{PendingPayout, Survey};
+use crate::baton::Baton;
+use crate::books::Books;
+use crate::coins::Address;
+use crate::mempool::pending_after;
+use crate::status::Balance;
+
+pub(crate) struct View<'a> {
+    pub(crate) genesis: &'a Genesis,
+    pub(crate) chain: &'a Chain,
+    pub(crate) books: &'a Books,
+    pub(crate) survey: &'a Survey,
+    /// The unmined payouts, oldest first, each with the baton that it makes.
+    pub(crate) pending: Vec<(&'a PendingPayout, Baton)>,
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn new(genesis: &'a Genesis, chain: &'a Chain, books: &'a Books, survey: &'a Survey) -> Self {
+        Self { genesis, chain, books, survey, pending: pending_after(survey, books.baton()) }
+    }
+
+    /// The baton after the first `kept` pending payouts.
+    pub(crate) fn baton_after(&self, kept: usize) -> &Baton {
+        self.pending.iter().take(kept).next_back().map_or(self.books.baton(), |(_, baton)| baton)
+    }
+
+    /// The baton after all pending payouts.
+    pub(crate) fn newest_baton(&self) -> &Baton {
+        self.baton_after(self.pending.len())
+    }
+
+    /// Whether a pending payout would miss the next Basalt block.
+    pub(crate) fn is_outbid(&self, payout: &PendingPayout) -> bool {
+        payout.own.rate() < self.survey.urgent_rate
+    }
+
+    /// Whether Basalt accepts spends by the emergency leaf of `vault`.
+    pub(crate) fn is_past_deadline(&self, vault: &Vault) -> bool {
+        self.books.height() >= vault.signers().deadline()
+    }
+
+    /// The leaves of `vault` that can be used now, the normal one first.
+    pub(crate) fn open_paths(&self, vault: &Vault) -> &'static [Path] {
+        if self.is_past_deadline(vault) { &[Path::Normal, Path::Emergency] } else { &[Path::Normal] }
+    }
+
+    pub(crate) fn vault_at(&self, address: Address) -> Option<&'a Vault> {
+        vault_at(self.chain, address)
+    }
+
+    pub(crate) fn vault_of(&self, epoch: Epoch) -> Option<&'a Vault> {
+        vaults(self.chain).rfind(|vault| vault.epoch() == epoch)
+    }
+
+    pub(crate) fn balance(&self) -> Balance {
+        self.books.balance(vaults(self.chain))
+    }
+
+    /// The addresses that the mined baton has left behind and that still hold coins, newest first.
+    pub(crate) fn retired(&self) -> Vec<&'a Vault> {
+        retired(self.chain, self.books).collect()
+    }
+
+    /// The part of the reserve that pending payouts may spend. Payouts and sweeps are signed without regard to each
+    /// other, so while there is anything to sweep each side keeps to its half.
+    pub(crate) fn reserve_for_payouts(&self) -> Sats {
+        let reserve = self.balance().reserve;
+        if self.retired().is_empty() { reserve } else { Sats(reserve.0 / 2) }
+    }
+
+    /// The part of the reserve that the sweeps of any one retired address may spend.
+    pub(crate) fn reserve_for_sweeps(&self) -> Sats {
+        self.share_of_one_address(Sats(self.balance().reserve.0 / 2))
+    }
+
+    /// What the sweeps of any one retired address may still lose on dust before the next handover.
+    pub(crate) fn dust_allowance(&self) -> Sats {
+        self.share_of_one_address(self.genesis.params.dust_budget.saturating_sub(self.books.dust_loss()))
+    }
+
+    fn share_of_one_address(&self, total: Sats) -> Sats {
+        Sats(total.0 / self.retired().len().max(1) as u64)
+    }
+}
+
+/// The addresses of the signer sets that have taken office, oldest first.
+pub(crate) fn vaults(chain: &Chain) -> impl DoubleEndedIterator<Item = &Vault> {
+    chain.offices().iter().map(|office| &office.vault)
+}
+
+pub(crate) fn vault_at(chain: &Chain, address: Address) -> Option<&Vault> {
+    vaults(chain).rfind(|&vault| Address::from(vault) == address)
+}
+
+/// See [`View::retired`].
+pub(crate) fn retired<'a>(chain: &'a Chain, books: &'a Books) -> impl Iterator<Item = &'a Vault> {
+    let left_behind =
+        vaults(chain).rev().skip_while(|&vault| Address::from(vault) != books.baton().address).skip(1);
+    left_behind.filter(|&vault| books.at(vault.into()).largest_first().len() > 0)
+}
