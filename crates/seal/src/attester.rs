@@ -3,11 +3,10 @@
 use chain::{Attestation, BlockId, Chain, Height, Millis, Now};
 use vault::{SecretKey, SignerSet};
 
-use crate::pace::after;
-use crate::world::{incoming, last_agreed, last_number};
+use crate::world::{incoming, last_agreed};
 
 /// Shorter than a leader's time, so that one lost attestation does not cost an honest leader the lead.
-const REPEAT_MS: u64 = 250;
+const REPEAT: Millis = Millis(250);
 
 /// Members see a burst of blocks in different pieces, so each attests the blocks that it passed as well as the one
 /// where it stopped. After a long jump only the newest matter.
@@ -32,14 +31,14 @@ impl Attester {
     pub fn attest(&mut self, chain: &Chain, now: Now) -> Vec<Attestation> {
         let deep = chain.deep();
         let from = match self.last {
-            Some((block, at)) if block == deep && now.steady < after(at, REPEAT_MS) => return Vec::new(),
-            Some((block, _)) => (block.height.0 + 1).min(deep.height.0),
-            None => deep.height.0,
+            Some((block, at)) if block == deep && now.steady < at + REPEAT => return Vec::new(),
+            Some((block, _)) => block.height.next().min(deep.height),
+            None => deep.height,
         };
         self.last = Some((deep, now.steady));
-        let from = from.max(deep.height.0.saturating_sub(MOST_BLOCKS_AT_ONCE - 1));
+        let from = from.max(deep.height.minus(MOST_BLOCKS_AT_ONCE - 1));
         // Newest first, so that a leader does not start on a block that is already overtaken.
-        let blocks = (from..=deep.height.0).rev().filter_map(|height| chain.best_at(Height(height)));
+        let blocks = (from.0..=deep.height.0).rev().filter_map(|height| chain.id_at(Height(height)));
         blocks.flat_map(|block| self.attest_block(chain, block)).collect()
     }
 
@@ -52,6 +51,8 @@ impl Attester {
         let sets = [Some(chain.office().vault.signers()), incoming];
         let members = || sets.into_iter().flatten().flat_map(SignerSet::members);
         let seated = self.keys.iter().filter(|secret| members().any(|member| member.key == secret.key()));
-        seated.map(|secret| Attestation::sign(chain.network(), secret, block, last_number(chain))).collect()
+        seated
+            .map(|secret| Attestation::sign(chain.network(), secret, block, chain.last_seal_number()))
+            .collect()
     }
 }

@@ -12,6 +12,7 @@ use crate::message::{Candidate, Lock, Message, Phase, Polka, Proposal, Vote};
 use crate::pace::{Pace, Wait};
 use crate::record::Record;
 use crate::roster::Roster;
+use crate::voter::Action;
 use crate::world::World;
 
 /// The engine never forgets a proposal, so in a long stall it is rebuilt from the record once in so many rounds.
@@ -32,7 +33,7 @@ pub(crate) struct Ballot {
     /// The valid candidate with the newest polka known, be it ours or another device's.
     newest_polka: Option<Arc<Lock>>,
     decision: Option<Seal>,
-    outbox: Vec<Message>,
+    outbox: Vec<Action>,
 }
 
 impl Ballot {
@@ -76,24 +77,22 @@ impl Ballot {
         self.newest_polka.as_ref()
     }
 
-    pub(crate) fn decision(&self) -> Option<&Seal> {
-        self.decision.as_ref()
-    }
-
     pub(crate) fn next_deadline(&self) -> Option<Millis> {
         self.pace.next_deadline().filter(|_| self.decision.is_none()).map(|(deadline, _)| deadline)
     }
 
     /// What has been signed and recorded since the last call.
-    pub(crate) fn take_outbox(&mut self) -> Vec<Message> {
+    pub(crate) fn take_outbox(&mut self) -> Vec<Action> {
         std::mem::take(&mut self.outbox)
     }
 
     /// All that another device can need from this one, whatever it has missed.
-    pub(crate) fn last_words(&self) -> impl Iterator<Item = Message> {
+    pub(crate) fn last_words(&self) -> impl Iterator<Item = Action> {
         let proposal = self.record.proposal.clone().filter(|proposal| proposal.round == self.round());
         let lock = self.newest_polka.clone().map(Message::Lock);
-        proposal.map(Message::Proposal).into_iter().chain(self.record.votes().map(Message::Vote)).chain(lock)
+        let votes = self.record.votes().map(Message::Vote);
+        let messages = proposal.map(Message::Proposal).into_iter().chain(votes).chain(lock);
+        messages.map(Action::Broadcast).chain(self.decision.clone().map(Action::Decided))
     }
 
     /// Whether it is too late for anything from `round` to matter. The round just left can still be decided.
@@ -171,10 +170,11 @@ impl Ballot {
 
     pub(crate) fn propose(&mut self, candidate: Candidate, polka: Option<Polka>, world: &World) {
         let signer = (self.roster.me(), self.roster.secret());
-        let proposal = Arc::new(Proposal::sign(self.roster.network(), signer, self.round(), candidate, polka));
+        let proposal =
+            Arc::new(Proposal::sign(self.roster.network(), signer, self.round(), candidate, polka));
         self.record.proposal = Some(proposal.clone());
         self.record.save(&*self.store);
-        self.outbox.push(Message::Proposal(proposal.clone()));
+        self.outbox.push(Action::Broadcast(Message::Proposal(proposal.clone())));
         self.add_proposal(&proposal, world);
     }
 
@@ -188,7 +188,8 @@ impl Ballot {
         };
         let (round, now) = (self.round(), world.now.steady);
         self.pace.watch(waiting_to_vote, has_work || self.newest_polka.is_some(), now);
-        let expired = self.pace.next_deadline().filter(|&(deadline, _)| deadline <= now).map(|(_, wait)| wait);
+        let expired =
+            self.pace.next_deadline().filter(|&(deadline, _)| deadline <= now).map(|(_, wait)| wait);
         let vetoed = self.engine.votes(round, Phase::Precommit, None).len() >= self.roster.veto();
         match (self.pace.round_to_join(), expired) {
             (Some(later), _) => self.enter(later),
@@ -213,7 +214,12 @@ impl Ballot {
     }
 
     fn start_over(&mut self) {
-        let fresh = Self::resume(self.roster.clone(), self.store.clone(), self.succession.clone(), self.record.clone());
+        let fresh = Self::resume(
+            self.roster.clone(),
+            self.store.clone(),
+            self.succession.clone(),
+            self.record.clone(),
+        );
         let old = std::mem::replace(self, fresh);
         (self.outbox, self.decision) = (old.outbox, old.decision);
     }
@@ -228,7 +234,7 @@ impl Ballot {
         self.engine.enter(round, leader);
         self.pace.enter(round, leader);
         // We may be the only device that saw the polka, and would then prevote nil on all else.
-        self.outbox.extend(self.newest_polka.clone().map(Message::Lock));
+        self.outbox.extend(self.newest_polka.clone().map(Message::Lock).map(Action::Broadcast));
     }
 
     fn obey_engine(&mut self, world: &World) {
@@ -236,7 +242,10 @@ impl Ballot {
             self.note_own_polka();
             match self.engine.next_effect() {
                 Some(Effect::Vote { round, phase, statement }) => self.vote(round, phase, statement, world),
-                Some(Effect::Decide { round, statement }) => self.decision = self.seal(round, statement),
+                Some(Effect::Decide { round, statement }) => {
+                    self.decision = self.seal(round, statement);
+                    self.outbox.extend(self.decision.clone().map(Action::Decided));
+                }
                 None => return,
             }
         }
@@ -252,13 +261,14 @@ impl Ballot {
     }
 
     /// The only place where a vote is signed. It is in the store before it is in the outbox.
-    fn vote(&mut self, round: u32, phase: Phase, statement: Option<StatementId>, world: &World) {
+    fn vote(&mut self, round: u32, phase: Phase, wanted: Option<StatementId>, world: &World) {
         if !self.record.may_vote(round, phase) {
             return;
         }
         // The guard is read again here, since the device may have signed a payout after it saw the proposal.
-        let allowed = |id: &StatementId| self.candidate(round, *id).is_some_and(|it| world.allows(it.statement.block));
-        let mut statement = statement.filter(allowed);
+        let allowed =
+            |id: &StatementId| self.candidate(round, *id).is_some_and(|it| world.allows(it.statement.block));
+        let mut statement = wanted.filter(allowed);
         if let (Phase::Precommit, Some(id)) = (phase, statement) {
             match self.lock_on(round, id) {
                 Some(lock) => self.record.lock = Some(lock),
@@ -272,19 +282,28 @@ impl Ballot {
             Phase::Precommit => self.record.precommit = Some(vote),
         }
         self.record.save(&*self.store);
-        self.outbox.push(Message::Vote(vote));
+        self.outbox.push(Action::Broadcast(Message::Vote(vote)));
         self.pace.note(&vote);
         self.engine.add_vote(&vote);
+        if phase == Phase::Precommit && statement != wanted {
+            // The engine has locked on something that we did not precommit.
+            self.start_over();
+        }
     }
 
     fn lock_on(&self, round: u32, id: StatementId) -> Option<Arc<Lock>> {
-        let prevotes = self.engine.votes(round, Phase::Prevote, Some(id)).get(..self.roster.quorum())?.to_vec();
-        Some(Arc::new(Lock { candidate: self.candidate(round, id)?.clone(), polka: Polka { round, prevotes } }))
+        let prevotes =
+            self.engine.votes(round, Phase::Prevote, Some(id)).get(..self.roster.quorum())?.to_vec();
+        Some(Arc::new(Lock {
+            candidate: self.candidate(round, id)?.clone(),
+            polka: Polka { round, prevotes },
+        }))
     }
 
     fn seal(&self, round: u32, id: StatementId) -> Option<Seal> {
         let Candidate { statement, attestations } = self.candidate(round, id)?.clone();
-        let commit = self.engine.votes(round, Phase::Precommit, Some(id)).get(..self.roster.quorum())?.to_vec();
+        let commit =
+            self.engine.votes(round, Phase::Precommit, Some(id)).get(..self.roster.quorum())?.to_vec();
         Some(Seal { statement, round, commit, attestations })
     }
 

@@ -2,17 +2,16 @@
 //!
 //! The lead is sticky. Each seal lists the devices in the order in which they lead the rounds of the next one, its
 //! own proposer first. So a dead leader costs one timeout, once; but a hostile one would lead for ever, unless the
-//! others refuse it. They prevote nil on a valid proposal that is stale, or whose leader has equivocated.
+//! others refuse it. They prevote nil on a valid proposal that is stale, or whose leader has misbehaved.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use chain::Millis;
 
-use crate::pace::after;
 use crate::world::Progress;
 
 /// A leader is taken to have had whatever this device has had for so long.
-const GRACE_MS: u64 = 800;
+const GRACE: Millis = Millis(800);
 
 /// The order in which the devices lead one seal number. Never empty.
 #[derive(Clone)]
@@ -27,6 +26,11 @@ impl Succession {
     /// no grudge can stop a seal.
     pub(crate) fn is_first_turn(&self, round: u32) -> bool {
         (round as usize) < self.0.len()
+    }
+
+    /// Whether `device` led a round before `round`, and does not lead that one.
+    pub(crate) fn failed_before(&self, round: u32, device: u8) -> bool {
+        self.leader(round) != device && self.0.iter().take(round as usize).any(|&leader| leader == device)
     }
 
     /// The succession that the leader of `round` proposes: itself, then the devices that it has heard lately, then
@@ -46,7 +50,7 @@ impl Succession {
 pub(crate) struct Expectations {
     /// Since when it could have proposed how much, rising. Only the first entry is older than the grace period.
     possible: VecDeque<(Millis, Progress)>,
-    equivocators: BTreeSet<u8>,
+    distrusted: BTreeSet<u8>,
 }
 
 impl Expectations {
@@ -59,24 +63,25 @@ impl Expectations {
         {
             self.possible.push_back((now, best));
         }
-        while self.possible.get(1).is_some_and(|&(since, _)| after(since, GRACE_MS) <= now) {
+        while self.possible.get(1).is_some_and(|&(since, _)| since + GRACE <= now) {
             self.possible.pop_front();
         }
     }
 
-    pub(crate) fn caught_equivocating(&mut self, leader: u8) {
-        self.equivocators.insert(leader);
+    /// Says whether this is news.
+    pub(crate) fn distrust(&mut self, leader: u8) -> bool {
+        self.distrusted.insert(leader)
     }
 
     /// Once the lead has passed on the grudge is dropped: an honest device that lost its disk equivocates too.
     pub(crate) fn lead_is_with(&mut self, leader: u8) {
-        self.equivocators.retain(|&device| device == leader);
+        self.distrusted.retain(|&device| device == leader);
     }
 
     /// Whether a new candidate from `leader` that makes this much progress is good enough.
     pub(crate) fn are_met(&self, leader: u8, progress: Progress, now: Millis) -> bool {
-        let overdue = |&(since, due): &(Millis, Progress)| after(since, GRACE_MS) <= now && progress < due;
-        !self.equivocators.contains(&leader) && !self.possible.iter().any(overdue)
+        let overdue = |&(since, due): &(Millis, Progress)| since + GRACE <= now && progress < due;
+        !self.distrusted.contains(&leader) && !self.possible.iter().any(overdue)
     }
 }
 

@@ -11,9 +11,9 @@ use crate::message::{Phase, Vote};
 use crate::roster::Roster;
 
 /// How long a leader has in round 0, once there is something to seal: five round trips of 80 ms.
-const LEADER_WAIT_MS: u64 = 400;
-const LEADER_WAIT_GROWTH_MS: u64 = 200;
-const LEADER_WAIT_LIMIT_MS: u64 = 8_000;
+const LEADER_WAIT: Millis = Millis(400);
+const LEADER_WAIT_GROWTH: Millis = Millis(200);
+const LEADER_WAIT_LIMIT: Millis = Millis(8_000);
 
 /// What the device waits for.
 #[derive(Clone, Copy)]
@@ -68,7 +68,8 @@ impl Pace {
     ///
     /// The leader's time runs only while this device, or some honest one, has something to seal.
     pub(crate) fn watch(&mut self, waiting_to_vote: Option<Phase>, has_work: bool, now: Millis) {
-        let past = |phase| self.reached.iter().filter(|&&reached| reached >= Some((self.round, phase))).count();
+        let past =
+            |phase| self.reached.iter().filter(|&&reached| reached >= Some((self.round, phase))).count();
         let running = [
             waiting_to_vote == Some(Phase::Prevote) && (has_work || past(Phase::Prevote) >= self.veto),
             waiting_to_vote == Some(Phase::Precommit) && past(Phase::Prevote) >= self.quorum,
@@ -82,22 +83,18 @@ impl Pace {
     /// The wait that ends first, and when.
     pub(crate) fn next_deadline(&self) -> Option<(Millis, Wait)> {
         let waits = self.since.into_iter().zip([Wait::Proposal, Wait::Polka, Wait::Commit]);
-        let deadlines = waits.filter_map(|(since, wait)| Some((after(since?, self.length_ms(wait)), wait)));
+        let deadlines = waits.filter_map(|(since, wait)| Some((since? + self.length(wait), wait)));
         deadlines.min_by_key(|&(deadline, _)| deadline)
     }
 
-    fn length_ms(&self, wait: Wait) -> u64 {
-        let full = (LEADER_WAIT_MS + LEADER_WAIT_GROWTH_MS * u64::from(self.round)).min(LEADER_WAIT_LIMIT_MS);
+    fn length(&self, wait: Wait) -> Millis {
+        let full = (LEADER_WAIT + LEADER_WAIT_GROWTH.times(self.round.into())).min(LEADER_WAIT_LIMIT);
         // A quorum voted in the last round. A leader that was not among them is most likely down as well.
         let leader_is_absent = self.round > 0 && !self.has_reached(self.leader, self.round - 1);
         match wait {
-            Wait::Proposal if leader_is_absent => full / 4,
+            Wait::Proposal if leader_is_absent => Millis(full.0 / 4),
             Wait::Proposal => full,
-            Wait::Polka | Wait::Commit => full / 2,
+            Wait::Polka | Wait::Commit => Millis(full.0 / 2),
         }
     }
-}
-
-pub(crate) fn after(moment: Millis, ms: u64) -> Millis {
-    Millis(moment.0.saturating_add(ms))
 }

@@ -70,6 +70,7 @@ impl Pool {
             let to_beat = best.as_ref().map_or(Progress::so_far(chain), Backing::progress);
             if backing.progress() > to_beat
                 && chain.relation(backing.block, chain.sealed()) == Relation::Compatible
+                && !chain.is_parked(backing.block)
                 && world.allows(backing.block)
             {
                 best = Some(backing);
@@ -84,7 +85,7 @@ impl Pool {
         self.quorum(sitting, Path::Emergency, block, chain)?;
         let attestations = self.quorum(sitting, chain.attest_path(block)?, block, chain)?;
         let mut backing = Backing { block, office: sitting.epoch(), missing: None, attestations };
-        if let Some(elected) = incoming(chain, block).filter(|_| block.height >= last_agreed(chain).height) {
+        if let Some(elected) = incoming(chain, block) {
             match self.quorum(elected, Path::Normal, block, chain) {
                 Some(more) => {
                     backing.office = elected.epoch();
@@ -106,7 +107,7 @@ impl Pool {
             // A member that already knows the seal which we are about to decide shows that we are behind.
             if let Some(attestation) = self.get(&member.key, block).filter(|held| held.after_seal < number) {
                 chosen.push(*attestation);
-                weight = weight + member.weight;
+                weight += member.weight;
                 if weight >= needed {
                     return Some(chosen);
                 }
@@ -118,7 +119,8 @@ impl Pool {
     /// Whether `key` sits in a set that has no quorum for `block` yet. The block may not have reached us, in which
     /// case our own tip is the best guess at who has been elected.
     fn lacks(&self, key: &Key, block: BlockId, chain: &Chain) -> bool {
-        let sets = [Some(chain.office().vault.signers()), incoming(chain, block), incoming(chain, chain.tip())];
+        let sets =
+            [Some(chain.office().vault.signers()), incoming(chain, block), incoming(chain, chain.tip())];
         sets.into_iter().flatten().any(|set| {
             set.members().iter().any(|member| member.key == *key)
                 && self.quorum(set, Path::Normal, block, chain).is_none()

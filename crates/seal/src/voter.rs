@@ -10,17 +10,16 @@ use crate::ballot::Ballot;
 use crate::inbox::{Inbox, Letter};
 use crate::leadership::{Expectations, Succession};
 use crate::message::{Candidate, Forged, Lock, Message, Proposal};
-use crate::pace::after;
 use crate::pool::{Backing, Pool};
 use crate::record::Record;
 use crate::roster::Roster;
 use crate::world::{Progress, Verdict, World, next_number};
 
 /// How long a device that has nothing new to say waits before it says its last words again.
-const REPEAT_MS: u64 = 200;
+const REPEAT: Millis = Millis(200);
 
 /// How long a leader holds back the first seal past an election, once, for the incoming members' attestations.
-const INCOMING_WAIT_MS: u64 = 50;
+const INCOMING_WAIT: Millis = Millis(50);
 
 /// What the node must do for the voter.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -168,14 +167,19 @@ impl Voter {
         if is_open || self.saved.as_ref().is_some_and(|saved| saved.number > number) {
             return;
         }
-        let record = self.saved.take().filter(|saved| saved.number == number).unwrap_or(Record::blank(number));
+        let record =
+            self.saved.take().filter(|saved| saved.number == number).unwrap_or(Record::blank(number));
         if let Some(proposal) = &record.proposal {
             self.inbox.insert(Letter::Proposal(proposal.clone()));
         }
-        let succession = Succession(match chain.last_seal() {
-            Some(seal) => seal.statement.succession.clone(),
-            None => self.roster.devices().collect(),
-        });
+        let succession = Succession(chain.succession());
+        if let Some((old, seal)) = self.ballot.as_ref().zip(chain.last_seal())
+            && old.number() == seal.number()
+            && old.succession().failed_before(seal.round, succession.leader(0))
+        {
+            // Its statement was sealed only because it was locked. It could stall every seal that way.
+            self.expectations.distrust(succession.leader(0));
+        }
         self.expectations.lead_is_with(succession.leader(0));
         self.pool.prune(chain);
         self.repeat_at = None;
@@ -221,9 +225,8 @@ impl Voter {
     fn consider(&mut self, proposal: &Proposal, ballot: &mut Ballot, world: &World) -> bool {
         let Proposal { round, device: leader, ref candidate, .. } = *proposal;
         let is_new = proposal.polka.is_none();
-        if ballot.has_proposal(round) {
+        if ballot.has_proposal(round) && self.expectations.distrust(leader) {
             tracing::warn!(leader, number = %ballot.number(), round, "a leader made two proposals");
-            self.expectations.caught_equivocating(leader);
         }
         let names_its_leader = !is_new || candidate.statement.succession.first() == Some(&leader);
         match if names_its_leader { world.judge(candidate) } else { Verdict::Never } {
@@ -245,16 +248,15 @@ impl Voter {
     /// Proposes what other devices may be locked on, or else the best that the attestations allow.
     fn lead(&mut self, ballot: &mut Ballot, best: Option<&Backing>, world: &World) {
         let round = ballot.round();
-        let usable = |lock: &&Arc<Lock>| lock.polka.round < round && world.allows(lock.candidate.statement.block);
+        let usable =
+            |lock: &&Arc<Lock>| lock.polka.round < round && world.judge(&lock.candidate) == Verdict::Valid;
         if let Some(lock) = ballot.newest_polka().filter(usable) {
             let Lock { candidate, polka } = Lock::clone(lock);
             return ballot.propose(candidate, Some(polka), world);
         }
         let Some(best) = best.filter(|best| !self.waits_for_incoming(best, world.now.steady)) else { return };
         let number = ballot.number();
-        let heard = |device: u8| {
-            matches!(self.heard.get(usize::from(device)), Some(Some(heard)) if number.0 - heard.0 <= 1)
-        };
+        let heard = |device: u8| matches!(self.heard.get(usize::from(device)), Some(Some(heard)) if number.since(*heard) <= 1);
         let statement = Statement {
             number,
             block: best.block,
@@ -264,7 +266,7 @@ impl Voter {
             basalt_height: world.basalt_height,
         };
         let candidate = Candidate { statement, attestations: best.attestations.clone() };
-        if matches!(world.judge(&candidate), Verdict::Valid) {
+        if world.judge(&candidate) == Verdict::Valid {
             ballot.propose(candidate, None, world);
         }
     }
@@ -272,22 +274,21 @@ impl Voter {
     fn waits_for_incoming(&mut self, best: &Backing, now: Millis) -> bool {
         let Some(missing) = best.missing else { return false };
         self.incoming_wait.take_if(|&mut (epoch, _)| epoch < missing);
-        let (_, until) = *self.incoming_wait.get_or_insert((missing, after(now, INCOMING_WAIT_MS)));
+        let (_, until) = *self.incoming_wait.get_or_insert((missing, now + INCOMING_WAIT));
         now < until
     }
 
     /// What is new, or else, when it is time, the device's last words again.
     fn speak(&mut self, ballot: &mut Ballot, now: Millis) -> Vec<Action> {
-        let mut messages = ballot.take_outbox();
-        if messages.is_empty() && self.repeat_at.is_none_or(|at| at <= now) {
-            messages.extend(ballot.last_words());
+        let mut actions = ballot.take_outbox();
+        if actions.is_empty() && self.repeat_at.is_none_or(|at| at <= now) {
+            actions.extend(ballot.last_words());
         }
-        if !messages.is_empty() {
-            self.repeat_at = Some(after(now, REPEAT_MS));
+        if !actions.is_empty() {
+            self.repeat_at = Some(now + REPEAT);
         }
         let wakes = [ballot.next_deadline(), self.repeat_at, self.incoming_wait.map(|(_, until)| until)];
         self.next_wake = wakes.into_iter().flatten().filter(|&at| at > now).min();
-        let decided = ballot.decision().cloned().map(Action::Decided);
-        messages.into_iter().map(Action::Broadcast).chain(decided).collect()
+        actions
     }
 }

@@ -1,7 +1,7 @@
 //! What a device knows besides the votes, and its judgement of a candidate in that light.
 
-use chain::{BlockId, Chain, Now, Relation, SealNumber, Statement};
-use vault::{BasaltHeight, Epoch};
+use chain::{BlockId, Chain, Height, Now, Relation, SealError, SealNumber, Statement};
+use vault::{BasaltHeight, Epoch, SignerSet};
 
 use crate::message::Candidate;
 
@@ -25,7 +25,7 @@ pub struct World<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Progress {
     pub(crate) office: Epoch,
-    pub(crate) height: chain::Height,
+    pub(crate) height: Height,
 }
 
 impl Progress {
@@ -39,6 +39,7 @@ impl Progress {
     }
 }
 
+#[derive(PartialEq, Eq)]
 pub(crate) enum Verdict {
     Valid,
     NotYet,
@@ -56,15 +57,12 @@ impl World<'_> {
     }
 
     pub(crate) fn judge(&self, Candidate { statement, attestations }: &Candidate) -> Verdict {
-        if Progress::of(statement) <= Progress::so_far(self.chain) {
-            return Verdict::Never;
-        }
         if !self.allows(statement.block) {
             return Verdict::NotYet;
         }
         match self.chain.check_statement(statement, attestations) {
             Ok(()) => Verdict::Valid,
-            Err(error) if error.is_not_yet() => Verdict::NotYet,
+            Err(SealError::NotYet(_)) => Verdict::NotYet,
             Err(error) => {
                 tracing::warn!(%error, number = %statement.number, "a candidate for the next seal is invalid");
                 Verdict::Never
@@ -73,12 +71,8 @@ impl World<'_> {
     }
 }
 
-pub(crate) fn last_number(chain: &Chain) -> SealNumber {
-    chain.last_seal().map_or(SealNumber(0), |seal| seal.number())
-}
-
 pub(crate) fn next_number(chain: &Chain) -> SealNumber {
-    SealNumber(last_number(chain).0.saturating_add(1))
+    chain.last_seal_number().next()
 }
 
 /// The block of the last seal that the devices agreed on. Basalt may since have settled a higher one.
@@ -87,7 +81,7 @@ pub(crate) fn last_agreed(chain: &Chain) -> BlockId {
 }
 
 /// The set that could take office in a seal of `block`.
-pub(crate) fn incoming(chain: &Chain, block: BlockId) -> Option<&vault::SignerSet> {
+pub(crate) fn incoming(chain: &Chain, block: BlockId) -> Option<&SignerSet> {
     let elected = chain.newest_election(block)?.signers();
     (elected.epoch() > chain.office().epoch()).then_some(elected)
 }

@@ -62,15 +62,34 @@ impl bft::Context for Context {
         devices.0.first().unwrap_or(&Device(0))
     }
 
-    fn new_proposal(&self, number: Number, round: Round, value: Value, polka_round: Round, leader: Device) -> Proposal {
+    fn new_proposal(
+        &self,
+        number: Number,
+        round: Round,
+        value: Value,
+        polka_round: Round,
+        leader: Device,
+    ) -> Proposal {
         Proposal { number, round, value, polka_round, leader }
     }
 
-    fn new_prevote(&self, number: Number, round: Round, value: NilOrVal<StatementId>, device: Device) -> Vote {
+    fn new_prevote(
+        &self,
+        number: Number,
+        round: Round,
+        value: NilOrVal<StatementId>,
+        device: Device,
+    ) -> Vote {
         Vote { kind: VoteType::Prevote, number, round, value, device }
     }
 
-    fn new_precommit(&self, number: Number, round: Round, value: NilOrVal<StatementId>, device: Device) -> Vote {
+    fn new_precommit(
+        &self,
+        number: Number,
+        round: Round,
+        value: NilOrVal<StatementId>,
+        device: Device,
+    ) -> Vote {
         Vote { kind: VoteType::Precommit, number, round, value, device }
     }
 }

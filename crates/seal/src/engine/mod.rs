@@ -40,7 +40,8 @@ impl Engine {
     pub(crate) fn new(roster: &Roster, number: SealNumber, round: u32, leader: u8) -> Self {
         // Malachite's thresholds are strict: more than (m - 1) / n of n votes is exactly m.
         let at_least = |count: usize| ThresholdParam::new(count as u64 - 1, roster.len() as u64);
-        let thresholds = ThresholdParams { quorum: at_least(roster.quorum()), honest: at_least(roster.veto()) };
+        let thresholds =
+            ThresholdParams { quorum: at_least(roster.quorum()), honest: at_least(roster.veto()) };
         let devices = Devices(roster.devices().map(Device).collect());
         let driver = Driver::new(Context, Number(number.0), devices, Device(roster.me()), thresholds);
         let mut engine = Self { driver, effects: VecDeque::new() };
@@ -77,7 +78,13 @@ impl Engine {
     }
 
     /// `leader` must be the one that leads `round`, and `polka_round` must lie before it: the driver asserts both.
-    pub(crate) fn add_proposal(&mut self, round: u32, leader: u8, statement: StatementId, polka_round: Option<u32>) {
+    pub(crate) fn add_proposal(
+        &mut self,
+        round: u32,
+        leader: u8,
+        statement: StatementId,
+        polka_round: Option<u32>,
+    ) {
         let proposal = context::Proposal {
             number: self.driver.height(),
             round: round.into(),
@@ -91,7 +98,8 @@ impl Engine {
 
     /// The polka must not be from a round that the engine has yet to enter.
     pub(crate) fn add_polka(&mut self, statement: StatementId, polka: &Polka) {
-        let signatures = polka.prevotes.iter().map(|&(device, signature)| PolkaSignature::new(Device(device), signature));
+        let signatures =
+            polka.prevotes.iter().map(|&(device, signature)| PolkaSignature::new(Device(device), signature));
         self.feed(Input::PolkaCertificate(PolkaCertificate {
             height: self.driver.height(),
             round: polka.round.into(),
@@ -113,9 +121,15 @@ impl Engine {
     }
 
     /// The votes counted in `round` and `phase` for `statement`, or for nil, by ascending device.
-    pub(crate) fn votes(&self, round: u32, phase: Phase, statement: Option<StatementId>) -> Vec<(u8, Signature)> {
+    pub(crate) fn votes(
+        &self,
+        round: u32,
+        phase: Phase,
+        statement: Option<StatementId>,
+    ) -> Vec<(u8, Signature)> {
         let value = statement.map_or(NilOrVal::Nil, NilOrVal::Val);
-        let counted = self.driver.votes().per_round(round.into()).into_iter().flat_map(|r| r.received_votes());
+        let counted =
+            self.driver.votes().per_round(round.into()).into_iter().flat_map(|r| r.received_votes());
         let matching = counted.filter(|vote| vote.kind == phase.into() && vote.value == value);
         let mut votes: Vec<_> = matching.map(|vote| (vote.device.0, vote.signature)).collect();
         votes.sort_unstable();

@@ -1,0 +1,13 @@
+//! Voters and attesters on a deterministic network in memory, over real chains and real signatures.
+
+#![cfg(test)]
+
+mod faults;
+mod healthy;
+mod hostile;
+mod network;
+mod office;
+mod one_device;
+mod referee;
+mod stage;
+mod storm;
