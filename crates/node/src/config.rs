@@ -1,6 +1,7 @@
 //! The node's settings, as an operator writes them in TOML.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -8,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use vault::Key;
 
 use crate::{Identity, PeerAddress};
+
+/// Enough for a dozen dashboards behind one address.
+const CALLS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
 
 /// All that a node starts from. Relative paths are taken from the directory of the file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +86,8 @@ pub struct P2p {
 pub struct Api {
     /// Where to serve it.
     pub listen: SocketAddr,
+    /// What one client address may ask in a second. A node with `testing = true` has no such limit.
+    pub calls_per_second: NonZeroU32,
 }
 
 /// A Basalt server that this node's operator trusts.
@@ -168,7 +174,7 @@ impl Default for P2p {
 
 impl Default for Api {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 7780).into() }
+        Self { listen: (Ipv4Addr::LOCALHOST, 7780).into(), calls_per_second: CALLS_PER_SECOND }
     }
 }
 
