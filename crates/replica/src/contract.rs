@@ -1,0 +1,190 @@
+//! What a driver tells a replica, and what it is asked to do in return.
+//!
+//! Messages cross this boundary as bytes, so a driver never decodes anything that a peer sent.
+
+use std::fmt;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{BlockId, Genesis, Hashrate, RigId, SealNumber};
+use vault::{Epoch, Key, SecretKey};
+
+/// The longest gossip message. A driver should refuse a longer one before it buffers it.
+pub const MAX_GOSSIP_BYTES: usize = 2 << 20;
+
+/// The longest direct message. A driver should refuse a longer one before it buffers it.
+pub const MAX_DIRECT_BYTES: usize = 4 << 20;
+
+/// An encoded message. Cheap to clone.
+pub type Bytes = Arc<[u8]>;
+
+/// A process on the network. The driver must have authenticated it: presence proofs are bound to it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct PeerId(pub [u8; 32]);
+
+impl fmt::Display for PeerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PeerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "PeerId({self:.8})")
+    }
+}
+
+/// The driver's own handle on a gossip message that awaits its [`Verdict`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GossipId(pub u64);
+
+/// All that a replica starts from, besides its store.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The network.
+    pub genesis: Arc<Genesis>,
+    /// This process, as its peers see it.
+    pub id: PeerId,
+    /// A device's key, or a producer's keys, or none for a node that only follows.
+    pub keys: Vec<SecretKey>,
+    /// The rigs that this node mines with.
+    pub rigs: Vec<Rig>,
+    /// Must differ at every start. It tells this run's answers from those meant for an earlier one.
+    pub entropy: u64,
+}
+
+/// A rig of the genesis file, and what its owner does with it.
+#[derive(Clone, Debug)]
+pub struct Rig {
+    /// Its place in the genesis file's list.
+    pub id: RigId,
+    /// Signs its blocks.
+    pub owner: SecretKey,
+    /// The key that its blocks earn weight for. If the node holds it, the node advertises it.
+    pub target: Key,
+    /// The hashrate in use, up to the rig's ceiling. Zero is idle.
+    pub throttle: Hashrate,
+}
+
+/// Something that happened outside.
+#[derive(Debug)]
+pub enum Event {
+    /// The first connection to a peer is open, and direct messages can be sent to it.
+    Connected(PeerId),
+    /// The last connection to a peer is gone.
+    Disconnected(PeerId),
+    /// A gossip message not seen before. The next flush gives exactly one [`Action::Verdict`] on it.
+    Gossip {
+        /// The peer that relayed it.
+        from: PeerId,
+        /// Names it in the verdict.
+        id: GossipId,
+        /// The message.
+        bytes: Bytes,
+    },
+    /// A message meant for this node alone.
+    Direct {
+        /// The peer that sent it.
+        from: PeerId,
+        /// The message.
+        bytes: Bytes,
+    },
+    /// The answer to an [`Action::Basalt`].
+    Basalt(cosign::basalt::Reply),
+    /// The result of an [`Action::Work`].
+    Done(cosign::Done),
+}
+
+/// Something to do outside, in the order given.
+#[derive(Debug)]
+pub enum Action {
+    /// Gossip this to the whole network. There is one topic, and a message's id is the hash of its bytes.
+    Publish(Bytes),
+    /// What to do with an [`Event::Gossip`].
+    Verdict(GossipId, Verdict),
+    /// Send this to each of these peers. It may be lost; keeping each peer's messages in order saves time.
+    Send {
+        /// Connected peers.
+        to: Vec<PeerId>,
+        /// The message.
+        bytes: Bytes,
+        /// It is in no hurry, and should not hold up the messages that follow it.
+        bulk: bool,
+    },
+    /// Disconnect this peer, and refuse it for a while.
+    Drop(PeerId, Offence),
+    /// Whether to stay connected to every one of the federation's hosts from now on. At the start, no.
+    JoinFederation(bool),
+    /// Ask Basalt.
+    Basalt(cosign::basalt::Request),
+    /// Run this on another thread.
+    Work(cosign::Job),
+    /// For the log and for subscribers.
+    Report(Report),
+}
+
+/// Whether a gossip message travels on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Pass it on.
+    Forward,
+    /// Let it rest. An honest peer may have sent it.
+    Ignore,
+    /// No honest peer sends this. An [`Action::Drop`] follows.
+    Reject,
+}
+
+/// What a dropped peer did. None of these can come from a race, a fork or a skewed clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Offence {
+    /// Too long, or not a message.
+    #[error("it sent a malformed message")]
+    Malformed,
+    /// A signature, ticket or proof that cannot be right on any chain.
+    #[error("it sent a forgery")]
+    Forged,
+    /// Far more than any honest node sends.
+    #[error("it floods")]
+    Flooding,
+    /// Its genesis file is not ours.
+    #[error("it belongs to another network")]
+    OtherNetwork,
+}
+
+/// A change that an operator or a client may want to hear of.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Report {
+    /// This node produced a block.
+    Mined(BlockId),
+    /// The best chain changed.
+    Tip {
+        /// The blocks that left it, newest first.
+        disconnected: Vec<BlockId>,
+        /// The blocks that joined it, oldest first.
+        connected: Vec<BlockId>,
+    },
+    /// The sealed block moved, or a new seal came. [Sync](crate::Replica::sync) before telling a client.
+    Sealed {
+        /// The sealed block.
+        block: BlockId,
+        /// The newest seal, which lies below `block` when a buried payout has settled that.
+        number: SealNumber,
+        /// The epoch in office.
+        office: Epoch,
+    },
+    /// The node's standing changed.
+    Standing(Standing),
+}
+
+/// Whether a node may speak. Only one that is [`Ready`](Self::Ready) attests, votes, signs or answers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It has lately heard from enough peers, and none of them is provably ahead.
+    Ready,
+    /// It knows that it is behind, on Larkspur or on Basalt.
+    CatchingUp,
+    /// It has heard from too few peers to tell.
+    CutOff,
+    /// It saw what must never happen, and waits for its operator.
+    Halted(String),
+}

@@ -1,0 +1,157 @@
+//! Catching up: asking peers for the blocks and seals that this node lacks, one batch at a time.
+//!
+//! The peers that are worth asking take turns, so no single one sets the pace. One that hangs or has nothing to
+//! show for its claim is left alone for a time that doubles, and meanwhile its claim holds nobody up.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use chain::{BlockError, BlockId, Millis, Now, Relation};
+
+use crate::peer::Peer;
+use crate::wire::{Batch, Direct, Fetch, Stamp};
+use crate::{Offence, PeerId, Replica};
+
+const TIMEOUT: Millis = Millis(2_000);
+
+/// A peer that outlasts the timeout may just be on a slow link. Its answer is still taken, this much later.
+const TOO_LATE: Millis = Millis(60_000);
+
+/// How often the next peer is asked for a block that Basalt names and nobody has offered.
+const SEARCH_PERIOD: Millis = Millis(500);
+
+/// All times here are steady times.
+#[derive(Debug, Default)]
+pub(crate) struct Download {
+    /// The question that is open.
+    asking: Option<(PeerId, Stamp)>,
+    /// Whose turn it was last.
+    turn: Option<PeerId>,
+    /// The end of the last batch that brought new blocks.
+    frontier: Option<BlockId>,
+    search_at: Millis,
+    searches: usize,
+}
+
+impl Download {
+    /// Stops waiting for a peer that is gone.
+    pub(crate) fn abandon(&mut self, peer: PeerId) {
+        self.asking.take_if(|(asked, _)| *asked == peer);
+    }
+
+    /// Stops waiting without blaming anyone: it was this node that was paused.
+    pub(crate) fn restart(&mut self) {
+        self.asking = None;
+    }
+}
+
+impl Replica {
+    /// Notes that `peer` has named a block, and so can be asked for it if this node lacks it.
+    pub(crate) fn want(&mut self, peer: PeerId, block: BlockId) {
+        if self.lacks(block) {
+            self.peers.entry(peer).and_modify(|peer| peer.wanted = Some(block));
+        }
+    }
+
+    fn lacks(&self, block: BlockId) -> bool {
+        !self.chain.knows(block) && self.chain.relation(block, self.chain.sealed()) != Relation::Conflicting
+    }
+
+    /// The block that the mined baton relies on, if this node lacks it. Both layers have signed for it, so it exists.
+    pub(crate) fn missing_payout_block(&self) -> Option<BlockId> {
+        let is_missing = |&block: &BlockId| block.height > self.chain.sealed().height && self.lacks(block);
+        self.custody.preferred().filter(is_missing)
+    }
+
+    /// Asks the next peer, unless a question is open.
+    pub(crate) fn fetch(&mut self, now: Now) {
+        if let Some((id, _)) = self.download.asking.take_if(|(_, stamp)| now.steady >= stamp.at + TIMEOUT) {
+            self.peers.entry(id).and_modify(|peer| peer.hung(now.steady));
+        }
+        if self.download.asking.is_some() {
+            return;
+        }
+        self.search(now);
+        // Gossip has usually brought what was wanted by the time that its peer's turn comes.
+        for peer in self.peers.values_mut() {
+            peer.wanted.take_if(|block| self.chain.knows(*block));
+        }
+        let after = self.download.turn.map_or(Unbounded, Excluded);
+        let mut in_turn = self.peers.range((after, Unbounded)).chain(&self.peers);
+        let Some((&id, _)) = in_turn.find(|(_, peer)| peer.is_worth_asking(now.steady)) else { return };
+        let stamp = self.stamp(now);
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let cursors = [peer.cursor, self.download.frontier].into_iter().flatten();
+        let locator = cursors.filter(|&block| self.chain.knows(block)).chain(self.chain.locator()).collect();
+        let fetch = Fetch { stamp, locator, toward: peer.wanted.take(), seal: self.chain.last_seal_number() };
+        peer.asked = Some((stamp, fetch.toward));
+        (self.download.asking, self.download.turn) = (Some((id, stamp)), Some(id));
+        self.outbox.send([id], &Direct::Fetch(fetch));
+    }
+
+    fn search(&mut self, now: Now) {
+        if now.steady < self.download.search_at {
+            return;
+        }
+        self.download.search_at = now.steady + SEARCH_PERIOD;
+        let place = self.download.searches.checked_rem(self.peers.len()).unwrap_or(0);
+        if let (Some(block), Some(&peer)) = (self.missing_payout_block(), self.peers.keys().nth(place)) {
+            self.download.searches = place + 1;
+            self.want(peer, block);
+        }
+    }
+
+    pub(crate) fn on_batch(&mut self, from: PeerId, batch: Batch, now: Now) -> Result<(), Offence> {
+        let answers = |(stamp, _): &mut (Stamp, _)| *stamp == batch.echo && now.steady < stamp.at + TOO_LATE;
+        let Some((_, toward)) = self.peers.get_mut(&from).and_then(|peer| peer.asked.take_if(answers)) else {
+            return Ok(());
+        };
+        self.download.abandon(from);
+        let (is_full, last) = (batch.is_full(), batch.blocks.last().map(chain::Block::id));
+        let brought_news = self.absorb(batch, now)?;
+        let last = last.filter(|&block| self.chain.knows(block));
+        if brought_news {
+            self.download.frontier = last.or(self.download.frontier);
+            if is_full {
+                self.readiness.lag_proven(now.steady);
+            }
+        }
+        self.match_claims();
+        let (sealed, unreached) = (self.chain.sealed(), toward.filter(|&block| self.lacks(block)));
+        self.peers.entry(from).and_modify(|peer: &mut Peer| {
+            // A locator's gaps are wide, so on a long fork whole batches can be known and still be progress.
+            let advanced = last > peer.cursor.max(Some(sealed));
+            peer.cursor = last;
+            if is_full && (brought_news || advanced) {
+                peer.delivered();
+                peer.wanted = peer.wanted.or(unreached);
+            } else if peer.ahead || unreached.is_some() {
+                peer.disappointed(now.steady);
+            } else {
+                peer.delivered();
+            }
+        });
+        Ok(())
+    }
+
+    /// Whether anything in the batch was new.
+    fn absorb(&mut self, batch: Batch, now: Now) -> Result<bool, Offence> {
+        let mut brought_news = false;
+        for block in batch.blocks {
+            match self.add_block(block, now) {
+                Ok(is_new) => brought_news |= is_new,
+                // The chain remembers such blocks, and so can tell if a seal below names one of them.
+                Err(BlockError::BelowSeal) => {}
+                Err(BlockError::UnknownParent(_) | BlockError::FromTheFuture) => break,
+                Err(BlockError::Invalid(_)) => return Err(Offence::Forged),
+            }
+        }
+        for seal in batch.seals {
+            match self.add_seal(seal) {
+                Ok(()) => brought_news = true,
+                Err(error) if error.is_forgery() => return Err(Offence::Forged),
+                Err(_) => {}
+            }
+        }
+        Ok(brought_news)
+    }
+}

@@ -1,0 +1,39 @@
+//! A whole Larkspur node as one deterministic state machine: [`Event`]s in, [`Action`]s out.
+//!
+//! A [`Replica`] holds the chain, the seal's two machines and custody, and adds what it takes to run them among
+//! peers that lag, hang and lie. It has no clock, socket or randomness, and its disk is handed to it, so the
+//! same code runs in a real process and in the seeded simulation.
+//!
+//! | To learn about | Read |
+//! |---|---|
+//! | what a driver must do | `contract.rs`, then [`Replica::flush`] |
+//! | what peers say, and how much they may | `wire.rs`, `budget.rs` |
+//! | when a node may speak | `readiness.rs`, `heartbeat.rs` |
+//! | catching up | `download.rs`, `serve.rs` |
+//! | the way from a block to its payout | `relay.rs`, `signing.rs`, `presence.rs` |
+
+mod budget;
+mod contract;
+mod download;
+mod heartbeat;
+mod hostile;
+mod intake;
+mod miner;
+mod outbox;
+mod peer;
+mod presence;
+mod readiness;
+mod relay;
+mod replica;
+mod requests;
+mod serve;
+mod signing;
+mod wire;
+
+pub use chain::OpenError;
+pub use contract::{
+    Action, Bytes, Config, Event, GossipId, MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Offence, PeerId, Report, Rig,
+    Standing, Verdict,
+};
+pub use peer::PeerView;
+pub use replica::Replica;

@@ -1,0 +1,95 @@
+//! When this node's rigs win.
+//!
+//! Tickets are drawn a little ahead, so that the driver can sleep until the very moment of the next win.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use chain::{Genesis, Hashrate, Lottery, Millis, RigId, Slot, Ticket};
+use vault::Key;
+
+use crate::Rig;
+
+const LOOK_AHEAD: Millis = Millis(250);
+
+/// A rig that stood still found nothing, so a ticket whose slot began longer ago than this is void.
+const TOO_LATE: Millis = Millis(500);
+
+/// The node's rigs, and their wins in the near future. All times here are wall times.
+pub(crate) struct Miner {
+    genesis: Arc<Genesis>,
+    lottery: Lottery,
+    rigs: Vec<Rig>,
+    wins: BTreeSet<Ticket>,
+    /// Every ticket up to this slot has been drawn.
+    drawn: Slot,
+    /// The slot of the last call to [`due`](Self::due).
+    present: Slot,
+}
+
+impl Miner {
+    pub(crate) fn new(genesis: Arc<Genesis>, rigs: Vec<Rig>, wall: Millis) -> Self {
+        let present = genesis.slot_at(wall);
+        Self {
+            lottery: Lottery::new(&genesis),
+            genesis,
+            rigs,
+            wins: BTreeSet::new(),
+            drawn: present,
+            present,
+        }
+    }
+
+    pub(crate) fn rigs(&self) -> &[Rig] {
+        &self.rigs
+    }
+
+    pub(crate) fn rig(&self, id: RigId) -> Option<&Rig> {
+        self.rigs.iter().find(|rig| rig.id == id)
+    }
+
+    /// Changes a rig from the next slot on. False if it is not ours.
+    pub(crate) fn steer(&mut self, id: RigId, throttle: Option<Hashrate>, target: Option<Key>) -> bool {
+        let Some(rig) = self.rigs.iter_mut().find(|rig| rig.id == id) else { return false };
+        rig.throttle = throttle.unwrap_or(rig.throttle);
+        rig.target = target.unwrap_or(rig.target);
+        self.wins.clear();
+        self.drawn = self.present;
+        true
+    }
+
+    /// The winning tickets whose slots have begun since the last call, oldest first.
+    pub(crate) fn due(&mut self, wall: Millis) -> Vec<Ticket> {
+        let present = self.genesis.slot_at(wall);
+        if present < self.present {
+            // The clock was put back. Waiting for it could take hours.
+            self.wins.clear();
+            self.drawn = present;
+        }
+        self.present = present;
+        let oldest = self.genesis.slot_at(wall.since(TOO_LATE));
+        if self.drawn <= present {
+            let first = self.drawn.next().max(oldest);
+            self.draw(first, self.genesis.slot_at(wall + LOOK_AHEAD).next());
+        }
+        let later = self.wins.split_off(&Ticket { slot: present.next(), rig: RigId(0) });
+        std::mem::replace(&mut self.wins, later).into_iter().filter(|ticket| ticket.slot >= oldest).collect()
+    }
+
+    /// When [`due`](Self::due) next has something to do.
+    pub(crate) fn next_wake(&self) -> Option<Millis> {
+        let slot = self.wins.first().map_or(self.drawn, |ticket| ticket.slot);
+        (!self.rigs.is_empty()).then(|| self.genesis.start_of(slot))
+    }
+
+    fn draw(&mut self, first: Slot, last: Slot) {
+        for rig in &self.rigs {
+            let mut from = first;
+            while let Some(ticket) = self.lottery.next_win(rig.id, rig.throttle, from..=last) {
+                self.wins.insert(ticket);
+                from = ticket.slot.next();
+            }
+        }
+        self.drawn = last;
+    }
+}

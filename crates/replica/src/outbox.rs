@@ -1,0 +1,53 @@
+//! The actions that wait for the next flush, and whether the disk must go first.
+
+use crate::wire::{Direct, Gossip};
+use crate::{Action, PeerId, Report};
+
+/// A longer message would hold up the votes and proposals behind it.
+const BULK_BYTES: usize = 200_000;
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    actions: Vec<Action>,
+    needs_sync: bool,
+}
+
+impl Outbox {
+    pub(crate) fn push(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub(crate) fn report(&mut self, report: Report) {
+        self.push(Action::Report(report));
+    }
+
+    pub(crate) fn publish(&mut self, gossip: &Gossip) {
+        self.push(Action::Publish(gossip.encode()));
+    }
+
+    pub(crate) fn send(&mut self, to: impl IntoIterator<Item = PeerId>, message: &Direct) {
+        let to: Vec<PeerId> = to.into_iter().collect();
+        if !to.is_empty() {
+            let bytes = message.encode();
+            let bulk = matches!(message, Direct::Batch(_) | Direct::Requests(_)) || bytes.len() > BULK_BYTES;
+            self.push(Action::Send { to, bytes, bulk });
+        }
+    }
+
+    /// Something in here must not leave before the store is synced.
+    pub(crate) fn hold_for_sync(&mut self) {
+        self.needs_sync = true;
+    }
+
+    pub(crate) fn needs_sync(&self) -> bool {
+        self.needs_sync
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.actions.is_empty()
+    }
+
+    pub(crate) fn take(&mut self) -> Vec<Action> {
+        std::mem::take(self).actions
+    }
+}

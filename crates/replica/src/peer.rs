@@ -1,0 +1,117 @@
+//! What a node remembers about one connected peer. All times here are steady times.
+
+use std::collections::BTreeSet;
+
+use chain::{BlockId, Millis, SealNumber};
+use vault::Key;
+
+use crate::PeerId;
+use crate::budget::Budget;
+use crate::readiness::Witness;
+use crate::wire::{Footing, Stamp, Status};
+
+/// How long a peer is left alone after its first download that came to nothing. It doubles with each further one.
+const FIRST_REST: Millis = Millis(250);
+const MOST_DOUBLINGS: u32 = 7;
+
+/// A connected peer, for an operator's eyes. All but its keys is the peer's own word.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerView {
+    /// Who it is.
+    pub id: PeerId,
+    /// Its best block, once it has said.
+    pub tip: Option<BlockId>,
+    /// Its newest seal.
+    pub seal: SealNumber,
+    /// The keys that it has proved.
+    pub keys: Vec<Key>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peer {
+    pub(crate) budget: Budget,
+    /// The keys that it has proved, once it has sent its presence.
+    pub(crate) keys: Option<BTreeSet<Key>>,
+    /// Its number in the federation, if it has proved a device's key.
+    pub(crate) device: Option<u8>,
+    /// When its last direct message came.
+    pub(crate) heard_at: Millis,
+    /// Its newest status.
+    pub(crate) status: Option<Status>,
+    /// Whether that status names something that we lack.
+    pub(crate) ahead: bool,
+    /// See [`Witness`].
+    pub(crate) echoed: Option<Millis>,
+    /// See [`Witness`].
+    pub(crate) matched: Option<Millis>,
+    /// When we last sent it a status, unless one is due at once.
+    pub(crate) status_sent: Option<Millis>,
+    /// The newest seal that it has, as far as we can tell.
+    pub(crate) seal: SealNumber,
+    /// A block that we lack and it should have. It is asked once.
+    pub(crate) wanted: Option<BlockId>,
+    /// The last block of its last batch. On a long fork our own best chain says nothing of how far we have got.
+    pub(crate) cursor: Option<BlockId>,
+    /// The fetch that it has yet to answer, and the block that it was for.
+    pub(crate) asked: Option<(Stamp, Option<BlockId>)>,
+    disappointments: u32,
+    rests_until: Millis,
+}
+
+impl Peer {
+    pub(crate) fn holds(&self, key: &Key) -> bool {
+        self.keys.as_ref().is_some_and(|keys| keys.contains(key))
+    }
+
+    /// Whether it says that it is a signer, and has proved some key.
+    pub(crate) fn is_signer(&self) -> bool {
+        self.keys.is_some() && self.status.is_some_and(|status| status.signer)
+    }
+
+    /// We hold all that it claimed in its newest status.
+    pub(crate) fn match_claim(&mut self) {
+        self.ahead = false;
+        self.matched = self.echoed;
+    }
+
+    /// Whether there is a reason to download from it now.
+    pub(crate) fn is_worth_asking(&self, now: Millis) -> bool {
+        (self.ahead || self.wanted.is_some()) && now >= self.rests_until
+    }
+
+    /// A download from it brought something new.
+    pub(crate) fn delivered(&mut self) {
+        self.disappointments = 0;
+    }
+
+    /// A download from it came to nothing.
+    pub(crate) fn disappointed(&mut self, now: Millis) {
+        self.rests_until = now + FIRST_REST.times(1 << self.disappointments.min(MOST_DOUBLINGS));
+        self.disappointments = self.disappointments.saturating_add(1);
+    }
+
+    /// It let a download time out, which cost us far more than an empty answer.
+    pub(crate) fn hung(&mut self, now: Millis) {
+        self.disappointments = self.disappointments.max(MOST_DOUBLINGS - 2);
+        self.disappointed(now);
+    }
+
+    pub(crate) fn witness(&self) -> Witness {
+        Witness {
+            is_device: self.device.is_some(),
+            footing: self.status.map_or(Footing::Behind, |status| status.footing),
+            echoed: self.echoed,
+            matched: self.matched,
+            seems_ahead: self.ahead && self.disappointments == 0,
+        }
+    }
+
+    pub(crate) fn view(&self, id: PeerId) -> PeerView {
+        PeerView {
+            id,
+            tip: self.status.map(|status| status.tip),
+            seal: self.seal,
+            keys: self.keys.iter().flatten().copied().collect(),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! New blocks and seals: making them, taking them in, and passing them on.
+//!
+//! Gossip reaches everyone, and forwards only what this node has checked byte for byte, so that an honest node is
+//! never blamed for another's forgery. The signers' copies take a short cut, because every payout waits for them:
+//! a producer sends its block to the devices, and the devices send blocks and seals on to the members.
+
+use chain::{Added, Block, BlockError, Never, Now, Seal, SealError, Update};
+
+use crate::wire::{Direct, Gossip};
+use crate::{Offence, PeerId, Replica, Report, Verdict};
+
+/// How a block or a seal came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    /// Our verdict passes it on.
+    Gossip,
+    /// Gossip may not have it yet.
+    Direct,
+}
+
+impl Replica {
+    /// Makes a block for each ticket that has just won, unless the node knows that its tip is stale.
+    pub(crate) fn mine(&mut self, now: Now) {
+        for ticket in self.miner.due(now.wall) {
+            let Some(rig) = self.miner.rig(ticket.rig).filter(|_| self.may_mine()) else { continue };
+            // A ticket is lost if its slot is taken, or its key is not advertised yet.
+            if let Ok(block) = self.chain.build_block(ticket, rig.target, &rig.owner, self.custody.peg()) {
+                let id = block.id();
+                if self.submit_block(block, now).is_ok() {
+                    self.outbox.report(Report::Mined(id));
+                }
+            }
+        }
+    }
+
+    /// Takes a block from outside the network, and spreads it as if it had been mined here.
+    pub fn submit_block(&mut self, block: Block, now: Now) -> Result<(), BlockError> {
+        if self.add_block(block.clone(), now)? {
+            self.outbox.send(self.peers_where(|_, peer| peer.is_signer()), &Direct::Block(block.clone()));
+            self.outbox.publish(&Gossip::Block(block));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_block(
+        &mut self,
+        from: PeerId,
+        block: Block,
+        route: Route,
+        now: Now,
+    ) -> Result<Verdict, Offence> {
+        let id = block.id();
+        if self.chain.knows(id) {
+            // It came by a short cut or a download, and others may still be waiting for gossip.
+            let is_news = route == Route::Gossip && id.height > self.chain.sealed().height;
+            let is_ours = is_news && self.chain.block(id).is_some_and(|ours| ours == block);
+            return Ok(if is_ours { Verdict::Forward } else { Verdict::Ignore });
+        }
+        self.charge(from, 1 + block.body.requests.len() / 4);
+        match self.add_block(block.clone(), now) {
+            Ok(_) => {
+                let wards = self.wards().into_iter().filter(|&ward| ward != from);
+                self.outbox.send(wards, &Direct::Block(block.clone()));
+                if route == Route::Direct {
+                    self.outbox.publish(&Gossip::Block(block));
+                }
+                Ok(Verdict::Forward)
+            }
+            Err(BlockError::UnknownParent(_)) => {
+                self.want(from, id);
+                Ok(Verdict::Ignore)
+            }
+            Err(BlockError::BelowSeal | BlockError::FromTheFuture) => Ok(Verdict::Ignore),
+            Err(BlockError::Invalid(_)) => Err(Offence::Forged),
+        }
+    }
+
+    /// Whether the block is new.
+    pub(crate) fn add_block(&mut self, block: Block, now: Now) -> Result<bool, BlockError> {
+        match self.chain.add_block(block, now, self.custody.peg())? {
+            Added::Known => return Ok(false),
+            Added::Parked => {}
+            Added::Accepted(update) => self.moved(update),
+        }
+        Ok(true)
+    }
+
+    /// Every device assembles its own copy of a seal. Each node passes on the first that it gets, and no other.
+    pub(crate) fn on_seal(
+        &mut self,
+        from: PeerId,
+        seal: Seal,
+        route: Route,
+        now: Now,
+    ) -> Result<Verdict, Offence> {
+        let (number, block, signatures) =
+            (seal.number(), seal.block(), seal.commit.len() + seal.attestations.len());
+        let outcome = self.add_seal(seal.clone());
+        if outcome != Err(Never::Stale.into()) {
+            self.charge(from, signatures);
+        }
+        match outcome {
+            Ok(()) => {
+                self.peers.entry(from).and_modify(|peer| peer.seal = peer.seal.max(number));
+                self.push_seal(&self.wards());
+                if route == Route::Direct {
+                    self.outbox.publish(&Gossip::Seal(seal));
+                }
+                Ok(Verdict::Forward)
+            }
+            // Its commit is good, so this node really has missed something.
+            Err(SealError::NotYet(_)) => {
+                self.readiness.lag_proven(now.steady);
+                self.peers.entry(from).and_modify(|peer| peer.wanted = Some(block));
+                Ok(Verdict::Ignore)
+            }
+            Err(error) if error.is_forgery() => Err(Offence::Forged),
+            Err(_) => Ok(Verdict::Ignore),
+        }
+    }
+
+    /// Takes the seal that this device's own voter has decided.
+    pub(crate) fn adopt_decision(&mut self, seal: Seal) {
+        if self.add_seal(seal.clone()).is_ok() {
+            self.push_seal(&self.wards());
+            self.outbox.publish(&Gossip::Seal(seal));
+        }
+    }
+
+    pub(crate) fn add_seal(&mut self, seal: Seal) -> Result<(), SealError> {
+        let knew_of_conflict = self.chain.conflict().is_some();
+        let outcome = self.chain.add_seal(seal).map(|update| self.moved(update));
+        // Nodes on either side of a conflict must stop, so both seals are shown to everyone.
+        if let Some(conflict) = self.chain.conflict().filter(|_| !knew_of_conflict) {
+            self.outbox.hold_for_sync();
+            for seal in [&conflict.theirs].into_iter().chain(self.chain.last_seal()) {
+                self.outbox.publish(&Gossip::Seal(seal.clone()));
+            }
+        }
+        outcome
+    }
+
+    /// Sends the newest seal to those of `peers` that may lack it.
+    pub(crate) fn push_seal(&mut self, peers: &[PeerId]) {
+        let Some(seal) = self.chain.last_seal() else { return };
+        let mut lacking = Vec::new();
+        for id in peers {
+            if let Some(peer) = self.peers.get_mut(id).filter(|peer| peer.seal < seal.number()) {
+                peer.seal = seal.number();
+                lacking.push(*id);
+            }
+        }
+        if !lacking.is_empty() {
+            self.outbox.send(lacking, &Direct::Seal(seal.clone()));
+        }
+    }
+
+    /// Lets the chain follow what custody has read on Basalt, and what the clock now allows.
+    pub(crate) fn heed_basalt(&mut self, now: Now) {
+        let update = self.chain.retry(now, self.custody.peg());
+        self.moved(update);
+        let update = self.chain.prefer(self.custody.preferred());
+        self.moved(update);
+        // A block that is unknown gets fetched, and one that conflicts raises custody's alarm.
+        if let Some(block) = self.custody.settled().filter(|block| block.height > self.chain.sealed().height)
+            && let Ok(update) = self.chain.settle(block)
+        {
+            self.moved(update);
+        }
+    }
+
+    fn moved(&mut self, update: Update) {
+        if !update.is_empty() {
+            let Update { disconnected, connected, requeued } = update;
+            self.offers.requeue(requeued);
+            self.outbox.report(Report::Tip { disconnected, connected });
+        }
+    }
+}

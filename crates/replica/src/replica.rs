@@ -1,0 +1,287 @@
+//! The node's state, and the order in which one step goes through it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use chain::{BlockId, Chain, Genesis, Hashrate, Millis, Now, OpenError, RigId, SealNumber};
+use cosign::Custody;
+use seal::{Attester, Voter};
+use store::{SharedStore, StoreError};
+use vault::Key;
+
+use crate::download::Download;
+use crate::miner::Miner;
+use crate::outbox::Outbox;
+use crate::peer::{Peer, PeerView};
+use crate::presence::Presence;
+use crate::readiness::{PAUSE, Position, Readiness};
+use crate::requests::Offers;
+use crate::wire::{Footing, Stamp};
+use crate::{Action, Config, PeerId, Report, Rig, Standing};
+
+/// How often timers are looked at. Nothing on the way from a block to its payout waits for one.
+const SIGNER_TICK: Millis = Millis(25);
+const TICK: Millis = Millis(100);
+
+/// What nothing has needed on disk yet is synced this often, so that a restart has little to download.
+const SYNC_PERIOD: Millis = Millis(1_000);
+
+/// A tip is old when this many blocks should have followed it.
+const OLD_TIP_BLOCKS: u64 = 20;
+
+/// One node.
+///
+/// A driver passes in every event that is waiting with [`handle`](Self::handle), calls [`flush`](Self::flush),
+/// carries out the actions, and sleeps until the next event or [`next_wake`](Self::next_wake).
+pub struct Replica {
+    pub(crate) genesis: Arc<Genesis>,
+    store: SharedStore,
+    pub(crate) run: u64,
+    pub(crate) hostile: bool,
+
+    pub(crate) chain: Chain,
+    pub(crate) custody: Custody,
+    pub(crate) attester: Attester,
+    pub(crate) voter: Option<Voter>,
+    pub(crate) miner: Miner,
+
+    pub(crate) peers: BTreeMap<PeerId, Peer>,
+    pub(crate) presence: Presence,
+    pub(crate) download: Download,
+    pub(crate) offers: Offers,
+    pub(crate) outbox: Outbox,
+
+    pub(crate) readiness: Readiness,
+    position: Position,
+    /// Custody has reached Basalt's tip since the node woke. An outage after that stops only custody.
+    has_read_basalt: bool,
+    lacks_payout_block: bool,
+    pub(crate) footing_told: Footing,
+
+    /// What the last step ended with.
+    seen: Seen,
+    stepped_at: Now,
+    tick_at: Millis,
+    sync_at: Millis,
+}
+
+/// What custody must hear of at once when it changes.
+#[derive(Clone, PartialEq, Eq)]
+struct Seen {
+    tip: BlockId,
+    sealed: (BlockId, SealNumber),
+    standing: Standing,
+}
+
+impl Replica {
+    /// Starts from whatever `store` holds. The node is not ready until its peers have vouched for it.
+    pub fn open(config: Config, store: SharedStore, now: Now) -> Result<Self, OpenError> {
+        let Config { genesis, id, keys, rigs, entropy } = config;
+        let chain = Chain::open(genesis.clone(), store.clone())?;
+        let device = keys.iter().find_map(|key| Some((genesis.federation.index_of(&key.key())?, key)));
+        let sealed = (chain.sealed(), chain.last_seal_number());
+        let mut replica = Self {
+            run: entropy,
+            hostile: false,
+            seen: Seen { tip: chain.tip(), sealed, standing: Standing::CatchingUp },
+            chain,
+            custody: Custody::open(genesis.clone(), store.clone(), keys.clone()),
+            attester: Attester::new(keys.clone()),
+            voter: device.and_then(|(_, key)| Voter::open(genesis.clone(), store.clone(), key.clone())),
+            miner: Miner::new(genesis.clone(), rigs, now.wall),
+            peers: BTreeMap::new(),
+            readiness: Readiness::new(&genesis.federation, device.is_some()),
+            presence: Presence::new(id, keys.clone(), device.map(|(number, _)| number)),
+            download: Download::default(),
+            offers: Offers::default(),
+            outbox: Outbox::default(),
+            position: Position::Waking,
+            has_read_basalt: false,
+            lacks_payout_block: false,
+            footing_told: Footing::Unsure,
+            stepped_at: now,
+            tick_at: now.steady,
+            sync_at: now.steady,
+            genesis,
+            store,
+        };
+        replica.wake(now);
+        replica.store.health()?;
+        Ok(replica)
+    }
+
+    /// Does all that the events and the time allow, and returns what to do about it.
+    ///
+    /// Whatever the actions depend on is on disk by then. After an error nothing may leave the process.
+    pub fn flush(&mut self, now: Now) -> Result<Vec<Action>, StoreError> {
+        self.note_time(now);
+        let is_tick = now.steady >= self.tick_at;
+        if is_tick || self.chain.tip() != self.seen.tip {
+            self.heed_basalt(now);
+            self.review_role(now);
+        }
+        self.match_claims();
+        self.review_live(now);
+        self.judge(now);
+        self.mine(now);
+        self.attest(now);
+        if self.hostile && self.chain.tip() != self.seen.tip {
+            self.attest_too_early();
+        }
+        self.vote(now);
+        if self.report_changes() || is_tick {
+            self.tell_custody(cosign::Event::Tick, now);
+        }
+        self.fetch(now);
+        self.spread_requests(now);
+        self.beat(now);
+
+        if is_tick {
+            self.tick_at = now.steady + if self.presence.is_signer() { SIGNER_TICK } else { TICK };
+        }
+        // The routine sync waits for a step in which it delays nothing, unless none comes.
+        let slack = if self.outbox.is_empty() { Millis::ZERO } else { SYNC_PERIOD };
+        if self.outbox.needs_sync() || now.steady >= self.sync_at + slack {
+            self.sync()?;
+        }
+        self.store.health()?;
+        Ok(self.outbox.take())
+    }
+
+    /// When, on the steady clock, [`flush`](Self::flush) is due even if nothing happens.
+    pub fn next_wake(&self) -> Millis {
+        let Now { wall, steady } = self.stepped_at;
+        let next_win = self.miner.next_wake().map(|at| steady + at.since(wall));
+        let timers = [next_win, self.voter.as_ref().and_then(Voter::next_wake), self.offers.next_wake()];
+        timers.into_iter().flatten().fold(self.tick_at, Ord::min)
+    }
+
+    /// Puts all that the node knows on disk. Call it after reading an answer and before giving it to a client.
+    pub fn sync(&mut self) -> Result<(), StoreError> {
+        self.sync_at = self.stepped_at.steady + SYNC_PERIOD;
+        self.store.sync()
+    }
+
+    /// Whether the node may answer now. A pause shows here even before the node has taken a step after it.
+    pub fn standing(&self, now: Now) -> Standing {
+        match self.last_standing() {
+            Standing::Ready if self.was_paused(now) => Standing::CatchingUp,
+            standing => standing,
+        }
+    }
+
+    /// The node's Larkspur.
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// The node's view of the vault. It is current only while it [follows Basalt](Custody::follows_basalt).
+    pub fn custody(&self) -> &Custody {
+        &self.custody
+    }
+
+    /// Whether this node holds a device's key.
+    pub fn is_device(&self) -> bool {
+        self.voter.is_some()
+    }
+
+    /// Where the devices' agreement stands, if this node is one of them.
+    pub fn ballot(&self) -> Option<seal::Status> {
+        self.voter.as_ref()?.status()
+    }
+
+    /// This node's keys, and those of the ready signers that it has heard lately. Only a device hears members.
+    pub fn live(&self) -> &BTreeSet<Key> {
+        self.presence.live()
+    }
+
+    /// The connected peers.
+    pub fn peers(&self) -> impl Iterator<Item = PeerView> {
+        self.peers.iter().map(|(id, peer)| peer.view(*id))
+    }
+
+    /// The rigs that this node mines with.
+    pub fn rigs(&self) -> &[Rig] {
+        self.miner.rigs()
+    }
+
+    /// Throttles a rig, points it at another key, or both. False if this node does not run that rig.
+    pub fn steer(&mut self, rig: RigId, throttle: Option<Hashrate>, target: Option<Key>) -> bool {
+        self.miner.steer(rig, throttle, target)
+    }
+
+    pub(crate) fn stamp(&self, now: Now) -> Stamp {
+        Stamp { run: self.run, at: now.steady }
+    }
+
+    pub(crate) fn note_time(&mut self, now: Now) {
+        if self.was_paused(now) {
+            self.wake(now);
+        }
+        self.stepped_at = now;
+    }
+
+    fn was_paused(&self, now: Now) -> bool {
+        now.steady.since(self.stepped_at.steady) > PAUSE
+    }
+
+    /// Forgets every reason to believe that the node is up to date.
+    fn wake(&mut self, now: Now) {
+        let tip_age = self.genesis.slot_at(now.wall).since(self.chain.tip_header().slot);
+        self.readiness.wake(now.steady, tip_age > OLD_TIP_BLOCKS * self.genesis.params.block_seconds);
+        self.download.restart();
+        self.peers.values_mut().for_each(|peer| peer.status_sent = None);
+        (self.position, self.has_read_basalt) = (Position::Waking, false);
+    }
+
+    fn judge(&mut self, now: Now) {
+        self.position = self.readiness.position(self.peers.values().map(Peer::witness), now.steady);
+        self.readiness.observe(self.position, now.steady);
+        self.has_read_basalt |= self.custody.follows_basalt(now);
+        self.lacks_payout_block = self.missing_payout_block().is_some();
+    }
+
+    fn last_standing(&self) -> Standing {
+        let conflict = self.chain.conflict().map(ToString::to_string);
+        if let Some(reason) = conflict.or_else(|| self.custody.alarm().map(ToString::to_string)) {
+            return Standing::Halted(reason);
+        }
+        match self.position {
+            Position::Level if self.has_read_basalt && !self.lacks_payout_block => Standing::Ready,
+            Position::Level | Position::Behind | Position::Waking => Standing::CatchingUp,
+            Position::Alone => Standing::CutOff,
+        }
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.last_standing() == Standing::Ready
+    }
+
+    /// A node that is cut off cannot tell that it is the one, so it goes on. The seal makes that harmless.
+    pub(crate) fn may_mine(&self) -> bool {
+        matches!(self.position, Position::Level | Position::Alone)
+    }
+
+    pub(crate) fn footing(&self) -> Footing {
+        if self.is_ready() {
+            Footing::Firm
+        } else if self.position == Position::Behind {
+            Footing::Behind
+        } else {
+            Footing::Unsure
+        }
+    }
+
+    /// Whether the tip, the seal or the standing has changed since the last call.
+    fn report_changes(&mut self) -> bool {
+        let (block, number) = (self.chain.sealed(), self.chain.last_seal_number());
+        let seen = Seen { tip: self.chain.tip(), sealed: (block, number), standing: self.last_standing() };
+        if seen.sealed != self.seen.sealed {
+            self.outbox.report(Report::Sealed { block, number, office: self.chain.office().epoch() });
+        }
+        if seen.standing != self.seen.standing {
+            self.outbox.report(Report::Standing(seen.standing.clone()));
+        }
+        std::mem::replace(&mut self.seen, seen) != self.seen
+    }
+}

@@ -1,0 +1,165 @@
+//! The messages between nodes, and their decoding.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{Block, BlockId, GenesisHash, Millis, Request, Seal, SealNumber, codec};
+use vault::{Key, Signature};
+
+use crate::{Bytes, MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Offence};
+
+/// The most requests in one message.
+pub(crate) const MAX_REQUESTS: usize = 1_000;
+
+/// The most keys that a peer can prove. Each costs a signature check.
+pub(crate) const MAX_KEYS: usize = 4_096;
+
+/// The chain's own locator, and two blocks at which downloads stopped.
+const MAX_LOCATOR: usize = chain::MAX_LOCATOR + 2;
+
+/// The most blocks in a [`Batch`].
+pub(crate) const BATCH_BLOCKS: usize = 256;
+
+/// A [`Batch`] takes no further block once it is this long.
+pub(crate) const BATCH_BYTES: usize = 500_000;
+
+/// The most seals in a [`Batch`].
+pub(crate) const BATCH_SEALS: usize = 32;
+
+/// What every node should hear.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Gossip {
+    Block(Block),
+    Seal(Seal),
+    Requests {
+        /// Gossip drops a message that it has seen, so a batch that is offered again has to differ.
+        salt: Stamp,
+        #[borsh(deserialize_with = "codec::bounded::<MAX_REQUESTS, _, _>")]
+        requests: Vec<Request>,
+    },
+}
+
+/// What one node says to another.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Direct {
+    Status(Status),
+    /// Keys, each with its signature over the sender's id.
+    Presence(#[borsh(deserialize_with = "codec::bounded::<MAX_KEYS, _, _>")] Vec<(Key, Signature)>),
+    Fetch(Fetch),
+    Batch(Batch),
+    /// A new block, ahead of gossip.
+    Block(Block),
+    /// A new seal, ahead of gossip.
+    Seal(Seal),
+    /// Requests that have been waiting for a while, in case gossip missed the receiver.
+    Requests(#[borsh(deserialize_with = "codec::bounded::<MAX_REQUESTS, _, _>")] Vec<Request>),
+    Sealing(seal::Message),
+    Cosign {
+        from: Key,
+        message: cosign::Message,
+    },
+}
+
+/// A moment in one run of one node. Whoever repeats it has spoken after that moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Stamp {
+    pub(crate) run: u64,
+    pub(crate) at: Millis,
+}
+
+/// The heartbeat. Nothing in it is taken on trust.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Status {
+    pub(crate) network: GenesisHash,
+    pub(crate) stamp: Stamp,
+    /// The newest stamp that the sender had from the receiver.
+    pub(crate) echo: Option<Stamp>,
+    /// The sender would like a status back at once.
+    pub(crate) prompt: bool,
+    pub(crate) tip: BlockId,
+    pub(crate) seal: SealNumber,
+    pub(crate) footing: Footing,
+    /// The sender is a device or a member, and wants blocks and seals ahead of gossip.
+    pub(crate) signer: bool,
+    /// The sender has the receiver's [`Direct::Presence`].
+    pub(crate) knows_keys: bool,
+}
+
+/// How much a node's status is worth, by its own account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Footing {
+    /// It is ready.
+    Firm,
+    /// It is not ready, but knows of nobody who is ahead.
+    Unsure,
+    /// It knows that others are ahead.
+    Behind,
+}
+
+/// Asks for the next blocks and seals.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Fetch {
+    pub(crate) stamp: Stamp,
+    /// Blocks that the sender has.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_LOCATOR, _, _>")]
+    pub(crate) locator: Vec<BlockId>,
+    /// The branch that is wanted, if not the receiver's best.
+    pub(crate) toward: Option<BlockId>,
+    /// The sender's newest seal.
+    pub(crate) seal: SealNumber,
+}
+
+/// Answers a [`Fetch`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Batch {
+    /// The stamp of that fetch.
+    pub(crate) echo: Stamp,
+    /// Consecutive blocks, oldest first.
+    #[borsh(deserialize_with = "codec::bounded::<BATCH_BLOCKS, _, _>")]
+    pub(crate) blocks: Vec<Block>,
+    /// Seals that can be checked once those blocks are in, oldest first.
+    #[borsh(deserialize_with = "codec::bounded::<BATCH_SEALS, _, _>")]
+    pub(crate) seals: Vec<Seal>,
+}
+
+impl Gossip {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Offence> {
+        decode(bytes, MAX_GOSSIP_BYTES)
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        encode(self)
+    }
+}
+
+impl Direct {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Offence> {
+        decode(bytes, MAX_DIRECT_BYTES)
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        encode(self)
+    }
+}
+
+impl Batch {
+    /// Whether its sender stopped for want of room, so that more may follow.
+    pub(crate) fn is_full(&self) -> bool {
+        self.blocks.len() >= BATCH_BLOCKS
+            || self.seals.len() >= BATCH_SEALS
+            || encoded_len(&self.blocks) >= BATCH_BYTES
+    }
+}
+
+pub(crate) fn encoded_len(value: &impl BorshSerialize) -> usize {
+    borsh::object_length(value).unwrap_or(usize::MAX)
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8], most: usize) -> Result<T, Offence> {
+    if bytes.len() > most {
+        return Err(Offence::Malformed);
+    }
+    borsh::from_slice(bytes).map_err(|_| Offence::Malformed)
+}
+
+fn encode(message: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(message).expect("messages are bounded and hold no floats").into()
+}
