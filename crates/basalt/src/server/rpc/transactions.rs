@@ -14,7 +14,7 @@ use crate::{Rate, Reject};
 const DEFAULT_MAX_RATE: f64 = 0.1;
 
 pub(super) async fn send(service: &Arc<Service>, params: Params<'_>) -> Answer {
-    let (tx, max_rate) = (decode(params.required(0)?)?, max_rate(params)?);
+    let (tx, max_rate) = (decode(service, params.required(0)?).await?, max_rate(params)?);
     let (txid, outputs) = (tx.compute_txid(), tx.output.len() as u32);
     let sent = service.checking(tx, move |service, tx| match service.prepare(tx) {
         Ok(candidate) if candidate.entry().rate() > max_rate => None,
@@ -43,7 +43,7 @@ pub(super) async fn test_accept(service: &Arc<Service>, params: Params<'_>) -> A
     let [encoded] = params.required::<Vec<&str>>(0)?[..] else {
         return Err(Code::InvalidParameter.saying("Array must contain exactly one transaction"));
     };
-    let (tx, max_rate) = (decode(encoded)?, max_rate(params)?);
+    let (tx, max_rate) = (decode(service, encoded).await?, max_rate(params)?);
     let mut answer = json!({"txid": tx.compute_txid(), "wtxid": tx.compute_wtxid(), "allowed": false});
     let tested = service.checking(tx, |service, tx| {
         let candidate = service.prepare(tx)?;
@@ -112,9 +112,11 @@ pub(super) async fn output(service: &Service, params: Params<'_>) -> Answer {
     }))
 }
 
-fn decode(encoded: &str) -> Result<Transaction, Failure> {
-    let tx = hex::decode(encoded).ok().and_then(|bytes| deserialize(&bytes).ok());
-    tx.ok_or_else(|| Code::Deserialization.saying("TX decode failed"))
+/// A sweep takes milliseconds to decode, which the threads that serve every socket cannot spare.
+async fn decode(service: &Arc<Service>, encoded: &str) -> Result<Transaction, Failure> {
+    let encoded = encoded.to_owned();
+    let tx = service.blocking(|_| Ok(hex::decode(encoded).ok().and_then(|bytes| deserialize(&bytes).ok())));
+    tx.await?.ok_or_else(|| Code::Deserialization.saying("TX decode failed"))
 }
 
 /// The caller's guard against its own mistakes; 0 lifts it.
