@@ -80,15 +80,16 @@ impl<'a> Auction<'a> {
     }
 
     fn package(&self, txid: Txid) -> Option<Package<'a>> {
-        let own_rate = self.mempool.get(&txid).filter(|_| !self.taken.contains(&txid))?.rate();
+        if self.taken.contains(&txid) {
+            return None;
+        }
         let entries = self.mempool.reach([txid], |entry| &self.mempool.parents(&entry.tx) - &self.taken);
         // The market rate binds every single transaction: a child cannot lift its parent over it.
         if entries.iter().any(|entry| entry.rate() < self.market) {
             return None;
         }
         let vbytes = entries.iter().map(|entry| entry.vbytes).sum();
-        // Nor does a poor child ride in on a rich parent.
-        let rate = Rate::of(entries.iter().map(|entry| entry.fee).sum(), vbytes).min(own_rate);
+        let rate = Rate::of(entries.iter().map(|entry| entry.fee).sum(), vbytes);
         Some(Package { entries, vbytes, rate })
     }
 
