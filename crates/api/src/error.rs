@@ -23,6 +23,8 @@ pub struct Error {
 pub enum ErrorCode {
     /// The path, query or body cannot be read.
     Malformed,
+    /// The API has no such path, or the path takes another method.
+    NoSuchRoute,
     /// This node knows of no such thing.
     NotFound,
     /// The body is too large, or names too many things.
@@ -51,7 +53,7 @@ pub enum ErrorCode {
     InvalidRequest,
     /// The block breaks a rule of the chain.
     InvalidBlock,
-    /// A code that is newer than this client.
+    /// Anything else, such as a code that is newer than this client.
     #[serde(other)]
     Other,
 }
@@ -69,7 +71,7 @@ impl ErrorCode {
     pub const fn http_status(self) -> u16 {
         match self {
             Self::Malformed => 400,
-            Self::NotFound => 404,
+            Self::NoSuchRoute | Self::NotFound => 404,
             Self::NonceUsed => 409,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
@@ -92,7 +94,7 @@ impl ErrorCode {
 
     const fn advice(self) -> &'static str {
         match self {
-            Self::Malformed => "Compare the call with /v1/openapi.json.",
+            Self::Malformed | Self::NoSuchRoute => "Compare the call with /v1/openapi.json.",
             Self::NotFound => {
                 "Check the id. If it is a request of yours, send the same signed request again: that is always safe."
             }
@@ -115,7 +117,7 @@ impl ErrorCode {
             }
             Self::InvalidRequest => "Correct the request and sign it again.",
             Self::InvalidBlock => "Do not send this block again.",
-            Self::Other => "Update this client.",
+            Self::Other => "If it happens again, tell the node's operator.",
         }
     }
 }

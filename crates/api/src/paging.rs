@@ -52,9 +52,14 @@ impl<T> Page<T> {
     }
 
     /// Cuts the page that `query` asks for out of a whole list.
-    pub fn cut(list: impl ExactSizeIterator<Item = T>, query: PageQuery) -> Self {
-        let end = list.len() as u64;
-        let skipped = usize::try_from(query.start()).unwrap_or(usize::MAX);
-        Self::new(list.skip(skipped).take(query.length()).collect(), query.start(), end)
+    pub fn cut(list: impl Iterator<Item = T>, query: PageQuery) -> Self {
+        let mut rest = list.skip(usize::try_from(query.start()).unwrap_or(usize::MAX));
+        let items = rest.by_ref().take(query.length()).collect();
+        Self::new(items, query.start(), if rest.next().is_some() { u64::MAX } else { 0 })
+    }
+
+    /// The same page, with each item changed.
+    pub fn map<U>(self, change: impl FnMut(T) -> U) -> Page<U> {
+        Page { items: self.items.into_iter().map(change).collect(), next: self.next }
     }
 }

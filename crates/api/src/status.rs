@@ -91,12 +91,14 @@ pub enum DelayCause {
     AwaitingSeal,
     /// The reserve cannot pay Basalt's fee.
     ReserveEmpty,
-    /// Basalt's market rate is above the fee cap, or a replacement would cost more than its budget.
+    /// Basalt's market rate is above the fee cap.
     FeesTooHigh,
     /// The coins for the next payment are still on their way from an old address, or are being gathered.
     AwaitingCoins,
-    /// Signing has stopped with an alarm.
-    Halted,
+    /// The next payout cannot be made until Basalt has mined the pending one, which is full or pinned.
+    AwaitingBasalt,
+    /// Nothing that this node can see stands in the way, yet Basalt has no payout.
+    AwaitingSignatures,
     /// Something else; see the message.
     #[serde(other)]
     Other,
@@ -124,6 +126,15 @@ pub struct StatusQuery {
     pub wait: Option<u64>,
 }
 
+/// Which samples to read.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryQuery {
+    /// Only those taken after this time.
+    #[param(value_type = Option<u64>)]
+    pub after_ms: Option<Millis>,
+}
+
 /// The queue at one moment of the node's recent past.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Sample {
@@ -133,9 +144,9 @@ pub struct Sample {
     pub office: Epoch,
     /// How far the queue had come.
     pub withdrawals: Counts,
-    /// How long the oldest saved and unpaid withdrawal had waited since this node saw it saved.
+    /// How long the oldest unpaid withdrawal had waited since it reached depth 12.
     pub oldest_wait_seconds: f64,
-    /// The same wait, in Basalt blocks.
+    /// How many Basalt blocks it had missed.
     pub oldest_wait_blocks: u32,
     /// How many coins worth sweeping lay at retired addresses.
     pub coins_to_sweep: usize,
