@@ -1,6 +1,7 @@
 //! A replica in a real process: its sockets, its disk, its clock and its HTTP API.
 
 pub mod config;
+pub mod disk;
 pub mod keys;
 mod peer_address;
 

@@ -1,14 +1,13 @@
 //! Who a peer is and where it listens, written `IDENTITY@HOST:PORT`.
 
 use std::fmt;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use libp2p::Multiaddr;
 use libp2p::identity::{Keypair, PublicKey, ed25519};
-use libp2p::multiaddr::Protocol;
 use serde::{Deserialize, Serialize};
+use tokio::net::lookup_host;
 use vault::{Digest, SecretKey};
 
 /// The longest name that DNS allows.
@@ -74,13 +73,24 @@ fn derive(secret: &SecretKey) -> ed25519::Keypair {
 }
 
 impl PeerAddress {
-    /// The host and port, as libp2p dials them.
-    pub fn to_multiaddr(&self) -> Multiaddr {
-        let host = match &self.host {
-            Host::Ip(ip) => Protocol::from(*ip),
-            Host::Name(name) => Protocol::Dns(name.into()),
-        };
-        Multiaddr::from(host).with(Protocol::Tcp(self.port))
+    /// The sockets to try, in order. None if the name does not resolve.
+    pub(crate) async fn resolve(&self) -> Vec<SocketAddr> {
+        match &self.host {
+            Host::Ip(ip) => vec![SocketAddr::new(*ip, self.port)],
+            Host::Name(name) => lookup_host((name.as_str(), self.port)).await.into_iter().flatten().collect(),
+        }
+    }
+}
+
+impl From<Identity> for replica::PeerId {
+    fn from(identity: Identity) -> Self {
+        Self(identity.0)
+    }
+}
+
+impl From<replica::PeerId> for Identity {
+    fn from(peer: replica::PeerId) -> Self {
+        Self(peer.0)
     }
 }
 

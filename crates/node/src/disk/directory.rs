@@ -1,0 +1,79 @@
+//! A node's data directory: who may use it, which network it is for, and what happens to a corrupt store.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use chain::GenesisHash;
+use store::{Store, StoreError, Table};
+
+use super::DiskStore;
+
+const STORE: &str = "store";
+const SET_ASIDE: &str = "store.corrupt";
+
+const GENESIS: Table<(), GenesisHash> = Table::new("node/genesis");
+
+/// A directory that no other node can use while this value lives.
+pub struct DataDir {
+    path: PathBuf,
+    _lock: File,
+}
+
+/// Why a node cannot run on its data directory.
+#[derive(Debug, thiserror::Error)]
+pub enum DataDirError {
+    /// Another process holds it.
+    #[error("another node is using it")]
+    InUse,
+    /// It was made under another genesis file.
+    #[error("it belongs to the network with genesis {0}; use that genesis file, or an empty directory")]
+    OtherGenesis(GenesisHash),
+    /// The store failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The directory itself failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl DataDir {
+    /// Creates the directory if need be, and takes it.
+    pub fn lock(path: &Path) -> Result<Self, DataDirError> {
+        fs::create_dir_all(path)?;
+        let lock = File::create(path.join("lock"))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(DataDirError::InUse),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    /// Opens the store, which must be new or belong to this network.
+    pub fn open(&self, genesis: GenesisHash) -> Result<DiskStore, DataDirError> {
+        let directory = self.path.join(STORE);
+        fs::create_dir_all(&directory)?;
+        let store = DiskStore::open(&directory)?;
+        match GENESIS.get(&store, &()) {
+            Some(other) if other != genesis => return Err(DataDirError::OtherGenesis(other)),
+            Some(_) => {}
+            None => GENESIS.put(&store, &(), &genesis),
+        }
+        store.sync()?;
+        // A file's contents are of no use after a power cut unless its name is durable too.
+        for parent in [&directory, &self.path] {
+            File::open(parent)?.sync_all()?;
+        }
+        Ok(store)
+    }
+
+    /// Moves a corrupt store out of the way, and says where to. Only the newest one is kept.
+    pub fn set_aside(&self) -> io::Result<PathBuf> {
+        let aside = self.path.join(SET_ASIDE);
+        if aside.exists() {
+            fs::remove_dir_all(&aside)?;
+        }
+        fs::rename(self.path.join(STORE), &aside)?;
+        Ok(aside)
+    }
+}

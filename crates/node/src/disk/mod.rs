@@ -1,0 +1,142 @@
+//! The store on a real disk: redb, under the writes that it has not yet been given.
+
+mod directory;
+mod tree;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use store::{Store, StoreError};
+
+pub use directory::{DataDir, DataDirError};
+use tree::{Entry, Tree};
+
+/// New values by key, with `None` for a removal.
+type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+/// A [`Store`] in one directory.
+pub struct DiskStore(Mutex<Contents>);
+
+struct Contents {
+    tree: Tree,
+    /// What the tree does not hold yet.
+    overlay: Writes,
+    failure: Option<StoreError>,
+}
+
+impl DiskStore {
+    /// Opens the store in `directory`, or starts an empty one there.
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        let tree = Tree::open(&directory.join("tree.redb"))?;
+        Ok(Self(Mutex::new(Contents { tree, overlay: Writes::new(), failure: None })))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Contents> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Latches the first failure. After it nothing touches the disk again.
+    fn attempt<T>(
+        &self,
+        action: impl FnOnce(&mut Contents) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let mut contents = self.lock();
+        contents.failure.clone().map_or(Ok(()), Err)?;
+        action(&mut contents).inspect_err(|error| contents.failure = Some(error.clone()))
+    }
+}
+
+/// All tables share one tree. No name holds a zero, so each table's keys stay together and in order.
+fn place(table: &str, key: &[u8]) -> Vec<u8> {
+    [table.as_bytes(), &[0], key].concat()
+}
+
+fn within(table: &str, (place, value): Entry) -> Option<Entry> {
+    Some((place.strip_prefix(table.as_bytes())?.strip_prefix(&[0])?.to_vec(), value))
+}
+
+impl Contents {
+    fn get(&self, place: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.overlay.get(place).map_or_else(|| self.tree.get(place), |value| Ok(value.clone()))
+    }
+
+    /// Up to `limit` entries in `from..end`.
+    fn scan(&self, mut from: Vec<u8>, end: &[u8], limit: usize) -> Result<Vec<Entry>, StoreError> {
+        // Small pages at first, because what lies past the table's end is read for nothing.
+        let (mut entries, mut page_size) = (Vec::new(), 4);
+        while entries.len() < limit && *from < *end {
+            let page = self.tree.at_or_after(&from, page_size.min(limit - entries.len()))?;
+            let next =
+                page.last().map_or(end.to_vec(), |(last, _)| [last, &[0][..]].concat().min(end.to_vec()));
+            let stored = page.into_iter().filter(|(at, _)| *at < next && !self.overlay.contains_key(at));
+            let written = self.overlay.range::<[u8], _>((Bound::Included(&*from), Bound::Excluded(&*next)));
+            let written = written.filter_map(|(at, value)| Some((at.clone(), value.clone()?))).take(limit);
+            entries.extend(stored.chain(written));
+            (from, page_size) = (next, (page_size * 2).min(256));
+        }
+        entries.sort_by(|(a, _), (b, _)| a.cmp(b));
+        entries.truncate(limit);
+        Ok(entries)
+    }
+
+    /// The last entry at or below `place`.
+    fn floor(&self, place: &[u8]) -> Result<Option<Entry>, StoreError> {
+        let above = [place, &[0]].concat();
+        let mut stored = self.tree.before(&above)?;
+        while let Some((at, _)) = stored.as_ref().filter(|(at, _)| self.overlay.get(at) == Some(&None)) {
+            stored = self.tree.before(at)?;
+        }
+        let written = self.overlay.range(..above).rev().find_map(|(at, value)| Some((at, value.as_ref()?)));
+        Ok(match written {
+            Some((at, value)) if stored.as_ref().is_none_or(|(other, _)| other <= at) => {
+                Some((at.clone(), value.clone()))
+            }
+            _ => stored,
+        })
+    }
+
+    fn sync(&mut self) -> Result<(), StoreError> {
+        if !self.overlay.is_empty() {
+            self.tree.commit(&self.overlay)?;
+            self.overlay.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Store for DiskStore {
+    fn get(&self, table: &'static str, key: &[u8]) -> Option<Vec<u8>> {
+        self.attempt(|contents| contents.get(&place(table, key))).ok()?
+    }
+
+    fn scan(&self, table: &'static str, from: &[u8], limit: usize) -> Vec<Entry> {
+        let end = [table.as_bytes(), &[1]].concat();
+        let entries = self.attempt(|contents| contents.scan(place(table, from), &end, limit));
+        entries.into_iter().flatten().filter_map(|entry| within(table, entry)).collect()
+    }
+
+    fn floor(&self, table: &'static str, key: &[u8]) -> Option<Entry> {
+        within(table, self.attempt(|contents| contents.floor(&place(table, key))).ok()??)
+    }
+
+    fn put(&self, table: &'static str, key: Vec<u8>, value: Option<Vec<u8>>) {
+        self.lock().overlay.insert(place(table, &key), value);
+    }
+
+    fn sync(&self) -> Result<(), StoreError> {
+        self.attempt(Contents::sync)
+    }
+
+    fn fail(&self, error: StoreError) {
+        self.lock().failure.get_or_insert(error);
+    }
+
+    fn health(&self) -> Result<(), StoreError> {
+        self.attempt(|_| Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests;

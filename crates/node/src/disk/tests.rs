@@ -1,0 +1,146 @@
+//! The disk store against the memory store, through crashes and damage.
+
+use std::fs;
+use std::path::PathBuf;
+
+use chain::GenesisHash;
+use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use store::MemoryStore;
+use tempfile::TempDir;
+
+use super::*;
+
+/// One name is a prefix of another, so a read that strays out of its table shows.
+const TABLES: [&str; 3] = ["a", "ab", "b"];
+
+#[derive(Clone, Debug)]
+enum Step {
+    Put(usize, Vec<u8>, Option<Vec<u8>>),
+    Read(usize, Vec<u8>, usize),
+    Sync,
+    Crash,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let key = || prop::collection::vec(0..4_u8, 0..3);
+    let value = prop::option::of(prop::collection::vec(any::<u8>(), 0..4));
+    prop_oneof![
+        20 => (0..3_usize, key(), value).prop_map(|(table, key, value)| Step::Put(table, key, value)),
+        10 => (0..3_usize, key(), 0..30_usize).prop_map(|(table, key, limit)| Step::Read(table, key, limit)),
+        3 => Just(Step::Sync),
+        1 => Just(Step::Crash),
+    ]
+}
+
+fn files(directory: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(directory).unwrap().map(|file| file.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+/// The files as `kill -9` would leave them: nothing gets to close.
+fn after_kill(directory: &TempDir) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    for file in files(directory.path()) {
+        fs::copy(&file, copy.path().join(file.file_name().unwrap())).unwrap();
+    }
+    copy
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn it_answers_as_the_memory_store_does_through_syncs_and_crashes(steps in prop::collection::vec(step(), 200)) {
+        let mut directory = TempDir::new().unwrap();
+        let (mut disk, mut model) = (DiskStore::open(directory.path()).unwrap(), MemoryStore::shared());
+        for step in steps {
+            match step {
+                Step::Put(table, key, value) => {
+                    disk.put(TABLES[table], key.clone(), value.clone());
+                    model.put(TABLES[table], key, value);
+                }
+                Step::Read(table, key, limit) => {
+                    let table = TABLES[table];
+                    prop_assert_eq!(disk.get(table, &key), model.get(table, &key));
+                    prop_assert_eq!(disk.floor(table, &key), model.floor(table, &key));
+                    prop_assert_eq!(disk.scan(table, &key, limit), model.scan(table, &key, limit));
+                }
+                Step::Sync => prop_assert_eq!(disk.sync(), model.sync()),
+                Step::Crash => {
+                    directory = after_kill(&directory);
+                    (disk, model) = (DiskStore::open(directory.path()).unwrap(), model.after_crash());
+                }
+            }
+        }
+    }
+}
+
+const ENTRIES: u32 = 3000;
+
+fn entry(number: u32) -> Entry {
+    (number.to_be_bytes().to_vec(), number.to_le_bytes().repeat(4))
+}
+
+fn filled() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let store = DiskStore::open(directory.path()).unwrap();
+    (0..ENTRIES).map(entry).for_each(|(key, value)| store.put("a", key, Some(value)));
+    store.sync().unwrap();
+    drop(store);
+    drop(DiskStore::open(directory.path()).unwrap());
+    directory
+}
+
+#[test]
+fn a_flipped_bit_is_refused_or_harmless_but_never_a_wrong_answer() {
+    let sound = filled();
+    let bytes = fs::read(sound.path().join("tree.redb")).unwrap();
+    let in_use: Vec<usize> = (0..bytes.len()).filter(|at| !matches!(bytes[*at], 0 | 0xff)).collect();
+    let (mut rng, mut refused) = (StdRng::seed_from_u64(1), 0);
+    for _ in 0..FLIPS {
+        let (directory, mut bytes) = (after_kill(&sound), bytes.clone());
+        let at = in_use[rng.random_range(0..in_use.len())];
+        bytes[at] ^= 1 << rng.random_range(0..8);
+        fs::write(directory.path().join("tree.redb"), bytes).unwrap();
+
+        let read_all = DiskStore::open(directory.path()).and_then(|store| {
+            for (key, value) in (0..ENTRIES).map(entry) {
+                let found = store.get("a", &key);
+                store.health()?;
+                assert_eq!(found, Some(value), "with byte {at} damaged");
+            }
+            Ok(())
+        });
+        assert!(matches!(read_all, Ok(()) | Err(StoreError::Corrupt(_))), "byte {at}: {read_all:?}");
+        refused += u32::from(read_all.is_err());
+    }
+    assert!(refused > FLIPS / 2, "only {refused} flips hit anything");
+}
+
+const FLIPS: u32 = 100;
+
+#[test]
+fn garbage_and_a_file_cut_short_are_corrupt() {
+    let directory = filled();
+    let tree = directory.path().join("tree.redb");
+    let sound = fs::read(&tree).unwrap();
+    for damaged in [vec![0x5a; sound.len()], sound[..sound.len() / 2].to_vec(), sound[..100].to_vec()] {
+        fs::write(&tree, damaged).unwrap();
+        assert!(matches!(DiskStore::open(directory.path()), Err(StoreError::Corrupt(_))));
+    }
+}
+
+#[test]
+fn a_directory_serves_one_node_of_one_network() {
+    let path = TempDir::new().unwrap();
+    let (ours, theirs) = (GenesisHash([1; 32]), GenesisHash([2; 32]));
+    let directory = DataDir::lock(path.path()).unwrap();
+    drop(directory.open(ours).unwrap());
+
+    assert!(matches!(DataDir::lock(path.path()), Err(DataDirError::InUse)));
+    assert!(matches!(directory.open(theirs), Err(DataDirError::OtherGenesis(found)) if found == ours));
+    assert!(directory.open(ours).is_ok());
+}
