@@ -1,5 +1,6 @@
 //! A replica in a real process: its sockets, its disk, its clock and its HTTP API.
 
+pub mod basalt;
 pub mod config;
 pub mod disk;
 pub mod keys;

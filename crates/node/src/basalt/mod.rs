@@ -1,0 +1,80 @@
+//! The node's own view of Basalt, through nothing but what Bitcoin Core offers.
+
+mod blocks;
+mod rpc;
+mod survey;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use bitcoin::consensus::serialize;
+use bitcoin::{OutPoint, Transaction};
+use cosign::basalt::{BasaltTx, Fetched, Reply, Request, Survey};
+use serde_json::json;
+use tracing::{debug, info, warn};
+
+pub use rpc::Error;
+use rpc::Rpc;
+
+/// Core's code for a transaction that is already mined.
+const ALREADY_MINED: i64 = -27;
+
+/// Answers custody's requests, any number at once.
+pub struct Client {
+    rpc: Rpc,
+    /// The payouts that the last survey found. A payout can be 100 kB, and most surveys find the same ones.
+    pending: Mutex<Vec<Arc<BasaltTx>>>,
+    /// So that an outage is logged once, and not at every retry.
+    failing: AtomicBool,
+}
+
+impl Client {
+    /// A client of the server at `url`. It connects on first use.
+    pub fn new(url: &str) -> Result<Self, Error> {
+        Ok(Self { rpc: Rpc::new(url)?, pending: Mutex::default(), failing: AtomicBool::new(false) })
+    }
+
+    /// Every request gets its reply, within a bounded time.
+    pub async fn serve(&self, request: Request) -> Reply {
+        match request {
+            Request::Block { height, parent } => {
+                let fetched = blocks::fetch(&self.rpc, height, parent).await;
+                match (&fetched, self.failing.swap(fetched.is_err(), Ordering::Relaxed)) {
+                    (Err(error), false) => warn!(%error, "lost sight of Basalt; will keep trying"),
+                    (Ok(_), true) => info!("Basalt answers again"),
+                    _ => {}
+                }
+                Reply::Block(fetched.unwrap_or(Fetched::Unreachable))
+            }
+            Request::Survey { baton, coins } => {
+                let survey = self.survey(baton, &coins).await;
+                Reply::Survey(survey.inspect_err(|error| debug!(%error, "the survey failed")).ok())
+            }
+            Request::Broadcast(tx) => {
+                let outcome = self.broadcast(&tx).await.map_err(|error| error.to_string());
+                Reply::Broadcast { txid: tx.compute_txid(), outcome }
+            }
+        }
+    }
+
+    async fn survey(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<Survey, Error> {
+        let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = pending().clone();
+        let survey = survey::survey(&self.rpc, baton, coins, &known).await?;
+        *pending() = survey.payouts.iter().map(|payout| payout.tx.clone()).collect();
+        Ok(survey)
+    }
+
+    async fn broadcast(&self, tx: &Transaction) -> Result<(), Error> {
+        // The zero lifts Core's own cap on the fee rate. The signers have already applied the network's.
+        let [answer] =
+            self.rpc.calls([("sendrawtransaction", json!([hex::encode(serialize(tx)), 0]))]).await?;
+        match answer.parse::<serde::de::IgnoredAny>() {
+            Ok(_) | Err(Error::Refused { code: ALREADY_MINED, .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

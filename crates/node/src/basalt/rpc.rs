@@ -1,0 +1,140 @@
+//! Bitcoin Core's JSON-RPC and REST, with a bound on every answer's size and time.
+
+use std::time::Duration;
+
+use bitcoin::BlockHash;
+use reqwest::{RequestBuilder, StatusCode, Url};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A server that stays silent this long is hung. A slow one that keeps sending is given longer.
+const SILENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Far above a full block, which is 4 MB.
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// Why Basalt gave no usable answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The URL in the configuration is of no use.
+    #[error("Basalt's URL must look like http://HOST:PORT")]
+    BadUrl,
+    /// No answer came. The error holds no URL, since that may hold a password.
+    #[error("no answer from Basalt: {0}")]
+    Unreachable(reqwest::Error),
+    /// The server turned the request away.
+    #[error("Basalt answered {0}; check the URL's credentials, and that REST is on")]
+    Status(StatusCode),
+    /// The server refused one call.
+    #[error("{message}")]
+    Refused {
+        /// Bitcoin Core's code for the reason.
+        code: i64,
+        /// The reason.
+        message: String,
+    },
+    /// The answer is not what Bitcoin Core would send.
+    #[error("unexpected answer from Basalt: {0}")]
+    Unexpected(String),
+}
+
+/// A method and its positional parameters.
+pub(super) type Call = (&'static str, Value);
+
+/// What the server said to one call.
+#[derive(Deserialize)]
+pub(super) struct Answer {
+    id: usize,
+    result: Option<Box<RawValue>>,
+    error: Option<Refusal>,
+}
+
+#[derive(Deserialize)]
+struct Refusal {
+    code: i64,
+    message: String,
+}
+
+pub(super) struct Rpc {
+    http: reqwest::Client,
+    url: Url,
+}
+
+impl Rpc {
+    pub(super) fn new(url: &str) -> Result<Self, Error> {
+        let url = Url::parse(url).ok().filter(|url| url.scheme() == "http").ok_or(Error::BadUrl)?;
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .read_timeout(SILENCE)
+            .timeout(TIMEOUT)
+            .pool_max_idle_per_host(4);
+        Ok(Self { http: http.build()?, url })
+    }
+
+    /// Makes the calls in one round trip. The server runs them in order, and the answers are in that order too.
+    pub(super) async fn batch(&self, calls: Vec<Call>) -> Result<Vec<Answer>, Error> {
+        let framed = |(id, (method, params))| json!({"id": id, "method": method, "params": params});
+        let calls: Vec<Value> = calls.into_iter().enumerate().map(framed).collect();
+        let body = fetch(self.http.post(self.url.clone()).json(&calls)).await?;
+        let mut answers: Vec<Answer> = serde_json::from_slice(&body).map_err(Error::unexpected)?;
+        answers.sort_by_key(|answer| answer.id);
+        if !answers.iter().map(|answer| answer.id).eq(0..calls.len()) {
+            return Err(Error::unexpected("the answers do not match the calls"));
+        }
+        Ok(answers)
+    }
+
+    /// A [`batch`](Self::batch) of a fixed size.
+    pub(super) async fn calls<const N: usize>(&self, calls: [Call; N]) -> Result<[Answer; N], Error> {
+        self.batch(calls.into()).await?.try_into().map_err(|_| Error::unexpected("too few answers"))
+    }
+
+    /// A block's bytes. Over the RPC they would come in hex, at twice the size.
+    pub(super) async fn block(&self, hash: BlockHash) -> Result<Vec<u8>, Error> {
+        let url = self.url.join(&format!("rest/block/{hash}.bin")).map_err(|_| Error::BadUrl)?;
+        fetch(self.http.get(url)).await
+    }
+}
+
+async fn fetch(request: RequestBuilder) -> Result<Vec<u8>, Error> {
+    let mut response = request.send().await?;
+    if !response.status().is_success() {
+        return Err(Error::Status(response.status()));
+    }
+    let announced = response.content_length().and_then(|length| usize::try_from(length).ok());
+    let mut body = Vec::with_capacity(announced.unwrap_or(0).min(MAX_ANSWER_BYTES));
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > MAX_ANSWER_BYTES {
+            return Err(Error::unexpected("it is too large"));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body)
+}
+
+impl Answer {
+    pub(super) fn parse<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        if let Some(Refusal { code, message }) = &self.error {
+            return Err(Error::Refused { code: *code, message: message.clone() });
+        }
+        serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get)).map_err(Error::unexpected)
+    }
+}
+
+impl Error {
+    pub(super) fn unexpected(what: impl ToString) -> Self {
+        Self::Unexpected(what.to_string())
+    }
+}
+
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Unreachable(error.without_url())
+    }
+}

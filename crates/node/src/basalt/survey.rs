@@ -1,0 +1,127 @@
+//! Reading the fee market and the vault's transactions in the mempool.
+//!
+//! It takes one round trip, and one more for each pending payout.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::{Amount, OutPoint, Transaction, Txid};
+use cosign::basalt::{BasaltTx, Load, PATIENT_TARGET, PendingPayout, PendingSweep, Survey, URGENT_TARGET};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use vault::{FeeRate, VBytes};
+
+use super::rpc::{Answer, Call, Error, Rpc};
+
+/// More than any cluster that Basalt allows.
+const MAX_PAYOUTS: usize = 1000;
+
+#[derive(Deserialize)]
+struct Estimate {
+    /// For 1,000 vB.
+    #[serde(with = "bitcoin::amount::serde::as_btc")]
+    feerate: Amount,
+}
+
+#[derive(Deserialize)]
+struct Spend {
+    txid: Txid,
+    vout: u32,
+    spendingtxid: Option<Txid>,
+}
+
+#[derive(Deserialize)]
+struct Entry {
+    vsize: VBytes,
+    descendantcount: u64,
+    descendantsize: VBytes,
+    fees: Fees,
+}
+
+#[derive(Deserialize)]
+struct Fees {
+    #[serde(with = "bitcoin::amount::serde::as_btc")]
+    base: Amount,
+    #[serde(with = "bitcoin::amount::serde::as_btc")]
+    descendant: Amount,
+}
+
+/// A payout among `known` is not fetched again.
+pub(super) async fn survey(
+    rpc: &Rpc,
+    baton: OutPoint,
+    coins: &[OutPoint],
+    known: &[Arc<BasaltTx>],
+) -> Result<Survey, Error> {
+    let estimate = |target: u16| ("estimatesmartfee", json!([target]));
+    let asked = spenders_of([baton].iter().chain(coins));
+    let [urgent, patient, spends] =
+        rpc.calls([estimate(URGENT_TARGET), estimate(PATIENT_TARGET), asked]).await?;
+
+    let (mut first_payout, mut swept) = (None, BTreeMap::<_, Vec<_>>::new());
+    for Spend { txid, vout, spendingtxid } in spends.parse::<Vec<Spend>>()? {
+        match (OutPoint { txid, vout }, spendingtxid) {
+            (coin, spender) if coin == baton => first_payout = spender,
+            (coin, Some(spender)) => swept.entry(spender).or_default().push(coin),
+            (_, None) => {}
+        }
+    }
+    let (payouts, sweeps) = tokio::try_join!(payouts(rpc, first_payout, known), sweeps(rpc, swept))?;
+    Ok(Survey { urgent_rate: rate(&urgent)?, patient_rate: rate(&patient)?, payouts, sweeps })
+}
+
+async fn payouts(
+    rpc: &Rpc,
+    mut next: Option<Txid>,
+    known: &[Arc<BasaltTx>],
+) -> Result<Vec<PendingPayout>, Error> {
+    let mut payouts = Vec::new();
+    while let Some(txid) = next {
+        if payouts.len() == MAX_PAYOUTS {
+            return Err(Error::unexpected("a chain of payouts without end"));
+        }
+        let (entry, onward) = (("getmempoolentry", json!([txid])), spenders_of([&OutPoint::new(txid, 0)]));
+        let (tx, [entry, onward]) = match known.iter().find(|tx| tx.txid == txid) {
+            Some(tx) => (tx.clone(), rpc.calls([entry, onward]).await?),
+            None => {
+                let [raw, entry, onward] =
+                    rpc.calls([("getrawtransaction", json!([txid])), entry, onward]).await?;
+                let tx: Transaction = deserialize_hex(&raw.parse::<String>()?).map_err(Error::unexpected)?;
+                (Arc::new(BasaltTx::from(&tx)), [entry, onward])
+            }
+        };
+        let entry: Entry = entry.parse()?;
+        payouts.push(PendingPayout { tx, own: entry.own(), with_descendants: entry.with_descendants() });
+        next = onward.parse::<Vec<Spend>>()?.first().and_then(|spend| spend.spendingtxid);
+    }
+    Ok(payouts)
+}
+
+async fn sweeps(rpc: &Rpc, swept: BTreeMap<Txid, Vec<OutPoint>>) -> Result<Vec<PendingSweep>, Error> {
+    if swept.is_empty() {
+        return Ok(Vec::new());
+    }
+    let entries = rpc.batch(swept.keys().map(|txid| ("getmempoolentry", json!([txid]))).collect()).await?;
+    let sweep = |(coins, entry): (_, Answer)| Ok(PendingSweep { coins, own: entry.parse::<Entry>()?.own() });
+    swept.into_values().zip(entries).map(sweep).collect()
+}
+
+fn spenders_of<'a>(coins: impl IntoIterator<Item = &'a OutPoint>) -> Call {
+    let coins: Value = coins.into_iter().map(|coin| json!({"txid": coin.txid, "vout": coin.vout})).collect();
+    ("gettxspendingprevout", Value::Array(vec![coins]))
+}
+
+fn rate(estimate: &Answer) -> Result<FeeRate, Error> {
+    Ok(FeeRate::of(estimate.parse::<Estimate>()?.feerate.into(), VBytes(1000)))
+}
+
+impl Entry {
+    fn own(&self) -> Load {
+        Load { count: 1, size: self.vsize, fee: self.fees.base.into() }
+    }
+
+    fn with_descendants(&self) -> Load {
+        Load { count: self.descendantcount, size: self.descendantsize, fee: self.fees.descendant.into() }
+    }
+}

@@ -1,0 +1,122 @@
+//! The client against a real Basalt server.
+
+use basalt::control;
+use basalt::server::{Config, Server};
+use bitcoin::absolute::LockTime;
+use bitcoin::transaction::Version;
+use bitcoin::{Amount, BlockHash, ScriptBuf, TxIn, TxOut, Witness};
+use cosign::basalt::{BasaltBlock, Load};
+use vault::{BasaltHeight, Sats, VBytes};
+
+use super::*;
+
+const COIN: u64 = 1_000_000;
+const FEE: u64 = 1000;
+
+/// A server, its controls, a client, and three mined coins that anyone can spend.
+async fn start(directory: &tempfile::TempDir) -> (control::Client, Client, [OutPoint; 3]) {
+    let config = Config { data_dir: directory.path().into(), credential: "test".into(), ..Config::default() };
+    let server = Server::bind(config).await.unwrap();
+    let controls = control::Client::new(server.address(), "test").unwrap();
+    let client = Client::new(&format!("http://{}", server.address())).unwrap();
+    tokio::spawn(server.serve());
+    let funding = controls.faucet(vec![output(COIN); 3], None).await.unwrap();
+    controls.mine(1).await.unwrap();
+    (controls, client, [0, 1, 2].map(|vout| OutPoint::new(funding, vout)))
+}
+
+fn always_true() -> ScriptBuf {
+    ScriptBuf::builder().push_int(1).into_script()
+}
+
+fn output(sats: u64) -> TxOut {
+    TxOut { value: Amount::from_sat(sats), script_pubkey: always_true().to_p2wsh() }
+}
+
+fn spend(coin: OutPoint, sats: u64) -> Arc<Transaction> {
+    let input =
+        TxIn { previous_output: coin, witness: Witness::from_slice(&[always_true()]), ..TxIn::default() };
+    let (input, output) = (vec![input], vec![output(sats)]);
+    Arc::new(Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output })
+}
+
+async fn broadcast(client: &Client, tx: &Arc<Transaction>) -> Result<(), String> {
+    let Reply::Broadcast { outcome, .. } = client.serve(Request::Broadcast(tx.clone())).await else {
+        panic!()
+    };
+    outcome
+}
+
+async fn fetch(client: &Client, height: u32, parent: Option<BlockHash>) -> Fetched {
+    let request = Request::Block { height: BasaltHeight(height), parent };
+    let Reply::Block(fetched) = client.serve(request).await else { panic!() };
+    fetched
+}
+
+async fn block(client: &Client, height: u32, parent: Option<BlockHash>) -> Arc<BasaltBlock> {
+    let Fetched::Block { block, .. } = fetch(client, height, parent).await else {
+        panic!("no block {height}")
+    };
+    block
+}
+
+#[tokio::test]
+async fn it_follows_the_chain_through_a_reorg() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, coins) = start(&directory).await;
+    let funded = block(&client, 2, None).await;
+    assert!(funded.transactions.iter().any(|tx| tx.txid == coins[0].txid));
+    assert!(
+        matches!(fetch(&client, 3, Some(funded.hash)).await, Fetched::NoneYet { tip } if tip == funded.hash)
+    );
+
+    let branch = controls.reorg(1).await.unwrap();
+    let next = block(&client, 3, Some(funded.hash)).await;
+    assert_eq!([next.parent, next.hash], branch[..]);
+}
+
+#[tokio::test]
+async fn a_survey_finds_the_chain_of_payouts_and_the_sweeps() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, client, [baton, swept, untouched]) = start(&directory).await;
+    let first = spend(baton, COIN - FEE);
+    let second = spend(OutPoint::new(first.compute_txid(), 0), COIN - 3 * FEE);
+    for tx in [&first, &second, &spend(swept, COIN - 5 * FEE)] {
+        broadcast(&client, tx).await.unwrap();
+    }
+
+    let survey = client.survey(baton, &[swept, untouched]).await.unwrap();
+    let size = first.vsize() as u64;
+    let found: Vec<_> = survey.payouts.iter().map(|payout| payout.tx.txid).collect();
+    assert_eq!(found, [first.compute_txid(), second.compute_txid()]);
+    assert_eq!(survey.payouts[0].own, Load { count: 1, size: VBytes(size), fee: Sats(FEE) });
+    assert_eq!(
+        survey.payouts[0].with_descendants,
+        Load { count: 2, size: VBytes(2 * size), fee: Sats(3 * FEE) }
+    );
+    let sweeps: Vec<_> = survey.sweeps.iter().map(|sweep| (sweep.coins.clone(), sweep.own.fee)).collect();
+    assert_eq!(sweeps, [(vec![swept], Sats(5 * FEE))]);
+    assert_eq!(client.survey(baton, &[swept, untouched]).await.unwrap(), survey);
+}
+
+#[tokio::test]
+async fn a_broadcast_may_be_repeated_and_a_refusal_gives_basalts_reason() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, [coin, ..]) = start(&directory).await;
+    let tx = spend(coin, COIN - 2 * FEE);
+    for _ in 0..2 {
+        assert_eq!(broadcast(&client, &tx).await, Ok(()));
+    }
+    assert!(broadcast(&client, &spend(coin, COIN - FEE)).await.unwrap_err().contains("insufficient fee"));
+
+    controls.mine(1).await.unwrap();
+    assert_eq!(broadcast(&client, &tx).await, Ok(()));
+}
+
+#[tokio::test]
+async fn an_outage_is_an_answer_that_does_not_give_away_the_password() {
+    let client = Client::new("http://operator:hunter2@127.0.0.1:1").unwrap();
+
+    assert!(matches!(fetch(&client, 1, None).await, Fetched::Unreachable));
+    assert!(!broadcast(&client, &spend(OutPoint::null(), 1)).await.unwrap_err().contains("hunter2"));
+}
