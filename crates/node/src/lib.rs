@@ -1,10 +1,25 @@
 //! A replica in a real process: its sockets, its disk, its clock and its HTTP API.
+//!
+//! A node has three threads. One runs the replica and owns the store. One runs the [`network`]. The caller of
+//! [`run`] lends the third, for the API and for [`basalt`]. They meet only in bounded queues, so none of them
+//! can hold up another for longer than its own work takes. A signer adds a few threads for signatures.
 
 pub mod basalt;
+mod budget;
+mod clock;
 pub mod config;
 pub mod disk;
+mod driver;
+mod handle;
+mod inbox;
 pub mod keys;
+pub mod network;
 mod peer_address;
+mod pool;
+mod run;
 
 pub use config::Config;
+pub use handle::{Controls, Handle, Stopped};
+pub use network::Traffic;
 pub use peer_address::{Host, Identity, InvalidPeerAddress, PeerAddress};
+pub use run::{Error, run};

@@ -3,6 +3,7 @@
 mod basalt;
 mod genesis;
 mod keygen;
+mod node;
 mod wallet;
 
 use std::process::ExitCode;
@@ -10,6 +11,8 @@ use std::process::ExitCode;
 /// What to do.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Run a node: a device, a producer, or one that only follows.
+    Node(node::Args),
     /// Run Basalt, the simulated Bitcoin.
     Basalt(basalt::Args),
     /// Deposit, withdraw, and look a withdrawal up.
@@ -25,6 +28,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Node(args) => node::run(args),
             Self::Basalt(args) => basalt::run(args),
             Self::Wallet(args) => wallet::run(args),
             Self::Keygen(args) => keygen::generate(args),

@@ -1,0 +1,61 @@
+//! `larkspur node`: runs one node from its configuration file.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread;
+
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tracing_subscriber::EnvFilter;
+
+/// The libraries' warnings are about strangers' behaviour, so a stranger could fill the disk with them.
+const DEFAULT_LOG: &str = "info,libp2p=off,yamux=off,multistream_select=off";
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The node's settings, in TOML.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Stop when standard input closes, as it does when the parent process dies.
+    #[arg(long)]
+    exit_with_stdin: bool,
+    /// Log one JSON object a line. RUST_LOG sets the detail either way.
+    #[arg(long)]
+    log_json: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    start_log(args.log_json);
+    let config = node::Config::load(&args.config)?;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let stop = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            () = stdin_closed(), if args.exit_with_stdin => {}
+        }
+    };
+    node::run(config, stop).await?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn start_log(json: bool) {
+    let wanted = std::env::var(EnvFilter::DEFAULT_ENV).unwrap_or_default();
+    let filter = EnvFilter::builder().parse_lossy(format!("{DEFAULT_LOG},{wanted}"));
+    // A log on a full disk or a closed pipe must not take the node down with it.
+    let log =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+    if json { log.json().init() } else { log.with_ansi(io::stderr().is_terminal()).init() }
+}
+
+/// On a thread of its own, because the runtime would wait for a read of its own before it let the process end.
+async fn stdin_closed() {
+    let (open, closed) = oneshot::channel::<()>();
+    thread::spawn(move || {
+        drop(io::copy(&mut io::stdin(), &mut io::sink()));
+        drop(open);
+    });
+    closed.await.ok();
+}

@@ -1,0 +1,155 @@
+//! The replica's thread: it takes a batch of inputs, flushes, and carries out what the replica asks.
+
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use replica::{Action, Event, Replica, Report, Standing};
+use tokio::runtime;
+use tracing::{debug, error, info};
+
+use crate::inbox::{Answer, Input, Priority};
+use crate::network::{Command, Lane};
+use crate::pool::Pool;
+use crate::{Error, Handle, basalt};
+
+const PAYOUT_THREADS: usize = 4;
+const SWEEP_THREADS: usize = 2;
+
+/// How often the network is told which of its peers are signers.
+const VOUCH_EVERY: Duration = Duration::from_secs(2);
+
+/// Members of older signer sets may have to dial again when a host is crowded.
+const RECENT_OFFICES: usize = 4;
+
+pub(crate) struct Driver {
+    replica: Replica,
+    node: Handle,
+    basalt: Arc<basalt::Client>,
+    runtime: runtime::Handle,
+    payouts: Pool,
+    sweeps: Pool,
+    vouched_at: Instant,
+}
+
+impl Driver {
+    /// Basalt is asked on `runtime`.
+    pub(crate) fn new(
+        replica: Replica,
+        node: Handle,
+        basalt: basalt::Client,
+        runtime: runtime::Handle,
+    ) -> Self {
+        Self {
+            replica,
+            node,
+            basalt: Arc::new(basalt),
+            runtime,
+            payouts: Pool::new("payouts", PAYOUT_THREADS),
+            sweeps: Pool::new("sweeps", SWEEP_THREADS),
+            vouched_at: Instant::now(),
+        }
+    }
+
+    /// Runs until the inbox is closed, or until the node cannot safely go on.
+    pub(crate) fn run(mut self) -> Result<(), Error> {
+        self.step(Vec::new())?;
+        while let Some(batch) = self.node.inbox.take(self.node.clock.until(self.replica.next_wake())) {
+            self.step(batch)?;
+        }
+        Ok(self.replica.sync()?)
+    }
+
+    fn step(&mut self, batch: Vec<Input>) -> Result<(), Error> {
+        let mut answers: Vec<Answer> = Vec::new();
+        for input in batch {
+            match input {
+                Input::Event(event) => self.replica.handle(event, self.node.now()),
+                Input::Call(call) => answers.push(call(&mut self.replica, self.node.now())),
+            }
+        }
+        let mut commands = Vec::from_iter(self.vouch());
+        for action in self.replica.flush(self.node.now())? {
+            commands.extend(self.act(action)?);
+        }
+        self.node.network.command(commands).map_err(|_| Error::Crashed("network"))?;
+        if !answers.is_empty() {
+            self.replica.sync()?;
+            answers.into_iter().for_each(|answer| answer());
+        }
+        Ok(())
+    }
+
+    /// Starts an action, unless it is one for the network.
+    fn act(&mut self, action: Action) -> Result<Option<Command>, Error> {
+        match action {
+            Action::Publish(bytes) => return Ok(Some(Command::Publish(bytes))),
+            Action::Verdict(id, verdict) => return Ok(Some(Command::Verdict(id, verdict))),
+            Action::Send { to, bytes, bulk } => {
+                return Ok(Some(Command::Send {
+                    to,
+                    bytes,
+                    lane: if bulk { Lane::Bulk } else { Lane::Prompt },
+                }));
+            }
+            Action::Drop(peer, offence) => return Ok(Some(Command::Ban(peer.into(), offence))),
+            Action::JoinFederation(joined) => return Ok(Some(Command::JoinFederation(joined))),
+            Action::Basalt(request) => self.ask_basalt(request),
+            Action::Work(job) => self.work(job)?,
+            Action::Report(report) => {
+                log(&report);
+                drop(self.node.reports.send(report));
+            }
+        }
+        Ok(None)
+    }
+
+    fn ask_basalt(&self, request: cosign::basalt::Request) {
+        let (basalt, inbox) = (self.basalt.clone(), self.node.inbox.clone());
+        self.runtime.spawn(async move {
+            let reply = basalt.serve(request).await;
+            inbox.push(Priority::Prompt, Input::Event(Event::Basalt(reply)), None);
+        });
+    }
+
+    fn work(&mut self, job: cosign::Job) -> Result<(), Error> {
+        let inbox = self.node.inbox.clone();
+        let pool = if job.is_urgent() { &mut self.payouts } else { &mut self.sweeps };
+        let task = move || match catch_unwind(AssertUnwindSafe(|| job.run())) {
+            Ok(done) => inbox.push(Priority::Prompt, Input::Event(Event::Done(done)), None),
+            // The replica would wait for this job for ever. A node that stops is restarted; one that limps is not.
+            Err(_) => inbox.close(),
+        };
+        pool.run(task).map_err(Error::System)
+    }
+
+    /// Tells a device's network which peers hold a key that counts. Any stranger can prove a key that does not.
+    fn vouch(&mut self) -> Option<Command> {
+        if !self.replica.is_device() || self.vouched_at.elapsed() < VOUCH_EVERY {
+            return None;
+        }
+        self.vouched_at = Instant::now();
+        let chain = self.replica.chain();
+        let recent = chain.offices().iter().rev().take(RECENT_OFFICES).map(|office| &office.vault);
+        let vaults = recent.chain(chain.newest_election(chain.tip()));
+        let members = vaults.flat_map(|vault| vault.signers().members()).map(|member| &member.key);
+        let keys: BTreeSet<_> = members.chain(self.node.genesis.federation.devices()).collect();
+        let signers = self.replica.peers().filter(|peer| peer.keys.iter().any(|key| keys.contains(key)));
+        Some(Command::Signers(signers.map(|peer| peer.id.into()).collect()))
+    }
+}
+
+fn log(report: &Report) {
+    match report {
+        Report::Mined(block) => debug!(height = %block.height, hash = %block.hash, "produced a block"),
+        Report::Tip { disconnected, connected } => {
+            debug!(tip = ?connected.last(), undone = disconnected.len(), "the best chain changed");
+        }
+        Report::Sealed { block, number, office } => {
+            debug!(height = %block.height, %number, %office, "sealed")
+        }
+        Report::Standing(Standing::Halted(reason)) => error!(reason, "stopped signing"),
+        Report::Standing(standing) => info!(?standing, "the node's standing changed"),
+    }
+}

@@ -1,0 +1,110 @@
+//! What the HTTP API may do with a running node.
+
+use std::sync::Arc;
+
+use chain::{Genesis, Hashrate, Now, RigId};
+use replica::{Replica, Report};
+use tokio::sync::{broadcast, oneshot};
+
+use crate::Identity;
+use crate::budget::Budget;
+use crate::clock::Clock;
+use crate::inbox::{Call, Inbox, Input, Priority};
+use crate::network::{self, Traffic};
+
+/// A running node. Cheap to clone.
+#[derive(Clone)]
+pub struct Handle {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) identity: Identity,
+    pub(crate) testing: bool,
+    pub(crate) calls: Budget,
+    pub(crate) inbox: Inbox,
+    pub(crate) reports: broadcast::Sender<Report>,
+    pub(crate) network: network::Remote,
+    pub(crate) clock: Clock,
+}
+
+/// The node is shutting down, or its disk has failed. The call may or may not have taken effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node is stopping")]
+pub struct Stopped;
+
+/// The fault controls. Only a node with `testing = true` hands them out.
+pub struct Controls<'a>(&'a Handle);
+
+impl Handle {
+    /// Runs `call` on the replica's thread, and answers once everything that it saw is on disk.
+    ///
+    /// Signing waits while it runs, so it should copy out what it needs and leave formatting to the caller.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let (reply, answer) = oneshot::channel();
+        let call: Call = Box::new(move |replica, now| {
+            let value = call(replica, now);
+            Box::new(move || drop(reply.send(value)))
+        });
+        self.inbox.push(Priority::Client, Input::Call(call), Some(self.calls.charge(1).await));
+        answer.await.map_err(|_| Stopped)
+    }
+
+    /// Changes of tip, seal and standing from now on. A receiver that falls behind is told how many it missed.
+    pub fn subscribe(&self) -> broadcast::Receiver<Report> {
+        self.reports.subscribe()
+    }
+
+    /// The network.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    /// This node, as its peers know it.
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    /// The node's clock.
+    pub fn now(&self) -> Now {
+        self.clock.now()
+    }
+
+    /// What has crossed the peer-to-peer network since the start.
+    pub fn traffic(&self) -> Traffic {
+        self.network.traffic()
+    }
+
+    /// The fault controls, on a test node.
+    pub fn controls(&self) -> Option<Controls<'_>> {
+        self.testing.then_some(Controls(self))
+    }
+}
+
+impl Controls<'_> {
+    /// Drops these peers and refuses them until the next call. An empty list heals.
+    pub async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), Stopped> {
+        self.0.network.cut_off(peers).await
+    }
+
+    /// Changes a rig's hashrate, its target or both. False if this node does not run that rig.
+    pub async fn steer(
+        &self,
+        rig: u32,
+        hashrate: Option<u64>,
+        target: Option<vault::Key>,
+    ) -> Result<bool, Stopped> {
+        self.0.call(move |replica, _| replica.steer(RigId(rig), hashrate.map(Hashrate), target)).await
+    }
+
+    /// Puts the wall clock this far ahead of the machine's, or behind if negative.
+    pub async fn set_clock_offset(&self, millis: i64) -> Result<(), Stopped> {
+        let clock = self.0.clock.clone();
+        self.0.call(move |_, _| clock.set_offset(millis)).await
+    }
+
+    /// Makes the node hostile until it is restarted.
+    pub async fn compromise(&self) -> Result<(), Stopped> {
+        self.0.call(|replica, _| replica.compromise()).await
+    }
+}

@@ -1,0 +1,125 @@
+//! The queues in front of the replica's thread.
+//!
+//! The bound is on the senders: each has a [`Budget`](crate::budget::Budget) of its own, so one that floods
+//! waits or loses its own messages, and takes no room from the others.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use chain::Now;
+use replica::{Event, Replica};
+
+use crate::budget::Charge;
+
+/// The most inputs of each [`Priority`] between two flushes. Nothing is sent before the flush, so it must come soon.
+const BATCH: [usize; 4] = [128, 32, 16, 1];
+
+/// Runs on the replica's thread, and returns what to do once the store is synced.
+pub(crate) type Call = Box<dyn FnOnce(&mut Replica, Now) -> Answer + Send>;
+
+/// Hands a [`Call`]'s result to its caller.
+pub(crate) type Answer = Box<dyn FnOnce() + Send>;
+
+/// Something for the replica's thread to do.
+pub(crate) enum Input {
+    Event(Event),
+    Call(Call),
+}
+
+/// Which queue an input waits in. Each queue keeps its order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// What a withdrawal waits for: votes, signatures, Basalt's replies and finished jobs.
+    Prompt,
+    Gossip,
+    Client,
+    /// Sync data.
+    Bulk,
+}
+
+/// Cheap to clone.
+#[derive(Clone, Default)]
+pub(crate) struct Inbox(Arc<(Mutex<Queues>, Condvar)>);
+
+#[derive(Default)]
+struct Queues {
+    waiting: [VecDeque<(Input, Option<Charge>)>; 4],
+    last_batch_was_prompt: bool,
+    closed: bool,
+}
+
+impl Inbox {
+    /// Queues an input. Only a sender that is bounded in some other way may pass no charge.
+    pub(crate) fn push(&self, priority: Priority, input: Input, charge: Option<Charge>) {
+        let mut queues = self.lock();
+        if !queues.closed {
+            queues.waiting[priority as usize].push_back((input, charge));
+            drop(queues);
+            self.0.1.notify_one();
+        }
+    }
+
+    /// How many inputs wait in one queue.
+    pub(crate) fn backlog(&self, priority: Priority) -> usize {
+        self.lock().waiting[priority as usize].len()
+    }
+
+    /// The next batch, which is empty if none came within `patience`. `None` once the inbox is closed.
+    ///
+    /// Prompt inputs go first and in a batch of their own, so that their answers do not wait for the rest. They
+    /// never get two turns in a row while others wait, so they cannot starve the blocks that they depend on.
+    pub(crate) fn take(&self, patience: Duration) -> Option<Vec<Input>> {
+        let idle = |queues: &mut Queues| !queues.closed && queues.waiting.iter().all(VecDeque::is_empty);
+        let (mut queues, _) =
+            self.0.1.wait_timeout_while(self.lock(), patience, idle).unwrap_or_else(PoisonError::into_inner);
+        let others_wait = queues.waiting[1..].iter().any(|queue| !queue.is_empty());
+        let prompt = !(queues.waiting[0].is_empty() || others_wait && queues.last_batch_was_prompt);
+        queues.last_batch_was_prompt = prompt;
+
+        let mut batch = Vec::new();
+        for priority in if prompt { 0..1 } else { 1..BATCH.len() } {
+            let queue = &mut queues.waiting[priority];
+            batch.extend(queue.drain(..queue.len().min(BATCH[priority])).map(|(input, _charge)| input));
+        }
+        (!queues.closed).then_some(batch)
+    }
+
+    /// Drops everything that waits, now and from now on.
+    pub(crate) fn close(&self) {
+        *self.lock() = Queues { closed: true, ..Queues::default() };
+        self.0.1.notify_one();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Queues> {
+        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use replica::PeerId;
+
+    use super::*;
+
+    fn push(inbox: &Inbox, priority: Priority, mark: u8) {
+        inbox.push(priority, Input::Event(Event::Connected(PeerId([mark; 32]))), None);
+    }
+
+    fn marks(inbox: &Inbox) -> Vec<u8> {
+        let mark = |input| if let Input::Event(Event::Connected(peer)) = input { peer.0[0] } else { 0 };
+        inbox.take(Duration::ZERO).unwrap().into_iter().map(mark).collect()
+    }
+
+    #[test]
+    fn a_vote_overtakes_gossip_but_a_stream_of_votes_does_not_starve_it() {
+        let inbox = Inbox::default();
+        push(&inbox, Priority::Gossip, 1);
+        push(&inbox, Priority::Prompt, 2);
+        assert_eq!(marks(&inbox), [2]);
+
+        push(&inbox, Priority::Prompt, 3);
+        assert_eq!(marks(&inbox), [1]);
+        assert_eq!(marks(&inbox), [3]);
+    }
+}

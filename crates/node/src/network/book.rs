@@ -1,0 +1,123 @@
+//! The addresses that a node knows, and when each may next be dialled.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use crate::{Host, Identity, PeerAddress};
+
+const MAX_LEARNED: usize = 256;
+const MAX_LOST: usize = 8;
+
+/// A learned address that fails this often in a row is forgotten, unless it is that of a lost peer.
+const MAX_FAILURES: u32 = 5;
+
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const FEDERATION_RETRY: Duration = Duration::from_millis(500);
+const LONGEST_RETRY: Duration = Duration::from_secs(4);
+
+/// Where an address came from, from the least trusted to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Source {
+    Hearsay,
+    /// The peer itself dialled us from there.
+    FirstHand,
+    Bootstrap,
+    Federation,
+}
+
+struct Entry {
+    address: PeerAddress,
+    source: Source,
+    failures: u32,
+    not_before: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct Book {
+    entries: BTreeMap<Identity, Entry>,
+    /// Peers that we did not choose to leave, oldest first. They may be all that we know of a partition's far side.
+    lost: VecDeque<Identity>,
+}
+
+impl Book {
+    /// Hearsay never changes an address, and nothing from the network displaces one from the configuration.
+    pub(super) fn learn(&mut self, address: PeerAddress, source: Source, rng: &mut impl Rng) {
+        if let Some(known) = self.entries.get(&address.identity) {
+            if source == Source::Hearsay || source < known.source {
+                return;
+            }
+        } else {
+            let spare = || self.entries.iter().filter(|(peer, entry)| self.is_spare(peer, entry));
+            if spare().count() >= MAX_LEARNED
+                && let Some((&evicted, _)) = spare().choose(rng)
+            {
+                self.entries.remove(&evicted);
+            }
+        }
+        self.entries.insert(address.identity, Entry { address, source, failures: 0, not_before: None });
+    }
+
+    pub(super) fn source(&self, peer: &Identity) -> Option<Source> {
+        self.entries.get(peer).map(|entry| entry.source)
+    }
+
+    /// The addresses that may be dialled now.
+    pub(super) fn due(&self, now: Instant) -> impl Iterator<Item = (&PeerAddress, Source)> {
+        let due = self.entries.values().filter(move |entry| entry.not_before.is_none_or(|time| time <= now));
+        due.map(|entry| (&entry.address, entry.source))
+    }
+
+    /// Some addresses to pass on. Names stay private: a stranger's name is a lookup that we were told to make.
+    pub(super) fn sample(&self, count: usize, rng: &mut impl Rng) -> Vec<PeerAddress> {
+        let sound = |entry: &&Entry| entry.failures == 0 && matches!(entry.address.host, Host::Ip(_));
+        let chosen = self.entries.values().filter(sound).choose_multiple(rng, count);
+        chosen.into_iter().map(|entry| entry.address.clone()).collect()
+    }
+
+    pub(super) fn is_lost(&self, peer: &Identity) -> bool {
+        self.lost.contains(peer)
+    }
+
+    pub(super) fn mark_lost(&mut self, peer: Identity) {
+        if !self.is_lost(&peer) {
+            self.lost.push_back(peer);
+        }
+        if self.lost.len() > MAX_LOST {
+            self.lost.pop_front();
+        }
+    }
+
+    /// The peer has answered our hello. If it had no room, it is left alone for a while.
+    pub(super) fn reached(&mut self, peer: &Identity, full: bool, now: Instant) {
+        self.lost.retain(|lost| lost != peer);
+        if let Some(entry) = self.entries.get_mut(peer) {
+            entry.failures = 0;
+            entry.not_before = full.then(|| now + LONGEST_RETRY);
+        }
+    }
+
+    /// Backs off, and says whether this is the first failure in a row.
+    ///
+    /// The wait is random, so two nodes that dialled each other at once, and both refused the second connection,
+    /// do not do so again.
+    pub(super) fn failed(&mut self, peer: &Identity, now: Instant, rng: &mut impl Rng) -> bool {
+        let Some(entry) = self.entries.get_mut(peer) else { return false };
+        let longest = if entry.source == Source::Federation { FEDERATION_RETRY } else { LONGEST_RETRY };
+        let wait = FIRST_RETRY.saturating_mul(2_u32.saturating_pow(entry.failures)).min(longest);
+        entry.not_before = entry.not_before.max(Some(now + wait.mul_f64(rng.random_range(0.5..1.5))));
+        entry.failures = entry.failures.saturating_add(1);
+        let failures = entry.failures;
+        if failures >= MAX_FAILURES && self.entries.get(peer).is_some_and(|entry| self.is_spare(peer, entry))
+        {
+            self.entries.remove(peer);
+        }
+        failures == 1
+    }
+
+    fn is_spare(&self, peer: &Identity, entry: &Entry) -> bool {
+        entry.source < Source::Bootstrap && !self.is_lost(peer)
+    }
+}

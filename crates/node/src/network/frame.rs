@@ -1,0 +1,117 @@
+//! What travels on a lane: a kind, a length of four bytes, and that many bytes.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use replica::{Bytes, MAX_DIRECT_BYTES};
+
+use crate::PeerAddress;
+
+const MESSAGE: u8 = 0;
+const CONTROL: u8 = 1;
+const MAX_CONTROL_BYTES: usize = 4096;
+
+/// Memory is set aside this much at a time, so a length alone costs nothing.
+const FIRST_ALLOCATION: usize = 64 << 10;
+
+/// One unit of a lane's traffic.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Frame {
+    /// From one replica to another.
+    Message(Bytes),
+    /// About the connection itself.
+    Control(Control),
+}
+
+/// What two nodes say to each other about their connection.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Control {
+    /// The dialler's first word.
+    Hello {
+        /// Where it listens, on the address that it came from.
+        port: u16,
+        /// Why it dialled.
+        purpose: Purpose,
+    },
+    /// The answer to a hello.
+    Welcome {
+        /// Some other nodes.
+        addresses: Vec<PeerAddress>,
+        /// There is no room, so the dialler should try those instead.
+        full: bool,
+    },
+    /// From now on the sender needs this connection for [`Purpose::Federation`].
+    Claim,
+    /// Sent when there has been nothing else to say, so that silence means trouble.
+    StillHere,
+}
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Purpose {
+    /// An edge of the gossip graph. Any other node would do as well.
+    Gossip,
+    /// A signer's line to one of the federation's hosts.
+    Federation,
+}
+
+impl Frame {
+    /// Reads the next frame. One that breaks the format or its bounds is [`io::ErrorKind::InvalidData`].
+    pub async fn read(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        let mut header = [0; 5];
+        reader.read_exact(&mut header).await?;
+        let [kind, length @ ..] = header;
+        let length = u32::from_be_bytes(length) as usize;
+        match kind {
+            MESSAGE if length <= MAX_DIRECT_BYTES => Ok(Self::Message(body(reader, length).await?.into())),
+            CONTROL if length <= MAX_CONTROL_BYTES => borsh::from_slice(&body(reader, length).await?)
+                .map(Self::Control)
+                .map_err(|_| io::ErrorKind::InvalidData.into()),
+            _ => Err(io::ErrorKind::InvalidData.into()),
+        }
+    }
+
+    /// Writes the frame without flushing.
+    pub async fn write(&self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let (kind, body) = match self {
+            Self::Message(bytes) => (MESSAGE, &**bytes),
+            Self::Control(control) => (CONTROL, &*borsh::to_vec(control)?),
+        };
+        let [a, b, c, d] = u32::try_from(body.len()).map_err(io::Error::other)?.to_be_bytes();
+        writer.write_all(&[kind, a, b, c, d]).await?;
+        writer.write_all(body).await
+    }
+}
+
+async fn body(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Vec<u8>> {
+    let mut body = Vec::with_capacity(length.min(FIRST_ALLOCATION));
+    if reader.take(length as u64).read_to_end(&mut body).await? < length {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok(body)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+
+    use super::*;
+
+    #[test]
+    fn frames_come_out_as_they_went_in() {
+        let frames = [Frame::Message(vec![7; 100_000].into()), Frame::Control(Control::Claim)];
+        let mut wire = Vec::new();
+        frames.iter().for_each(|frame| block_on(frame.write(&mut wire)).unwrap());
+
+        let mut wire = &wire[..];
+        frames.iter().for_each(|frame| assert_eq!(&block_on(Frame::read(&mut wire)).unwrap(), frame));
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_on_its_header_alone() {
+        let header = [&[MESSAGE][..], &(MAX_DIRECT_BYTES as u32 + 1).to_be_bytes()].concat();
+
+        assert_eq!(block_on(Frame::read(&mut &header[..])).unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+}

@@ -1,0 +1,179 @@
+//! A libp2p protocol that opens two long-lived streams on every connection and hands them over.
+//!
+//! Request-response would negotiate a stream for each message, which costs a round trip on the path of every
+//! vote and keeps no order.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::{Ready, ready};
+use std::task::{Context, Poll};
+
+use libp2p::core::transport::PortUse;
+use libp2p::core::{Endpoint, InboundUpgrade, OutboundUpgrade, UpgradeInfo};
+use libp2p::swarm::handler::{ConnectionEvent, FullyNegotiatedInbound, FullyNegotiatedOutbound};
+use libp2p::swarm::{
+    ConnectionDenied, ConnectionHandler, ConnectionHandlerEvent, ConnectionId, FromSwarm, NetworkBehaviour,
+    SubstreamProtocol, ToSwarm,
+};
+use libp2p::{Multiaddr, PeerId, Stream};
+
+/// One of a connection's two streams. Each has its own flow control, so neither can wedge the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Votes, signatures and everything else that a withdrawal waits for.
+    Prompt,
+    /// Sync data.
+    Bulk,
+}
+
+impl AsRef<str> for Lane {
+    fn as_ref(&self) -> &str {
+        match self {
+            Self::Prompt => "/larkspur/prompt/1",
+            Self::Bulk => "/larkspur/bulk/1",
+        }
+    }
+}
+
+/// A lane that is ready for use, in both directions.
+#[derive(Debug)]
+pub struct Opened {
+    /// The other end.
+    pub peer: PeerId,
+    /// Which lane it is.
+    pub lane: Lane,
+    /// The lane itself.
+    pub stream: Stream,
+}
+
+/// Yields at most one [`Opened`] for each lane of each connection. The side that dialled opens them.
+#[derive(Default)]
+pub struct Lanes(VecDeque<Opened>);
+
+/// [`Lanes`] on one connection.
+pub struct Handler {
+    to_open: Vec<Lane>,
+    to_accept: Vec<Lane>,
+    opened: VecDeque<(Lane, Stream)>,
+}
+
+/// The lanes that a new stream may become.
+pub struct OneOf(Vec<Lane>);
+
+impl NetworkBehaviour for Lanes {
+    type ConnectionHandler = Handler;
+    type ToSwarm = Opened;
+
+    fn handle_established_inbound_connection(
+        &mut self,
+        _: ConnectionId,
+        _: PeerId,
+        _: &Multiaddr,
+        _: &Multiaddr,
+    ) -> Result<Handler, ConnectionDenied> {
+        Ok(Handler {
+            to_open: Vec::new(),
+            to_accept: vec![Lane::Bulk, Lane::Prompt],
+            opened: VecDeque::new(),
+        })
+    }
+
+    fn handle_established_outbound_connection(
+        &mut self,
+        _: ConnectionId,
+        _: PeerId,
+        _: &Multiaddr,
+        _: Endpoint,
+        _: PortUse,
+    ) -> Result<Handler, ConnectionDenied> {
+        Ok(Handler {
+            to_open: vec![Lane::Bulk, Lane::Prompt],
+            to_accept: Vec::new(),
+            opened: VecDeque::new(),
+        })
+    }
+
+    fn on_swarm_event(&mut self, _: FromSwarm) {}
+
+    fn on_connection_handler_event(&mut self, peer: PeerId, _: ConnectionId, (lane, stream): (Lane, Stream)) {
+        self.0.push_back(Opened { peer, lane, stream });
+    }
+
+    fn poll(&mut self, _: &mut Context<'_>) -> Poll<ToSwarm<Opened, Infallible>> {
+        self.0.pop_front().map_or(Poll::Pending, |opened| Poll::Ready(ToSwarm::GenerateEvent(opened)))
+    }
+}
+
+impl ConnectionHandler for Handler {
+    type FromBehaviour = Infallible;
+    type ToBehaviour = (Lane, Stream);
+    type InboundProtocol = OneOf;
+    type OutboundProtocol = OneOf;
+    type InboundOpenInfo = ();
+    type OutboundOpenInfo = ();
+
+    fn listen_protocol(&self) -> SubstreamProtocol<OneOf> {
+        SubstreamProtocol::new(OneOf(self.to_accept.clone()), ())
+    }
+
+    /// The roster decides when a connection ends.
+    fn connection_keep_alive(&self) -> bool {
+        true
+    }
+
+    fn poll(&mut self, _: &mut Context<'_>) -> Poll<ConnectionHandlerEvent<OneOf, (), (Lane, Stream)>> {
+        if let Some(lane) = self.to_open.pop() {
+            let protocol = SubstreamProtocol::new(OneOf(vec![lane]), ());
+            return Poll::Ready(ConnectionHandlerEvent::OutboundSubstreamRequest { protocol });
+        }
+        self.opened
+            .pop_front()
+            .map_or(Poll::Pending, |lane| Poll::Ready(ConnectionHandlerEvent::NotifyBehaviour(lane)))
+    }
+
+    fn on_behaviour_event(&mut self, _: Infallible) {}
+
+    fn on_connection_event(&mut self, event: ConnectionEvent<OneOf, OneOf>) {
+        match event {
+            ConnectionEvent::FullyNegotiatedOutbound(FullyNegotiatedOutbound { protocol, .. }) => {
+                self.opened.push_back(protocol);
+            }
+            ConnectionEvent::FullyNegotiatedInbound(FullyNegotiatedInbound { protocol, .. })
+                if self.to_accept.contains(&protocol.0) =>
+            {
+                self.to_accept.retain(|lane| *lane != protocol.0);
+                self.opened.push_back(protocol);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl UpgradeInfo for OneOf {
+    type Info = Lane;
+    type InfoIter = Vec<Lane>;
+
+    fn protocol_info(&self) -> Vec<Lane> {
+        self.0.clone()
+    }
+}
+
+impl InboundUpgrade<Stream> for OneOf {
+    type Output = (Lane, Stream);
+    type Error = Infallible;
+    type Future = Ready<Result<Self::Output, Infallible>>;
+
+    fn upgrade_inbound(self, stream: Stream, lane: Lane) -> Self::Future {
+        ready(Ok((lane, stream)))
+    }
+}
+
+impl OutboundUpgrade<Stream> for OneOf {
+    type Output = (Lane, Stream);
+    type Error = Infallible;
+    type Future = Ready<Result<Self::Output, Infallible>>;
+
+    fn upgrade_outbound(self, stream: Stream, lane: Lane) -> Self::Future {
+        ready(Ok((lane, stream)))
+    }
+}

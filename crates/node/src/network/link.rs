@@ -1,0 +1,176 @@
+//! One connected peer: a bounded queue and a task for each lane.
+//!
+//! Nothing here makes its caller wait. A peer that hangs fills its own queues, loses what does not fit, and is
+//! given up when its silence has lasted long enough.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::io::BufWriter;
+use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use libp2p::Stream;
+use libp2p::swarm::ConnectionId;
+use replica::{Event, Offence};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use super::frame::{Control, Frame};
+use super::lanes::Lane;
+use super::traffic::Counters;
+use crate::Identity;
+use crate::budget::{Budget, Charge};
+use crate::inbox::{Inbox, Input, Priority};
+
+/// The longest that the prompt lane stays quiet.
+const STILL_HERE_EVERY: Duration = Duration::from_secs(2);
+
+/// Five missed signs of life. Signing has long since gone on without the peer; this only frees its place.
+const SILENCE: Duration = Duration::from_secs(10);
+
+/// An honest peer sends a few control frames at the start and one every [`STILL_HERE_EVERY`].
+const SPARE_CONTROLS: u64 = 16;
+
+/// What a lane's task tells the network's loop.
+pub(super) struct Notice {
+    pub(super) peer: Identity,
+    pub(super) connection: ConnectionId,
+    pub(super) news: News,
+}
+
+pub(super) enum News {
+    Control(Control),
+    Offended(Offence),
+    Silent,
+    Closed,
+}
+
+/// What every link of a node shares.
+#[derive(Clone)]
+pub(super) struct Outlets {
+    pub(super) inbox: Inbox,
+    pub(super) notices: mpsc::Sender<Notice>,
+    pub(super) counters: Arc<Counters>,
+}
+
+/// Dropping it ends its tasks.
+pub(super) struct Link {
+    pub(super) connection: ConnectionId,
+    /// For this peer's gossip, while it waits for the replica.
+    pub(super) gossip: Budget,
+    lanes: [LaneEnd; 2],
+    _tasks: JoinSet<()>,
+}
+
+struct LaneEnd {
+    stream: Option<oneshot::Sender<Stream>>,
+    queue: mpsc::UnboundedSender<(Frame, Charge)>,
+    budget: Budget,
+}
+
+struct LaneTask {
+    peer: Identity,
+    connection: ConnectionId,
+    lane: Lane,
+    outlets: Outlets,
+}
+
+impl Link {
+    /// Frames can be sent at once. They wait in the queue until their lane opens.
+    pub(super) fn new(peer: Identity, connection: ConnectionId, outlets: &Outlets) -> Self {
+        let mut tasks = JoinSet::new();
+        let lanes = [Lane::Prompt, Lane::Bulk].map(|lane| {
+            let (stream, opened) = oneshot::channel();
+            let (queue, queued) = mpsc::unbounded_channel();
+            tasks.spawn(LaneTask { peer, connection, lane, outlets: outlets.clone() }.run(opened, queued));
+            LaneEnd { stream: Some(stream), queue, budget: Budget::new(8 << 20, 4096) }
+        });
+        Self { connection, gossip: Budget::new(4 << 20, 1024), lanes, _tasks: tasks }
+    }
+
+    pub(super) fn open(&mut self, lane: Lane, stream: Stream) {
+        if let Some(task) = self.lanes[lane as usize].stream.take() {
+            drop(task.send(stream));
+        }
+    }
+
+    /// False if the frame was lost for want of room.
+    pub(super) fn send(&self, lane: Lane, frame: Frame) -> bool {
+        let end = &self.lanes[lane as usize];
+        let length = if let Frame::Message(bytes) = &frame { bytes.len() } else { 0 };
+        end.budget.try_charge(length).is_some_and(|charge| end.queue.send((frame, charge)).is_ok())
+    }
+}
+
+impl LaneTask {
+    async fn run(self, opened: oneshot::Receiver<Stream>, queued: mpsc::UnboundedReceiver<(Frame, Charge)>) {
+        let Ok(Ok(stream)) = timeout(SILENCE, opened).await else {
+            return self.tell(News::Silent).await;
+        };
+        let (reader, writer) = stream.split();
+        let news = tokio::select! {
+            news = self.read(reader) => news,
+            _ = self.write(writer, queued) => News::Closed,
+        };
+        self.tell(news).await;
+    }
+
+    async fn read(&self, mut reader: impl AsyncRead + Unpin) -> News {
+        let (patience, priority) = match self.lane {
+            Lane::Prompt => (SILENCE, Priority::Prompt),
+            Lane::Bulk => (Duration::MAX, Priority::Bulk),
+        };
+        let budget = Budget::new(1 << 20, 64);
+        let (started, mut controls) = (Instant::now(), 0);
+        loop {
+            match timeout(patience, Frame::read(&mut reader)).await {
+                Ok(Ok(Frame::Message(bytes))) => {
+                    self.outlets.counters.received(bytes.len());
+                    // While this waits the lane is not read, so flow control slows the sender and nobody else.
+                    let charge = budget.charge(bytes.len()).await;
+                    let event = Event::Direct { from: self.peer.into(), bytes };
+                    self.outlets.inbox.push(priority, Input::Event(event), Some(charge));
+                }
+                Ok(Ok(Frame::Control(control))) => {
+                    controls += 1;
+                    if controls > SPARE_CONTROLS + started.elapsed().as_secs() {
+                        return News::Offended(Offence::Flooding);
+                    }
+                    if control != Control::StillHere {
+                        self.tell(News::Control(control)).await;
+                    }
+                }
+                Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                    return News::Offended(Offence::Malformed);
+                }
+                Ok(Err(_)) => return News::Closed,
+                Err(_) => return News::Silent,
+            }
+        }
+    }
+
+    async fn write(
+        &self,
+        writer: impl AsyncWrite + Unpin,
+        mut queued: mpsc::UnboundedReceiver<(Frame, Charge)>,
+    ) -> io::Result<()> {
+        let mut writer = BufWriter::new(writer);
+        let patience = if self.lane == Lane::Prompt { STILL_HERE_EVERY } else { Duration::MAX };
+        loop {
+            match timeout(patience, queued.recv()).await {
+                Ok(Some((frame, _charge))) => frame.write(&mut writer).await?,
+                Ok(None) => return Ok(()),
+                Err(_) => Frame::Control(Control::StillHere).write(&mut writer).await?,
+            }
+            if queued.is_empty() {
+                writer.flush().await?;
+            }
+        }
+    }
+
+    async fn tell(&self, news: News) {
+        let notice = Notice { peer: self.peer, connection: self.connection, news };
+        drop(self.outlets.notices.send(notice).await);
+    }
+}

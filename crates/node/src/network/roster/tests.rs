@@ -1,0 +1,178 @@
+//! Hundreds of rosters wired together in memory, to see what graph they make.
+
+use std::net::Ipv4Addr;
+
+use rand::SeedableRng;
+
+use super::*;
+
+const TICK: Duration = Duration::from_millis(250);
+const HOSTS: usize = 5;
+
+struct World {
+    rosters: Vec<Roster>,
+    /// Nodes reach each other only if they are on the same side.
+    side: Vec<u8>,
+    now: Instant,
+}
+
+fn address(node: usize) -> PeerAddress {
+    let mut identity = [0; 32];
+    identity[..8].copy_from_slice(&node.to_le_bytes());
+    PeerAddress { identity: Identity(identity), host: IpAddr::from(Ipv4Addr::LOCALHOST).into(), port: 7700 }
+}
+
+fn id(node: usize) -> Identity {
+    address(node).identity
+}
+
+fn node(identity: &Identity) -> usize {
+    usize::from_le_bytes(*identity.0.first_chunk().unwrap())
+}
+
+impl World {
+    /// Nodes `0..HOSTS` are the federation, and everybody starts from the same two of them.
+    fn new(nodes: usize) -> Self {
+        let (bootstrap, federation) = (vec![address(0), address(1)], (0..HOSTS).map(address).collect());
+        let (config, now) = (P2p { bootstrap, federation, ..P2p::default() }, Instant::now());
+        let roster = |node| Roster::new(id(node), &config, now, StdRng::seed_from_u64(node as u64));
+        let mut rosters: Vec<_> = (0..nodes).map(roster).collect();
+        rosters[..HOSTS].iter_mut().for_each(|host| host.in_federation = true);
+        Self { rosters, side: vec![0; nodes], now }
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..seconds * 4 {
+            self.now += TICK;
+            for node in 0..self.rosters.len() {
+                let steps = self.rosters[node].plan(self.now, |_| false);
+                self.take(node, steps);
+            }
+        }
+    }
+
+    fn take(&mut self, me: usize, steps: Vec<Step>) {
+        let (now, ip) = (self.now, Ipv4Addr::LOCALHOST.into());
+        for step in steps {
+            match step {
+                Step::Dial(to) if self.side[node(&to.identity)] == self.side[me] => {
+                    self.rosters[node(&to.identity)].connected(id(me), ip, false, now);
+                    let hello = self.rosters[me].connected(to.identity, ip, true, now);
+                    self.take(me, Vec::from_iter(hello));
+                }
+                Step::Dial(to) => _ = self.rosters[me].dial_failed(&to.identity, now),
+                Step::Send(to, control) => {
+                    let answer = self.rosters[node(&to)].heard(id(me), control, now);
+                    self.take(node(&to), answer);
+                }
+                Step::Close(peer) => self.sever(me, node(&peer)),
+            }
+        }
+    }
+
+    fn sever(&mut self, a: usize, b: usize) {
+        self.rosters[a].disconnected(&id(b), self.now);
+        self.rosters[b].disconnected(&id(a), self.now);
+    }
+
+    fn peers(&self, of: usize) -> Vec<usize> {
+        self.rosters[of].connections.keys().map(node).collect()
+    }
+
+    fn split(&mut self, side: impl Fn(usize) -> u8) {
+        self.side = (0..self.rosters.len()).map(side).collect();
+        for a in 0..self.rosters.len() {
+            let across: Vec<_> =
+                self.peers(a).into_iter().filter(|b| self.side[a] != self.side[*b]).collect();
+            across.into_iter().for_each(|b| self.sever(a, b));
+        }
+    }
+
+    fn reachable_from(&self, start: usize) -> usize {
+        let (mut seen, mut open) = (BTreeSet::from([start]), vec![start]);
+        while let Some(next) = open.pop() {
+            open.extend(self.peers(next).into_iter().filter(|peer| seen.insert(*peer)));
+        }
+        seen.len()
+    }
+}
+
+#[test]
+fn a_crowd_that_starts_from_two_addresses_becomes_one_sparse_graph() {
+    let mut world = World::new(300);
+    world.run(10);
+
+    assert_eq!(world.reachable_from(0), 300);
+    for node in HOSTS..300 {
+        assert!((OUTBOUND..=OUTBOUND + MAX_INBOUND_GOSSIP + 1).contains(&world.peers(node).len()));
+    }
+}
+
+#[test]
+fn a_partition_mends_even_after_both_sides_have_found_new_peers() {
+    let mut world = World::new(60);
+    world.run(10);
+    // Swaps would mend it too, in time. Without them, only the memory of lost peers can.
+    world.rosters.iter_mut().for_each(|roster| roster.next_swap += Duration::from_secs(3600));
+    world.split(|node| u8::from(node >= 30));
+    world.run(120);
+    assert_eq!((world.reachable_from(0), world.reachable_from(59)), (30, 30));
+
+    world.split(|_| 0);
+    world.run(7);
+    assert_eq!(world.reachable_from(0), 60);
+}
+
+#[test]
+fn a_split_that_nobody_remembers_mends_in_time() {
+    let mut world = World::new(60);
+    world.run(10);
+    world.split(|node| u8::from(node >= 30));
+    world.run(120);
+    for roster in &mut world.rosters {
+        (0..60).for_each(|peer| roster.book.reached(&id(peer), false, world.now));
+    }
+
+    world.split(|_| 0);
+    world.run(120);
+    assert_eq!(world.reachable_from(0), 60);
+}
+
+#[test]
+fn a_signer_reaches_every_host_however_full_and_lets_go_when_it_retires() {
+    let mut world = World::new(100);
+    world.run(10);
+    let hosts_reached = |world: &World| world.peers(99).iter().filter(|peer| **peer < HOSTS).count();
+
+    world.rosters[99].in_federation = true;
+    world.run(7);
+    assert_eq!(hosts_reached(&world), HOSTS);
+
+    world.sever(99, 3);
+    world.run(1);
+    assert_eq!(hosts_reached(&world), HOSTS);
+
+    world.rosters[99].in_federation = false;
+    world.run(1);
+    assert!(hosts_reached(&world) < HOSTS);
+}
+
+#[test]
+fn strangers_who_claim_to_be_signers_do_not_push_out_a_real_one() {
+    let mut world = World::new(HOSTS);
+    let (host, now) = (&mut world.rosters[0], world.now);
+    host.signers.insert(id(100));
+    let mut closed = Vec::new();
+    for caller in 100..3000 {
+        host.connected(id(caller), Ipv4Addr::LOCALHOST.into(), false, now);
+        for step in host.heard(id(caller), Control::Hello { port: 1, purpose: Purpose::Federation }, now) {
+            if let Step::Close(peer) = step {
+                host.disconnected(&peer, now);
+                closed.push(peer);
+            }
+        }
+    }
+
+    assert_eq!(host.connections.len(), MAX_INBOUND_FEDERATION);
+    assert!(!closed.contains(&id(100)));
+}

@@ -1,0 +1,187 @@
+//! Starting a node from its settings, and stopping it.
+
+use std::future::Future;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io, thread};
+
+use chain::{Genesis, Hashrate, RigId};
+use replica::{OpenError, Replica};
+use store::StoreError;
+use tokio::net::TcpListener;
+use tokio::sync::{broadcast, oneshot};
+use tracing::{error, info};
+use vault::SecretKey;
+
+use crate::budget::Budget;
+use crate::clock::Clock;
+use crate::disk::{DataDir, DataDirError};
+use crate::driver::Driver;
+use crate::inbox::Inbox;
+use crate::keys::{self, KeyFileError};
+use crate::{Config, Handle, Identity, basalt, network};
+
+const MAX_REPORTS: usize = 256;
+const MAX_CALLS: u32 = 256;
+
+/// Why a node did not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The genesis file cannot be read, or describes no network.
+    #[error("genesis file {}: {reason}", path.display())]
+    Genesis {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A key file cannot be used.
+    #[error(transparent)]
+    Keys(#[from] KeyFileError),
+    /// The settings name a rig that this node cannot run.
+    #[error("rig {0} is not in the genesis file, or its owner's key is in none of `keys.rig_owners`")]
+    Rig(u32),
+    /// The data directory cannot be used.
+    #[error("data directory {}: {reason}", path.display())]
+    DataDir {
+        /// The directory.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: DataDirError,
+    },
+    /// A port cannot be had.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// Basalt's URL is of no use.
+    #[error(transparent)]
+    Basalt(#[from] basalt::Error),
+    /// The replica refused its settings.
+    #[error(transparent)]
+    Replica(OpenError),
+    /// The store failed. Nothing that depended on the failed write has left the node.
+    #[error("{0}; nothing was lost, so mend the disk and start the node again")]
+    Store(#[from] StoreError),
+    /// The operating system refused a thread or a socket.
+    #[error(transparent)]
+    System(io::Error),
+    /// A bug.
+    #[error("the {0} stopped unexpectedly; the log above says why")]
+    Crashed(&'static str),
+}
+
+/// Runs a node until `stop` completes or the node cannot go on. A current-thread runtime is enough.
+///
+/// A corrupt store is set aside, whenever it is found, and the node starts over as one with an empty disk.
+pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
+    let genesis = Arc::new(read_genesis(&config.genesis)?);
+    let in_data_dir = |reason| Error::DataDir { path: config.data_dir.clone(), reason };
+    let directory = DataDir::lock(&config.data_dir).map_err(in_data_dir)?;
+    tokio::pin!(stop);
+
+    let outcome = run_on(&directory, &config, &genesis, &mut stop).await;
+    let Err(Error::Store(corrupt @ StoreError::Corrupt(_))) = outcome else { return outcome };
+    let aside = directory.set_aside().map_err(|error| in_data_dir(error.into()))?;
+    error!(%corrupt, aside = %aside.display(), "set the store aside; rebuilding it from peers");
+    // Only once: a disk that spoils a fresh store too needs its operator.
+    run_on(&directory, &config, &genesis, &mut stop).await
+}
+
+async fn run_on(
+    directory: &DataDir,
+    config: &Config,
+    genesis: &Arc<Genesis>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    let identity = keys::read_one(&config.keys.identity)?;
+    let basalt = basalt::Client::new(&config.basalt.url)?;
+    let clock = Clock::new(config.faults.clock_offset_ms);
+    let replica = open_replica(directory, config, genesis, &identity, &clock)?;
+    let api = config.api.listen;
+    let _listener = TcpListener::bind(api).await.map_err(|error| Error::Listen(api, error))?;
+
+    let inbox = Inbox::default();
+    let cut_off = config.faults.cut_off.iter().copied().collect();
+    let (network, network_thread) = network::start(&identity, &config.p2p, cut_off, inbox.clone())
+        .map_err(|error| Error::Listen(config.p2p.listen, error))?;
+    let node = Handle {
+        genesis: genesis.clone(),
+        identity: Identity::of(&identity),
+        testing: config.testing,
+        calls: Budget::new(MAX_CALLS, MAX_CALLS),
+        inbox: inbox.clone(),
+        reports: broadcast::Sender::new(MAX_REPORTS),
+        network,
+        clock,
+    };
+    let driver = Driver::new(replica, node.clone(), basalt, tokio::runtime::Handle::current());
+    let (finish, mut finished) = oneshot::channel();
+    let drive = move || drop(finish.send(driver.run()));
+    thread::Builder::new().name("replica".into()).spawn(drive).map_err(Error::System)?;
+    info!(network = genesis.name, %api, testing = config.testing, "the node is running");
+
+    let crashed = || Error::Crashed("replica");
+    let outcome = tokio::select! {
+        ended = &mut finished => Err(ended.ok().and_then(Result::err).unwrap_or_else(crashed)),
+        () = stop => {
+            info!("stopping");
+            inbox.close();
+            finished.await.unwrap_or_else(|_| Err(crashed()))
+        }
+    };
+    inbox.close();
+    network_thread.stop();
+    outcome
+}
+
+fn open_replica(
+    directory: &DataDir,
+    config: &Config,
+    genesis: &Arc<Genesis>,
+    identity: &SecretKey,
+    clock: &Clock,
+) -> Result<Replica, Error> {
+    let settings = replica::Config {
+        genesis: genesis.clone(),
+        id: Identity::of(identity).into(),
+        keys: read_keys(&config.keys.signing)?,
+        rigs: rigs(config, genesis)?,
+        entropy: rand::random(),
+    };
+    let store = directory.open(genesis.hash()).map_err(|reason| match reason {
+        DataDirError::Store(error) => Error::Store(error),
+        reason => Error::DataDir { path: config.data_dir.clone(), reason },
+    })?;
+    let mut replica = Replica::open(settings, Arc::new(store), clock.now()).map_err(|error| match error {
+        OpenError::Store(error) => Error::Store(error),
+        error => Error::Replica(error),
+    })?;
+    if config.faults.compromised {
+        replica.compromise();
+    }
+    Ok(replica)
+}
+
+fn read_genesis(path: &Path) -> Result<Genesis, Error> {
+    let read = || -> Result<Genesis, Box<dyn std::error::Error>> {
+        let genesis: Genesis = serde_json::from_reader(io::BufReader::new(fs::File::open(path)?))?;
+        genesis.check()?;
+        Ok(genesis)
+    };
+    read().map_err(|error| Error::Genesis { path: path.into(), reason: error.to_string() })
+}
+
+fn read_keys(files: &[PathBuf]) -> Result<Vec<SecretKey>, KeyFileError> {
+    Ok(files.iter().map(|file| keys::read(file)).collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+fn rigs(config: &Config, genesis: &Genesis) -> Result<Vec<replica::Rig>, Error> {
+    let owners = read_keys(&config.keys.rig_owners)?;
+    let rigs = config.rigs.iter().map(|rig| {
+        let listed = genesis.rigs.get(rig.index as usize).ok_or(Error::Rig(rig.index))?;
+        let owner = owners.iter().find(|owner| owner.key() == listed.owner).ok_or(Error::Rig(rig.index))?;
+        let throttle = rig.hashrate.map_or(listed.ceiling, Hashrate);
+        Ok(replica::Rig { id: RigId(rig.index), owner: owner.clone(), target: rig.target, throttle })
+    });
+    rigs.collect()
+}
