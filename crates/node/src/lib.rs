@@ -11,6 +11,7 @@ pub mod config;
 pub mod disk;
 mod driver;
 mod handle;
+mod http;
 mod inbox;
 pub mod keys;
 pub mod network;

@@ -20,7 +20,7 @@ use crate::disk::{DataDir, DataDirError};
 use crate::driver::Driver;
 use crate::inbox::Inbox;
 use crate::keys::{self, KeyFileError};
-use crate::{Config, Handle, Identity, basalt, network};
+use crate::{Config, Handle, Identity, basalt, http, network};
 
 const MAX_REPORTS: usize = 256;
 const MAX_CALLS: u32 = 256;
@@ -98,7 +98,7 @@ async fn run_on(
     let clock = Clock::new(config.faults.clock_offset_ms);
     let replica = open_replica(directory, config, genesis, &identity, &clock)?;
     let api = config.api.listen;
-    let _listener = TcpListener::bind(api).await.map_err(|error| Error::Listen(api, error))?;
+    let listener = TcpListener::bind(api).await.map_err(|error| Error::Listen(api, error))?;
 
     let inbox = Inbox::default();
     let cut_off = config.faults.cut_off.iter().copied().collect();
@@ -123,6 +123,7 @@ async fn run_on(
     let crashed = || Error::Crashed("replica");
     let outcome = tokio::select! {
         ended = &mut finished => Err(ended.ok().and_then(Result::err).unwrap_or_else(crashed)),
+        () = http::serve(listener, node, config.api.clone()) => Err(Error::Crashed("API")),
         () = stop => {
             info!("stopping");
             inbox.close();

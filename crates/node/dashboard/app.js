@@ -1,0 +1,98 @@
+// Reads the public API once a second, and shows the page that the address names.
+
+import { h, pill, render } from "./dom.js";
+import { count, duration, plural, sentence } from "./format.js";
+import { overview } from "./overview.js";
+import { withdrawal } from "./withdrawal.js";
+
+const REFRESH_MS = 1000;
+const SAMPLES_KEPT = 360;
+const TIMEOUT_MS = 5000;
+const STANDINGS = {
+  ready: ["good", "Live"],
+  catching_up: ["warn", "Catching up"],
+  cut_off: ["bad", "Cut off"],
+  halted: ["bad", "Halted"],
+  unreachable: ["bad", "No answer"],
+};
+
+const [page, notices, standing, search] = ["page", "notices", "standing", "search"].map((id) => document.getElementById(id));
+let genesis;
+let samples = [];
+let shownAt;
+let round = 0;
+
+/** Fails with the API's own error, if it gave one. */
+async function get(path) {
+  const response = await fetch(`/v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const body = await response.json();
+  if (!response.ok) throw body;
+  return body;
+}
+
+async function history() {
+  const fresh = await get(`history?after_ms=${samples.at(-1)?.at_ms ?? 0}`);
+  const unseen = fresh.filter((sample) => !(sample.at_ms <= samples.at(-1)?.at_ms));
+  return (samples = [...samples, ...unseen].slice(-SAMPLES_KEPT));
+}
+
+async function load() {
+  let status;
+  try {
+    status = await get("status");
+    if (status.standing !== "ready") return { status };
+    genesis ??= await get("genesis");
+    const id = location.hash.match(/^#\/withdrawal\/(.+)$/)?.[1];
+    const context = { get, history, status, genesis };
+    return { status, content: await (id ? withdrawal(context, id) : overview(context)) };
+  } catch (error) {
+    const answered = status && error.what_to_do;
+    return { status: { ...status, standing: answered ? "catching_up" : "unreachable", reason: answered ? error.message : "this node does not answer" } };
+  }
+}
+
+function show({ status, content }) {
+  const [tone, word] = STANDINGS[status.standing];
+  render(standing, pill(`${tone}.dot`, word), status.tip && [
+    h("span.network", status.network),
+    h("span", "block ", h("b", count(status.tip.height))),
+    h("span", "sealed ", h("b", count(status.sealed.height))),
+    h("span", "Basalt ", h("b", status.basalt_height === null ? "?" : count(status.basalt_height))),
+    h("span.wide", plural(status.peers, "peer")),
+  ]);
+
+  const age = shownAt && ` What you see is ${duration((Date.now() - shownAt) / 1000)} old.`;
+  render(notices,
+    !content && h(`p.notice.${tone}`, h("b", `${word}. `), sentence(status.reason), age),
+    (status.alarms ?? []).map((alarm) => h(`p.notice.${alarm.stops_signing ? "bad" : "warn"}`, h("b", "Alarm. "), sentence(alarm.message))));
+
+  page.classList.toggle("stale", !content);
+  if (content) {
+    render(page, content);
+    shownAt = Date.now();
+  }
+}
+
+// A newer round, begun by a change of address, ends the one before it.
+async function refresh() {
+  const mine = ++round;
+  while (mine === round && !document.hidden) {
+    const view = await load();
+    if (mine === round) show(view);
+    await new Promise((resume) => setTimeout(resume, REFRESH_MS));
+  }
+}
+
+search.addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = `#/withdrawal/${encodeURIComponent(search.elements.id.value.replace(/[\s#,]/g, ""))}`;
+  search.reset();
+});
+addEventListener("hashchange", () => {
+  render(page);
+  shownAt = undefined;
+  scrollTo(0, 0);
+  refresh();
+});
+document.addEventListener("visibilitychange", refresh);
+refresh();

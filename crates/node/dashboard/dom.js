@@ -1,0 +1,59 @@
+// Builds elements and keeps the page in step with them. Text never passes through an HTML parser.
+
+const SVG = new Set(["svg", "path", "line"]);
+
+/** `h("a.link", {href}, ...children)`. The attributes may be left out; empty children are skipped. */
+export function h(selector, ...rest) {
+  const [tag, ...classes] = selector.split(".").filter(Boolean);
+  const element = SVG.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  element.classList.add(...classes);
+  const attributes = rest[0]?.constructor === Object ? rest.shift() : {};
+  for (const [name, value] of Object.entries(attributes)) set(element, name, value);
+  element.append(...rest.flat(Infinity).filter((child) => child || child === 0));
+  return element;
+}
+
+/** Changes only what differs, so that a selection, a tooltip or a click survives the next update. */
+export function render(parent, ...children) {
+  const wanted = children.flat().filter(Boolean);
+  wanted.forEach((fresh, index) => {
+    const old = parent.childNodes[index];
+    if (!old) parent.append(fresh);
+    else if (old.isEqualNode(fresh)) return;
+    else if (old.nodeName !== fresh.nodeName || old.nodeType === Node.TEXT_NODE) old.replaceWith(fresh);
+    else patch(old, fresh);
+  });
+  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+}
+
+function patch(old, fresh) {
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) if (old.getAttribute(name) !== value) set(old, name, value);
+  render(old, [...fresh.childNodes]);
+}
+
+// The content security policy forbids style attributes, but not the style object.
+function set(element, name, value) {
+  if (name === "style") element.style.cssText = value;
+  else element.setAttribute(name, value);
+}
+
+/** A titled panel. */
+export const card = (kind, title, aside, ...body) =>
+  h(`section.card.${kind}`, h("header", h("h2", title), aside && h("span.aside", aside)), body);
+
+/** A word in a coloured capsule. */
+export const pill = (tone, text) => h(`span.pill.${tone}`, text);
+
+/** A bar filled to `fraction`. */
+export const meter = (fraction) => h("div.meter", h("i", { style: `width:${100 * Math.min(1, fraction || 0)}%` }));
+
+/** Labelled figures, side by side. Each is `[label, value, tone]`. */
+export const figures = (...items) =>
+  h("dl.figures", items.map(([label, value, tone]) => h("div", h("dt", tone && h(`i.swatch.${tone}`), label), h("dd", value))));
+
+/** Each column is `[heading, classes, cell]`, where `cell` makes a row's content. */
+export const table = (columns, rows) =>
+  h("table",
+    h("thead", h("tr", columns.map(([heading, classes]) => h(`th.${classes}`, heading)))),
+    h("tbody", rows.map((row) => h("tr", columns.map(([, classes, cell]) => h(`td.${classes}`, cell(row)))))));

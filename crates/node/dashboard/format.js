@@ -1,0 +1,25 @@
+// Numbers as people read them, always with their unit.
+
+export const count = (number) => number.toLocaleString("en-US");
+
+export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+export function btc(sats, decimals = 8) {
+  const digits = { minimumFractionDigits: Math.min(2, decimals), maximumFractionDigits: decimals };
+  return `${(sats / 1e8).toLocaleString("en-US", digits)} BTC`;
+}
+
+export const percent = (part, whole) => `${whole ? +((100 * part) / whole).toFixed(part < whole / 10 ? 1 : 0) : 0}%`;
+
+export function duration(seconds) {
+  if (seconds < 90) return `${+seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  if (seconds < 5400) return `${Math.round(seconds / 60)} min`;
+  if (seconds < 172800) return `${+(seconds / 3600).toFixed(1)} h`;
+  return `${Math.round(seconds / 86400)} days`;
+}
+
+export const short = (text, ends = 6) => (text.length > 2 * ends + 3 ? `${text.slice(0, ends + 2)}…${text.slice(-ends)}` : text);
+
+export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
+
+export const STATES = { submitted: "Submitted", recorded: "Recorded", saved: "Saved", pending: "Pending on Basalt", paid: "Paid" };

@@ -1,0 +1,68 @@
+// One withdrawal's page: where it is, when it will arrive, in which transaction, and why it is late.
+
+import { card, h, meter } from "./dom.js";
+import { STATES, btc, count, duration, plural, sentence } from "./format.js";
+
+const SAVED_DEPTH = 12;
+
+export async function withdrawal({ get, genesis }, id) {
+  const back = h("a.back", { href: "#/" }, "← Overview");
+  try {
+    const request = await get(/^\d{1,15}$/.test(id) ? `withdrawals/${id}` : `requests/${encodeURIComponent(id)}`);
+    return [back, progress(request), details(request, genesis)];
+  } catch (error) {
+    if (error.retryable !== false) throw error;
+    const advice = error.code === "not_found" ? error.what_to_do : "An id is 64 hex digits; a number is a place in the queue.";
+    return [back, card("hero.full", "Withdrawal", null, h("p.answer", "Not found"), h("p.detail", advice))];
+  }
+}
+
+function progress(request) {
+  const { state, withdrawal } = request;
+  const isWithdrawal = withdrawal || state === "submitted";
+  const steps = Object.keys(STATES).slice(0, isWithdrawal ? 5 : 3);
+  const reached = steps.indexOf(state);
+  const done = reached === steps.length - 1;
+  const tone = done ? "good" : withdrawal?.delay ? "warn" : "moving";
+  return card("hero.full", withdrawal ? `Withdrawal #${count(withdrawal.seq)} · ${btc(withdrawal.amount)}` : "Request", null,
+    h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), STATES[state]),
+    h("p.detail", outlook(request)),
+    h("ol.steps", steps.map((step, index) =>
+      h(`li.${index <= reached ? "reached" : ""}`, meter(filled(request, step, index <= reached)), h("b", STATES[step]), h("span.muted", note(request, step, index <= reached))))));
+}
+
+const filled = ({ depth }, step, reached) => (reached ? 1 : step === "saved" ? Math.min(depth / SAVED_DEPTH, 0.95) : 0);
+
+function outlook({ state, withdrawal }) {
+  if (state === "submitted") return "It waits for the next Larkspur block.";
+  if (!withdrawal) return "This request is not a withdrawal, so nothing is paid on Basalt.";
+  if (state === "paid") return `The recipient got exactly ${btc(withdrawal.amount)}.`;
+  if (withdrawal.delay) return `It is late. ${sentence(withdrawal.delay.message)} It keeps its place in the queue.`;
+  return `Expected in about ${duration(withdrawal.expected_seconds)}, with ${plural(withdrawal.ahead, "withdrawal")} ahead of it.`;
+}
+
+function note({ height, depth, withdrawal }, step, reached) {
+  const payment = withdrawal?.payment;
+  return {
+    submitted: "signed and checked",
+    recorded: reached ? `in block ${count(height)}` : "in a Larkspur block",
+    saved: reached ? "sealed; it cannot be undone" : depth < SAVED_DEPTH ? `depth ${depth} of ${SAVED_DEPTH}` : "waiting for the seal",
+    pending: reached ? "signed by both layers" : "both layers sign",
+    paid: reached && payment ? plural(payment.confirmations, "confirmation") : "mined on Basalt",
+  }[step];
+}
+
+function details({ id, state, withdrawal }, { params }) {
+  const payment = withdrawal?.payment;
+  const rows = [
+    ["Request id", h("code", id)],
+    withdrawal && ["Recipient", h("code", withdrawal.address ?? withdrawal.script)],
+    withdrawal && ["Amount", `${btc(withdrawal.amount)} (${count(withdrawal.amount)} sat)`],
+    withdrawal && ["Fee", `${count(params.withdrawal_fee)} sat, paid by the account`],
+    withdrawal && ["Account", h("code", withdrawal.account)],
+    payment && ["Basalt transaction", [h("code", payment.txid), state === "pending" && h("div.muted", "A longer payout may replace it before it is mined.")]],
+    payment && ["Output", String(payment.vout)],
+    state === "paid" && payment && ["Basalt block", count(payment.basalt_height)],
+  ];
+  return card("full", "Details", null, h("dl.details", rows.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)])));
+}

@@ -1,0 +1,86 @@
+//! Every failure leaves in the one format, whoever noticed it.
+
+use api::{Error, ErrorCode};
+use axum::Json;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use chain::Refusal;
+
+use crate::Stopped;
+
+/// The router's own complaints can quote what the client sent.
+const MAX_COMPLAINT_BYTES: usize = 2048;
+
+pub(super) type Result<T> = std::result::Result<T, Failure>;
+
+#[derive(Debug)]
+pub(super) struct Failure(pub(super) Error);
+
+impl Failure {
+    pub(super) fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self(Error::new(code, message))
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl From<Stopped> for Failure {
+    fn from(stopped: Stopped) -> Self {
+        Self::new(ErrorCode::NotReady, stopped)
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::BadSignature => ErrorCode::BadSignature,
+            Refusal::NonStandardRecipient => ErrorCode::NonStandardRecipient,
+            Refusal::Dust { .. } => ErrorCode::Dust,
+            Refusal::RecipientIsVault(_) => ErrorCode::RecipientIsVault,
+            Refusal::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
+            Refusal::NonceUsed { .. } | Refusal::NoncePending { .. } => ErrorCode::NonceUsed,
+            Refusal::NonceAhead { .. } => ErrorCode::NonceTooFar,
+            Refusal::PoolFull => ErrorCode::Busy,
+            Refusal::NothingToTransfer
+            | Refusal::AlreadyAdvertised
+            | Refusal::DeviceKey
+            | Refusal::NothingToReplace(_)
+            | Refusal::Overflow => ErrorCode::InvalidRequest,
+        };
+        Self::new(code, refusal)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status =
+            StatusCode::from_u16(self.0.code.http_status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let retry = self.0.retryable.then_some([(RETRY_AFTER, HeaderValue::from_static("1"))]);
+        (status, retry, Json(self.0)).into_response()
+    }
+}
+
+/// Rewrites what the router and its extractors refuse in plain text.
+pub(super) async fn in_one_format(response: Response) -> Response {
+    let is_ours = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    let status = response.status();
+    if is_ours || !(status.is_client_error() || status.is_server_error()) {
+        return response;
+    }
+    let complaint = axum::body::to_bytes(response.into_body(), MAX_COMPLAINT_BYTES).await.unwrap_or_default();
+    let (code, message) = match (status, String::from_utf8_lossy(&complaint).as_ref()) {
+        (StatusCode::NOT_FOUND, _) => (ErrorCode::NoSuchRoute, "there is nothing at this path".into()),
+        (StatusCode::METHOD_NOT_ALLOWED, _) => {
+            (ErrorCode::NoSuchRoute, "this path takes another method".into())
+        }
+        (StatusCode::PAYLOAD_TOO_LARGE, _) => (ErrorCode::TooLarge, "the body is too large".into()),
+        (_, "") => (ErrorCode::Malformed, "the call cannot be read".into()),
+        (_, complaint) => (ErrorCode::Malformed, complaint.to_owned()),
+    };
+    Failure::new(code, message).into_response()
+}

@@ -1,0 +1,110 @@
+//! The HTTP API and the dashboard. `view` reads the replica, `routes` speaks HTTP, and the rest guards the door.
+
+mod failure;
+mod limits;
+mod monitor;
+mod routes;
+mod view;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{ErrorCode, Standing, Status};
+use axum::extract::{ConnectInfo, DefaultBodyLimit};
+use axum::{Extension, Router, middleware};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use replica::Replica;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use self::failure::Result;
+use self::limits::{Doors, Rates};
+use self::monitor::Monitor;
+use self::view::View;
+use crate::{Handle, config};
+
+/// How long a connection may sit without sending a whole request head.
+const IDLE: Duration = Duration::from_secs(120);
+
+/// Even an event stream is hung up on in the end, so that a reader which has stopped reading frees its place.
+const LIFETIME: Duration = Duration::from_secs(3600);
+
+/// After a failed `accept`, which usually means that the process is out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// What every route works with.
+#[derive(Clone)]
+struct App {
+    node: Handle,
+    monitor: Arc<Monitor>,
+}
+
+/// Serves until it is dropped.
+pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::Api) {
+    let testing = node.controls().is_some();
+    let rates = Arc::new(Rates::new((!testing).then_some(config.calls_per_second)));
+    let app = App { monitor: Arc::new(Monitor::new(node.genesis())), node };
+    let router = routes::all(testing)
+        .layer(DefaultBodyLimit::max(limits::MAX_BODY_BYTES))
+        .layer(middleware::from_fn_with_state(rates.clone(), limits::admit))
+        .layer(middleware::map_response(failure::in_one_format))
+        .with_state(app.clone());
+    tokio::join!(accept(listener, router, Doors::new(testing)), app.monitor.watch(&app), rates.forget_idle());
+}
+
+async fn accept(listener: TcpListener, router: Router, doors: Doors) {
+    let mut connections = JoinSet::new();
+    loop {
+        let Ok((socket, client)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        while connections.try_join_next().is_some() {}
+        if let Some(place) = doors.enter(client.ip()) {
+            let conversation = converse(socket, client, router.clone());
+            connections.spawn(async move { drop((conversation.await, place)) });
+        }
+    }
+}
+
+async fn converse(socket: TcpStream, client: SocketAddr, router: Router) {
+    _ = socket.set_nodelay(true);
+    let service = tower_layer::Layer::layer(&Extension(ConnectInfo(client)), router);
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(limits::MAX_HEAD_BYTES);
+    let connection = http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(service));
+    // A client that hangs up or talks nonsense is its own problem.
+    _ = tokio::time::timeout(LIFETIME, connection).await;
+}
+
+impl App {
+    /// Reads the replica whatever its standing. Only an answer that states the standing may come from here.
+    async fn peek<T: Send + 'static>(&self, read: impl FnOnce(&View) -> T + Send + 'static) -> Result<T> {
+        Ok(self.node.call(|replica, now| read(&View::new(replica, now))).await?)
+    }
+
+    /// Reads the replica, unless that would be answering from the past.
+    async fn read<T: Send + 'static>(&self, read: impl FnOnce(&View) -> T + Send + 'static) -> Result<T> {
+        self.act(|replica, now| read(&View::new(replica, now))).await
+    }
+
+    /// The standing is judged in the same step as `act` runs, so a node that was just paused cannot slip through.
+    async fn act<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut Replica, chain::Now) -> T + Send + 'static,
+    ) -> Result<T> {
+        let guarded = |replica: &mut Replica, now| match View::new(replica, now).standing() {
+            (Standing::Ready, _) => Ok(act(replica, now)),
+            (_, reason) => Err(api::Error::new(ErrorCode::NotReady, reason.unwrap_or_default())),
+        };
+        Ok(self.node.call(guarded).await??)
+    }
+
+    async fn status(&self) -> Result<Status> {
+        let identity = self.node.identity();
+        self.peek(move |view| view.status(identity)).await
+    }
+}

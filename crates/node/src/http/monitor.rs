@@ -1,0 +1,78 @@
+//! Reads the replica on everyone's behalf, so that a thousand event streams cost it no more than one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use api::{Sample, Status};
+use chain::{Genesis, Millis};
+use tokio::sync::watch;
+
+use super::App;
+
+/// How often to look while an event stream is open.
+const PULSE: Duration = Duration::from_millis(100);
+
+const SAMPLES_KEPT: usize = 360;
+const SAMPLES_PER_BASALT_BLOCK: u64 = 20;
+const SHORTEST_SAMPLE_GAP: Millis = Millis(1_000);
+
+pub(super) struct Monitor {
+    status: watch::Sender<Option<Status>>,
+    samples: watch::Sender<VecDeque<Sample>>,
+    sample_gap: Duration,
+}
+
+impl Monitor {
+    pub(super) fn new(genesis: &Genesis) -> Self {
+        let gap = genesis.real_time(genesis.params.basalt_block_seconds / SAMPLES_PER_BASALT_BLOCK);
+        Self {
+            status: Default::default(),
+            samples: Default::default(),
+            sample_gap: gap.max(SHORTEST_SAMPLE_GAP).into(),
+        }
+    }
+
+    /// Wakes at each change of the status from now on.
+    pub(super) fn subscribe(&self) -> watch::Receiver<Option<Status>> {
+        self.status.subscribe()
+    }
+
+    /// The recent past, oldest first. There is no sample from a time when the node was not ready.
+    pub(super) fn samples_after(&self, after: Millis) -> Vec<Sample> {
+        self.samples.borrow().iter().filter(|sample| sample.at_ms > after).copied().collect()
+    }
+
+    pub(super) async fn watch(&self, app: &App) {
+        tokio::join!(self.watch_status(app), self.take_samples(app));
+    }
+
+    async fn watch_status(&self, app: &App) {
+        loop {
+            tokio::time::sleep(PULSE).await;
+            if self.status.receiver_count() == 0 {
+                self.status.send_replace(None);
+            } else if let Ok(fresh) = app.status().await {
+                self.status.send_if_modified(|status| {
+                    let old = status.take().map(|old| Status { now_ms: fresh.now_ms, ..old });
+                    old.as_ref() != Some(status.insert(fresh))
+                });
+            }
+        }
+    }
+
+    async fn take_samples(&self, app: &App) {
+        loop {
+            let Ok(sample) = app.read(|view| view.sample()).await else {
+                tokio::time::sleep(SHORTEST_SAMPLE_GAP.into()).await;
+                continue;
+            };
+            self.samples.send_modify(|samples| {
+                if samples.len() == SAMPLES_KEPT {
+                    samples.pop_front();
+                }
+                samples.push_back(sample);
+            });
+            tokio::time::sleep(self.sample_gap).await;
+        }
+    }
+}

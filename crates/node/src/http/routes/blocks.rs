@@ -1,0 +1,62 @@
+//! Larkspur's blocks and seals.
+
+use api::{BlockRef, BlockSummary, Encoded, ErrorCode, Page, PageQuery};
+use axum::extract::{Query, State};
+use axum::{Extension, Json};
+use chain::Block;
+
+use crate::http::App;
+use crate::http::failure::{Failure, Result};
+use crate::http::limits::Allowance;
+use crate::http::view::summarize;
+
+/// The best chain's headers and request ids, by height from 1.
+#[utoipa::path(get, path = "/blocks", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<BlockSummary>)))]
+pub(super) async fn blocks(
+    State(app): State<App>,
+    Extension(allowance): Extension<Allowance>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<BlockSummary>>> {
+    allowance.spend_on(page.length())?;
+    let (blocks, sealed) = app.read(move |view| (view.blocks(page), view.sealed())).await?;
+    Ok(Json(blocks.map(|block| summarize(&block, app.node.genesis(), sealed))))
+}
+
+/// The best chain's whole blocks, by height from 1.
+#[utoipa::path(get, path = "/blocks/raw", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<Encoded>)))]
+pub(super) async fn raw_blocks(
+    State(app): State<App>,
+    Extension(allowance): Extension<Allowance>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<Encoded>>> {
+    allowance.spend_on(page.length())?;
+    Ok(Json(app.read(move |view| view.blocks(page)).await?.map(|block| Encoded::of(&block))))
+}
+
+/// The seals that changed the office, then the newest.
+#[utoipa::path(get, path = "/seals/raw", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<Encoded>)))]
+pub(super) async fn raw_seals(
+    State(app): State<App>,
+    Extension(allowance): Extension<Allowance>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<Encoded>>> {
+    allowance.spend_on(page.length())?;
+    Ok(Json(app.read(move |view| view.seals(page)).await?.map(|seal| Encoded::of(&seal))))
+}
+
+/// Hand the node a block, as a peer would.
+///
+/// Success means that the block is not invalid, not that it is on the best chain.
+#[utoipa::path(post, path = "/blocks", tag = "blocks", responses((status = OK, body = BlockRef)))]
+pub(super) async fn submit_block(
+    State(app): State<App>,
+    Extension(allowance): Extension<Allowance>,
+    Json(block): Json<Encoded>,
+) -> Result<Json<BlockRef>> {
+    let block: Block = block.decode().map_err(|why| Failure::new(ErrorCode::Malformed, why))?;
+    allowance.spend_on(block.body.requests.len().min(api::MAX_PAGE))?;
+    let id = block.id();
+    let outcome = app.node.call(|replica, now| replica.submit_block(block, now)).await?;
+    outcome.map_err(|why| Failure::new(ErrorCode::InvalidBlock, why))?;
+    Ok(Json(id.into()))
+}

@@ -1,0 +1,164 @@
+//! Prometheus metrics, read afresh at each scrape. `deploy/alerts.yml` says which deserve an alert.
+
+use std::sync::atomic::AtomicU64;
+
+use api::{ErrorCode, Layer, Sample, Signers, Standing, Status, VaultSummary};
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::Traffic;
+use crate::http::App;
+use crate::http::failure::{Failure, Result};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A node that is not ready reports only on itself, so that no alert is raised or cleared from the past.
+pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse> {
+    let mut sheet = Sheet(Registry::with_prefix("larkspur"));
+    let status = app.status().await?;
+    sheet.node(&status);
+    sheet.traffic(app.node.traffic());
+    if let Ok((sample, signers, vault)) = app.read(|view| (view.sample(), view.signers(), view.vault())).await
+    {
+        sheet.queue(&status, &sample);
+        sheet.signers(&signers);
+        vault.inspect(|vault| sheet.vault(vault, &status));
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &sheet.0)
+        .map_err(|why| Failure::new(ErrorCode::Other, why))?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
+}
+
+struct Sheet(Registry);
+
+impl Sheet {
+    fn node(&mut self, status: &Status) {
+        self.gauge(
+            "ready",
+            "1 if the node is up to date with both chains",
+            u8::from(status.standing == Standing::Ready),
+        );
+        self.gauge("peers", "Connected peers", status.peers as f64);
+        self.gauge("tip_height", "The height of the best chain", status.tip.height.0 as f64);
+        self.gauge("sealed_height", "The height of the sealed block", status.sealed.height.0 as f64);
+        self.gauge("seal_number", "The number of the newest seal", status.seal_number.0 as f64);
+        self.gauge("epoch", "The epoch in office", status.office.0);
+        self.gauge(
+            "basalt_height",
+            "The height of Basalt's best chain",
+            status.basalt_height.unwrap_or_default().0,
+        );
+        self.gauges(
+            "alarm",
+            "1 for each alarm that is raised",
+            "name",
+            status.alarms.iter().map(|alarm| (&alarm.name, 1.0)),
+        );
+    }
+
+    fn traffic(&mut self, traffic: Traffic) {
+        for (name, help, value) in [
+            ("p2p_sent_bytes", "Bytes sent to peers", traffic.bytes_sent),
+            ("p2p_received_bytes", "Bytes received from peers", traffic.bytes_received),
+            ("p2p_dropped_messages", "Messages dropped because a queue was full", traffic.messages_dropped),
+            ("p2p_bans", "Peers dropped for an offence", traffic.peers_banned),
+        ] {
+            self.0.register(name, help, ConstCounter::new(value));
+        }
+    }
+
+    fn queue(&mut self, status: &Status, sample: &Sample) {
+        let counts = sample.withdrawals;
+        let states = [
+            ("recorded", counts.recorded),
+            ("saved", counts.saved),
+            ("accepted", counts.accepted),
+            ("paid", counts.paid),
+        ];
+        self.gauges(
+            "withdrawals",
+            "Withdrawals that have reached a state",
+            "state",
+            states.map(|(state, count)| (state, count as f64)),
+        );
+        self.gauge(
+            "queue_age_seconds",
+            "The oldest unpaid withdrawal's wait since depth 12",
+            sample.oldest_wait_seconds,
+        );
+        self.gauge(
+            "queue_age_basalt_blocks",
+            "The Basalt blocks that it has missed",
+            sample.oldest_wait_blocks,
+        );
+        self.gauge(
+            "payments_delayed",
+            "1 while something holds payments up",
+            u8::from(status.delay.is_some()),
+        );
+    }
+
+    /// Only the federation's hosts hear every signer. Anyone else would raise false alarms.
+    fn signers(&mut self, signers: &Signers) {
+        if !signers.hears_all {
+            return;
+        }
+        let needed = |layer: &Layer| if signers.emergency { layer.needed_in_emergency } else { layer.needed };
+        let each = |weight: &dyn Fn(&Layer) -> vault::Weight| {
+            [("devices", &signers.devices), ("members", &signers.members)]
+                .map(|(name, layer)| (name, weight(layer).0.into()))
+        };
+        self.gauges(
+            "weight_live",
+            "A layer's weight that was heard from lately",
+            "layer",
+            each(&|layer| layer.live),
+        );
+        self.gauges("weight_needed", "The least weight that can sign", "layer", each(&needed));
+        self.gauges("weight_in_office", "All of a layer's weight", "layer", each(&|layer| layer.total));
+    }
+
+    fn vault(&mut self, vault: &VaultSummary, status: &Status) {
+        self.gauge("vault_sats", "What the vault holds", vault.holdings.0 as f64);
+        self.gauge("owed_sats", "What Larkspur owes", vault.owed.0 as f64);
+        self.gauge("reserve_sats", "What is left for Basalt's fees", vault.reserve.0 as f64);
+        let now = f64::from(status.basalt_height.unwrap_or_default().0);
+        let each = |value: fn(&api::VaultAddress, f64) -> f64| {
+            vault.addresses.iter().map(move |it| (it.epoch.0, value(it, now)))
+        };
+        self.gauges("address_sats", "What an address holds", "epoch", each(|it, _| it.value.0 as f64));
+        self.gauges("address_coins", "Its coins", "epoch", each(|it, _| it.coins as f64));
+        self.gauges(
+            "address_deadline_blocks",
+            "Basalt blocks until its deadline",
+            "epoch",
+            each(|it, now| f64::from(it.deadline.0) - now),
+        );
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) {
+        let gauge = Gauge::<f64, AtomicU64>::default();
+        gauge.set(value.into());
+        self.0.register(name, help, gauge);
+    }
+
+    fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (impl ToString, f64)>,
+    ) {
+        let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+        for (which, value) in values {
+            family.get_or_create(&[(label, which.to_string())]).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+}

@@ -1,0 +1,77 @@
+//! The routes. Each is declared once, and the OpenAPI document is made from those declarations.
+
+mod blocks;
+mod dashboard;
+mod events;
+mod faults;
+mod metrics;
+mod money;
+mod requests;
+mod signers;
+mod status;
+
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use utoipa::OpenApi;
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::App;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Larkspur",
+        description = "Amounts are whole satoshis. Every call may be repeated safely. A node that is not up to date answers 503."
+    ),
+    components(schemas(api::Error))
+)]
+struct Document;
+
+pub(super) fn all(testing: bool) -> Router<App> {
+    let v1 = OpenApiRouter::new()
+        .routes(routes!(status::status))
+        .routes(routes!(status::history))
+        .routes(routes!(status::genesis))
+        .routes(routes!(requests::submit))
+        .routes(routes!(requests::submit_batch))
+        .routes(routes!(requests::request))
+        .routes(routes!(requests::lookup))
+        .routes(routes!(requests::withdrawal))
+        .routes(routes!(requests::withdrawals))
+        .routes(routes!(events::events))
+        .routes(routes!(money::account))
+        .routes(routes!(money::deposit_address))
+        .routes(routes!(money::quote))
+        .routes(routes!(money::vault))
+        .routes(routes!(money::coins))
+        .routes(routes!(signers::signers))
+        .routes(routes!(signers::committees))
+        .routes(routes!(signers::election))
+        .routes(routes!(blocks::blocks, blocks::submit_block))
+        .routes(routes!(blocks::raw_blocks))
+        .routes(routes!(blocks::raw_seals));
+    let (router, mut document) =
+        OpenApiRouter::with_openapi(Document::openapi()).nest("/v1", v1).split_for_parts();
+    describe_failures(&mut document);
+
+    let router = router
+        .route("/v1/openapi.json", get(async move || Json(document.clone())))
+        .route("/healthz", get(status::health))
+        .route("/readyz", get(status::readiness))
+        .route("/metrics", get(metrics::metrics))
+        .merge(dashboard::files());
+    if testing { router.route("/test/fault", post(faults::inject)) } else { router }
+}
+
+/// Any call can fail, and all fail alike.
+fn describe_failures(document: &mut openapi::OpenApi) {
+    let body = Content::new(Some(Ref::from_schema_name("Error")));
+    let failure = ResponseBuilder::new().description("Any failure").content("application/json", body).build();
+    for operation in
+        document.paths.paths.values_mut().flat_map(|path| [&mut path.get, &mut path.post]).flatten()
+    {
+        operation.responses.responses.insert("default".into(), failure.clone().into());
+    }
+}

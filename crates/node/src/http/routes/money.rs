@@ -1,0 +1,65 @@
+//! Balances, prices and the vault's books.
+
+use api::{Account, Coin, DepositAddress, ErrorCode, Page, PageQuery, Quote, QuoteQuery, VaultSummary};
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use vault::{Epoch, Key};
+
+use crate::http::App;
+use crate::http::failure::{Failure, Result};
+use crate::http::limits::Allowance;
+
+/// An account's balance and nonce.
+#[utoipa::path(get, path = "/accounts/{key}", tag = "accounts", params(("key" = String, Path)), responses((status = OK, body = Account)))]
+pub(super) async fn account(State(app): State<App>, Path(key): Path<Key>) -> Result<Json<Account>> {
+    app.read(move |view| view.account(key)).await.map(Json)
+}
+
+/// How to deposit to an account.
+#[utoipa::path(get, path = "/accounts/{key}/deposit-address", tag = "accounts", params(("key" = String, Path)), responses((status = OK, body = DepositAddress)))]
+pub(super) async fn deposit_address(
+    State(app): State<App>,
+    Path(key): Path<Key>,
+) -> Result<Json<DepositAddress>> {
+    if !key.is_valid() {
+        return Err(Failure::new(
+            ErrorCode::Malformed,
+            "nobody can hold that key, so a deposit to it would be lost",
+        ));
+    }
+    app.read(move |view| view.deposit_address(key)).await?.map(Json).ok_or_else(books_not_open)
+}
+
+/// The exact fee and the expected wait of a withdrawal.
+#[utoipa::path(get, path = "/quote", tag = "accounts", params(QuoteQuery), responses((status = OK, body = Quote)))]
+pub(super) async fn quote(State(app): State<App>, Query(query): Query<QuoteQuery>) -> Result<Json<Quote>> {
+    let script = query.address.as_deref().map(api::script_of).transpose()?;
+    Ok(Json(app.read(move |view| view.quote(query.amount, script)).await??))
+}
+
+/// What the vault holds, against what is owed.
+#[utoipa::path(get, path = "/vault", tag = "vault", responses((status = OK, body = VaultSummary)))]
+pub(super) async fn vault(State(app): State<App>) -> Result<Json<VaultSummary>> {
+    app.read(|view| view.vault()).await?.map(Json).ok_or_else(books_not_open)
+}
+
+/// The coins at one epoch's address, largest first.
+///
+/// The baton is not among them. The list shifts as coins are spent, so pages of a busy address can overlap.
+#[utoipa::path(get, path = "/vault/{epoch}/coins", tag = "vault", params(("epoch" = u32, Path), PageQuery), responses((status = OK, body = Page<Coin>)))]
+pub(super) async fn coins(
+    State(app): State<App>,
+    Extension(allowance): Extension<Allowance>,
+    Path(epoch): Path<Epoch>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<Coin>>> {
+    allowance.spend_on(page.length())?;
+    let coins = app.read(move |view| view.coins(epoch, page)).await?;
+    coins
+        .map(Json)
+        .ok_or_else(|| Failure::new(ErrorCode::NotFound, format!("{epoch} has not been in office")))
+}
+
+fn books_not_open() -> Failure {
+    Failure::new(ErrorCode::NotReady, "this node has not yet seen the seal that Basalt's baton relies on")
+}

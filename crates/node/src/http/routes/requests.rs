@@ -1,0 +1,97 @@
+//! Submitting requests, and finding them again.
+
+use api::schema::SignedRequest;
+use api::{ErrorCode, Lookup, Outcome, Page, PageQuery, RequestStatus, Submitted};
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use chain::{Request, RequestId, Seq};
+use replica::Replica;
+
+use crate::http::App;
+use crate::http::failure::{Failure, Result};
+use crate::http::limits::Allowance;
+
+/// Signing waits while the replica checks signatures, so a batch is handed over in pieces.
+const AT_ONCE: usize = 64;
+
+/// Submit a signed request.
+///
+/// Sending the same request again, to any node and at any time, changes nothing and gives the same id.
+#[utoipa::path(post, path = "/requests", tag = "requests", request_body = SignedRequest, responses((status = OK, body = Submitted)))]
+pub(super) async fn submit(State(app): State<App>, Json(request): Json<Request>) -> Result<Json<Submitted>> {
+    app.act(|replica, _| take(replica, request)).await?.map(Json)
+}
+
+/// Submit up to 1,000 signed requests, in order.
+///
+/// If the whole call fails, some may have been taken. Send them all again.
+#[utoipa::path(post, path = "/requests/batch", tag = "requests", request_body = Vec<SignedRequest>, responses((status = OK, body = Vec<Outcome>)))]
+pub(super) async fn submit_batch(
+    State(app): State<App>,
+    Extension(allowance): Extension<Allowance>,
+    Json(requests): Json<Vec<Request>>,
+) -> Result<Json<Vec<Outcome>>> {
+    allowance.spend_on(requests.len())?;
+    let mut outcomes = Vec::new();
+    for piece in requests.chunks(AT_ONCE).map(<[Request]>::to_vec) {
+        let taken = app.act(|replica, _| Vec::from_iter(piece.into_iter().map(|it| take(replica, it))));
+        let outcome = |taken: Result<_>| taken.map_or_else(|no| Outcome::Refused(no.0), Outcome::Submitted);
+        outcomes.extend(taken.await?.into_iter().map(outcome));
+    }
+    Ok(Json(outcomes))
+}
+
+fn take(replica: &mut Replica, request: Request) -> Result<Submitted> {
+    let id = request.id();
+    replica.submit(request)?;
+    Ok(Submitted { id })
+}
+
+/// Where a request is.
+#[utoipa::path(get, path = "/requests/{id}", tag = "requests", params(("id" = String, Path)), responses((status = OK, body = RequestStatus)))]
+pub(super) async fn request(
+    State(app): State<App>,
+    Path(id): Path<RequestId>,
+) -> Result<Json<RequestStatus>> {
+    let status = app.read(move |view| view.queue().request(id)).await?;
+    status.map(Json).ok_or_else(|| Failure::new(ErrorCode::NotFound, "this node knows no such request"))
+}
+
+/// Where up to 1,000 requests are.
+///
+/// The answers come in the order asked, with null for a request that this node does not know.
+#[utoipa::path(post, path = "/requests/lookup", tag = "requests", responses((status = OK, body = Vec<Option<RequestStatus>>)))]
+pub(super) async fn lookup(
+    State(app): State<App>,
+    Extension(allowance): Extension<Allowance>,
+    Json(Lookup { ids }): Json<Lookup>,
+) -> Result<Json<Vec<Option<RequestStatus>>>> {
+    allowance.spend_on(ids.len())?;
+    let statuses = app.read(|view| {
+        let queue = view.queue();
+        ids.into_iter().map(|id| queue.request(id)).collect()
+    });
+    statuses.await.map(Json)
+}
+
+/// The withdrawal at one place in the queue.
+#[utoipa::path(get, path = "/withdrawals/{seq}", tag = "requests", params(("seq" = u64, Path)), responses((status = OK, body = RequestStatus)))]
+pub(super) async fn withdrawal(State(app): State<App>, Path(seq): Path<Seq>) -> Result<Json<RequestStatus>> {
+    let status = app.read(move |view| view.queue().withdrawals(seq, 1).pop()).await?;
+    status.map(Json).ok_or_else(|| Failure::new(ErrorCode::NotFound, "the queue is not that long"))
+}
+
+/// The queue, by `seq`.
+#[utoipa::path(get, path = "/withdrawals", tag = "requests", params(PageQuery), responses((status = OK, body = Page<RequestStatus>)))]
+pub(super) async fn withdrawals(
+    State(app): State<App>,
+    Extension(allowance): Extension<Allowance>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<RequestStatus>>> {
+    allowance.spend_on(page.length())?;
+    let page = app.read(move |view| {
+        let queue = view.queue();
+        Page::new(queue.withdrawals(Seq(page.start()), page.length()), page.start(), queue.counts.recorded)
+    });
+    page.await.map(Json)
+}

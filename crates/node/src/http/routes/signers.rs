@@ -1,0 +1,32 @@
+//! Who signs, who did, and who may next.
+
+use api::{Committee, Election, Page, PageQuery, Signers};
+use axum::extract::{Query, State};
+use axum::{Extension, Json};
+
+use crate::http::App;
+use crate::http::failure::Result;
+use crate::http::limits::Allowance;
+
+/// Each layer's live weight, against its threshold.
+#[utoipa::path(get, path = "/signers", tag = "signers", responses((status = OK, body = Signers)))]
+pub(super) async fn signers(State(app): State<App>) -> Result<Json<Signers>> {
+    app.read(|view| view.signers()).await.map(Json)
+}
+
+/// The committees that took office, oldest first.
+#[utoipa::path(get, path = "/committees", tag = "signers", params(PageQuery), responses((status = OK, body = Page<Committee>)))]
+pub(super) async fn committees(
+    State(app): State<App>,
+    Extension(allowance): Extension<Allowance>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<Committee>>> {
+    allowance.spend_on(page.length())?;
+    app.read(move |view| view.committees(page)).await.map(Json)
+}
+
+/// The running tally of the election under way. It is not final.
+#[utoipa::path(get, path = "/election", tag = "signers", responses((status = OK, body = Election)))]
+pub(super) async fn election(State(app): State<App>) -> Result<Json<Election>> {
+    app.read(|view| view.election()).await.map(Json)
+}

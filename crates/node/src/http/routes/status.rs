@@ -1,0 +1,57 @@
+//! The routes that answer in any standing, because they say what it is or do not depend on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::{HistoryQuery, Sample, Status, StatusQuery};
+use axum::Json;
+use axum::extract::{Query, State};
+use chain::Genesis;
+use replica::Report;
+use tokio::time::{Instant, timeout_at};
+
+use crate::http::App;
+use crate::http::failure::Result;
+
+const DEFAULT_WAIT_MS: u64 = 10_000;
+const MAX_WAIT_MS: u64 = 30_000;
+
+/// Where this node stands.
+///
+/// It answers even when it is not ready, and can wait for a new tip.
+#[utoipa::path(get, path = "/status", tag = "node", params(StatusQuery), responses((status = OK, body = Status)))]
+pub(super) async fn status(State(app): State<App>, Query(query): Query<StatusQuery>) -> Result<Json<Status>> {
+    let deadline =
+        Instant::now() + Duration::from_millis(query.wait.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS));
+    let mut reports = app.node.subscribe();
+    loop {
+        let status = app.status().await?;
+        if query.after_tip != Some(status.tip.hash) || Instant::now() >= deadline {
+            return Ok(Json(status));
+        }
+        let new_tip = async { while !matches!(reports.recv().await, Ok(Report::Tip { .. }) | Err(_)) {} };
+        _ = timeout_at(deadline, new_tip).await;
+    }
+}
+
+/// The queue and the wait over this node's recent past.
+#[utoipa::path(get, path = "/history", tag = "node", params(HistoryQuery), responses((status = OK, body = Vec<Sample>)))]
+pub(super) async fn history(State(app): State<App>, Query(query): Query<HistoryQuery>) -> Json<Vec<Sample>> {
+    Json(app.monitor.samples_after(query.after_ms.unwrap_or_default()))
+}
+
+/// The network's genesis file.
+#[utoipa::path(get, path = "/genesis", tag = "node", responses((status = OK, body = Object)))]
+pub(super) async fn genesis(State(app): State<App>) -> Json<Arc<Genesis>> {
+    Json(app.node.genesis().clone())
+}
+
+/// The replica's thread is turning and its disk works.
+pub(super) async fn health(State(app): State<App>) -> Result<&'static str> {
+    app.peek(|_| "ok\n").await
+}
+
+/// The node is up to date, and may be sent clients.
+pub(super) async fn readiness(State(app): State<App>) -> Result<&'static str> {
+    app.read(|_| "ready\n").await
+}

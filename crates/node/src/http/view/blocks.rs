@@ -1,0 +1,62 @@
+//! Pages of blocks and seals.
+
+use api::{BlockSummary, Page, PageQuery, Recorded, RequestKind};
+use chain::{Action, Block, Genesis, Height, Request, Seal, SealNumber};
+
+use super::View;
+
+/// A page ends early once its blocks hold this many requests and credits.
+const MAX_PAGE_ENTRIES: usize = 2_000;
+
+impl View<'_> {
+    pub(in crate::http) fn sealed(&self) -> Height {
+        self.chain.sealed().height
+    }
+
+    pub(in crate::http) fn blocks(&self, page: PageQuery) -> Page<Block> {
+        let (start, mut blocks, mut entries) = (page.start().max(1), Vec::new(), 0);
+        for block in self.chain.blocks_from(Height(start)).take(page.length()) {
+            entries += block.body.requests.len() + block.body.credits.len();
+            blocks.push(block);
+            if entries >= MAX_PAGE_ENTRIES {
+                break;
+            }
+        }
+        Page::new(blocks, start, self.chain.tip().height.next().0)
+    }
+
+    /// The seals between these are not needed to check the newest, and a node may never have had them.
+    pub(in crate::http) fn seals(&self, page: PageQuery) -> Page<Seal> {
+        let mut numbers: Vec<_> = self.chain.offices().iter().map(|office| office.seal).collect();
+        numbers.push(self.chain.last_seal_number());
+        numbers.dedup();
+        let Page { items, next } = Page::cut(numbers.into_iter().filter(|&it| it > SealNumber::ZERO), page);
+        Page { items: items.into_iter().filter_map(|number| self.chain.seal(number)).collect(), next }
+    }
+}
+
+/// Hashes every request, so it is kept off the replica's thread.
+pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Height) -> BlockSummary {
+    let recorded = |request: &Request| Recorded {
+        id: request.id(),
+        kind: match request.action {
+            Action::Transfer { .. } => RequestKind::Transfer,
+            Action::Withdraw { .. } => RequestKind::Withdraw,
+            Action::Advertise { .. } => RequestKind::Advertise,
+        },
+    };
+    let header = &block.header;
+    BlockSummary {
+        height: header.height,
+        hash: block.hash(),
+        parent: header.parent,
+        slot: header.slot,
+        time_ms: genesis.start_of(header.slot),
+        rig: header.rig.0,
+        producer: header.producer,
+        basalt_height: header.basalt_height,
+        withdrawals: header.withdrawals.0,
+        requests: block.body.requests.iter().map(recorded).collect(),
+        sealed: header.height <= sealed,
+    }
+}

@@ -1,0 +1,39 @@
+//! The replica at one instant, in the API's words. All of this runs on the replica's thread and changes nothing.
+
+mod blocks;
+mod money;
+mod queue;
+mod signers;
+mod status;
+
+use std::collections::BTreeSet;
+
+use chain::{Chain, Genesis, Now};
+use cosign::Custody;
+use replica::Replica;
+use vault::Key;
+
+pub(super) use self::blocks::summarize;
+
+pub(super) struct View<'a> {
+    replica: &'a Replica,
+    genesis: &'a Genesis,
+    chain: &'a Chain,
+    custody: &'a Custody,
+    live: &'a BTreeSet<Key>,
+    now: Now,
+}
+
+impl<'a> View<'a> {
+    pub(super) fn new(replica: &'a Replica, now: Now) -> Self {
+        let chain = replica.chain();
+        Self {
+            replica,
+            genesis: chain.genesis(),
+            chain,
+            custody: replica.custody(),
+            live: replica.live(),
+            now,
+        }
+    }
+}

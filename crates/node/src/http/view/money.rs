@@ -1,0 +1,95 @@
+//! Accounts, prices and the books.
+
+use std::cmp::Ordering;
+
+use api::{
+    Account, AddressRole, Balance, Coin, DepositAddress, Page, PageQuery, Quote, VaultAddress, VaultSummary,
+};
+use bitcoin::ScriptBuf;
+use chain::{BURIED_DEPTH, Refusal};
+use vault::{Epoch, Key, Sats, Vault};
+
+use super::View;
+
+/// The dust limit of P2PKH, which is the highest.
+const ENOUGH_FOR_ANY_RECIPIENT: Sats = Sats(546);
+
+impl View<'_> {
+    pub(in crate::http) fn account(&self, key: Key) -> Account {
+        let balance = |chain::Account { balance, nonce }| Balance { balance, nonce };
+        Account {
+            key,
+            latest: balance(self.chain.account(key)),
+            saved: balance(self.chain.sealed_account(key)),
+            next_nonce: self.chain.next_nonce(key),
+        }
+    }
+
+    pub(in crate::http) fn deposit_address(&self, account: Key) -> Option<DepositAddress> {
+        let home = self.custody.home(self.chain)?;
+        Some(DepositAddress {
+            account,
+            epoch: home.epoch(),
+            address: home.address(api::NETWORK).to_string(),
+            script: home.script_pubkey().into(),
+            memo: chain::deposit_memo(account),
+            fee: self.genesis.params.deposit_fee,
+            confirmations: BURIED_DEPTH,
+        })
+    }
+
+    pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, Refusal> {
+        let minimum = script.as_deref().map_or(Some(ENOUGH_FOR_ANY_RECIPIENT), chain::dust_limit);
+        let minimum = minimum.ok_or(Refusal::NonStandardRecipient)?;
+        if amount < minimum {
+            return Err(Refusal::Dust { amount, least: minimum });
+        }
+        if let Some(vault) = self.vaults().find(|vault| script.as_deref() == Some(vault.script_pubkey())) {
+            return Err(Refusal::RecipientIsVault(vault.epoch()));
+        }
+        let (counts, fee) = (self.counts(), self.genesis.params.withdrawal_fee);
+        let (ahead, delay) = (counts.recorded.saturating_sub(counts.paid), self.delay(counts));
+        let expected_seconds = delay.is_none().then(|| self.expected_seconds(0, ahead));
+        Ok(Quote { amount, fee, total: amount + fee, minimum, script, ahead, expected_seconds, delay })
+    }
+
+    pub(in crate::http) fn vault(&self) -> Option<VaultSummary> {
+        let (balance, home) = (self.custody.balance(self.chain)?, self.custody.home(self.chain)?.epoch());
+        let describe = |(vault, status): (&Vault, cosign::AddressStatus)| VaultAddress {
+            epoch: status.epoch,
+            role: match status.epoch.cmp(&home) {
+                Ordering::Less => AddressRole::Retired,
+                Ordering::Equal => AddressRole::Current,
+                Ordering::Greater => AddressRole::Incoming,
+            },
+            address: vault.address(api::NETWORK).to_string(),
+            script: vault.script_pubkey().into(),
+            coins: status.coins,
+            value: status.value,
+            coins_worth_sweeping: status.worth_sweeping,
+            deadline: vault.signers().deadline(),
+        };
+        let in_use = self.vaults().zip(self.custody.addresses(self.chain));
+        let in_use =
+            in_use.filter(|(_, status)| status.coins > 0 || status.epoch == self.chain.office().epoch());
+        Some(VaultSummary {
+            holdings: balance.held,
+            owed: balance.owed + balance.uncredited,
+            reserve: balance.reserve,
+            deposits: self.custody.credits(),
+            deposits_credited: self.chain.last_credit().map_or(0, |credit| credit.number.saturating_add(1)),
+            baton: self.custody.baton()?.outpoint,
+            pending_payouts: self.custody.pending().len(),
+            addresses: in_use.map(describe).collect(),
+        })
+    }
+
+    pub(in crate::http) fn coins(&self, epoch: Epoch, page: PageQuery) -> Option<Page<Coin>> {
+        let vault = self.vaults().find(|vault| vault.epoch() == epoch)?;
+        Some(Page::cut(self.custody.coins(vault), page).map(|(outpoint, value)| Coin { outpoint, value }))
+    }
+
+    fn vaults(&self) -> impl Iterator<Item = &Vault> {
+        self.chain.offices().iter().map(|office| &office.vault)
+    }
+}

@@ -1,0 +1,114 @@
+//! Where each request is. The queue is one order, so four counts decide the state of every withdrawal.
+
+use std::cell::RefCell;
+
+use api::{Counts, Delay, DelayCause, Payment, RequestStatus, State, WithdrawalStatus};
+use chain::{RequestId, SAVED_DEPTH, Seq, Withdrawal};
+use cosign::PayoutRecord;
+
+use super::View;
+
+/// A payment's output takes 31 to 43 vB. Only the expected time depends on this.
+const TYPICAL_PAYMENT_VBYTES: u64 = 35;
+
+/// What the answers about many requests have in common.
+pub(in crate::http) struct Queue<'a> {
+    view: &'a View<'a>,
+    pub(in crate::http) counts: Counts,
+    delay: Option<Delay>,
+    /// Neighbours in the queue mostly share their payout.
+    last_payout: RefCell<Option<PayoutRecord>>,
+}
+
+impl View<'_> {
+    /// Basalt counts payments along the chain that the baton relies on. On the losing side of a split this node's
+    /// own chain gives those numbers to other withdrawals, so they count only as far as the two are known to agree.
+    pub(in crate::http) fn counts(&self) -> Counts {
+        let recorded = self.chain.tip_header().withdrawals.0;
+        let saved = self.chain.recorded_at(self.chain.sealed()).unwrap_or_default().0;
+        let paid = self.custody.baton().map_or(0, |baton| {
+            if self.chain.on_best_chain(baton.relies_on) { baton.paid.0 } else { baton.paid.0.min(saved) }
+        });
+        let pending = self.custody.pending().last().map_or(0, |payout| payout.end.0.min(saved));
+        Counts { recorded, saved, accepted: pending.max(paid), paid }
+    }
+
+    pub(in crate::http) fn queue(&self) -> Queue<'_> {
+        let counts = self.counts();
+        Queue { view: self, counts, delay: self.delay(counts), last_payout: RefCell::default() }
+    }
+
+    /// Both chains' blocks come without memory, so the time since the last one does not matter.
+    pub(super) fn expected_seconds(&self, depth: u64, ahead: u64) -> f64 {
+        let params = &self.genesis.params;
+        let payments_per_block = (params.max_cluster_size.0 / TYPICAL_PAYMENT_VBYTES).max(1);
+        let on_larkspur = SAVED_DEPTH.saturating_sub(depth) as f64 * params.block_seconds as f64;
+        let on_basalt = (1 + ahead / payments_per_block) as f64 * params.basalt_block_seconds as f64;
+        (on_larkspur + on_basalt) / f64::from(self.genesis.speed)
+    }
+}
+
+impl Queue<'_> {
+    pub(in crate::http) fn request(&self, id: RequestId) -> Option<RequestStatus> {
+        let plain = |state, height, depth| RequestStatus { id, state, height, depth, withdrawal: None };
+        match self.view.chain.request_status(id)? {
+            chain::RequestStatus::Pending => Some(plain(State::Submitted, None, 0)),
+            chain::RequestStatus::Recorded { seq: Some(seq), .. } => self.withdrawals(seq, 1).pop(),
+            chain::RequestStatus::Recorded { block, depth, sealed, .. } => {
+                Some(plain(if sealed { State::Saved } else { State::Recorded }, Some(block.height), depth))
+            }
+        }
+    }
+
+    pub(in crate::http) fn withdrawals(&self, from: Seq, limit: usize) -> Vec<RequestStatus> {
+        self.view.chain.withdrawals(from, limit).into_iter().map(|it| self.describe(it)).collect()
+    }
+
+    fn describe(
+        &self,
+        Withdrawal { seq, request, account, script, amount, height }: Withdrawal,
+    ) -> RequestStatus {
+        let (state, depth) = (self.state(seq), self.view.chain.tip().height.next().since(height));
+        let ahead = seq.0.checked_sub(self.counts.paid);
+        let delay = self.delay.clone().filter(|delay| holds_up(delay, state));
+        let withdrawal = WithdrawalStatus {
+            seq,
+            account,
+            address: api::address_of(&script),
+            script,
+            amount,
+            ahead,
+            payment: (state >= State::Pending).then(|| self.payment(seq)).flatten(),
+            expected_seconds: ahead
+                .filter(|_| delay.is_none())
+                .map(|ahead| self.view.expected_seconds(depth, ahead)),
+            delay,
+        };
+        RequestStatus { id: request, state, height: Some(height), depth, withdrawal: Some(withdrawal) }
+    }
+
+    fn state(&self, Seq(seq): Seq) -> State {
+        let Counts { saved, accepted, paid, .. } = self.counts;
+        let reached = [(paid, State::Paid), (accepted, State::Pending), (saved, State::Saved)];
+        reached.into_iter().find(|&(count, _)| seq < count).map_or(State::Recorded, |(_, state)| state)
+    }
+
+    fn payment(&self, seq: Seq) -> Option<Payment> {
+        let mut last = self.last_payout.borrow_mut();
+        *last =
+            last.take().filter(|it| it.payment(seq).is_some()).or_else(|| self.view.custody.payout_of(seq));
+        let payout = last.as_ref()?;
+        let (output, tip) = (payout.payment(seq)?, self.view.custody.basalt_height()?);
+        let confirmations = payout.mined_at.map_or(0, |height| tip.plus(1).0.saturating_sub(height.0));
+        Some(Payment { txid: output.txid, vout: output.vout, basalt_height: payout.mined_at, confirmations })
+    }
+}
+
+/// A payout that Basalt has accepted needs nothing more from the signers, unless the market has outbid it.
+fn holds_up(delay: &Delay, state: State) -> bool {
+    match state {
+        State::Paid => false,
+        State::Pending => matches!(delay.cause, DelayCause::FeesTooHigh | DelayCause::ReserveEmpty),
+        State::Submitted | State::Recorded | State::Saved => true,
+    }
+}

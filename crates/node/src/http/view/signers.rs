@@ -1,0 +1,95 @@
+//! The committees, the election, and who is online.
+
+use api::{Candidate, Committee, Delay, DelayCause, Election, Layer, Page, PageQuery, Signer, Signers};
+use vault::{Key, Member, Path, Weight};
+
+use super::View;
+
+/// How many keys below the last seat the tally shows.
+const RUNNERS_UP: usize = 5;
+
+impl View<'_> {
+    pub(in crate::http) fn committees(&self, page: PageQuery) -> Page<Committee> {
+        Page::cut(self.chain.offices().iter(), page).map(|office| Committee {
+            epoch: office.epoch(),
+            script: office.vault.script_pubkey().into(),
+            members: office.vault.signers().members().iter().map(candidate).collect(),
+            deadline: office.vault.signers().deadline(),
+            in_office_basalt_height: office.basalt_height,
+        })
+    }
+
+    pub(in crate::http) fn election(&self) -> Election {
+        let (params, tip) = (&self.genesis.params, self.chain.tip().height);
+        let closed = params.epoch_closed_by(tip);
+        Election {
+            epoch: closed.next(),
+            closes_at: params.closing_height(closed.next()),
+            blocks_counted: tip.since(params.closing_height(closed)),
+            epoch_blocks: params.epoch_blocks,
+            seats: params.committee_size,
+            leaders: self
+                .chain
+                .tally()
+                .iter()
+                .take(params.committee_size + RUNNERS_UP)
+                .map(candidate)
+                .collect(),
+        }
+    }
+
+    pub(in crate::http) fn signers(&self) -> Signers {
+        let vault = &self.chain.office().vault;
+        let set = vault.signers();
+        let devices = set.devices().iter().map(|&key| (key, Weight(1)));
+        let members = set.members().iter().map(|member| (member.key, member.weight));
+        Signers {
+            epoch: set.epoch(),
+            deadline: set.deadline(),
+            emergency: self.is_emergency(),
+            hears_all: self.replica.is_device(),
+            devices: self.layer(devices, |path| Weight(set.devices_needed(path) as u32)),
+            members: self.layer(members, |path| set.weight_needed(path)),
+            fewest_members: vault.leaf(Path::Normal).fewest_members(),
+        }
+    }
+
+    pub(super) fn is_emergency(&self) -> bool {
+        self.custody.basalt_height() >= Some(self.chain.office().vault.signers().deadline())
+    }
+
+    /// Members make themselves known to devices alone, so only a device can tell.
+    pub(super) fn missing_quorum(&self) -> Option<Delay> {
+        let Signers { emergency, devices, members, .. } = self.replica.is_device().then(|| self.signers())?;
+        let needed = |layer: &Layer| if emergency { layer.needed_in_emergency } else { layer.needed };
+        if devices.live < needed(&devices) {
+            let (live, total, needed) = (devices.live.0, devices.total.0, needed(&devices).0);
+            let message =
+                format!("the federation has {live} of its {total} devices online and needs {needed}");
+            return Some(Delay { cause: DelayCause::DevicesBelowQuorum, message });
+        }
+        (members.live < needed(&members)).then(|| {
+            let percent = u64::from(members.live.0) * 100 / u64::from(members.total.0.max(1));
+            let needed = if emergency { "a third" } else { "50%" };
+            let message =
+                format!("the committee has {percent}% of its weight online and needs over {needed}");
+            Delay { cause: DelayCause::CommitteeBelowQuorum, message }
+        })
+    }
+
+    fn layer(&self, seats: impl Iterator<Item = (Key, Weight)>, needed: impl Fn(Path) -> Weight) -> Layer {
+        let signers: Vec<_> =
+            seats.map(|(key, weight)| Signer { key, weight, live: self.live.contains(&key) }).collect();
+        Layer {
+            live: signers.iter().filter(|signer| signer.live).map(|signer| signer.weight).sum(),
+            needed: needed(Path::Normal),
+            needed_in_emergency: needed(Path::Emergency),
+            total: signers.iter().map(|signer| signer.weight).sum(),
+            signers,
+        }
+    }
+}
+
+fn candidate(&Member { key, weight }: &Member) -> Candidate {
+    Candidate { key, weight }
+}

@@ -1,0 +1,152 @@
+//! Where the node stands, why payments are late, and what an operator must look at.
+
+use api::{Alarm, Counts, Delay, DelayCause, Sample, Standing, Status};
+use chain::{BURIED_DEPTH, Header, Millis, SAVED_DEPTH, Seq};
+
+use super::View;
+use crate::Identity;
+
+/// A seal and a payout take a few message delays. Only a wait longer than this needs a reason.
+const GRACE: Millis = Millis(3_000);
+
+/// A payout that arrives just before a Basalt block can miss it. Missing this many needs a reason.
+const BLOCKS_OF_GRACE: u32 = 2;
+
+impl View<'_> {
+    /// With the reason, unless it is ready.
+    pub(in crate::http) fn standing(&self) -> (Standing, Option<String>) {
+        let (standing, reason) = match self.replica.standing(self.now) {
+            replica::Standing::Ready => return (Standing::Ready, None),
+            replica::Standing::Halted(why) => (Standing::Halted, format!("this node has halted: {why}")),
+            replica::Standing::CutOff => (Standing::CutOff, "this node hears too few of its peers".into()),
+            replica::Standing::CatchingUp if !self.custody.follows_basalt(self.now) => {
+                (Standing::CatchingUp, "this node is behind Basalt, or cannot reach it".into())
+            }
+            replica::Standing::CatchingUp => {
+                (Standing::CatchingUp, "this node is catching up with its peers".into())
+            }
+        };
+        (standing, Some(reason))
+    }
+
+    pub(in crate::http) fn status(&self, node: Identity) -> Status {
+        let ((standing, reason), withdrawals) = (self.standing(), self.counts());
+        let delay = (standing == Standing::Ready).then(|| self.delay(withdrawals)).flatten();
+        Status {
+            network: self.genesis.name.clone(),
+            genesis: self.chain.network(),
+            node: node.to_string(),
+            standing,
+            reason,
+            tip: self.chain.tip().into(),
+            sealed: self.chain.sealed().into(),
+            seal_number: self.chain.last_seal_number(),
+            office: self.chain.office().epoch(),
+            basalt_height: self.custody.basalt_height(),
+            withdrawals,
+            alarms: self.alarms(delay.as_ref()),
+            delay,
+            peers: self.replica.peers().count(),
+            now_ms: self.now.wall,
+        }
+    }
+
+    pub(in crate::http) fn sample(&self) -> Sample {
+        let withdrawals = self.counts();
+        let oldest = self.deepened(withdrawals.paid);
+        Sample {
+            at_ms: self.now.wall,
+            office: self.chain.office().epoch(),
+            withdrawals,
+            oldest_wait_seconds: oldest.map_or(0.0, |since| self.age(&since).0 as f64 / 1000.0),
+            oldest_wait_blocks: oldest.map_or(0, |since| self.basalt_blocks_since(&since)),
+            coins_to_sweep: self.custody.addresses(self.chain).iter().map(|it| it.worth_sweeping).sum(),
+        }
+    }
+
+    /// The first thing that stands between the queue and Basalt, if anything does.
+    pub(super) fn delay(&self, counts: Counts) -> Option<Delay> {
+        self.missing_quorum().or_else(|| self.missing_seal()).or_else(|| self.missing_payout(counts))
+    }
+
+    fn missing_seal(&self) -> Option<Delay> {
+        let deepened = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))?;
+        // In an emergency, payments do not wait for seals.
+        (self.age(&deepened) > GRACE && !self.is_emergency()).then(|| Delay {
+            cause: DelayCause::AwaitingSeal,
+            message: format!(
+                "{} blocks at depth 12 are waiting for a seal, so too few signers are online or this node cannot reach them",
+                self.chain.deep().height.since(self.chain.sealed().height)
+            ),
+        })
+    }
+
+    /// Custody finds the reason by planning a payout, which is too much work to do while all is well.
+    fn missing_payout(&self, counts: Counts) -> Option<Delay> {
+        let unsigned = self.deepened(counts.accepted).is_some_and(|since| self.age(&since) > GRACE);
+        let unmined =
+            self.deepened(counts.paid).is_some_and(|it| self.basalt_blocks_since(&it) >= BLOCKS_OF_GRACE);
+        if !unsigned && !unmined {
+            return None;
+        }
+        let Some(delay) = self.custody.delay(self.chain, self.now) else {
+            let message = "the next payout is still waiting for signatures".into();
+            return unsigned.then_some(Delay { cause: DelayCause::AwaitingSignatures, message });
+        };
+        let cause = match delay {
+            cosign::Delay::ReserveEmpty => DelayCause::ReserveEmpty,
+            cosign::Delay::MarketAboveCap { .. } => DelayCause::FeesTooHigh,
+            cosign::Delay::AwaitingSweeps | cosign::Delay::Gathering => DelayCause::AwaitingCoins,
+            cosign::Delay::Full | cosign::Delay::Pinned | cosign::Delay::BasaltUnreachable => {
+                DelayCause::AwaitingBasalt
+            }
+        };
+        Some(Delay { cause, message: delay.to_string() })
+    }
+
+    fn alarms(&self, delay: Option<&Delay>) -> Vec<Alarm> {
+        let alarm =
+            |name: &str, message: String, stops_signing| Alarm { name: name.into(), message, stops_signing };
+        let conflict = self.chain.conflict().map(|it| alarm("conflicting_seals", it.to_string(), true));
+        let custody = self.custody.alarm().map(|it| alarm(name_of(it), it.to_string(), true));
+        let fees = delay.and_then(|delay| match delay.cause {
+            DelayCause::ReserveEmpty => Some(alarm("reserve_empty", delay.message.clone(), false)),
+            DelayCause::FeesTooHigh => Some(alarm("fees_too_high", delay.message.clone(), false)),
+            _ => None,
+        });
+        let emergency = (self.is_emergency() && self.standing().0 == Standing::Ready).then(|| {
+            let epoch = self.chain.office().epoch();
+            alarm(
+                "emergency",
+                format!("the deadline of {epoch} has passed, so the reduced thresholds apply"),
+                false,
+            )
+        });
+        [conflict, custody, fees, emergency].into_iter().flatten().collect()
+    }
+
+    /// The header that put withdrawal `seq` at depth 12. A wait is counted from it, so no restart resets one.
+    fn deepened(&self, seq: u64) -> Option<Header> {
+        let withdrawal = self.chain.withdrawals(Seq(seq), 1).pop()?;
+        self.chain.header_at(withdrawal.height.plus(SAVED_DEPTH - 1))
+    }
+
+    fn age(&self, header: &Header) -> Millis {
+        self.now.wall.since(self.genesis.start_of(header.slot))
+    }
+
+    /// A header records the Basalt height that was buried when it was made, which gives away Basalt's tip then.
+    fn basalt_blocks_since(&self, header: &Header) -> u32 {
+        let then = header.basalt_height.plus(BURIED_DEPTH - 1);
+        self.custody.basalt_height().map_or(0, |now| now.0.saturating_sub(then.0))
+    }
+}
+
+fn name_of(alarm: &cosign::Alarm) -> &'static str {
+    match alarm {
+        cosign::Alarm::CreditUndone { .. } => "credit_undone",
+        cosign::Alarm::BatonOffChain(_) => "baton_off_chain",
+        cosign::Alarm::BatonLost(_) => "baton_lost",
+        cosign::Alarm::WrongBasalt => "wrong_basalt",
+    }
+}
