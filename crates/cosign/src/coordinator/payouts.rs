@@ -25,7 +25,7 @@ const ROUND_TIMEOUT: Millis = Millis(1_500);
 const PAUSE: Millis = Millis(25);
 /// How many prices for the same payments may be out at once.
 const MAX_PRICES: usize = 3;
-/// Seals have stopped when they are this many blocks behind depth 12.
+/// Seals have stopped when they are this many blocks behind depth 12, even if their signers seem to be there.
 const STALLED_BLOCKS: u64 = 4;
 
 #[derive(Default)]
@@ -69,15 +69,19 @@ impl Inputs {
             let vaults = (0..=view.pending.len()).map(|kept| view.vault_at(view.baton_after(kept).address));
             vaults.map(|vault| vault.and_then(|vault| roster.shape(cx, vault, paths(vault)))).collect()
         };
-        let in_emergency = chain.deep().height.since(chain.sealed().height) >= STALLED_BLOCKS
-            && view.is_past_deadline(&chain.office().vault);
+        let office = &chain.office().vault;
+        let seals_have_stopped = || {
+            let unsealed = chain.deep().height.since(chain.sealed().height);
+            unsealed >= STALLED_BLOCKS
+                || (unsealed > 0 && roster.shape(cx, office, &[Path::Normal]).is_none())
+        };
+        let in_emergency = view.is_past_deadline(office) && seals_have_stopped();
         let (relies_on, shapes) = if in_emergency {
             (chain.deep(), shapes(&|_| &[Path::Emergency]))
         } else {
             (chain.sealed(), shapes(&|vault| view.open_paths(vault)))
         };
-        let (basalt_block, office) = (view.books.block(), chain.office().vault.epoch());
-        Self { basalt_block, mempool_version, office, relies_on, shapes }
+        Self { basalt_block: view.books.block(), mempool_version, office: office.epoch(), relies_on, shapes }
     }
 
     fn plan(&self, view: &View) -> Option<Plan> {

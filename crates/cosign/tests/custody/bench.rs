@@ -1,0 +1,316 @@
+//! Fifteen devices, four members, and the two chains.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use basalt::faucet::{self, Faucet};
+use basalt::{Ledger, Rate, Rules};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
+use chain::testing::{Network, Setup, account, device, producer};
+use chain::{Chain, Millis, Now, Params, Peg, Request, SAVED_DEPTH};
+use cosign::basalt::{self as wire, Fetched, Load, PendingPayout, PendingSweep, Reply, Survey};
+use cosign::{Action, Custody, Event, Message, Proposal, Refusal, World};
+use store::MemoryStore;
+use vault::{BasaltHeight, FeeRate, Key, Sats, SecretKey, VBytes, Vault};
+
+pub(crate) const COIN: u64 = 100_000_000;
+pub(crate) const EPOCH_BLOCKS: u64 = 200;
+/// Who produces the blocks, over and over. It gives the members 40, 30, 20 and 10% of the weight.
+const PRODUCERS: [usize; 10] = [0, 1, 2, 0, 1, 3, 0, 1, 2, 0];
+const TICK: Millis = Millis(50);
+
+pub(crate) struct Bench {
+    pub(crate) network: Network,
+    pub(crate) chain: Chain,
+    pub(crate) ledger: Ledger,
+    pub(crate) nodes: BTreeMap<Key, Custody>,
+    pub(crate) stores: BTreeMap<Key, Arc<MemoryStore>>,
+    pub(crate) now: Now,
+    /// Signers that are known to be away, and signers that seem to be there and do nothing.
+    pub(crate) down: BTreeSet<Key>,
+    pub(crate) hung: BTreeSet<Key>,
+    /// Signers whose shares arrive damaged.
+    pub(crate) garbled: BTreeSet<Key>,
+    /// All that was asked for, said and broadcast so far.
+    pub(crate) requested: Vec<TxOut>,
+    pub(crate) proposals: Vec<Proposal>,
+    pub(crate) answers: Vec<(Key, Result<(), Refusal>)>,
+    pub(crate) signed: Vec<Arc<Transaction>>,
+    faucet: Faucet,
+    inbox: VecDeque<(Key, Event)>,
+    long_polls: Vec<(Key, wire::Request)>,
+}
+
+pub(crate) fn devices(numbers: impl IntoIterator<Item = usize>) -> BTreeSet<Key> {
+    numbers.into_iter().map(|number| device(number).key()).collect()
+}
+
+pub(crate) fn members(ranks: impl IntoIterator<Item = usize>) -> BTreeSet<Key> {
+    ranks.into_iter().map(|rank| producer(rank).key()).collect()
+}
+
+/// A script that anyone can spend, so that tests can act as a recipient.
+pub(crate) fn open_script(number: usize) -> ScriptBuf {
+    let drop = bitcoin::opcodes::all::OP_DROP;
+    ScriptBuf::builder().push_int(number as i64 + 17).push_opcode(drop).push_int(1).into_script()
+}
+
+impl Bench {
+    /// A vault of `coins`, one percent of which is the reserve. The first coin is the baton.
+    pub(crate) fn new(coins: &[u64]) -> Self {
+        Self::with(coins, coins.iter().sum::<u64>() / 100, Params::default())
+    }
+
+    pub(crate) fn with(coins: &[u64], reserve: u64, params: Params) -> Self {
+        let params = Params { epoch_blocks: EPOCH_BLOCKS, ..params };
+        let balance = Sats(coins.iter().sum::<u64>() - reserve);
+        let mut genesis = Setup { accounts: 1, balance, params, ..Setup::default() }.genesis();
+        let vault = genesis.first_vault().unwrap();
+        let outputs = coins.iter().map(|&sats| vault.output(Sats(sats))).chain(faucet::endowment());
+        let mut ledger = Ledger::new(Rules::default(), outputs.collect());
+        ledger.set_market_rate(Rate::from_sat_per_vb(5));
+        genesis.basalt.block = ledger.tip();
+        genesis.basalt.baton = OutPoint::new(ledger.block_at(0).unwrap().txdata[0].compute_txid(), 0);
+
+        let network = Network::with(genesis);
+        let mut bench = Self {
+            chain: network.chain(),
+            network,
+            ledger,
+            nodes: BTreeMap::new(),
+            stores: BTreeMap::new(),
+            now: Now::default(),
+            down: BTreeSet::new(),
+            hung: BTreeSet::new(),
+            garbled: BTreeSet::new(),
+            requested: Vec::new(),
+            proposals: Vec::new(),
+            answers: Vec::new(),
+            signed: Vec::new(),
+            faucet: Faucet::default(),
+            inbox: VecDeque::new(),
+            long_polls: Vec::new(),
+        };
+        bench.restart_all(|_| MemoryStore::shared());
+        bench
+    }
+
+    /// Starts every signer afresh, on the disk that `disk` makes of its old one.
+    pub(crate) fn restart_all(&mut self, disk: impl Fn(&MemoryStore) -> Arc<MemoryStore>) {
+        self.long_polls.clear();
+        for secret in (0..15).map(device).chain((0..4).map(producer)) {
+            let key = secret.key();
+            let store = disk(self.stores.entry(key).or_default());
+            self.nodes.insert(key, Custody::open(self.network.genesis.clone(), store.clone(), vec![secret]));
+            self.stores.insert(key, store);
+        }
+        self.run(TICK);
+    }
+
+    /// The custody of a device that the tests never take down.
+    pub(crate) fn witness(&self) -> &Custody {
+        &self.nodes[&device(7).key()]
+    }
+
+    pub(crate) fn vault(&self, epoch: usize) -> Vault {
+        self.chain.offices()[epoch].vault.clone()
+    }
+
+    // Larkspur
+
+    /// Records withdrawals of `amounts` and buries them 12 deep, without a seal.
+    pub(crate) fn record(&mut self, amounts: &[u64]) {
+        for &amount in amounts {
+            let (nonce, script) = (self.requested.len(), open_script(self.requested.len()).to_p2wsh());
+            let request =
+                Request::withdraw(self.network.id(), &account(0), nonce as u64, script.clone(), Sats(amount));
+            self.chain.submit(request).unwrap();
+            self.requested.push(TxOut { value: Amount::from_sat(amount), script_pubkey: script });
+            if self.chain.pending_count() >= 500 {
+                self.grow(1);
+            }
+        }
+        self.grow(SAVED_DEPTH);
+    }
+
+    /// Records and seals withdrawals, and gives the signers a moment.
+    pub(crate) fn save(&mut self, amounts: &[u64]) {
+        self.record(amounts);
+        self.network.seal_deep(&mut self.chain);
+        self.run(TICK);
+    }
+
+    /// Closes the epoch and seals the next set into office. The signers have not heard of it yet.
+    pub(crate) fn elect(&mut self) {
+        self.grow(EPOCH_BLOCKS - self.chain.tip().height.0 % EPOCH_BLOCKS + SAVED_DEPTH);
+        self.network.seal_deep(&mut self.chain);
+    }
+
+    pub(crate) fn grow(&mut self, blocks: u64) {
+        let peg = self.witness().peg();
+        (self.network.peg.buried, self.network.peg.credits) =
+            (peg.buried(), (0..).map_while(|number| peg.credit(number)).collect());
+        let turns = PRODUCERS.into_iter().cycle().skip(self.chain.tip().height.0 as usize);
+        self.network.grow(&mut self.chain, turns.take(blocks as usize));
+    }
+
+    // Basalt
+
+    /// Mines blocks, and gives the signers a moment after each.
+    pub(crate) fn mine(&mut self, blocks: u32) {
+        for _ in 0..blocks {
+            self.ledger.mine();
+            self.run(TICK.times(2));
+        }
+    }
+
+    pub(crate) fn set_market(&mut self, sat_per_vb: u64) {
+        self.ledger.set_market_rate(Rate::from_sat_per_vb(sat_per_vb));
+        self.run(Millis(1_200));
+    }
+
+    /// A stranger's payment, into the mempool.
+    pub(crate) fn send(&mut self, outputs: &[TxOut]) -> OutPoint {
+        let tx = self.faucet.pay(&self.ledger, outputs, None).unwrap();
+        OutPoint::new(self.ledger.submit(tx).unwrap(), 0)
+    }
+
+    pub(crate) fn deposit(&mut self, epoch: usize, to: &SecretKey, sats: u64) -> OutPoint {
+        let memo = TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(to.key()) };
+        self.send(&[self.vault(epoch).output(Sats(sats)), memo])
+    }
+
+    /// The payments in Basalt's blocks, in order, read without the help of the code under test.
+    pub(crate) fn paid(&self) -> Vec<TxOut> {
+        let blocks = (1..=self.ledger.height()).map(|height| self.ledger.block_at(height).unwrap());
+        let from_vault = blocks.flat_map(|block| &block.txdata).filter(|tx| tx.input[0].witness.len() > 15);
+        from_vault
+            .flat_map(|tx| &tx.output)
+            .filter(|output| output.script_pubkey.is_p2wsh())
+            .cloned()
+            .collect()
+    }
+
+    pub(crate) fn coins_at(&self, epoch: usize) -> Vec<u64> {
+        let script = self.vault(epoch).script_pubkey().to_owned();
+        let ours = self.ledger.coins().into_iter().filter(|(_, coin)| coin.output.script_pubkey == script);
+        ours.map(|(_, coin)| coin.output.value.to_sat()).collect()
+    }
+
+    pub(crate) fn mempool_len(&self) -> usize {
+        self.ledger.mempool().entries().len()
+    }
+
+    // The signers
+
+    /// Lets `time` pass. Messages and work take none.
+    pub(crate) fn run(&mut self, time: Millis) {
+        for _ in 0..time.0 / TICK.0 {
+            self.now = self.now + TICK;
+            for (node, request) in std::mem::take(&mut self.long_polls) {
+                let reply = self.serve(request);
+                self.inbox.push_back((node, Event::Basalt(reply)));
+            }
+            self.inbox.extend(self.nodes.keys().map(|&node| (node, Event::Tick)));
+            self.deliver();
+        }
+    }
+
+    /// What one device says to `proposal`, when it has had all the time that it wants. Nobody else takes part.
+    pub(crate) fn verdict(&mut self, proposal: &Proposal) -> Result<(), Refusal> {
+        let judge = device(7).key();
+        let others = self.nodes.keys().copied().filter(|&key| key != judge).collect();
+        let was_down = std::mem::replace(&mut self.down, others);
+        self.answers.clear();
+        let message = Message::Proposal(proposal.clone());
+        self.inbox.push_back((judge, Event::Message { from: device(0).key(), message }));
+        self.run(Millis(1_200));
+        self.down = was_down;
+        self.answers.pop().expect("every proposal is answered").1
+    }
+
+    fn deliver(&mut self) {
+        let live = self.nodes.keys().copied().filter(|key| !self.down.contains(key)).collect();
+        while let Some((node, event)) = self.inbox.pop_front() {
+            let is_away = self.down.contains(&node) || self.hung.contains(&node);
+            if is_away && matches!(event, Event::Message { .. }) {
+                continue;
+            }
+            let world = World { chain: &self.chain, now: self.now, ready: !is_away, lock: None, live: &live };
+            for action in self.nodes.get_mut(&node).unwrap().handle(event, &world) {
+                self.perform(node, action);
+            }
+        }
+    }
+
+    fn perform(&mut self, node: Key, action: Action) {
+        match action {
+            Action::Send { from, to, mut message } => {
+                match &mut message {
+                    Message::Proposal(proposal) => self.proposals.push(proposal.clone()),
+                    Message::Answer { answer: Err(refusal), .. } => self.answers.push((from, Err(*refusal))),
+                    Message::Answer { answer: Ok(share), .. } => {
+                        self.answers.push((from, Ok(())));
+                        share.0.last_mut().unwrap().0[40] ^= u8::from(self.garbled.contains(&from));
+                    }
+                }
+                self.inbox
+                    .extend(to.into_iter().map(|to| (to, Event::Message { from, message: message.clone() })));
+            }
+            Action::Work(job) => self.inbox.push_back((node, Event::Done(job.run()))),
+            Action::Basalt(request @ wire::Request::Block { parent: Some(_), .. }) => {
+                self.long_polls.push((node, request));
+            }
+            Action::Basalt(request) => {
+                let reply = self.serve(request);
+                self.inbox.push_back((node, Event::Basalt(reply)));
+            }
+        }
+    }
+
+    fn serve(&mut self, request: wire::Request) -> Reply {
+        let ledger = &mut self.ledger;
+        match request {
+            wire::Request::Block { height, .. } => Reply::Block(match ledger.block_at(height.0) {
+                Some(block) => {
+                    Fetched::Block { block: Arc::new((&**block).into()), tip: BasaltHeight(ledger.height()) }
+                }
+                None => Fetched::NoneYet { tip: ledger.tip() },
+            }),
+            wire::Request::Survey { baton, coins } => Reply::Survey(Some(survey(ledger, baton, &coins))),
+            wire::Request::Broadcast(tx) => {
+                let outcome = ledger.submit((*tx).clone()).map(drop).map_err(|reject| reject.to_string());
+                self.signed.push(tx.clone());
+                Reply::Broadcast { txid: tx.compute_txid(), outcome }
+            }
+        }
+    }
+}
+
+fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
+    let mempool = ledger.mempool();
+    let load = |entry: &basalt::Entry| Load { count: 1, size: VBytes(entry.vbytes), fee: entry.fee.into() };
+    let rate = |target: u16| FeeRate::from_sat_per_kvb(ledger.estimate_rate(target.into()).sat_per_kvb());
+    let payouts = std::iter::successors(mempool.spender(&baton), |entry| {
+        mempool.spender(&OutPoint::new(entry.txid, 0))
+    });
+    let payouts = payouts.map(|entry| PendingPayout {
+        tx: Arc::new((&*entry.tx).into()),
+        own: load(entry),
+        with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
+    });
+    let mut sweeps = BTreeMap::new();
+    for (&coin, entry) in coins.iter().filter_map(|coin| Some((coin, mempool.spender(coin)?))) {
+        sweeps
+            .entry(entry.txid)
+            .or_insert(PendingSweep { coins: Vec::new(), own: load(entry) })
+            .coins
+            .push(coin);
+    }
+    Survey {
+        urgent_rate: rate(wire::URGENT_TARGET),
+        patient_rate: rate(wire::PATIENT_TARGET),
+        payouts: payouts.collect(),
+        sweeps: sweeps.into_values().collect(),
+    }
+}

@@ -1,0 +1,76 @@
+//! Collection needs both thresholds and nobody in particular.
+
+use chain::Millis;
+
+use crate::bench::{Bench, COIN, devices, members};
+
+#[test]
+fn weight_counts_and_heads_do_not() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.down = members([0, 3]);
+    bench.save(&[50_000]);
+    bench.run(Millis(6_000));
+    assert!(bench.signed.is_empty(), "two members with exactly half the weight are not enough");
+
+    bench.down = members([2, 3]);
+    bench.run(Millis(50));
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn five_devices_down_stop_payments_and_four_do_not() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.down = devices(0..5);
+    bench.save(&[50_000]);
+    bench.run(Millis(6_000));
+    assert!(bench.signed.is_empty());
+
+    bench.down = devices(0..4);
+    bench.run(Millis(50));
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn no_time_is_spent_waiting_for_the_heaviest_member_when_it_hangs() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.hung = &members([0]) | &devices(11..15);
+    bench.save(&[50_000]);
+    assert_eq!(bench.mempool_len(), 1, "signed in the tick of the seal");
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn bad_signatures_are_found_and_left_out() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.garbled = &members([0]) | &devices(1..5);
+    bench.save(&[3 * COIN]);
+    assert_eq!((bench.signed.len(), bench.mempool_len()), (1, 1));
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn when_the_coordinator_hangs_the_next_device_steps_in() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.hung = devices([0, 1]);
+    bench.save(&[50_000]);
+    assert!(bench.proposals.is_empty());
+    bench.run(Millis(2_000));
+    assert_eq!(bench.signed.len(), 1);
+
+    bench.save(&[50_000]);
+    assert_eq!(bench.signed.len(), 2, "it does not wait a second time");
+}
+
+#[test]
+fn while_the_coordinator_works_no_other_device_proposes() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    for _ in 0..5 {
+        bench.save(&[50_000]);
+        bench.run(Millis(1_000));
+    }
+    assert_eq!(bench.signed.len(), 5);
+}

@@ -1,0 +1,139 @@
+//! A deposit is credited when its coin and the baton stand at the same address, and that is buried.
+
+use bitcoin::{Amount, TxOut};
+use chain::testing::{account, device, producer};
+use chain::{Millis, Peg};
+use cosign::Alarm;
+use store::Store;
+use vault::{Path, Sats, Seat};
+
+use crate::bench::{Bench, COIN, members};
+use crate::recycling::finish;
+
+fn credited(bench: &Bench) -> Vec<u64> {
+    (0..).map_while(|number| bench.witness().peg().credit(number)).map(|credit| credit.amount.0).collect()
+}
+
+/// A vault whose first address is retired and empty.
+fn recycled() -> Bench {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.elect();
+    finish(&mut bench);
+    bench
+}
+
+/// The whole first signer set turns thief, and spends `coin` as it likes.
+fn spend_as_old_signers(bench: &mut Bench, coin: bitcoin::OutPoint, output: TxOut) {
+    let vault = bench.vault(0);
+    let leaf = vault.leaf(Path::Normal);
+    let mut tx = vault::testing::spend(leaf, [coin], vec![output]);
+    let sighash = leaf.sighashes(&tx, &[bench.ledger.coin(&coin).unwrap().output.clone()]).unwrap()[0];
+    let sign = |seat| match seat {
+        Seat::Device(number) => Some(device(number.into()).sign(&sighash)),
+        Seat::Member(rank) => Some(producer(rank.into()).sign(&sighash)),
+    };
+    tx.input[0].witness =
+        leaf.witness(&leaf.smallest_quorum(vault.signers().seats()).unwrap(), sign).unwrap();
+    bench.ledger.submit(tx).unwrap();
+}
+
+#[test]
+fn a_deposit_is_credited_less_its_fee_at_six_confirmations() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.deposit(0, &account(1), 300_000);
+    bench.deposit(0, &account(1), 5_000);
+    bench.mine(5);
+    assert_eq!(credited(&bench), [0; 0]);
+    bench.mine(1);
+    assert_eq!(credited(&bench), [295_000]);
+}
+
+#[test]
+fn a_late_deposit_is_credited_only_when_its_sweep_is_buried() {
+    let mut bench = recycled();
+    bench.down = members(0..4);
+    bench.deposit(0, &account(1), 300_000);
+    bench.mine(10);
+    assert_eq!(credited(&bench), [0; 0]);
+    assert_eq!(bench.witness().balance(&bench.chain).unwrap().uncredited, Sats(295_000));
+
+    bench.down.clear();
+    finish(&mut bench);
+    bench.mine(4);
+    assert_eq!(credited(&bench), [0; 0]);
+    bench.mine(1);
+    assert_eq!(credited(&bench), [295_000]);
+}
+
+#[test]
+fn a_late_deposit_that_the_old_signers_take_back_is_never_credited() {
+    let mut bench = recycled();
+    bench.down = members(0..4);
+    let coin = bench.deposit(0, &account(1), COIN);
+    bench.mine(1);
+    let own = vault::testing::Keyring::new(vault::Epoch(9), &[1], vault::BasaltHeight(9));
+    spend_as_old_signers(&mut bench, coin, own.vault().output(Sats(COIN - 10_000)));
+    bench.mine(10);
+
+    assert_eq!(credited(&bench), [0; 0]);
+    assert_eq!(bench.witness().balance(&bench.chain).unwrap().shortfall, Sats::ZERO);
+}
+
+#[test]
+fn a_late_deposit_that_is_burnt_as_a_fee_is_credited_only_for_what_arrives() {
+    let mut bench = recycled();
+    bench.down = members(0..4);
+    let coin = bench.deposit(0, &account(1), COIN);
+    bench.mine(1);
+    let arrives = bench.vault(1).output(Sats(1_000));
+    spend_as_old_signers(&mut bench, coin, arrives);
+    bench.mine(6);
+    assert_eq!(credited(&bench), [1_000]);
+}
+
+#[test]
+fn a_look_alike_baton_is_only_a_coin() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[50_000; 3]);
+    let mut forged = bench.signed[0].output.clone();
+    bench.mine(1);
+    let baton = *bench.witness().baton().unwrap();
+    forged[0].value = Amount::from_sat(7 * COIN);
+    bench.send(&forged);
+    bench.mine(1);
+    assert_eq!(bench.witness().baton(), Some(&baton));
+}
+
+#[test]
+fn a_deep_reorg_that_undoes_no_credit_costs_only_time() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.deposit(0, &account(1), 300_000);
+    bench.mine(7);
+    bench.save(&[50_000]);
+    bench.mine(40);
+    bench.ledger.reorg(40).unwrap();
+    bench.run(Millis(200));
+    bench.save(&[60_000]);
+    finish(&mut bench);
+    assert_eq!(bench.witness().alarm(), None);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_reorg_that_undoes_a_credited_deposit_stops_the_signing_even_after_a_restart() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let deposit = bench.deposit(0, &account(1), 300_000);
+    bench.mine(8);
+    bench.save(&[]);
+    bench.ledger.reorg(8).unwrap();
+    bench.mine(1);
+    assert_eq!(bench.witness().alarm(), Some(&Alarm::CreditUndone { deposit }));
+
+    bench.restart_all(|disk| {
+        disk.sync().unwrap();
+        disk.after_crash()
+    });
+    bench.save(&[50_000]);
+    bench.run(Millis(6_000));
+    assert!(bench.proposals.is_empty());
+}

@@ -1,0 +1,77 @@
+//! After the deadline, reduced thresholds free the funds and Basalt is the judge.
+
+use chain::testing::device;
+use chain::{Millis, Params};
+use store::Store;
+
+use crate::bench::{Bench, COIN, devices, members};
+
+const DEADLINE: u32 = 10;
+
+fn bench() -> Bench {
+    Bench::with(&[COIN; 5], COIN / 10, Params { emergency_delay_blocks: DEADLINE, ..Params::default() })
+}
+
+#[test]
+fn eight_devices_and_two_fifths_of_the_weight_pay_from_the_deadline_on() {
+    let mut bench = bench();
+    bench.down = &devices(0..7) | &members(1..4);
+    bench.record(&[50_000; 3]);
+    bench.mine(DEADLINE - 1);
+    bench.run(Millis(6_000));
+    assert!(bench.proposals.is_empty());
+
+    bench.mine(2);
+    assert_eq!(bench.paid(), bench.requested);
+    for _ in 0..3 {
+        bench.record(&[COIN, 50_000]);
+        bench.run(Millis(50));
+        bench.mine(1);
+        assert_eq!(bench.paid(), bench.requested, "later payouts wait for no new deadline");
+    }
+}
+
+#[test]
+fn below_either_reduced_threshold_nothing_moves() {
+    for down in [&devices(0..7) | &devices([8]), members([0, 1])] {
+        let mut bench = bench();
+        bench.down = down;
+        bench.record(&[50_000]);
+        bench.mine(DEADLINE + 2);
+        bench.run(Millis(6_000));
+        assert!(bench.signed.is_empty());
+    }
+}
+
+#[test]
+fn a_passed_deadline_changes_nothing_while_both_layers_are_there() {
+    let mut bench = bench();
+    bench.mine(DEADLINE + 2);
+    bench.save(&[50_000]);
+    bench.mine(7);
+    assert_eq!(bench.paid(), bench.requested);
+    assert!(!bench.witness().baton().unwrap().by_emergency);
+    assert_eq!(bench.witness().settled(), None);
+}
+
+#[test]
+fn a_device_stands_by_an_emergency_payout_until_basalt_has_buried_it() {
+    let mut bench = bench();
+    bench.down = devices(0..5);
+    bench.mine(DEADLINE);
+    bench.record(&[50_000]);
+    bench.run(Millis(50));
+    let relied_on = bench.chain.deep();
+    assert_eq!(bench.witness().must_agree(&bench.chain), [relied_on]);
+
+    bench.stores[&device(7).key()].sync().unwrap();
+    bench.restart_all(store::MemoryStore::after_crash);
+    assert_eq!(bench.witness().must_agree(&bench.chain), [relied_on]);
+
+    bench.mine(5);
+    assert_eq!(bench.witness().settled(), None);
+    bench.mine(1);
+    assert_eq!(bench.witness().settled(), Some(relied_on));
+    bench.chain.settle(relied_on).unwrap();
+    assert_eq!(bench.witness().must_agree(&bench.chain), []);
+}

@@ -1,0 +1,11 @@
+//! Custody against a real Basalt ledger, told as stories. The signers share one Larkspur chain and a perfect
+//! network; the seeded simulation is where those fail.
+#![cfg(test)]
+
+mod bench;
+mod collecting;
+mod deposits;
+mod emergency;
+mod paying;
+mod recycling;
+mod refusing;

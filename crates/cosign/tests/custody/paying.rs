@@ -1,0 +1,204 @@
+//! Each saved withdrawal is paid once and in order, whatever Basalt does with the payouts.
+
+use basalt::Ledger;
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
+use chain::{Millis, Params, Seq};
+use cosign::Delay;
+use store::MemoryStore;
+use vault::Sats;
+
+use crate::bench::{Bench, COIN, open_script};
+
+fn delay(bench: &Bench) -> Option<Delay> {
+    bench.witness().delay(&bench.chain, bench.now)
+}
+
+#[test]
+fn a_withdrawal_is_paid_when_it_is_sealed_and_not_before() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.record(&[40_000, 40_000]);
+    bench.mine(2);
+    assert!(bench.signed.is_empty());
+
+    bench.network.seal_deep(&mut bench.chain);
+    bench.run(Millis(50));
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+    let payment = bench.witness().payout_of(Seq(1)).unwrap().payment(Seq(1)).unwrap();
+    assert_eq!(bench.ledger.coin(&payment).unwrap().output, bench.requested[1]);
+}
+
+#[test]
+fn each_seal_replaces_the_pending_payout_with_a_longer_one() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    for _ in 0..6 {
+        bench.save(&[50_000; 20]);
+        assert_eq!(bench.mempool_len(), 1);
+    }
+    assert_eq!(bench.signed.len(), 6);
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn whichever_version_is_mined_the_rest_follows_once() {
+    for mined_version in 0..3 {
+        // The versions need different coins, so only the baton makes them conflict.
+        let mut bench = Bench::new(&[COIN; 8]);
+        let mut branches = Vec::new();
+        for _ in 0..3 {
+            bench.save(&[COIN * 3 / 2, 70_000]);
+            branches.push(bench.ledger.plan_block(u32::MAX - 9));
+        }
+        bench.ledger.adopt(&branches[mined_version]).unwrap();
+        bench.run(Millis(100));
+        for rival in bench.signed.clone().iter().take(3) {
+            assert!(bench.ledger.submit((**rival).clone()).is_err());
+        }
+        bench.mine(1);
+        assert_eq!(bench.paid(), bench.requested);
+    }
+}
+
+#[test]
+fn payouts_that_a_basalt_reorg_undid_are_not_paid_again() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    for _ in 0..3 {
+        bench.save(&[COIN / 2, 30_000]);
+        bench.mine(1);
+    }
+    bench.ledger.reorg(3).unwrap();
+    bench.run(Millis(200));
+    assert_eq!(bench.witness().payout_of(Seq(0)).unwrap().mined_at, None);
+
+    bench.save(&[44_000]);
+    bench.mine(2);
+    assert_eq!(bench.paid(), bench.requested);
+    for (seq, requested) in (0..).map(Seq).zip(&bench.requested) {
+        let payment = bench.witness().payout_of(seq).unwrap().payment(seq).unwrap();
+        assert_eq!(&bench.ledger.coin(&payment).unwrap().output, requested);
+    }
+}
+
+#[test]
+fn signers_that_all_lose_their_disks_go_on_from_what_basalt_shows() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[COIN, 30_000]);
+    bench.mine(1);
+    bench.save(&[COIN, 30_000]);
+    bench.restart_all(|_| MemoryStore::shared());
+    bench.save(&[COIN, 30_000]);
+    bench.mine(2);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_backlog_fills_the_cluster_and_drains_in_order() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[10_000; 3_000]);
+    let pending: Vec<u64> = bench.ledger.mempool().entries().map(|entry| entry.vbytes).collect();
+    assert_eq!(pending.len(), 2, "a full payout, and one chained to it");
+    assert!(pending.iter().sum::<u64>() > 101_000 - 43);
+    bench.run(Millis(600));
+    assert_eq!(delay(&bench), Some(Delay::Full));
+    bench.mine(2);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_withdrawal_that_needs_more_inputs_than_fit_is_paid_in_full_and_in_its_turn() {
+    let mut bench = Bench::new(&[COIN; 600]);
+    bench.save(&[20_000, 550 * COIN, 20_000]);
+    bench.mine(1);
+    bench.run(Millis(600));
+    assert_eq!(delay(&bench), Some(Delay::Gathering));
+    bench.mine(4);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_pending_payout_is_bumped_when_the_market_rises() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[60_000]);
+    bench.set_market(450);
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn after_the_market_falls_new_payments_are_chained_at_the_new_rate() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.set_market(450);
+    bench.save(&[60_000]);
+    bench.set_market(5);
+    bench.save(&[60_000; 10]);
+    let cheapest = bench.ledger.mempool().entries().map(|entry| entry.rate().sat_per_kvb()).min();
+    assert!(cheapest < Some(6_000));
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_market_above_the_cap_delays_payments_until_it_falls() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.set_market(1_001);
+    bench.save(&[60_000]);
+    assert!(matches!(delay(&bench), Some(Delay::MarketAboveCap { .. })));
+    assert!(bench.signed.is_empty());
+    bench.set_market(1_000);
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn an_empty_reserve_delays_payments_until_someone_tops_it_up() {
+    let mut bench = Bench::with(&[COIN; 5], 0, Params::default());
+    bench.set_market(50);
+    bench.save(&[60_000]);
+    assert_eq!(delay(&bench), Some(Delay::ReserveEmpty));
+    assert!(bench.signed.is_empty());
+
+    bench.send(&[bench.vault(0).output(Sats(100_000))]);
+    bench.mine(2);
+    assert_eq!(bench.paid(), bench.requested);
+    let balance = bench.witness().balance(&bench.chain).unwrap();
+    assert_eq!(balance.held.0, bench.coins_at(0).iter().sum::<u64>());
+    assert_eq!((balance.owed.0, balance.shortfall.0), (5 * COIN - 62_000, 0));
+}
+
+/// The first recipient of the pending payout hangs a child on it that fills the cluster.
+fn pin(ledger: &mut Ledger, payout: &Transaction, fee: u64) {
+    let count = (101_000 - payout.vsize() - 200).min(99_800) / 43;
+    let output = TxOut { value: Amount::from_sat(330), script_pubkey: ScriptBuf::new().to_p2wsh() };
+    let mut output = vec![output; count];
+    output[0].value = payout.output[2].value - Amount::from_sat(fee + 330 * (count as u64 - 1));
+    let previous_output = OutPoint::new(payout.compute_txid(), 2);
+    let input =
+        vec![TxIn { previous_output, witness: Witness::from_slice(&[open_script(0)]), ..TxIn::default() }];
+    let (version, lock_time) = (transaction::Version::TWO, absolute::LockTime::ZERO);
+    ledger.submit(Transaction { version, lock_time, input, output }).unwrap();
+}
+
+#[test]
+fn a_pinned_payout_is_replaced_at_the_fee_that_the_mempool_demands() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[COIN / 2]);
+    pin(&mut bench.ledger, &bench.signed[0], 100_000);
+    bench.save(&[60_000]);
+    bench.run(Millis(100));
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_pin_that_costs_more_than_its_budget_is_waited_out() {
+    let mut bench = Bench::new(&[100 * COIN; 5]);
+    bench.save(&[COIN / 2; 20]);
+    pin(&mut bench.ledger, &bench.signed[0], Params::default().pin_budget.0 + 50_000);
+    bench.save(&[60_000]);
+    bench.run(Millis(600));
+    assert_eq!(delay(&bench), Some(Delay::Pinned));
+    bench.mine(2);
+    assert_eq!(bench.paid(), bench.requested);
+    assert!(bench.witness().balance(&bench.chain).unwrap().reserve.0 > 5 * COIN);
+}

@@ -1,0 +1,149 @@
+//! The handover and the sweeps.
+
+use std::collections::BTreeSet;
+
+use chain::Millis;
+use vault::Sats;
+
+use crate::bench::{Bench, COIN, devices, members};
+
+/// Mines until the signers have nothing more to do, and says how many blocks that took.
+pub(crate) fn finish(bench: &mut Bench) -> u32 {
+    let start = bench.ledger.height();
+    bench.run(Millis(600));
+    while bench.mempool_len() > 0 {
+        bench.mine(1);
+        bench.run(Millis(600));
+    }
+    bench.ledger.height() - start
+}
+
+fn uneven(coins: u64) -> Vec<u64> {
+    (1..=coins).map(|rank| 100 * COIN / rank).collect()
+}
+
+#[test]
+fn nothing_is_swept_and_no_address_is_shown_until_the_handover_is_mined() {
+    let mut bench = Bench::new(&uneven(300));
+    bench.elect();
+    bench.run(Millis(2_000));
+    assert_eq!(bench.signed.len(), 1);
+    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(0)));
+
+    bench.mine(1);
+    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(1)));
+    assert_eq!(finish(&mut bench), 1);
+    assert_eq!(bench.coins_at(0), [0; 0]);
+}
+
+#[test]
+fn withdrawals_signed_for_the_old_address_are_paid_once_whichever_payout_wins() {
+    for old_payout_wins in [false, true] {
+        let mut bench = Bench::new(&uneven(100));
+        bench.save(&[70_000; 300]);
+        let without_handover = bench.ledger.plan_block(u32::MAX - 99);
+        bench.elect();
+        bench.save(&[80_000; 50]);
+        if old_payout_wins {
+            bench.ledger.adopt(&without_handover).unwrap();
+        }
+        finish(&mut bench);
+        assert_eq!(bench.paid(), bench.requested);
+        assert_eq!(bench.coins_at(0), [0; 0]);
+    }
+}
+
+#[test]
+fn sweeps_share_no_coin_and_no_cluster_with_payouts_and_bid_below_them() {
+    let mut bench = Bench::new(&uneven(400));
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.run(Millis(600));
+    bench.save(&[COIN; 10]);
+
+    let mempool = bench.ledger.mempool();
+    let (payouts, sweeps): (Vec<_>, Vec<_>) = mempool.entries().partition(|entry| entry.tx.output.len() > 1);
+    assert_eq!((payouts.len(), sweeps.len() > 2), (1, true));
+    for sweep in sweeps {
+        assert_eq!(mempool.cluster(sweep.txid).len(), 1);
+        assert!(sweep.rate() < payouts[0].rate());
+    }
+    assert_eq!(bench.signed.len(), bench.mempool_len() + 1, "nothing was signed in vain");
+}
+
+#[test]
+fn a_withdrawal_larger_than_the_handover_brought_waits_for_the_sweeps() {
+    let mut bench = Bench::new(&[COIN; 300]);
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.save(&[200 * COIN, 30_000]);
+    assert_eq!(bench.witness().delay(&bench.chain, bench.now), Some(cosign::Delay::AwaitingSweeps));
+    finish(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_market_that_jumps_in_the_middle_of_a_recycle_is_followed() {
+    let mut bench = Bench::new(&uneven(300));
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.save(&[COIN]);
+    bench.run(Millis(600));
+    bench.set_market(450);
+    assert_eq!(finish(&mut bench), 1);
+    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!(bench.coins_at(0), [0; 0]);
+}
+
+#[test]
+fn a_reorg_that_undoes_the_handover_loses_no_coin() {
+    let mut bench = Bench::new(&uneven(200));
+    bench.elect();
+    finish(&mut bench);
+    bench.deposit(1, &chain::testing::account(1), COIN);
+    bench.mine(1);
+    bench.ledger.reorg(3).unwrap();
+    bench.save(&[COIN]);
+    finish(&mut bench);
+
+    assert_eq!(bench.paid(), bench.requested);
+    let balance = bench.witness().balance(&bench.chain).unwrap();
+    assert_eq!(balance.held.0, bench.coins_at(1).iter().sum::<u64>());
+    assert_eq!((bench.coins_at(0).len(), bench.witness().credits(), balance.uncredited), (0, 1, Sats::ZERO));
+}
+
+#[test]
+fn when_the_sweeping_device_hangs_another_sweeps() {
+    let mut bench = Bench::new(&uneven(200));
+    bench.hung = &devices([14]) | &members([3]);
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.run(Millis(8_000));
+    finish(&mut bench);
+    assert_eq!(bench.coins_at(0), [0; 0]);
+}
+
+#[test]
+fn dust_is_swept_only_within_its_budget_and_the_rest_stays_listed() {
+    let mut bench = Bench::new(&uneven(100));
+    let dust = vec![bench.vault(0).output(Sats(400)); 1_000];
+    bench.send(&dust);
+    bench.send(&dust);
+    bench.mine(1);
+    bench.set_market(50);
+    let reserve = |bench: &Bench| bench.witness().balance(&bench.chain).unwrap().reserve.0;
+    let before = reserve(&bench);
+    bench.elect();
+    finish(&mut bench);
+
+    let left = bench.coins_at(0);
+    assert_eq!(left.iter().collect::<BTreeSet<_>>(), BTreeSet::from([&400]));
+    assert!((1_900..2_000).contains(&left.len()), "{} are left", left.len());
+    assert_eq!(bench.witness().coins(&bench.vault(0)).count(), left.len());
+    let honest_cost = 100 * 550 * 52;
+    assert!(before - reserve(&bench) < honest_cost + bench.network.genesis.params.dust_budget.0);
+}
