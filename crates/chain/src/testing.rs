@@ -149,6 +149,11 @@ impl Network {
         Self { genesis: Arc::new(genesis), peg: FixedPeg::default(), lottery, producers }
     }
 
+    /// The same network, as a node sees it whose Basalt is buried up to `height`.
+    pub fn buried_at(&self, height: u32) -> Self {
+        Self { peg: FixedPeg { buried: Some(BasaltHeight(height)), ..self.peg.clone() }, ..self.clone() }
+    }
+
     /// The genesis hash.
     pub fn id(&self) -> GenesisHash {
         self.lottery.network()

@@ -1,0 +1,91 @@
+//! Deposits: credited once, and only on the word of the node's own Basalt.
+
+use chain::testing::{FixedPeg, Network, account};
+use chain::{Added, Body, Credit, Header, Invalid, deposit_memo, memo_account};
+use vault::{BasaltHeight, Sats};
+
+use crate::{last, offer, run};
+
+fn crediting(credits: &[&Credit]) -> Body {
+    Body { credits: credits.iter().copied().cloned().collect(), requests: Vec::new() }
+}
+
+#[test]
+fn a_deposit_is_credited_once_even_through_a_reorg() {
+    let mut net = Network::default();
+    let mut chain = net.chain();
+    let (origin, depositor) = (chain.tip_header(), account(9).key());
+    let credit = net.peg.deposit(depositor, Sats(70_000));
+
+    net.grow(&mut chain, run(0, 2));
+    assert_eq!((chain.account(depositor).balance, chain.last_credit()), (Sats(70_000), Some(&credit)));
+
+    net.feed(&mut chain, &net.branch(&origin, run(1, 3)));
+    assert_eq!((chain.account(depositor).balance, chain.last_credit()), (Sats::ZERO, None));
+
+    net.grow(&mut chain, run(0, 2));
+    assert_eq!(chain.account(depositor).balance, Sats(70_000));
+}
+
+#[test]
+fn a_block_records_the_log_in_order_and_only_as_far_as_it_claims_to_be_buried() {
+    let mut net = Network::default();
+    let mut chain = net.chain();
+    let origin = chain.tip_header();
+    let first = net.peg.deposit(account(0).key(), Sats(1));
+    let second = net.peg.deposit(account(0).key(), Sats::MAX);
+
+    for (credits, why) in [
+        (crediting(&[&second]), Invalid::CreditOutOfOrder),
+        (crediting(&[&first, &first]), Invalid::CreditOutOfOrder),
+        (crediting(&[&first, &second]), Invalid::CreditOverflows),
+    ] {
+        assert_eq!(offer(&net, &mut chain, &net.block(&origin, 0, credits)), Err(why.into()));
+    }
+    let good = net.block(&origin, 0, crediting(&[&first]));
+    let shallow = net.sign(Header { basalt_height: BasaltHeight(0), ..good.header }, good.body);
+    assert_eq!(offer(&net, &mut chain, &shallow), Err(Invalid::CreditNotBuried.into()));
+}
+
+#[test]
+fn a_node_whose_basalt_lags_parks_the_branch_until_it_catches_up() {
+    let net = Network::default();
+    let ahead = net.buried_at(7);
+    let blocks = ahead.grow(&mut ahead.chain(), run(0, 5));
+    let mut chain = net.chain();
+
+    for block in &blocks {
+        assert_eq!(offer(&net, &mut chain, block), Ok(Added::Parked));
+    }
+    assert!(chain.retry(Network::LATE, &FixedPeg::at(6)).is_empty());
+    assert_eq!(chain.retry(Network::LATE, &FixedPeg::at(7)).connected.len(), 5);
+    assert_eq!(chain.tip(), last(&blocks).id());
+}
+
+#[test]
+fn an_invented_deposit_is_never_credited_and_does_not_stop_the_mining() {
+    let mut net = Network::default();
+    let mut chain = net.chain();
+    let thief = account(9).key();
+    let invented = Credit { account: thief, ..net.peg.deposit(account(8).key(), Sats(70_000)) };
+    let forged = net.block(&chain.tip_header(), 1, crediting(&[&invented]));
+    net.feed(&mut chain, [&forged]);
+    net.feed(&mut chain, &net.branch(&forged.header, run(1, 30)));
+
+    let honest = net.grow(&mut chain, run(0, 2));
+    chain.retry(Network::LATE, &net.peg);
+    chain.prefer(Some(forged.id()));
+
+    assert_eq!(chain.tip(), last(&honest).id());
+    assert_eq!([thief, account(8).key()].map(|key| chain.account(key).balance), [Sats::ZERO, Sats(70_000)]);
+}
+
+#[test]
+fn a_memo_names_its_account_and_a_longer_script_names_nobody() {
+    let mut memo = deposit_memo(account(0).key());
+    assert!(memo.is_op_return() && memo.instructions().all(|instruction| instruction.is_ok()));
+    assert_eq!(memo_account(&memo), Some(account(0).key()));
+
+    memo.push_slice([0]);
+    assert_eq!(memo_account(&memo), None);
+}

@@ -1,0 +1,219 @@
+//! Fork choice, reorgs, and what a hostile rig can make a node hold.
+
+use chain::testing::{Network, producer};
+use chain::{
+    Added, Block, BlockError, BlockHash, BlockId, Header, Height, NotYet, Relation, RequestStatus, Seq,
+    SettleError,
+};
+use vault::{Epoch, Sats};
+
+use crate::{body, last, offer, run};
+
+/// The `number`th of the endless blocks that producer 3 can sign with its one next ticket.
+fn equivocation(net: &Network, parent: &Header, number: u64) -> Block {
+    net.block(parent, 3, body([net.withdrawal(3, 0, Sats(1_000 + number))]))
+}
+
+#[test]
+fn nodes_that_hold_the_same_blocks_choose_the_same_tip_in_any_order() {
+    let net = Network::default();
+    let rivals: Vec<_> = (0..4).map(|by| net.branch(&net.genesis.header(), run(by, 3))).collect();
+    let (mut forwards, mut backwards) = (net.chain(), net.chain());
+
+    net.feed(&mut forwards, rivals.iter().flatten());
+    net.feed(&mut backwards, rivals.iter().rev().flatten());
+
+    let earliest = rivals.iter().map(|branch| last(branch).header.slot).min();
+    assert_eq!((forwards.tip(), Some(forwards.tip_header().slot)), (backwards.tip(), earliest));
+}
+
+#[test]
+fn requests_that_lose_a_reorg_are_recorded_again_once_and_in_the_new_order() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let origin = chain.tip_header();
+    let [lost, on_both, also_lost] = [0, 1, 2].map(|from| net.withdrawal(from, 0, Sats(9_000)));
+    for request in [&lost, &on_both, &also_lost] {
+        chain.submit(request.clone()).unwrap();
+    }
+    let old = net.grow(&mut chain, run(0, 2));
+
+    let rival = net.block(&origin, 1, body([on_both.clone()]));
+    let longer = net.branch(&rival.header, run(1, 2));
+    chain.prefer(Some(old[0].id()));
+    net.feed(&mut chain, [&rival].into_iter().chain(&longer));
+    let update = chain.prefer(None);
+
+    assert_eq!(update.disconnected, [old[1].id(), old[0].id()]);
+    assert_eq!(update.connected, [rival.id(), longer[0].id(), longer[1].id()]);
+    assert_eq!(update.requeued, [lost.clone(), also_lost.clone()]);
+    assert_eq!(chain.request_status(lost.id()), Some(RequestStatus::Pending));
+    assert_eq!((chain.withdrawals(Seq(0), 9).len(), chain.recorded_at(old[0].id())), (1, None));
+
+    net.grow(&mut chain, run(0, 2));
+    let queue: Vec<_> = chain.withdrawals(Seq(0), 9).iter().map(|paid| (paid.seq.0, paid.request)).collect();
+    assert_eq!(queue, [(0, on_both.id()), (1, lost.id()), (2, also_lost.id())]);
+}
+
+#[test]
+fn a_longer_branch_that_forks_below_the_seal_is_refused() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let ours = net.grow(&mut chain, run(0, 17));
+    let rival = net.branch(&ours[4].header, run(1, 50));
+    net.feed(&mut chain, &rival[..3]);
+    net.seal_deep(&mut chain);
+    assert_eq!((chain.sealed(), chain.unsealed_blocks()), (ours[5].id(), 11));
+
+    for block in &rival {
+        assert_eq!(offer(&net, &mut chain, block), Err(BlockError::BelowSeal));
+    }
+    assert_eq!(chain.tip(), last(&ours).id());
+
+    let at_the_seal = net.branch(&ours[5].header, run(1, 12));
+    net.feed(&mut chain, &at_the_seal);
+    assert_eq!(chain.tip(), last(&at_the_seal).id());
+}
+
+#[test]
+fn a_preferred_block_holds_the_tip_from_when_it_arrives_until_a_seal_overrules_it() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let short = net.branch(&chain.tip_header(), run(1, 3));
+    chain.prefer(Some(short[1].id()));
+    let long = net.grow(&mut chain, run(0, 9));
+
+    net.feed(&mut chain, &short);
+    let longer = net.branch(&last(&long).header, [0]);
+    net.feed(&mut chain, &longer);
+    assert_eq!(chain.tip(), last(&short).id());
+
+    chain.add_seal(net.seal(&chain, long[0].id())).unwrap();
+    assert_eq!(chain.tip(), last(&longer).id());
+}
+
+#[test]
+fn settling_makes_a_block_final_and_puts_nobody_in_office() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let stray = net.branch(&chain.tip_header(), run(1, 30));
+    let blocks = net.grow(&mut chain, run(0, 40));
+    assert_eq!(chain.settle(stray[0].id()), Err(SettleError::Unknown(stray[0].id())));
+
+    chain.settle(blocks[25].id()).unwrap();
+    chain.settle(blocks[3].id()).unwrap();
+
+    assert_eq!(
+        (chain.sealed(), chain.office().epoch(), chain.last_seal()),
+        (blocks[25].id(), Epoch(0), None)
+    );
+    assert_eq!(chain.settle(stray[0].id()), Err(SettleError::Conflicting(stray[0].id())));
+}
+
+#[test]
+fn two_blocks_are_related_only_as_far_as_the_node_can_tell() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let main = net.grow(&mut chain, run(0, 15));
+    let (side, below) = (net.branch(&main[8].header, run(1, 2)), net.branch(&main[0].header, run(2, 9)));
+    net.feed(&mut chain, side.iter().chain(&below));
+    net.seal_deep(&mut chain);
+    let unheard_of = |height| BlockId { height: Height(height), hash: BlockHash([7; 32]) };
+
+    for (a, b, relation) in [
+        (main[1].id(), side[1].id(), Relation::Compatible),
+        (main[8].id(), side[1].id(), Relation::Compatible),
+        (main[9].id(), main[9].id(), Relation::Compatible),
+        (main[9].id(), side[1].id(), Relation::Conflicting),
+        (side[0].id(), chain.tip(), Relation::Conflicting),
+        (unheard_of(2), chain.sealed(), Relation::Conflicting),
+        (below[8].id(), chain.sealed(), Relation::Conflicting),
+        (below[8].id(), main[0].id(), Relation::Unknown),
+        (unheard_of(9), chain.sealed(), Relation::Unknown),
+    ] {
+        assert_eq!([chain.relation(a, b), chain.relation(b, a)], [relation; 2], "{a} and {b}");
+    }
+}
+
+#[test]
+fn one_ticket_cannot_fill_the_tree_however_many_blocks_it_signs() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let origin = chain.tip_header();
+    let honest = net.grow(&mut chain, run(0, 5));
+    let flood: Vec<_> = (0..300).map(|number| equivocation(&net, &origin, number)).collect();
+
+    for block in &flood {
+        net.feed(&mut chain, [block]);
+        net.feed(&mut chain, &net.branch(&block.header, run(3, 2)));
+    }
+
+    assert!(chain.unsealed_blocks() <= 5 + 4 * 3, "{} blocks are held", chain.unsealed_blocks());
+    assert_eq!(flood.iter().filter(|block| chain.block(block.id()).is_some()).count(), 4);
+    assert_eq!(chain.tip(), last(&honest).id());
+}
+
+#[test]
+fn a_flood_of_equivocations_does_not_cut_the_branch_that_is_being_fetched() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let origin = chain.tip_header();
+    net.grow(&mut chain, run(0, 20));
+    let root = equivocation(&net, &origin, 0);
+    let branch = net.branch(&root.header, run(1, 20));
+    net.feed(&mut chain, [&root]);
+
+    for (number, block) in (1..).zip(&branch) {
+        net.feed(&mut chain, [block, &equivocation(&net, &origin, number)]);
+    }
+    assert_eq!(chain.tip(), last(&branch).id());
+}
+
+#[test]
+fn a_seal_pulls_the_node_onto_a_short_branch_that_it_had_evicted() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let origin = chain.tip_header();
+    net.grow(&mut chain, run(0, 30));
+    let sealed = equivocation(&net, &origin, 0);
+    net.feed(&mut chain, [&sealed]);
+    let seal = net.seal(&chain, sealed.id());
+    for number in 1..10 {
+        let decoy = equivocation(&net, &origin, number);
+        net.feed(&mut chain, [&decoy, &net.branch(&decoy.header, [3])[0]]);
+    }
+    assert_eq!(chain.add_seal(seal.clone()), Err(NotYet::UnknownBlock(sealed.id()).into()));
+
+    assert!(matches!(offer(&net, &mut chain, &sealed), Ok(Added::Accepted(_))));
+    assert_eq!(chain.add_seal(seal).unwrap().disconnected.len(), 30);
+    assert_eq!((chain.tip(), chain.sealed(), chain.unsealed_blocks()), (sealed.id(), sealed.id(), 0));
+    assert!(chain.tally().iter().map(|member| member.key).eq([producer(3).key()]));
+}
+
+#[test]
+fn a_node_on_a_fork_catches_up_by_locator_and_skips_all_seals_but_the_changes_of_office() {
+    let net = Network::default();
+    let (mut ahead, mut behind) = (net.chain(), net.chain());
+    net.feed(&mut behind, &net.grow(&mut ahead, run(0, 12)));
+    net.grow(&mut behind, run(3, 40));
+    for block in 0..100 {
+        net.grow(&mut ahead, [block % 3]);
+        net.seal_deep(&mut ahead);
+    }
+
+    let mut from = ahead.fork_point(&behind.locator()).unwrap().height;
+    let mut seals_sent = 0;
+    while from < ahead.tip().height {
+        let batch: Vec<_> = ahead.blocks_from(from.next()).take(50).collect();
+        net.feed(&mut behind, &batch);
+        from = last(&batch).header.height;
+        for seal in ahead.seals_for_sync(behind.last_seal_number(), from, 16) {
+            behind.add_seal(seal).unwrap();
+            seals_sent += 1;
+        }
+    }
+
+    assert_eq!((behind.tip(), behind.sealed()), (ahead.tip(), ahead.sealed()));
+    assert_eq!((behind.offices(), behind.offices().len()), (ahead.offices(), 6));
+    assert!(seals_sent <= 5 + 3, "{seals_sent} seals were sent");
+}

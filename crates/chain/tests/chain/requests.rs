@@ -1,0 +1,191 @@
+//! What requests do, and that whatever the pool refuses also makes a block invalid.
+
+use bitcoin::hashes::Hash;
+use bitcoin::{PubkeyHash, ScriptBuf, ScriptHash, WScriptHash};
+use chain::testing::{Network, Setup, account, device, producer, recipient};
+use chain::{Account, Action, Chain, Invalid, Refusal, Request, RequestStatus, Seq, Submitted};
+use vault::{Epoch, Sats, SecretKey};
+
+use crate::{body, last, offer, run};
+
+#[track_caller]
+fn assert_refused(net: &Network, chain: &mut Chain, request: &Request, why: Refusal) {
+    assert_eq!(chain.submit(request.clone()), Err(why));
+    let block = net.block(&chain.tip_header(), 0, body([request.clone()]));
+    assert_eq!(offer(net, chain, &block), Err(Invalid::Request(request.id(), why).into()));
+}
+
+fn withdrawal_to(net: &Network, nonce: u64, script: ScriptBuf, sats: u64) -> Request {
+    Request::withdraw(net.id(), &account(0), nonce, script, Sats(sats))
+}
+
+fn script(hex: &str) -> ScriptBuf {
+    ScriptBuf::from_hex(hex).unwrap()
+}
+
+#[test]
+fn a_withdrawal_goes_from_pending_to_recorded_to_sealed() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let (request, key) = (net.withdrawal(0, 0, Sats(50_000)), account(0).key());
+    assert_eq!(chain.request_status(request.id()), None);
+
+    chain.submit(request.clone()).unwrap();
+    assert_eq!(chain.request_status(request.id()), Some(RequestStatus::Pending));
+
+    let block = last(&net.grow(&mut chain, [0])).id();
+    net.grow(&mut chain, run(0, 11));
+    let at_depth_12 = |sealed| Some(RequestStatus::Recorded { block, seq: Some(Seq(0)), depth: 12, sealed });
+    assert_eq!(chain.deep(), block);
+    assert_eq!(chain.request_status(request.id()), at_depth_12(false));
+    assert_eq!(chain.account(key), Account { balance: Sats(1_000_000_000 - 52_000), nonce: 1 });
+    assert_eq!(chain.sealed_account(key).nonce, 0);
+
+    net.seal_deep(&mut chain);
+    assert_eq!(chain.request_status(request.id()), at_depth_12(true));
+    assert_eq!(chain.sealed_account(key), chain.account(key));
+    let queue = chain.withdrawals(Seq(0), 9);
+    assert_eq!((queue.len(), &queue[0].script, queue[0].amount), (1, &recipient(0), Sats(50_000)));
+}
+
+#[test]
+fn the_same_request_twice_is_one_withdrawal_and_two_alike_are_two() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let [first, second] = [0, 1].map(|nonce| net.withdrawal(0, nonce, Sats(9_000)));
+
+    assert_eq!(chain.submit(first.clone()), Ok(Submitted::New));
+    assert_eq!(chain.submit(first.clone()), Ok(Submitted::Known));
+    assert_eq!(chain.submit(second), Ok(Submitted::New));
+    net.grow(&mut chain, [0]);
+    assert_eq!(chain.submit(first), Ok(Submitted::Known));
+    net.grow(&mut chain, [0]);
+
+    assert_eq!(chain.recorded_at(chain.tip()), Some(Seq(2)));
+}
+
+#[test]
+fn a_block_cannot_replay_a_request_or_jump_a_nonce() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let [first, third] = [0, 2].map(|nonce| net.withdrawal(0, nonce, Sats(9_000)));
+
+    for (second, why) in [(&first, Refusal::NonceUsed { next: 1 }), (&third, Refusal::NonceAhead { next: 1 })]
+    {
+        let block = net.block(&chain.tip_header(), 0, body([first.clone(), second.clone()]));
+        assert_eq!(offer(&net, &mut chain, &block), Err(Invalid::Request(second.id(), why).into()));
+    }
+}
+
+#[test]
+fn a_request_that_was_changed_or_signed_for_another_network_is_refused() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let action = Action::Withdraw { script: recipient(7), amount: Sats(9_000) };
+    let redirected = Request { action, ..net.withdrawal(0, 0, Sats(9_000)) };
+    let foreign = Network::new(&Setup { accounts: 5, ..Setup::default() }).withdrawal(0, 0, Sats(9_000));
+
+    assert_refused(&net, &mut chain, &redirected, Refusal::BadSignature);
+    // Not even when the pool holds the same request with a good signature.
+    chain.submit(net.withdrawal(0, 0, Sats(9_000))).unwrap();
+    assert_refused(&net, &mut chain, &foreign, Refusal::BadSignature);
+}
+
+#[test]
+fn an_account_must_cover_the_amount_and_the_fee() {
+    let net = Network::new(&Setup { balance: Sats(10_000), ..Setup::default() });
+    let mut chain = net.chain();
+
+    let short = Refusal::InsufficientBalance { needed: Sats(10_001), available: Sats(10_000) };
+    assert_refused(&net, &mut chain, &net.withdrawal(0, 0, Sats(8_001)), short);
+    assert_refused(&net, &mut chain, &net.withdrawal(0, 0, Sats::MAX), Refusal::Overflow);
+    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(8_000))), Ok(Submitted::New));
+}
+
+#[test]
+fn each_kind_of_recipient_has_bitcoin_cores_dust_limit() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let limits = [
+        (ScriptBuf::new_p2pkh(&PubkeyHash::all_zeros()), 546),
+        (ScriptBuf::new_p2sh(&ScriptHash::all_zeros()), 540),
+        (recipient(0), 294),
+        (ScriptBuf::new_p2wsh(&WScriptHash::all_zeros()), 330),
+        (script(&format!("5120{}", account(1).key())), 330),
+    ];
+    for (nonce, (script, least)) in (0..).zip(limits) {
+        let dust = Refusal::Dust { amount: Sats(least - 1), least: Sats(least) };
+        assert_refused(&net, &mut chain, &withdrawal_to(&net, nonce, script.clone(), least - 1), dust);
+        assert_eq!(chain.submit(withdrawal_to(&net, nonce, script, least)), Ok(Submitted::New));
+    }
+}
+
+#[test]
+fn a_recipient_of_any_other_kind_is_refused() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let key = account(1).key();
+    // Empty, OP_TRUE, OP_RETURN, an anchor, a bare key, and a witness version from the future.
+    for hex in ["", "51", "6a0100", "51024e73", &format!("2102{key}ac"), &format!("5220{key}")] {
+        let request = withdrawal_to(&net, 0, script(hex), 9_000);
+        assert_refused(&net, &mut chain, &request, Refusal::NonStandardRecipient);
+    }
+}
+
+#[test]
+fn no_address_that_was_ever_elected_can_be_a_recipient() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let blocks = net.grow(&mut chain, run(0, 60));
+    // Only epoch 2 takes office. Epoch 0 is retired, epoch 1 is passed over, and epoch 3 is not yet final.
+    net.seal_deep(&mut chain);
+
+    for (epoch, block) in [(0, 0), (1, 19), (2, 39), (3, 59)] {
+        let address = chain.newest_election(blocks[block].id()).unwrap().script_pubkey().to_owned();
+        let request = withdrawal_to(&net, 0, address, 9_000);
+        assert_refused(&net, &mut chain, &request, Refusal::RecipientIsVault(Epoch(epoch)));
+    }
+}
+
+#[test]
+fn a_transfer_moves_money_and_makes_none() {
+    let net = Network::new(&Setup { balance: Sats(10_000), ..Setup::default() });
+    let mut chain = net.chain();
+    let (payer, payee) = (account(0), account(9).key());
+    let transfer = |nonce, to, sats| Request::transfer(net.id(), &payer, nonce, to, Sats(sats));
+
+    assert_refused(&net, &mut chain, &transfer(0, payee, 0), Refusal::NothingToTransfer);
+    chain.submit(transfer(0, payer.key(), 4_000)).unwrap();
+    chain.submit(transfer(1, payee, 3_000)).unwrap();
+    net.grow(&mut chain, [0]);
+
+    assert_eq!(chain.account(payer.key()), Account { balance: Sats(7_000), nonce: 2 });
+    assert_eq!(chain.account(payee), Account { balance: Sats(3_000), nonce: 0 });
+}
+
+#[test]
+fn only_its_holder_can_advertise_a_key_and_only_once() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let advertise = |secret: &SecretKey| Request::advertise(net.id(), secret, 0, None);
+
+    let unproven = Request { account: producer(8).key(), ..advertise(&producer(9)) };
+    assert_refused(&net, &mut chain, &unproven, Refusal::BadSignature);
+    assert_refused(&net, &mut chain, &advertise(&producer(0)), Refusal::AlreadyAdvertised);
+    assert_refused(&net, &mut chain, &advertise(&device(0)), Refusal::DeviceKey);
+}
+
+#[test]
+fn a_key_is_replaced_only_with_its_consent_to_that_very_successor() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let proper = Request::advertise(net.id(), &producer(8), 0, Some(&producer(0)));
+
+    let usurper = Request::sign(net.id(), &producer(9), 0, proper.action.clone());
+    assert_refused(&net, &mut chain, &usurper, Refusal::BadSignature);
+
+    chain.submit(proper).unwrap();
+    net.grow(&mut chain, [0]);
+    let again = Request::advertise(net.id(), &producer(9), 0, Some(&producer(0)));
+    assert_refused(&net, &mut chain, &again, Refusal::NothingToReplace(producer(0).key()));
+}
