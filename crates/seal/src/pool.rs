@@ -53,10 +53,12 @@ impl Pool {
         Ok(())
     }
 
-    /// Forgets what the last seal has overtaken, and with it in time the members who have left office.
+    /// Forgets what the last seal has overtaken, and the members who have left office.
     pub(crate) fn prune(&mut self, chain: &Chain) {
         self.shelves.retain(|_, shelf| {
-            shelf.retain(|held| could_be_sealed(chain, held.block));
+            shelf.retain(|held| {
+                could_be_sealed(chain, held.block) && sets_of(&held.key, held.block, chain).next().is_some()
+            });
             !shelf.is_empty()
         });
     }
@@ -116,15 +118,9 @@ impl Pool {
         None
     }
 
-    /// Whether `key` sits in a set that has no quorum for `block` yet. The block may not have reached us, in which
-    /// case our own tip is the best guess at who has been elected.
+    /// Whether `key` sits in a set that has no quorum for `block` yet.
     fn lacks(&self, key: &Key, block: BlockId, chain: &Chain) -> bool {
-        let sets =
-            [Some(chain.office().vault.signers()), incoming(chain, block), incoming(chain, chain.tip())];
-        sets.into_iter().flatten().any(|set| {
-            set.members().iter().any(|member| member.key == *key)
-                && self.quorum(set, Path::Normal, block, chain).is_none()
-        })
+        sets_of(key, block, chain).any(|set| self.quorum(set, Path::Normal, block, chain).is_none())
     }
 
     fn get(&self, key: &Key, block: BlockId) -> Option<&Attestation> {
@@ -136,4 +132,11 @@ impl Pool {
 fn could_be_sealed(chain: &Chain, block: BlockId) -> bool {
     let agreed = last_agreed(chain);
     block.height > agreed.height || (block == agreed && incoming(chain, block).is_some())
+}
+
+/// The sets for which `key` could attest `block`. The block may not have reached us, in which case our own tip is
+/// the best guess at who has been elected.
+fn sets_of<'a>(key: &Key, block: BlockId, chain: &'a Chain) -> impl Iterator<Item = &'a SignerSet> {
+    let sets = [Some(chain.office().vault.signers()), incoming(chain, block), incoming(chain, chain.tip())];
+    sets.into_iter().flatten().filter(move |set| set.members().iter().any(|member| member.key == *key))
 }

@@ -3,6 +3,7 @@
 use seal::{Message, Phase};
 
 use crate::network::{DELAY, Network};
+use crate::stage::Stage;
 
 fn is_vote(message: &Message, phase: Phase) -> bool {
     matches!(message, Message::Vote(vote) if vote.phase == phase)
@@ -68,7 +69,6 @@ fn a_statement_that_was_locked_is_sealed_even_if_every_device_restarts_and_its_l
     network.run_until(|network| (0..15).all(|device| network.voter(device).lock().is_some()));
     let locked = network.voter(1).lock();
 
-    // Enough precommits to end the round, and too few for a commit.
     network.kill([0]);
     (1..15).for_each(|device| network.restart(device));
     assert_eq!(network.voter(1).lock(), locked);
@@ -127,21 +127,13 @@ fn exactly_eleven_devices_in_three_different_rounds_find_each_other() {
 #[test]
 fn a_few_devices_far_ahead_wait_for_the_many_that_lost_their_disks() {
     let mut network = Network::standard();
-    let blank = network.disk(0);
     network.set_rule(|_, _, message| (!matches!(message, Message::Proposal(_))).then_some(0));
     network.mine(1);
     network.run_until(|network| round_of(network, 0) == 5);
 
     network.kill(11..15);
-    for device in 3..11 {
-        network.restart_from(device, blank.after_crash());
-        network.nodes[device].hostile = true;
-    }
-    network.referee.honest_in_a_polka = 3;
-    network.set_rule(|_, _, message| match message {
-        Message::Vote(vote) if vote.statement.is_some() && vote.round < 4 => None,
-        _ => Some(0),
-    });
+    (3..11).for_each(|device| network.wipe(device));
+    network.clear_rule();
     network.run_until_sealed();
 }
 
@@ -176,7 +168,7 @@ fn devices_that_all_came_back_with_old_disks_do_not_decide_an_old_number_again()
 
 #[test]
 fn a_lock_survives_a_stall_of_a_hundred_rounds() {
-    let mut network = Network::new(crate::stage::Stage::new(4, 3), 0);
+    let mut network = Network::new(Stage::new(4, 3), 0);
     // Device 3 alone sees the polka of round 0, and no later proposal gets through.
     network.set_rule(|from, to, message| match message {
         Message::Proposal(proposal) if proposal.round > 0 || to == 1 => None,

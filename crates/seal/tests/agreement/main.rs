@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod delays;
 mod faults;
 mod healthy;
 mod hostile;

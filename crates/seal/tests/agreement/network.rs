@@ -46,7 +46,9 @@ pub(crate) struct Node {
     store: Arc<MemoryStore>,
     pub(crate) chain: Chain,
     pub(crate) up: bool,
-    pub(crate) hostile: bool,
+    hostile: bool,
+    /// Whether the referee lets it contradict itself, as one that is hostile or has lost its disk will.
+    excused: bool,
     /// Whether it loses power the next time that it signs, before the sync.
     pub(crate) doomed: bool,
     /// Nodes hear each other only on the same side.
@@ -121,7 +123,9 @@ impl Network {
     /// that they see, in both phases. Returns the copy's node.
     pub(crate) fn compromise(&mut self, index: usize) -> usize {
         let twin = self.add_node(Some(index as u8));
-        (self.nodes[index].hostile, self.nodes[twin].hostile) = (true, true);
+        for node in [index, twin] {
+            (self.nodes[node].hostile, self.nodes[node].excused) = (true, true);
+        }
         self.referee.honest_in_a_polka -= 1;
         twin
     }
@@ -132,17 +136,26 @@ impl Network {
 
     /// Starts a node again from what it had synced.
     pub(crate) fn restart(&mut self, node: usize) {
-        self.restart_from(node, self.disk(node));
+        self.restart_from(node, self.nodes[node].store.after_crash());
     }
 
+    /// Starts a device again with an empty disk.
+    pub(crate) fn wipe(&mut self, node: usize) {
+        self.restart_from(node, MemoryStore::shared());
+        self.nodes[node].excused = true;
+        self.referee.honest_in_a_polka -= 1;
+    }
+
+    /// A backup of all that a node holds now.
     pub(crate) fn disk(&self, node: usize) -> Arc<MemoryStore> {
+        self.nodes[node].store.sync().unwrap();
         self.nodes[node].store.after_crash()
     }
 
     pub(crate) fn restart_from(&mut self, node: usize, store: Arc<MemoryStore>) {
-        let Node { hostile, side, .. } = self.nodes[node];
+        let Node { hostile, excused, side, .. } = self.nodes[node];
         let index = if let Role::Device { index, .. } = self.nodes[node].role { Some(index) } else { None };
-        self.nodes[node] = Node { hostile, side, ..self.open(node, index, store) };
+        self.nodes[node] = Node { hostile, excused, side, ..self.open(node, index, store) };
     }
 
     pub(crate) fn voter(&self, node: usize) -> &Voter {
@@ -220,7 +233,18 @@ impl Network {
         };
         let chain = Chain::open(genesis.clone(), store.clone()).unwrap();
         let blocks = chain.tip().height.0 as usize;
-        Node { role, store, chain, blocks, up: true, hostile: false, doomed: false, side: 0, wake: None }
+        Node {
+            role,
+            store,
+            chain,
+            blocks,
+            up: true,
+            hostile: false,
+            excused: false,
+            doomed: false,
+            side: 0,
+            wake: None,
+        }
     }
 
     fn schedule(&mut self, after: u64, node: usize, event: Event) {
@@ -327,7 +351,7 @@ impl Network {
     fn act(&mut self, node: usize, action: Action) {
         match action {
             Action::Broadcast(message) => {
-                if !self.nodes[node].hostile {
+                if !self.nodes[node].excused {
                     self.referee.honest_device_said(&message);
                 }
                 self.send(node, &message);

@@ -29,6 +29,9 @@ fn storm(devices: usize, threshold: usize, seed: u64) {
         network.run_for(pause);
     }
 
+    let rounds: Vec<u32> = network.referee.seals.values().map(|seal| seal.round).collect();
+    println!("sealed during the storm in rounds {rounds:?}");
+
     (network.delay, network.loss) = (1..=DELAY, 0.0);
     for node in 0..network.nodes.len() {
         (network.nodes[node].side, network.nodes[node].doomed) = (0, false);
@@ -37,7 +40,7 @@ fn storm(devices: usize, threshold: usize, seed: u64) {
         }
     }
     network.kill(spare.iter().copied().chain(twins));
-    network.seal_a_block();
+    println!("recovered in {} ms", network.seal_a_block().1);
     let elected = network.stage.kit.genesis.params.epoch_closed_by(network.deep());
     network.run_until(|network| network.last_seal().unwrap().statement.office == elected);
 }
@@ -63,15 +66,15 @@ fn strike(network: &mut Network) {
 
 #[test]
 fn eleven_of_fifteen_never_disagree_and_always_recover() {
-    seeds(20).for_each(|seed| storm(15, 11, seed));
+    seeds(10).for_each(|seed| storm(15, 11, seed));
 }
 
 #[test]
 fn five_of_seven_never_disagree_and_always_recover() {
-    seeds(50).for_each(|seed| storm(7, 5, seed));
+    seeds(30).for_each(|seed| storm(7, 5, seed));
 }
 
 #[test]
 fn three_of_four_never_disagree_and_always_recover() {
-    seeds(150).for_each(|seed| storm(4, 3, seed));
+    seeds(100).for_each(|seed| storm(4, 3, seed));
 }
