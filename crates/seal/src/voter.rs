@@ -15,8 +15,12 @@ use crate::record::Record;
 use crate::roster::Roster;
 use crate::world::{Progress, Verdict, World, next_number};
 
-/// How long a device that has nothing new to say waits before it says its last words again.
-const REPEAT: Millis = Millis(200);
+/// How long a device that has nothing new to say waits before it says its last words again. With a bare quorum every
+/// vote is needed, so a repeat must arrive before the others give up on the round.
+const FIRST_REPEAT: Millis = Millis(100);
+
+/// Each further repeat waits longer, up to this many times as long.
+const SLOWEST_REPEAT: u64 = 4;
 
 /// How long a leader holds back the first seal past an election, once, for the incoming members' attestations.
 const INCOMING_WAIT: Millis = Millis(50);
@@ -58,7 +62,8 @@ pub struct Voter {
     heard: Vec<Option<SealNumber>>,
     /// The newest election for whose members we have waited as leader, and until when.
     incoming_wait: Option<(Epoch, Millis)>,
-    repeat_at: Option<Millis>,
+    /// When the device last spoke, and how many times in a row it has said the same.
+    spoke: Option<(Millis, u64)>,
     next_wake: Option<Millis>,
 }
 
@@ -77,7 +82,7 @@ impl Voter {
             inbox: Inbox::default(),
             expectations: Expectations::default(),
             incoming_wait: None,
-            repeat_at: None,
+            spoke: None,
             next_wake: None,
         })
     }
@@ -182,7 +187,7 @@ impl Voter {
         }
         self.expectations.lead_is_with(succession.leader(0));
         self.pool.prune(chain);
-        self.repeat_at = None;
+        self.spoke = None;
         self.ballot = Some(Ballot::resume(self.roster.clone(), self.store.clone(), succession, record));
     }
 
@@ -278,16 +283,21 @@ impl Voter {
         now < until
     }
 
+    fn repeat_at(&self) -> Option<Millis> {
+        self.spoke.map(|(at, times)| at + FIRST_REPEAT.times(times.min(SLOWEST_REPEAT)))
+    }
+
     /// What is new, or else, when it is time, the device's last words again.
     fn speak(&mut self, ballot: &mut Ballot, now: Millis) -> Vec<Action> {
         let mut actions = ballot.take_outbox();
-        if actions.is_empty() && self.repeat_at.is_none_or(|at| at <= now) {
-            actions.extend(ballot.last_words());
-        }
         if !actions.is_empty() {
-            self.repeat_at = Some(now + REPEAT);
+            self.spoke = Some((now, 1));
+        } else if self.repeat_at().is_none_or(|at| at <= now) {
+            actions.extend(ballot.last_words());
+            let times = self.spoke.map_or(1, |(_, times)| times + 1);
+            self.spoke = (!actions.is_empty()).then_some((now, times));
         }
-        let wakes = [ballot.next_deadline(), self.repeat_at, self.incoming_wait.map(|(_, until)| until)];
+        let wakes = [ballot.next_deadline(), self.repeat_at(), self.incoming_wait.map(|(_, until)| until)];
         self.next_wake = wakes.into_iter().flatten().filter(|&at| at > now).min();
         actions
     }

@@ -26,18 +26,22 @@ fn waits(network: &mut Network) -> Vec<u64> {
     waits
 }
 
+fn row(down: usize, loss: f64) -> String {
+    let mut network = Network::standard();
+    (network.delay, network.loss) = (DELAY..=DELAY + 5, loss);
+    network.kill(0..down);
+    let waits = waits(&mut network);
+    let [median, p99, worst] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
+    let seals = &network.referee.seals;
+    let late = seals.values().filter(|seal| seal.round > 0).count();
+    format!("{down} | {loss} | {median} ms | {p99} ms | {worst} ms | {} | {late}", seals.len())
+}
+
 #[test]
 #[ignore = "a measurement"]
 fn print_the_wait_for_a_seal() {
+    let cases = [(0, 0.0), (4, 0.0), (0, 0.02), (4, 0.02)];
+    let rows = cases.map(|(down, loss)| std::thread::spawn(move || row(down, loss)));
     println!("devices down | loss | median | p99 | worst | seals | of them after round 0");
-    for (down, loss) in [(0, 0.0), (4, 0.0), (0, 0.02), (4, 0.02)] {
-        let mut network = Network::standard();
-        (network.delay, network.loss) = (DELAY..=DELAY + 5, loss);
-        network.kill(0..down);
-        let waits = waits(&mut network);
-        let [median, p99, worst] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
-        let seals = &network.referee.seals;
-        let late = seals.values().filter(|seal| seal.round > 0).count();
-        println!("{down} | {loss} | {median} ms | {p99} ms | {worst} ms | {} | {late}", seals.len());
-    }
+    rows.into_iter().for_each(|row| println!("{}", row.join().unwrap()));
 }
