@@ -1,0 +1,36 @@
+# The emergency: two mechanisms, and one thing to remember
+
+## The problem
+
+After an address's deadline, 8 devices and a third of the weight can spend from it. They must still pay exactly the
+recorded queue, but a seal takes 11 devices and half the weight, so nothing new is final.
+
+## Changing office
+
+The plan let a buried emergency handover put a new set in office. That makes two authorities on who is in office, Basalt
+and the seals, and we could not find a simple rule for the case in which the old committee returns and seals a different
+set in while the handover is being buried. Accepting both lets a retired committee and the devices elect whom they like.
+
+But a handover needs 11 devices anyway, since it starts a fresh timelock and would otherwise freeze the funds again. So the
+two failures can be kept apart:
+
+- **The committee is short.** After the deadline a seal needs only a third of the sitting weight. The devices' threshold
+  does not change. This trusts nobody new: that same group can already spend the vault. Seals resume, a new set takes
+  office in the usual way, and the handover goes by the emergency leaf.
+- **The devices are short.** Nobody takes office. Signers pay what is at depth 12, and a payout that is buried *settles* the
+  block it relies on.
+
+## Pledges
+
+The plan had emergency signers respect their BFT lock. That covers a seal followed by a payout, but not the reverse: 8 devices
+sign for block B, the payout sits unmined, the other devices return with a heavier fork, and 11 seal a rival of B. When the payout
+is mined, Basalt has paid a history that Larkspur does not have.
+
+So a device that signs for an unsealed block first records it, and votes for no rival until Basalt has buried some spend of that
+baton. Any 8 and any 11 of 15 share four devices. A pledged device may still sign emergency payouts for the rival fork, since
+those conflict on Basalt; if it could not, a payout that never completed would block both ways forward for ever.
+
+## A wrong guess
+
+Coordinators first turned to depth 12 only when the seals were four blocks behind. A test with a single unsealed block of
+withdrawals then paid nothing at the deadline. They now also turn as soon as they can see that no normal quorum is there.
