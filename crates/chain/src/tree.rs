@@ -20,7 +20,6 @@ pub(crate) struct Node {
     /// The newest election closed at this block.
     pub(crate) election: Vault,
     pub(crate) coin_toss: u64,
-    pub(crate) state: crate::state::State,
     pub(crate) parked: bool,
 }
 

@@ -75,7 +75,7 @@ impl Chain {
         BLOCKS.put(&*self.store, &id, &block);
         DELTAS.put(&*self.store, &id, &delta);
         TREE.put(&*self.store, &id, &TreeRow { header, parked, elected: delta.elected });
-        self.tree.insert(id, Node { header, election, coin_toss, parked, state: state.clone() });
+        self.tree.insert(id, Node { header, election, coin_toss, parked });
         self.side_state = Some((id, state));
 
         self.evict_surplus(id);

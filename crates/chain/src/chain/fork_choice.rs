@@ -111,9 +111,6 @@ impl Chain {
 
     /// The state after a block of the tree.
     pub(super) fn state_at(&self, block: BlockId) -> State {
-        if let Some(node) = self.tree.get(block) {
-            return node.state.clone();
-        }
         if let Some((_, state)) = self.side_state.as_ref().filter(|(id, _)| *id == block) {
             return state.clone();
         }

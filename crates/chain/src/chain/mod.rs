@@ -131,24 +131,13 @@ fn load_tree(store: &dyn Store, lottery: &Lottery, head: &Head, sealed: &State) 
     let (header, election) =
         header.zip(sealed.elections.back()).ok_or_else(|| corrupt("the sealed block"))?;
     let coin_toss = lottery.coin_toss(header.ticket());
-    let mut tree = Tree::new(Node {
-        header,
-        election: election.clone(),
-        coin_toss,
-        parked: false,
-        state: sealed.clone(),
-    });
+    let mut tree = Tree::new(Node { header, election: election.clone(), coin_toss, parked: false });
 
     for row in tables::tree_rows(store) {
         let parent = tree.get(row.header.parent_id()).ok_or_else(|| corrupt("the parent of a block"))?;
         let election = row.elected.unwrap_or_else(|| parent.election.clone());
         let coin_toss = lottery.coin_toss(row.header.ticket());
-        let mut state = parent.state.clone();
-        state.apply(&tables::promised(store, &DELTAS, row.header.id()).unwrap_or_default());
-        tree.insert(
-            row.header.id(),
-            Node { header: row.header, election, coin_toss, parked: row.parked, state },
-        );
+        tree.insert(row.header.id(), Node { header: row.header, election, coin_toss, parked: row.parked });
     }
     tree.get(head.tip).ok_or_else(|| corrupt("the tip"))?;
     let (_, best) = tree.route_from_tip(head.tip);
