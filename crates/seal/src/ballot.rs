@@ -89,6 +89,7 @@ impl Ballot {
     /// All that another device can need from this one, whatever it has missed.
     pub(crate) fn last_words(&self) -> impl Iterator<Item = Action> {
         let proposal = self.record.proposal.clone().filter(|proposal| proposal.round == self.round());
+        // We may be the only device that saw the polka, and would then prevote nil on all else.
         let lock = self.newest_polka.clone().map(Message::Lock);
         let votes = self.record.votes().map(Message::Vote);
         let messages = proposal.map(Message::Proposal).into_iter().chain(votes).chain(lock);
@@ -233,8 +234,6 @@ impl Ballot {
         self.candidates = self.candidates.split_off(&round.saturating_sub(1));
         self.engine.enter(round, leader);
         self.pace.enter(round, leader);
-        // We may be the only device that saw the polka, and would then prevote nil on all else.
-        self.outbox.extend(self.newest_polka.clone().map(Message::Lock).map(Action::Broadcast));
     }
 
     fn obey_engine(&mut self, world: &World) {

@@ -131,7 +131,9 @@ fn a_few_devices_far_ahead_wait_for_the_many_that_lost_their_disks() {
     network.mine(1);
     network.run_until(|network| round_of(network, 0) == 5);
 
-    network.kill(11..15);
+    // No vote from those rounds is still on its way when the many come back.
+    network.kill(3..15);
+    network.run_for(1_000);
     (3..11).for_each(|device| network.wipe(device));
     network.clear_rule();
     network.run_until_sealed();
