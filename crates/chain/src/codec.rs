@@ -13,12 +13,12 @@ pub fn write<T: Encodable, W: Write>(value: &T, writer: &mut W) -> Result<()> {
     consensus::serialize(value).serialize(writer)
 }
 
-/// Reads what [`write`] wrote, up to the size of a Bitcoin block.
+/// Reads what [`write()`] wrote, up to the size of a Bitcoin block.
 pub fn read<T: Decodable, R: Read>(reader: &mut R) -> Result<T> {
     read_at_most::<{ consensus::encode::MAX_VEC_SIZE }, T, R>(reader)
 }
 
-/// Reads what [`write`] wrote, if it takes no more than `MAX_BYTES`.
+/// Reads what [`write()`] wrote, if it takes no more than `MAX_BYTES`.
 pub fn read_at_most<const MAX_BYTES: usize, T: Decodable, R: Read>(reader: &mut R) -> Result<T> {
     let bytes = bounded::<MAX_BYTES, u8, R>(reader)?;
     consensus::deserialize(&bytes).map_err(|error| Error::new(ErrorKind::InvalidData, error))

@@ -1,11 +1,11 @@
 //! Fork choice, reorgs, and what a hostile rig can make a node hold.
 
-use chain::testing::{Network, producer};
+use chain::testing::{Network, account, producer};
 use chain::{
-    Added, Block, BlockError, BlockHash, BlockId, Header, Height, NotYet, Relation, RequestStatus, Seq,
-    SettleError,
+    Added, Block, BlockError, BlockHash, BlockId, Hashrate, Header, Height, NotYet, Refusal, Relation,
+    RequestStatus, RigId, Seq, SettleError, Slot, Ticket,
 };
-use vault::{Epoch, Sats};
+use vault::{BasaltHeight, Epoch, Sats};
 
 use crate::{body, last, offer, run};
 
@@ -25,6 +25,60 @@ fn nodes_that_hold_the_same_blocks_choose_the_same_tip_in_any_order() {
 
     let earliest = rivals.iter().map(|branch| last(branch).header.slot).min();
     assert_eq!((forwards.tip(), Some(forwards.tip_header().slot)), (backwards.tip(), earliest));
+}
+
+#[test]
+fn a_tie_in_one_slot_goes_by_the_coin_toss_whatever_the_loser_puts_in_its_block() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let (origin, lottery) = (chain.tip_header(), chain.lottery().clone());
+    let in_slot = |slot| [0, 1].map(|rig| Ticket { slot: Slot(slot), rig: RigId(rig) });
+    let both_win = |tickets: &[Ticket; 2]| tickets.iter().all(|&ticket| lottery.wins(ticket, Hashrate::MAX));
+    let mut tickets = (1..).map(in_slot).find(both_win).unwrap();
+    tickets.sort_by_key(|&ticket| lottery.coin_toss(ticket));
+    let block =
+        |ticket, body| net.sign(origin.child(ticket, producer(0).key(), origin.basalt_height, &body), body);
+
+    let winner = block(tickets[1], body([]));
+    net.feed(&mut chain, [&winner]);
+    for attempt in 0..200 {
+        net.feed(&mut chain, [&block(tickets[0], body([net.withdrawal(0, 0, Sats(1_000 + attempt))]))]);
+        assert_eq!(chain.tip(), winner.id());
+    }
+}
+
+#[test]
+fn a_reorg_undoes_all_that_a_block_did_to_one_account() {
+    let mut net = Network::default();
+    let mut chain = net.chain();
+    let (origin, key) = (chain.tip_header(), account(0).key());
+    let opening = chain.account(key);
+    let requests = [0, 1].map(|nonce| net.withdrawal(0, nonce, Sats(9_000)));
+    for request in &requests {
+        chain.submit(request.clone()).unwrap();
+        net.peg.deposit(key, Sats(500));
+    }
+    net.grow(&mut chain, [0]);
+
+    net.feed(&mut chain, &net.branch(&origin, run(1, 2)));
+
+    assert_eq!((chain.account(key), chain.last_credit()), (opening, None));
+    assert!(chain.pending().eq(&requests));
+}
+
+#[test]
+fn a_request_whose_nonce_the_winning_branch_used_is_no_longer_called_recorded() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let origin = chain.tip_header();
+    let [first, rival] = [9_000, 8_000].map(|sats| net.withdrawal(0, 0, Sats(sats)));
+    net.feed(&mut chain, [&net.block(&origin, 0, body([first.clone()]))]);
+
+    let fork = net.block(&origin, 1, body([rival]));
+    net.feed(&mut chain, [&fork, &net.branch(&fork.header, [1])[0]]);
+
+    assert_eq!(chain.request_status(first.id()), None);
+    assert_eq!(chain.submit(first), Err(Refusal::NonceUsed { next: 1 }));
 }
 
 #[test]
@@ -167,6 +221,27 @@ fn a_flood_of_equivocations_does_not_cut_the_branch_that_is_being_fetched() {
         net.feed(&mut chain, [block, &equivocation(&net, &origin, number)]);
     }
     assert_eq!(chain.tip(), last(&branch).id());
+}
+
+#[test]
+fn equivocations_evict_neither_the_tip_nor_a_preferred_block_that_is_parked() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let origin = chain.tip_header();
+    let parked = |number| {
+        let Block { header, body, .. } = equivocation(&net, &origin, number);
+        net.sign(Header { basalt_height: BasaltHeight(9), ..header }, body)
+    };
+    let (tip, preferred) = (equivocation(&net, &origin, 0), parked(1));
+    net.feed(&mut chain, [&tip, &preferred]);
+    chain.prefer(Some(preferred.id()));
+
+    for decoy in (2..10).map(parked) {
+        net.feed(&mut chain, [&decoy, &net.branch(&decoy.header, [3])[0]]);
+    }
+
+    assert_eq!(chain.block(chain.tip()), Some(tip));
+    assert!(chain.knows(preferred.id()));
 }
 
 #[test]

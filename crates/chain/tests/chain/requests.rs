@@ -148,6 +148,18 @@ fn no_address_that_was_ever_elected_can_be_a_recipient() {
 }
 
 #[test]
+fn an_election_that_lost_a_reorg_bars_no_recipient_since_other_nodes_never_saw_it() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let blocks = net.grow(&mut chain, run(0, 20));
+    let loser = chain.newest_election(chain.tip()).unwrap().script_pubkey().to_owned();
+
+    net.feed(&mut chain, &net.branch(&blocks[17].header, run(1, 3)));
+
+    assert_eq!(chain.submit(withdrawal_to(&net, 0, loser, 9_000)), Ok(Submitted::New));
+}
+
+#[test]
 fn a_transfer_moves_money_and_makes_none() {
     let net = Network::new(&Setup { balance: Sats(10_000), ..Setup::default() });
     let mut chain = net.chain();

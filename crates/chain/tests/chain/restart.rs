@@ -147,12 +147,16 @@ fn a_restart_neither_asks_basalt_again_nor_trusts_what_was_parked() {
     net.feed(&mut net.open(store.clone()), vouched.iter().chain(&parked));
     store.sync().unwrap();
 
-    let mut chain = net.open(store.after_crash());
+    let store = store.after_crash();
+    let mut chain = net.open(store.clone());
     chain.retry(Now { wall: Millis(0), ..Network::LATE }, &FixedPeg::default());
     assert_eq!(chain.tip(), last(&vouched).id());
 
     chain.retry(Network::LATE, &FixedPeg::at(6));
     assert_eq!(chain.tip(), last(&parked).id());
+
+    store.sync().unwrap();
+    assert!(!net.open(store.after_crash()).is_parked(parked[0].id()));
 }
 
 #[test]
