@@ -1,5 +1,6 @@
 //! The subcommands, one to a file. Each starts the runtime and the logging that suit it.
 
+mod audit;
 mod basalt;
 mod genesis;
 mod keygen;
@@ -23,6 +24,8 @@ pub(crate) enum Command {
     Pubkey(keygen::Args),
     /// Build a network's genesis from its founders' public keys.
     Genesis(genesis::Args),
+    /// Recompute the committees, the payments and the reserve from the two chains.
+    Audit(audit::Args),
 }
 
 impl Command {
@@ -34,6 +37,7 @@ impl Command {
             Self::Keygen(args) => keygen::generate(args),
             Self::Pubkey(args) => keygen::inspect(args),
             Self::Genesis(args) => genesis::run(args),
+            Self::Audit(args) => audit::run(args),
         }
     }
 }

@@ -1,0 +1,59 @@
+//! What an outsider can establish from genesis and the two chains, taking no node's word for anything.
+//!
+//! [`Statement`] reads Basalt: what the vault paid, and what it holds. [`Replay`] reads Larkspur with a node's own
+//! rules, so it elects every committee again and checks the seals that put them in office. [`Replay::reconcile`]
+//! then holds the one against the other. Basalt's own rules are not checked again: use a Basalt that you trust.
+
+mod replay;
+mod statement;
+#[cfg(test)]
+mod tests;
+
+use bitcoin::Txid;
+use chain::{BlockError, BlockId, SealError, SealNumber, Seq};
+use vault::{BasaltHeight, Sats};
+
+pub use replay::{Replay, Report};
+pub use statement::Statement;
+
+/// Why an audit does not pass.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Finding {
+    /// The books themselves could not be kept.
+    #[error(transparent)]
+    Books(#[from] cosign::Alarm),
+    /// No verdict: the blocks that were read do not form one chain.
+    #[error("Basalt reorganized while it was being read; run the audit again")]
+    BasaltMoved,
+    /// The node served a block that breaks the rules.
+    #[error("Larkspur's {0} is not acceptable: {1}")]
+    BadBlock(BlockId, BlockError),
+    /// Larkspur made money that the vault never got.
+    #[error("Larkspur's {0} records a deposit or a Basalt height that Basalt does not bear out")]
+    Unbacked(BlockId),
+    /// The node served a seal that breaks the rules.
+    #[error("seal {0} is not acceptable: {1}")]
+    BadSeal(SealNumber, SealError),
+    /// Basalt paid another history than this one.
+    #[error("payout {0} relies on {1}, which is not on this chain or does not record all that it pays")]
+    Unfounded(Txid, BlockId),
+    /// A payment is missing, changed, repeated or out of order.
+    #[error("payout {0} does not pay withdrawal {1} as it was recorded")]
+    WrongPayment(Txid, Seq),
+    /// The baton left the elected committees.
+    #[error("at {0} the baton stands at an address whose signers never took office")]
+    Usurped(BasaltHeight),
+    /// The two chains' accounts of the debt differ.
+    #[error(
+        "Basalt's deposits and payments leave {basalt} owed, but Larkspur's accounts and queue claim {larkspur}"
+    )]
+    Unbalanced {
+        /// By Basalt's blocks.
+        basalt: Sats,
+        /// By Larkspur's.
+        larkspur: Sats,
+    },
+    /// The money is not all there.
+    #[error("the vault holds {0} less than Larkspur owes")]
+    Shortfall(Sats),
+}

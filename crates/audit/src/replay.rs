@@ -1,0 +1,158 @@
+//! Larkspur's side of the story, and the comparison of the two.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use chain::{
+    Action, Added, Block, BlockId, Chain, Genesis, Height, Millis, Now, Office, OpenError, Seal, Seq,
+};
+use cosign::Address;
+use serde::Serialize;
+use store::MemoryStore;
+use vault::{BasaltHeight, Key, Sats};
+
+use crate::{Finding, Statement};
+
+/// Larkspur, built again from genesis. It is kept in memory.
+pub struct Replay {
+    chain: Chain,
+    /// Those whose blocks are yet to come, oldest first.
+    seals: VecDeque<Seal>,
+    /// Every account that has ever been paid.
+    accounts: BTreeSet<Key>,
+}
+
+/// The figures of an audit that passed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Report {
+    /// The last Larkspur block that was replayed.
+    pub larkspur: BlockId,
+    /// The Basalt height at which the books were closed.
+    pub basalt: BasaltHeight,
+    /// The deposits that have earned a credit.
+    pub deposits: usize,
+    /// The payouts that paid somebody.
+    pub payouts: usize,
+    /// The withdrawals that were paid, each once, exactly, and in order.
+    pub paid: Seq,
+    /// The withdrawals that are recorded and not yet paid.
+    pub waiting: u64,
+    /// What the vault holds.
+    pub holdings: Sats,
+    /// What Larkspur owes.
+    pub owed: Sats,
+    /// The difference.
+    pub reserve: Sats,
+}
+
+impl Replay {
+    /// `seals` are those that changed the office and any later ones, oldest first.
+    pub fn new(genesis: Arc<Genesis>, seals: Vec<Seal>) -> Result<Self, OpenError> {
+        let accounts = genesis.accounts.iter().map(|&(key, _)| key).collect();
+        Ok(Self { chain: Chain::open(genesis, MemoryStore::shared())?, seals: seals.into(), accounts })
+    }
+
+    /// Checks the next block, and any seal on it. `basalt` must have been read after the block was made.
+    pub fn enter(&mut self, block: Block, basalt: &Statement, now: Millis) -> Result<(), Finding> {
+        let id = block.id();
+        self.accounts.extend(block.body.credits.iter().map(|credit| credit.account));
+        self.accounts.extend(block.body.requests.iter().filter_map(|request| match request.action {
+            Action::Transfer { to, .. } => Some(to),
+            Action::Withdraw { .. } | Action::Advertise { .. } => None,
+        }));
+        let added = self.chain.add_block(block, Now { wall: now, steady: now }, basalt);
+        if added.map_err(|why| Finding::BadBlock(id, why))? == Added::Parked {
+            return Err(Finding::Unbacked(id));
+        }
+        while let Some(seal) = self.seals.pop_front_if(|seal| seal.block().height <= id.height) {
+            let number = seal.number();
+            self.chain.add_seal(seal).map_err(|why| Finding::BadSeal(number, why))?;
+        }
+        Ok(())
+    }
+
+    /// The height of the newest block replayed.
+    pub fn height(&self) -> Height {
+        self.chain.tip().height
+    }
+
+    /// The committees that were elected and took office, oldest first.
+    pub fn offices(&self) -> &[Office] {
+        self.chain.offices()
+    }
+
+    /// Holds `basalt` against the chain. It must have been read before the seals were, or it may show a handover
+    /// that they do not.
+    pub fn reconcile(&self, basalt: &Statement) -> Result<Report, Finding> {
+        self.check_batons(basalt)?;
+        self.check_payments(basalt)?;
+        let balance = basalt.books.balance(self.offices().iter().map(|office| &office.vault));
+        let claimed = self.claims(basalt);
+        if claimed != balance.owed {
+            return Err(Finding::Unbalanced { basalt: balance.owed, larkspur: claimed });
+        }
+        if balance.shortfall > Sats::ZERO {
+            return Err(Finding::Shortfall(balance.shortfall));
+        }
+        let paid = basalt.books.baton().paid;
+        Ok(Report {
+            larkspur: self.chain.tip(),
+            basalt: basalt.height(),
+            deposits: basalt.credits.len(),
+            payouts: basalt.payouts.len(),
+            paid,
+            waiting: self.chain.tip_header().withdrawals.since(paid),
+            holdings: balance.held,
+            owed: balance.owed + balance.uncredited,
+            reserve: balance.reserve,
+        })
+    }
+
+    fn check_batons(&self, basalt: &Statement) -> Result<(), Finding> {
+        for &(height, baton) in &basalt.batons {
+            if self.chain.recorded_at(baton.relies_on) < Some(baton.paid) {
+                return Err(Finding::Unfounded(baton.outpoint.txid, baton.relies_on));
+            }
+            if !self.offices().iter().any(|office| Address::from(&office.vault) == baton.address) {
+                return Err(Finding::Usurped(height));
+            }
+        }
+        Ok(())
+    }
+
+    /// Each baton counts on from its parent, so the payouts cover the queue with no gap and no overlap.
+    fn check_payments(&self, basalt: &Statement) -> Result<(), Finding> {
+        for payout in &basalt.payouts {
+            let mut recorded = self.chain.withdrawals(payout.first, payout.payments.len()).into_iter();
+            for (index, payment) in (0..).zip(&payout.payments) {
+                let asked = recorded.next().map(|withdrawal| (withdrawal.script, withdrawal.amount));
+                if asked != Some((payment.script_pubkey.clone(), payment.value.into())) {
+                    return Err(Finding::WrongPayment(payout.txid, payout.first.plus(index)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The debt by Larkspur's own accounts and queue, as of the deposits and payments that `basalt` shows.
+    fn claims(&self, basalt: &Statement) -> Sats {
+        let balances: Sats = self.accounts.iter().map(|&key| self.chain.account(key).balance).sum();
+        let fee = self.chain.genesis().params.withdrawal_fee;
+        let unpaid = self.chain.withdrawals(basalt.books.baton().paid, usize::MAX);
+        let queued: Sats = unpaid.iter().map(|withdrawal| withdrawal.amount + fee).sum();
+
+        let credited = self.chain.last_credit().map(|credit| credit.number);
+        let on_the_way = basalt.credits.iter().filter(|credit| Some(credit.number) > credited);
+        let on_the_way: Sats = on_the_way.map(|credit| credit.amount).sum();
+        (balances + queued + on_the_way).saturating_sub(self.credited_since(basalt))
+    }
+
+    /// What Larkspur has credited from Basalt blocks that came after the statement was closed.
+    fn credited_since(&self, basalt: &Statement) -> Sats {
+        let newest_first =
+            (1..=self.height().0).rev().map_while(|height| self.chain.block_at(Height(height)));
+        let recent = newest_first.take_while(|block| block.header.basalt_height > basalt.height());
+        let credits = recent.flat_map(|block| block.body.credits);
+        credits.filter(|credit| credit.basalt_height > basalt.height()).map(|credit| credit.amount).sum()
+    }
+}

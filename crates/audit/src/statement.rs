@@ -1,0 +1,85 @@
+//! The vault's side of the story, as Basalt's blocks tell it.
+
+use std::sync::Arc;
+
+use bitcoin::{TxOut, Txid};
+use chain::{BURIED_DEPTH, BlockId, Credit, Genesis, Peg, Seq};
+use cosign::basalt::BasaltBlock;
+use cosign::{Baton, Books, PayoutRecord};
+use vault::BasaltHeight;
+
+use crate::Finding;
+
+/// Every deposit and payment up to some Basalt block, and the books after it.
+#[derive(Clone)]
+pub struct Statement {
+    genesis: Arc<Genesis>,
+    pub(crate) books: Books,
+    pub(crate) credits: Vec<Credit>,
+    pub(crate) payouts: Vec<Payout>,
+    /// The baton after each block that moved it.
+    pub(crate) batons: Vec<(BasaltHeight, Baton)>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Payout {
+    pub(crate) txid: Txid,
+    pub(crate) first: Seq,
+    pub(crate) payments: Vec<TxOut>,
+}
+
+impl Statement {
+    /// Starts with the Basalt block that `genesis` names.
+    pub fn open(genesis: Arc<Genesis>, block: &BasaltBlock) -> Result<Self, Finding> {
+        let books = Books::open(&genesis, block)?;
+        let batons = vec![(books.height(), *books.baton())];
+        Ok(Self { genesis, books, credits: Vec::new(), payouts: Vec::new(), batons })
+    }
+
+    /// Reads the next block.
+    pub fn enter(&mut self, block: &BasaltBlock) -> Result<(), Finding> {
+        if block.parent != self.books.block() {
+            return Err(Finding::BasaltMoved);
+        }
+        let before = *self.books.baton();
+        let entries = self.books.enter(&self.genesis, block)?;
+        self.credits.extend(entries.credits);
+        self.payouts.extend(entries.payouts.iter().map(|record| Payout::of(record, block)));
+        if *self.books.baton() != before {
+            self.batons.push((self.books.height(), *self.books.baton()));
+        }
+        Ok(())
+    }
+
+    /// The height of the newest block read.
+    pub fn height(&self) -> BasaltHeight {
+        self.books.height()
+    }
+
+    /// Larkspur must be replayed at least this far to account for every payment.
+    pub fn relies_on(&self) -> BlockId {
+        self.books.baton().relies_on
+    }
+}
+
+impl Payout {
+    fn of(record: &PayoutRecord, block: &BasaltBlock) -> Self {
+        let outputs = block.transactions.iter().find(|tx| tx.txid == record.txid).map(|tx| &tx.outputs);
+        let payment = |seq| outputs?.get(record.payment(Seq(seq))?.vout as usize).cloned();
+        // Never shorter than the record says: an output that cannot be found must fail the comparison.
+        let payments =
+            (record.first.0..record.end.0).map(|seq| payment(seq).unwrap_or(TxOut::NULL)).collect();
+        Self { txid: record.txid, first: record.first, payments }
+    }
+}
+
+impl Peg for Statement {
+    fn buried(&self) -> Option<BasaltHeight> {
+        Some(BasaltHeight(self.height().0.saturating_sub(BURIED_DEPTH - 1)).max(self.genesis.basalt.height))
+    }
+
+    fn credit(&self, number: u64) -> Option<Credit> {
+        let credit = self.credits.get(usize::try_from(number).ok()?)?;
+        (Some(credit.basalt_height) <= self.buried()).then(|| credit.clone())
+    }
+}

@@ -1,0 +1,152 @@
+//! Histories in which the signers, or the node that is asked, have cheated.
+
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, OutPoint, ScriptBuf, TxOut, Txid};
+use chain::testing::{FixedPeg, Network, Setup, account, recipient};
+use chain::{Block, BlockId, Body, Chain, Millis, Seal, Seq};
+use cosign::basalt::{BasaltBlock, BasaltTx};
+use vault::{BasaltHeight, Sats, Vault};
+
+use crate::{Finding, Replay, Report, Statement};
+
+const RESERVE: Sats = Sats(1_000_000);
+const AMOUNTS: [Sats; 2] = [Sats(50_000), Sats(70_000)];
+const FEE: Sats = Sats(3_000);
+
+/// Two withdrawals, recorded and sealed.
+struct History {
+    network: Network,
+    chain: Chain,
+    vault: Vault,
+    blocks: Vec<Block>,
+    seals: Vec<Seal>,
+}
+
+impl History {
+    fn new() -> Self {
+        let network = Network::new(&Setup::default());
+        let mut chain = network.chain();
+        for (from, amount) in AMOUNTS.into_iter().enumerate() {
+            chain.submit(network.withdrawal(from, 0, amount)).unwrap();
+        }
+        let blocks = network.grow(&mut chain, [0; 12]);
+        let seals = vec![network.seal_deep(&mut chain)];
+        Self { vault: chain.office().vault.clone(), network, chain, blocks, seals }
+    }
+
+    fn funds(&self) -> Sats {
+        self.chain.genesis().supply() + RESERVE
+    }
+
+    /// The outputs of the payout that honest signers would make.
+    fn payout(&self) -> Vec<TxOut> {
+        let baton = self.vault.output(self.funds().saturating_sub(AMOUNTS.iter().sum::<Sats>() + FEE));
+        let payments = self.chain.withdrawals(Seq(0), 2).into_iter();
+        let payments = payments.map(|it| TxOut { value: it.amount.into(), script_pubkey: it.script });
+        [baton, mark(2, self.chain.sealed())].into_iter().chain(payments).collect()
+    }
+
+    fn audit(&self, outputs: Vec<TxOut>) -> Result<Report, Finding> {
+        let genesis = Arc::clone(self.chain.genesis());
+        let grant = BasaltTx {
+            txid: Txid::all_zeros(),
+            time_locked: false,
+            inputs: vec![],
+            outputs: vec![self.vault.output(self.funds())],
+        };
+        let payout = BasaltTx {
+            txid: payout_id(),
+            time_locked: false,
+            inputs: vec![OutPoint::new(grant.txid, 0)],
+            outputs,
+        };
+        let block = |hash, tx| BasaltBlock { hash, parent: BlockHash::all_zeros(), transactions: vec![tx] };
+
+        let mut basalt = Statement::open(genesis.clone(), &block(BlockHash::all_zeros(), grant))?;
+        basalt.enter(&block(BlockHash::hash(b"next"), payout))?;
+        let mut replay = Replay::new(genesis, self.seals.clone()).unwrap();
+        self.blocks.iter().try_for_each(|block| replay.enter(block.clone(), &basalt, Millis(1 << 40)))?;
+        replay.reconcile(&basalt)
+    }
+}
+
+fn payout_id() -> Txid {
+    Txid::hash(b"payout")
+}
+
+fn mark(paid: u64, block: BlockId) -> TxOut {
+    let script =
+        [b"\x6a\x33LKB", &paid.to_le_bytes()[..], &block.height.0.to_le_bytes(), &block.hash.0].concat();
+    TxOut { value: bitcoin::Amount::ZERO, script_pubkey: ScriptBuf::from_bytes(script) }
+}
+
+#[test]
+fn an_honest_history_passes_and_the_reserve_is_the_fees_taken_less_the_fee_paid() {
+    let history = History::new();
+    let report = history.audit(history.payout()).unwrap();
+
+    assert_eq!((report.paid, report.waiting), (Seq(2), 0));
+    assert_eq!(report.reserve, Sats(RESERVE.0 + 2 * 2_000 - FEE.0));
+}
+
+#[test]
+fn a_payment_to_someone_else_or_out_of_order_is_found() {
+    let history = History::new();
+    let (mut redirected, mut swapped) = (history.payout(), history.payout());
+    redirected[3].script_pubkey = recipient(99);
+    swapped.swap(2, 3);
+
+    assert_eq!(history.audit(redirected), Err(Finding::WrongPayment(payout_id(), Seq(1))));
+    assert_eq!(history.audit(swapped), Err(Finding::WrongPayment(payout_id(), Seq(0))));
+}
+
+#[test]
+fn a_payout_for_another_chain_is_found() {
+    let history = History::new();
+    let fork = history.network.branch(&history.chain.genesis().header(), [1])[0].id();
+    let mut payout = history.payout();
+    payout[1] = mark(2, fork);
+
+    assert_eq!(history.audit(payout), Err(Finding::Unfounded(payout_id(), fork)));
+}
+
+#[test]
+fn a_handover_to_signers_who_never_took_office_is_found() {
+    let history = History::new();
+    let strangers = Setup { weights: vec![1], ..Setup::default() }.genesis().first_vault().unwrap();
+    let mut payout = history.payout();
+    payout[0].script_pubkey = strangers.script_pubkey().into();
+
+    assert_eq!(history.audit(payout), Err(Finding::Usurped(BasaltHeight(1))));
+}
+
+#[test]
+fn a_fee_that_eats_into_what_is_owed_is_found_to_the_satoshi() {
+    let history = History::new();
+    let reserve = history.audit(history.payout()).unwrap().reserve;
+    let mut payout = history.payout();
+    payout[0].value -= (reserve + Sats(1)).to_amount();
+
+    assert_eq!(history.audit(payout), Err(Finding::Shortfall(Sats(1))));
+}
+
+#[test]
+fn a_credit_for_a_deposit_that_basalt_never_saw_is_found() {
+    let mut history = History::new();
+    let credit = FixedPeg::at(0).deposit(account(0).key(), Sats(1_000_000));
+    let body = Body { credits: vec![credit], requests: vec![] };
+    let forged = history.network.block(&history.chain.tip_header(), 0, body);
+    history.blocks.push(forged.clone());
+
+    assert_eq!(history.audit(history.payout()), Err(Finding::Unbacked(forged.id())));
+}
+
+#[test]
+fn a_seal_that_the_devices_made_alone_is_found() {
+    let mut history = History::new();
+    history.seals[0].attestations.clear();
+
+    assert!(matches!(history.audit(history.payout()), Err(Finding::BadSeal(..))));
+}

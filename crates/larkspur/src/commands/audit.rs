@@ -1,0 +1,215 @@
+//! `larkspur audit`: fetches the two chains for the `audit` crate, and prints its verdict.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, bail, ensure};
+use api::{Client, Committee, PageQuery};
+use audit::{Finding, Replay, Report, Statement};
+use chain::{Genesis, Height, Office, Seal};
+use cosign::basalt::{BasaltBlock, Fetched, Reply, Request};
+use indicatif::ProgressBar;
+use serde_json::json;
+use vault::{BasaltHeight, Path as SpendPath};
+
+use crate::amount::Amount;
+use crate::output::{Output, advise};
+
+/// Told apart from 1, which only means that the audit could not be made.
+const FAILED: u8 = 3;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Any node's API, as a source of blocks. It is not trusted.
+    #[arg(long, env = "LARKSPUR_NODE", value_name = "URL", default_value = "http://127.0.0.1:7780")]
+    node: String,
+    /// A Basalt server that you trust.
+    #[arg(long, env = "LARKSPUR_BASALT", value_name = "URL", default_value = "127.0.0.1:8332")]
+    basalt: String,
+    /// The network's genesis file. Without it the node's is used: then check the hash that is printed.
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+}
+
+struct Sources {
+    node: Client,
+    basalt: node::basalt::Client,
+    progress: ProgressBar,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let outcome = audit(&args).await;
+    let Some(finding) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Finding>()) else {
+        return args.output.finish(outcome);
+    };
+    if *finding == Finding::BasaltMoved {
+        return args.output.finish(outcome);
+    }
+    let verdict = json!({"passed": false, "finding": finding.to_string()});
+    args.output.show(&verdict, &[("", format!("FAILED: {finding}."))])?;
+    Ok(ExitCode::from(FAILED))
+}
+
+async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
+    let url =
+        if args.basalt.contains("://") { args.basalt.clone() } else { format!("http://{}", args.basalt) };
+    let sources = Sources {
+        node: Client::new(&args.node),
+        basalt: node::basalt::Client::new(&url)?,
+        progress: ProgressBar::new_spinner(),
+    };
+    let genesis = Arc::new(match &args.genesis {
+        Some(file) => read_genesis(file).with_context(|| format!("genesis file {}", file.display()))?,
+        None => sources.node.genesis().await?,
+    });
+
+    // Both chains grow meanwhile. Each thing is fetched after those that it must account for.
+    let claimed = sources.node.committees().await?;
+    let first =
+        sources.basalt_block(genesis.basalt.height).await?.context("Basalt is shorter than genesis says")?;
+    let mut statement = Statement::open(genesis.clone(), &first)?;
+    sources.read_basalt(&mut statement).await?;
+    let seals = sources.seals().await?;
+    let mut later = statement.clone();
+    sources.read_basalt(&mut later).await?;
+
+    let end = seals.iter().map(Seal::block).fold(statement.relies_on(), Ord::max).height;
+    let mut replay = Replay::new(genesis.clone(), seals)?;
+    sources.read_larkspur(&mut replay, end, &later).await?;
+    let report = replay.reconcile(&statement)?;
+    let agrees =
+        |(index, claim)| replay.offices().get(index).is_some_and(|office| is_the_same(claim, office));
+    ensure!(
+        claimed.iter().enumerate().all(agrees),
+        "this node names committees that its own blocks do not elect"
+    );
+
+    sources.progress.finish_and_clear();
+    show(args.output, &genesis, replay.offices(), &report).map(|()| ExitCode::SUCCESS)
+}
+
+impl Sources {
+    async fn basalt_block(&self, height: BasaltHeight) -> anyhow::Result<Option<Arc<BasaltBlock>>> {
+        self.progress.set_message(format!("reading {height}"));
+        match self.basalt.serve(Request::Block { height, parent: None }).await {
+            Reply::Block(Fetched::Block { block, .. }) => Ok(Some(block)),
+            Reply::Block(Fetched::NoneYet { .. }) => Ok(None),
+            _ => bail!(advise(
+                "no answer from Basalt",
+                "Check that it is running, or name another with --basalt."
+            )),
+        }
+    }
+
+    async fn read_basalt(&self, statement: &mut Statement) -> anyhow::Result<()> {
+        while let Some(block) = self.basalt_block(statement.height().plus(1)).await? {
+            statement.enter(&block)?;
+        }
+        Ok(())
+    }
+
+    async fn seals(&self) -> anyhow::Result<Vec<Seal>> {
+        let mut seals = Vec::new();
+        loop {
+            let page = patiently(|| self.node.raw_seals(PageQuery::starting_at(seals.len() as u64))).await?;
+            let is_last = page.next.is_none() || page.items.is_empty();
+            seals.extend(page.items);
+            if is_last {
+                return Ok(seals);
+            }
+        }
+    }
+
+    async fn read_larkspur(
+        &self,
+        replay: &mut Replay,
+        end: Height,
+        basalt: &Statement,
+    ) -> anyhow::Result<()> {
+        while replay.height() < end {
+            let from = replay.height();
+            self.progress.set_message(format!("replaying Larkspur: block {from} of {end}"));
+            let page = patiently(|| self.node.raw_blocks(PageQuery::starting_at(from.next().0))).await?;
+            let now = SystemTime::now().duration_since(UNIX_EPOCH)?.into();
+            for block in page.items.into_iter().take_while(|block| block.header.height <= end) {
+                replay.enter(block, basalt, now)?;
+            }
+            ensure!(
+                replay.height() > from,
+                "the node has no blocks above {from}, though payouts or seals rely on {end}"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// A long history takes more pages than a public node allows in a second.
+async fn patiently<T, F: Future<Output = Result<T, api::ClientError>>>(
+    call: impl Fn() -> F,
+) -> Result<T, api::ClientError> {
+    loop {
+        match call().await {
+            Err(error) if error.code() == Some(api::ErrorCode::RateLimited) => {
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            }
+            answer => return answer,
+        }
+    }
+}
+
+fn read_genesis(file: &Path) -> anyhow::Result<Genesis> {
+    Ok(serde_json::from_slice(&std::fs::read(file)?)?)
+}
+
+fn is_the_same(claim: &Committee, office: &Office) -> bool {
+    let members = office.vault.signers().members().iter().map(|member| (member.key, member.weight));
+    (claim.epoch, claim.script.as_script()) == (office.epoch(), office.vault.script_pubkey())
+        && members.eq(claim.members.iter().map(|member| (member.key, member.weight)))
+}
+
+fn show(output: Output, genesis: &Genesis, offices: &[Office], report: &Report) -> anyhow::Result<()> {
+    let address = |office: &Office| office.vault.address(api::NETWORK).to_string();
+    let committee = |office: &Office| {
+        let (members, fewest) =
+            (office.vault.signers().members().len(), office.vault.leaf(SpendPath::Normal).fewest_members());
+        (
+            "committee",
+            format!(
+                "{}: {}, {members} members, of whom {fewest} can make a majority",
+                office.epoch(),
+                address(office)
+            ),
+        )
+    };
+    let mut rows = vec![
+        ("network", format!("{}, genesis {}", genesis.name, genesis.hash())),
+        ("read", format!("Larkspur to {}, and to {}", report.larkspur, report.basalt)),
+    ];
+    rows.extend(offices.iter().map(committee));
+    rows.extend([
+        ("deposits", report.deposits.to_string()),
+        (
+            "withdrawals",
+            format!("{} paid in {} payouts, {} waiting", report.paid, report.payouts, report.waiting),
+        ),
+        ("in the vault", Amount(report.holdings).to_string()),
+        ("owed", Amount(report.owed).to_string()),
+        ("reserve", Amount(report.reserve).to_string()),
+        (
+            "",
+            "\nPassed: every payment is the recorded one, once and in order, and the money is all there."
+                .into(),
+        ),
+    ]);
+    let as_json = |office: &Office| json!({"epoch": office.epoch(), "address": address(office), "members": office.vault.signers().members()});
+    let committees: Vec<_> = offices.iter().map(as_json).collect();
+    output.show(
+        &json!({"passed": true, "genesis": genesis.hash(), "committees": committees, "figures": report}),
+        &rows,
+    )
+}
