@@ -1,0 +1,55 @@
+# Example Prometheus rules, for a network at real speed whose nodes are scraped as the job "larkspur".
+# Scrape at least two of the federation's hosts: only they hear every signer. docs/runbook.md has a section for each.
+
+groups:
+  - name: larkspur
+    rules:
+      - alert: LarkspurAlarm
+        expr: larkspur_alarm == 1
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has raised the alarm {{ $labels.name }}" }
+
+      - alert: LarkspurNodeNotReady
+        expr: up{job="larkspur"} == 0 or larkspur_ready == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is down, behind or cut off" }
+
+      # The best-connected host's view, so that one host's bad link pages nobody.
+      - alert: LarkspurQuorumLost
+        expr: max by (layer) (larkspur_weight_live - larkspur_weight_needed) < 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Too few {{ $labels.layer }} are online, so nothing is paid" }
+
+      # With 11 of 15, this is one device to spare or none.
+      - alert: LarkspurQuorumMarginThin
+        expr: 0 <= max by (layer) ((larkspur_weight_live - larkspur_weight_needed) / larkspur_weight_in_office) < 0.1
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "The {{ $labels.layer }} have less than a tenth of their weight to spare" }
+
+      # In blocks, not minutes: Basalt can go an hour without one through nobody's fault.
+      - alert: LarkspurQueueOld
+        expr: min(larkspur_queue_age_basalt_blocks) >= 3
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "A withdrawal has missed {{ $value }} Basalt blocks; /v1/status says why" }
+
+      - alert: LarkspurVaultShort
+        expr: larkspur_vault_sats < larkspur_owed_sats
+        labels: { severity: page }
+        annotations: { summary: "The vault holds less than Larkspur owes" }
+
+      # Sweeping 8,000 coins at 20 sat/vB costs about one bitcoin.
+      - alert: LarkspurReserveLow
+        expr: min(larkspur_reserve_sats) < 1e8
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "The fee reserve is down to {{ $value }} sat" }
+
+      # A week's warning, at 144 blocks a day. Dust is left out.
+      - alert: LarkspurDeadlineNear
+        expr: min by (epoch) (larkspur_address_deadline_blocks and larkspur_address_sats > 1e6) < 1008
+        labels: { severity: warn }
+        annotations: { summary: "The address of epoch {{ $labels.epoch }} still holds coins, {{ $value }} blocks before its deadline" }
