@@ -5,6 +5,7 @@ mod basalt;
 mod genesis;
 mod keygen;
 mod node;
+mod sim;
 mod wallet;
 
 use std::process::ExitCode;
@@ -16,6 +17,8 @@ pub(crate) enum Command {
     Node(node::Args),
     /// Run Basalt, the simulated Bitcoin.
     Basalt(basalt::Args),
+    /// Check the promises in seeded simulations of faults under load.
+    Sim(sim::Args),
     /// Deposit, withdraw, and look a withdrawal up.
     Wallet(wallet::Args),
     /// Make a key file that only you can read, and show its public key.
@@ -33,6 +36,7 @@ impl Command {
         match self {
             Self::Node(args) => node::run(args),
             Self::Basalt(args) => basalt::run(args),
+            Self::Sim(args) => sim::run(args),
             Self::Wallet(args) => wallet::run(args),
             Self::Keygen(args) => keygen::generate(args),
             Self::Pubkey(args) => keygen::inspect(args),

@@ -1,0 +1,137 @@
+//! The shape of a simulated network, and its founding.
+
+use std::sync::Arc;
+
+use basalt::{Ledger, Rules};
+use bitcoin::OutPoint;
+use chain::testing::{account, device, federation, producer};
+use chain::{BasaltStart, Genesis, Hashrate, Millis, Params, RigId};
+use rand::Rng;
+use vault::{BasaltHeight, Member, Sats, SecretKey, Weight};
+
+use crate::Dice;
+
+/// The Unix time at which every simulation begins.
+pub(crate) const START: Millis = Millis(1_800_000_000_000);
+
+pub(crate) const ACCOUNTS: usize = 6;
+pub(crate) const OPENING_BALANCE: Sats = Sats(2_000_000_000);
+
+/// Enough that no run is held up by Basalt's fees.
+const RESERVE: Sats = Sats(2_000_000_000);
+
+/// A small network in a hurry: a Larkspur block every 300 ms and a Basalt block every 1.5 s.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Blueprint {
+    /// How many devices there are, how many a seal needs, and how many an emergency payout.
+    pub federation: (usize, usize, usize),
+    /// Each producer's hashrate, in proportion. Each is a process with one rig, a key and a spare key.
+    pub producers: Vec<u32>,
+    /// The most members.
+    pub committee_size: usize,
+    /// Larkspur blocks in an epoch.
+    pub epoch_blocks: u64,
+    /// Basalt blocks from an election to its deadline.
+    pub emergency_delay_blocks: u32,
+    /// How many coins the vault starts with, besides the baton.
+    pub coins: u64,
+}
+
+/// What one process is started with.
+#[derive(Clone, Debug)]
+pub(crate) struct Outfit {
+    pub(crate) keys: Vec<SecretKey>,
+    pub(crate) rigs: Vec<replica::Rig>,
+}
+
+impl Default for Blueprint {
+    fn default() -> Self {
+        Self {
+            federation: (4, 3, 2),
+            producers: vec![4, 3, 2, 1],
+            committee_size: 3,
+            epoch_blocks: 40,
+            emergency_delay_blocks: 4_032,
+            coins: 8,
+        }
+    }
+}
+
+impl Blueprint {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let producers = (0..dice.random_range(2..=6)).map(|_| dice.random_range(1..=10)).collect();
+        Self {
+            federation: if dice.random_ratio(1, 8) { (7, 5, 4) } else { (4, 3, 2) },
+            producers,
+            committee_size: dice.random_range(2..=5),
+            epoch_blocks: dice.random_range(25..=70),
+            emergency_delay_blocks: if dice.random_ratio(1, 3) { dice.random_range(10..=25) } else { 4_032 },
+            coins: dice.random_range(1..=20),
+        }
+    }
+
+    /// The rig that nobody runs, and its owner. It is strong enough to mine a fork in no time.
+    pub(crate) fn spare_rig(&self) -> (RigId, SecretKey) {
+        (RigId(self.producers.len() as u32), SecretKey::from_seed(b"spare rig"))
+    }
+
+    /// Both chains at their start. The name decides the lottery, so each seed has its own.
+    pub(crate) fn found(&self, name: String) -> (Arc<Genesis>, Ledger) {
+        let (devices, threshold, emergency_threshold) = self.federation;
+        let federation = federation(devices, threshold, emergency_threshold);
+        let params = Params {
+            basalt_block_seconds: 150,
+            epoch_blocks: self.epoch_blocks,
+            committee_size: self.committee_size,
+            emergency_delay_blocks: self.emergency_delay_blocks,
+            ..Params::default()
+        };
+        let advertised: Vec<_> = (0..self.producers.len()).map(|index| producer(index).key()).collect();
+        let members = advertised
+            .iter()
+            .zip(&self.producers)
+            .map(|(&key, &share)| Member { key, weight: Weight(share) });
+        let committee: Vec<_> = members.take(self.committee_size).collect();
+        let vault = chain::first_vault(&federation, &committee, &params, BasaltHeight::ZERO)
+            .expect("a blueprint's committee is sound");
+
+        let coin = Sats((OPENING_BALANCE.0 * ACCOUNTS as u64).div_ceil(self.coins));
+        let coins = (0..self.coins).map(|_| vault.output(coin));
+        let outputs = [vault.output(RESERVE)].into_iter().chain(coins).chain(basalt::faucet::endowment());
+        let ledger = Ledger::new(Rules::default(), outputs.collect());
+        let grant = ledger.block_at(0).and_then(|block| block.coinbase()).expect("block 0 makes the coins");
+        let baton = OutPoint::new(grant.compute_txid(), 0);
+
+        let spare =
+            chain::Rig { owner: self.spare_rig().1.key(), ceiling: Hashrate(Hashrate::NETWORK.0 * 10) };
+        let rigs = advertised.iter().map(|&owner| chain::Rig { owner, ceiling: Hashrate::NETWORK });
+        let genesis = Genesis {
+            name,
+            start_ms: START,
+            speed: 100,
+            params,
+            federation,
+            rigs: rigs.chain([spare]).collect(),
+            advertised,
+            committee,
+            accounts: (0..ACCOUNTS).map(|index| (account(index).key(), OPENING_BALANCE)).collect(),
+            basalt: BasaltStart { height: BasaltHeight::ZERO, block: ledger.tip(), baton },
+        };
+        (Arc::new(genesis), ledger)
+    }
+
+    /// The devices' processes, then the producers'.
+    pub(crate) fn outfits(&self) -> Vec<Outfit> {
+        let total: u32 = self.producers.iter().sum();
+        let devices =
+            (0..self.federation.0).map(|index| Outfit { keys: vec![device(index)], rigs: Vec::new() });
+        let producers = self.producers.iter().enumerate().map(|(index, &share)| {
+            let (owner, spare_key) = (producer(index), producer(self.producers.len() + index));
+            let throttle = Hashrate::from_share(f64::from(share) / f64::from(total));
+            let rig =
+                replica::Rig { id: RigId(index as u32), target: owner.key(), owner: owner.clone(), throttle };
+            Outfit { keys: vec![owner, spare_key], rigs: vec![rig] }
+        });
+        devices.chain(producers).collect()
+    }
+}

@@ -1,0 +1,188 @@
+//! The promises, judged from the outside: from what users did, what they were told, and what Basalt holds.
+//!
+//! Nothing here calls the code that keeps the promises. The election, the baton's descent and the rule for late
+//! deposits are worked out again from the design.
+
+mod books;
+mod payments;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Script, Txid};
+use chain::{Block, BlockId, Chain, Height, RequestId};
+use vault::{Epoch, Key, Sats, Vault};
+
+use crate::{Cluster, HostId, Users};
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says it all")]
+pub enum Violation {
+    #[error("{host} calls {theirs} final, and clients were told that {told} is")]
+    SavedTakenBack { host: HostId, theirs: BlockId, told: BlockId },
+    #[error("request {0} is recorded twice")]
+    RecordedTwice(RequestId),
+    #[error("{0} shows another committee for {1} than clients were shown")]
+    SplitCommittee(HostId, Epoch),
+    #[error("the committee of {0} is not the one that its blocks elect")]
+    WrongCommittee(Epoch),
+    #[error("transaction {0} pays out of the vault without spending a baton, or loses the baton")]
+    NoBaton(Txid),
+    #[error("transaction {0} makes a payment that nobody asked for")]
+    Theft(Txid),
+    #[error("transaction {0} pays a withdrawal that one of its ancestors has paid")]
+    PaidTwice(Txid),
+    #[error("transaction {0} does not pay the next saved withdrawals in order")]
+    OutOfOrder(Txid),
+    #[error("deposit {0} was credited while its coin was at a retired address")]
+    CreditedTooSoon(OutPoint),
+    #[error("account {account} holds {found}, and should hold {due}")]
+    WrongBalance { account: Key, found: Sats, due: Sats },
+    #[error("the vault holds {held}, and Larkspur owes {owed}")]
+    Insolvent { held: Sats, owed: Sats },
+    #[error("{0} keeps books that differ from Basalt's coins")]
+    WrongBooks(HostId),
+    #[error("{0}")]
+    Incident(String),
+    #[error("the calm ended, and {0}")]
+    Unfinished(String),
+}
+
+/// All that clients have been told is final.
+#[derive(Default)]
+pub struct Checker {
+    /// From height 1.
+    blocks: Vec<Block>,
+    /// The saved withdrawals, in order.
+    queue: Vec<RequestId>,
+    saved: BTreeSet<RequestId>,
+    offices: BTreeMap<Epoch, Vault>,
+}
+
+impl Checker {
+    /// Asks a host what is final, as a client would, and holds that against every earlier answer.
+    pub fn ask(&mut self, cluster: &mut Cluster, host: HostId) -> Result<(), Violation> {
+        if let Some(incident) = cluster.incidents().first() {
+            return Err(Violation::Incident(incident.to_string()));
+        }
+        if !cluster.is_ready(host) || cluster.is_hostile(host) {
+            return Ok(());
+        }
+        let answer = cluster.call(host, |replica, _| {
+            replica.sync().map_err(|error| Violation::Incident(error.to_string()))?;
+            self.hear_blocks(host, replica.chain())?;
+            self.hear_offices(host, replica.chain())
+        });
+        answer.unwrap_or(Ok(()))
+    }
+
+    /// The height of the newest block that a client was told is final.
+    pub fn final_height(&self) -> Height {
+        Height(self.blocks.len() as u64)
+    }
+
+    /// Whether a client was told that this withdrawal is saved.
+    pub fn is_saved(&self, request: RequestId) -> bool {
+        self.saved.contains(&request)
+    }
+
+    /// The addresses that clients were shown, oldest first.
+    pub fn offices(&self) -> impl DoubleEndedIterator<Item = &Vault> {
+        self.offices.values()
+    }
+
+    fn hear_blocks(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
+        // Blocks are linked by hash, so agreeing on one is agreeing on all below it.
+        let shared = chain.sealed().height.min(self.final_height());
+        let told = (shared.0 as usize).checked_sub(1).map(|index| self.blocks[index].id());
+        if let Some((theirs, told)) = chain.id_at(shared).zip(told).filter(|(theirs, told)| theirs != told) {
+            return Err(Violation::SavedTakenBack { host, theirs, told });
+        }
+        for block in
+            (shared.0 + 1..=chain.sealed().height.0).filter_map(|height| chain.block_at(Height(height)))
+        {
+            let withdrawals =
+                block.body.requests.iter().filter(|it| matches!(it.action, chain::Action::Withdraw { .. }));
+            for id in withdrawals.map(chain::Request::id) {
+                if !self.saved.insert(id) {
+                    return Err(Violation::RecordedTwice(id));
+                }
+                self.queue.push(id);
+            }
+            self.blocks.push(block);
+        }
+        Ok(())
+    }
+
+    fn hear_offices(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
+        let params = &chain.genesis().params;
+        for vault in chain.offices().iter().map(|office| &office.vault) {
+            let epoch = vault.epoch();
+            if let Some(shown) = self.offices.get(&epoch) {
+                if shown != vault {
+                    return Err(Violation::SplitCommittee(host, epoch));
+                }
+                continue;
+            }
+            let seated = vault.signers().members().iter().map(|member| (member.key, member.weight.0));
+            if epoch != Epoch::ZERO && seated.collect::<BTreeMap<_, _>>() != self.elect(epoch, params) {
+                return Err(Violation::WrongCommittee(epoch));
+            }
+            self.offices.insert(epoch, vault.clone());
+        }
+        Ok(())
+    }
+
+    /// The producers with the most final blocks in the epoch before, ties by key.
+    fn elect(&self, epoch: Epoch, params: &chain::Params) -> BTreeMap<Key, u32> {
+        let length = params.epoch_blocks as usize;
+        let mut counts = BTreeMap::new();
+        for block in self.blocks.iter().skip((epoch.0 as usize - 1) * length).take(length) {
+            *counts.entry(block.header.producer).or_insert(0) += 1;
+        }
+        let mut ranked: Vec<(Key, u32)> = counts.into_iter().collect();
+        ranked.sort_by_key(|&(key, count)| (std::cmp::Reverse(count), key));
+        ranked.into_iter().take(params.committee_size).collect()
+    }
+
+    fn epoch_of(&self, script: &Script) -> Option<Epoch> {
+        self.offices.values().find(|vault| vault.script_pubkey() == script).map(Vault::epoch)
+    }
+
+    /// What is still to be done, if anything. Addresses before `epoch` must be empty.
+    pub fn work_left(&self, cluster: &Cluster, users: &Users, epoch: Epoch) -> Option<String> {
+        let unsaved = users.withdrawals.iter().filter(|it| !self.is_saved(it.request.id())).count();
+        let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
+        let credits: usize = self.blocks.iter().map(|block| block.body.credits.len()).sum();
+        let uncredited = users.deposits.len().saturating_sub(credits);
+        let unready = cluster.hosts().filter(|&host| !cluster.is_ready(host)).count();
+        let left = [
+            (unready, "hosts are not ready"),
+            (unsaved, "withdrawals are not saved"),
+            (unpaid, "withdrawals are not paid"),
+            (uncredited, "deposits are not credited"),
+        ];
+        let stranded = || {
+            let coins = self.vault_coins(cluster).filter(|&(home, _)| home < epoch).count();
+            Some((coins, "coins are at old addresses")).filter(|_| coins > 0)
+        };
+        left.into_iter()
+            .find(|&(count, _)| count > 0)
+            .or_else(stranded)
+            .map(|(count, what)| format!("{count} {what}"))
+    }
+
+    /// The verdict on a run whose work is done.
+    pub fn audit(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
+        self.check_payments(cluster, users)?;
+        self.check_late_deposits(cluster)?;
+        self.check_books(cluster, users)
+    }
+}
+
+/// The transactions of Basalt's best chain after block 0, each with its height.
+fn mined(cluster: &Cluster) -> impl Iterator<Item = (u32, &bitcoin::Transaction)> {
+    let ledger = cluster.ledger();
+    let blocks = (1..=ledger.height()).filter_map(|height| Some((height, ledger.block_at(height)?)));
+    blocks.flat_map(|(height, block)| block.txdata.iter().map(move |tx| (height, tx)))
+}

@@ -1,0 +1,189 @@
+//! Basalt's real ledger, mined on the simulated clock and answering as its server does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use basalt::{Branch, Entry, Ledger, Rate, Reject};
+use bitcoin::{OutPoint, Transaction, Txid};
+use chain::Millis;
+use cosign::basalt::{
+    Fetched, Load, PATIENT_TARGET, PendingPayout, PendingSweep, Reply, Request, Survey, URGENT_TARGET,
+};
+use rand::Rng;
+use replica::Event;
+use vault::{BasaltHeight, FeeRate, VBytes};
+
+use super::{Cluster, Happening, HostId};
+
+const LONGEST_POLL: Millis = Millis(500);
+
+/// A miner works on a block for this long, so it can mine a payout that has been replaced meanwhile.
+const TEMPLATE_AGE: Millis = Millis(100);
+
+pub(super) struct Basalt {
+    ledger: Ledger,
+    /// The block that is about to be found.
+    template: Option<Branch>,
+    /// Those who wait for a block, by the number of their poll.
+    polls: BTreeMap<u64, (Caller, BasaltHeight)>,
+    /// The hosts that cannot reach it.
+    unreachable_from: BTreeSet<HostId>,
+}
+
+/// One run of one host.
+#[derive(Clone, Copy)]
+pub(super) struct Caller {
+    pub(super) host: HostId,
+    pub(super) run: u64,
+}
+
+impl Basalt {
+    pub(super) fn new(ledger: Ledger) -> Self {
+        Self { ledger, template: None, polls: BTreeMap::new(), unreachable_from: BTreeSet::new() }
+    }
+}
+
+impl Cluster {
+    /// Basalt.
+    pub fn ledger(&self) -> &Ledger {
+        &self.basalt.ledger
+    }
+
+    /// Submits someone else's transaction to Basalt.
+    pub fn broadcast(&mut self, tx: Transaction) -> Result<Txid, Reject> {
+        self.basalt.ledger.submit(tx)
+    }
+
+    /// Changes the rate below which Basalt mines nothing.
+    pub fn set_market_rate(&mut self, sat_per_vb: u64) {
+        self.basalt.ledger.set_market_rate(Rate::from_sat_per_vb(sat_per_vb));
+    }
+
+    /// Replaces Basalt's newest `depth` blocks with more empty ones, if it has that many.
+    pub fn reorg_basalt(&mut self, depth: u32) {
+        if self.basalt.ledger.reorg(depth).is_ok() {
+            self.end_polls();
+        }
+    }
+
+    /// From now on exactly these hosts cannot reach Basalt.
+    pub fn hide_basalt(&mut self, from: &[HostId]) {
+        self.basalt.unreachable_from = from.iter().copied().collect();
+    }
+
+    pub(super) fn basalt_delay(&mut self) -> Millis {
+        let most = if self.dice.random_ratio(1, 50) { 200 } else { 4 };
+        Millis(self.dice.random_range(1..=most))
+    }
+
+    /// Blocks come at random, as under proof of work.
+    pub(super) fn plan_basalt_block(&mut self) {
+        let (mean, mut wait) =
+            (self.genesis.real_time(self.genesis.params.basalt_block_seconds), Millis::ZERO);
+        while !self.dice.random_ratio(TEMPLATE_AGE.0 as u32, mean.0 as u32) {
+            wait += TEMPLATE_AGE;
+        }
+        self.plan(wait, Happening::MineBasalt);
+    }
+
+    pub(super) fn mine_basalt(&mut self) {
+        let Basalt { ledger, template, .. } = &mut self.basalt;
+        let Some(branch) = template.take() else {
+            *template = Some(ledger.plan_block(0));
+            return self.plan(TEMPLATE_AGE, Happening::MineBasalt);
+        };
+        if ledger.adopt(&branch).is_ok() {
+            let mined =
+                branch.blocks().flat_map(|(_, block)| &block.txdata).skip(1).map(Transaction::compute_txid);
+            tracing::info!(at = self.now.0, height = ledger.height(), mined = ?mined.collect::<Vec<_>>(), "Basalt");
+            self.end_polls();
+        }
+        self.plan_basalt_block();
+    }
+
+    pub(super) fn ask_basalt(&mut self, caller: Caller, request: Request) {
+        let Basalt { ledger, polls, unreachable_from, .. } = &mut self.basalt;
+        let is_reachable = !unreachable_from.contains(&caller.host);
+        let reply = match request {
+            Request::Block { .. } if !is_reachable => Reply::Block(Fetched::Unreachable),
+            Request::Block { height, parent } if parent == Some(ledger.tip()) => {
+                polls.insert(self.planned, (caller, height));
+                return self.plan(LONGEST_POLL, Happening::EndPoll(self.planned));
+            }
+            Request::Block { height, .. } => Reply::Block(fetch(ledger, height)),
+            Request::Survey { baton, coins } => {
+                Reply::Survey(is_reachable.then(|| survey(ledger, baton, &coins)))
+            }
+            Request::Broadcast(tx) => {
+                let outcome = if is_reachable { accept(ledger, &tx) } else { Err("unreachable".into()) };
+                let (txid, inputs, outputs) = (tx.compute_txid(), tx.input.len(), tx.output.len());
+                tracing::info!(at = self.now.0, host = caller.host.0, %txid, inputs, outputs, ?outcome, "broadcast");
+                Reply::Broadcast { txid, outcome }
+            }
+        };
+        self.reply(caller, reply);
+    }
+
+    pub(super) fn end_poll(&mut self, number: u64) {
+        if let Some((caller, height)) = self.basalt.polls.remove(&number) {
+            self.reply(caller, Reply::Block(fetch(&self.basalt.ledger, height)));
+        }
+    }
+
+    fn end_polls(&mut self) {
+        while let Some(&number) = self.basalt.polls.keys().next() {
+            self.end_poll(number);
+        }
+    }
+
+    fn reply(&mut self, caller: Caller, reply: Reply) {
+        let delay = self.basalt_delay();
+        self.plan(delay, Happening::Return(caller, Event::Basalt(reply)));
+    }
+}
+
+fn fetch(ledger: &Ledger, height: BasaltHeight) -> Fetched {
+    match ledger.block_at(height.0) {
+        Some(block) => {
+            Fetched::Block { block: Arc::new((&**block).into()), tip: BasaltHeight(ledger.height()) }
+        }
+        None => Fetched::NoneYet { tip: ledger.tip() },
+    }
+}
+
+fn accept(ledger: &mut Ledger, tx: &Transaction) -> Result<(), String> {
+    match ledger.submit(tx.clone()) {
+        Ok(_) | Err(Reject::AlreadyInMempool | Reject::OtherWitnessInMempool | Reject::AlreadyMined) => {
+            Ok(())
+        }
+        Err(reject) => Err(reject.to_string()),
+    }
+}
+
+fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
+    let mempool = ledger.mempool();
+    let load = |entry: &Entry| Load { count: 1, size: VBytes(entry.vbytes), fee: entry.fee.into() };
+    let rate = |target: u16| FeeRate::from_sat_per_kvb(ledger.estimate_rate(target.into()).sat_per_kvb());
+    let payouts = std::iter::successors(mempool.spender(&baton), |entry| {
+        mempool.spender(&OutPoint::new(entry.txid, 0))
+    });
+    let payouts = payouts.map(|entry| PendingPayout {
+        tx: Arc::new((&*entry.tx).into()),
+        own: load(entry),
+        with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
+    });
+    let mut sweeps = BTreeMap::new();
+    for (coin, entry) in coins.iter().filter_map(|coin| Some((*coin, mempool.spender(coin)?))) {
+        sweeps
+            .entry(entry.txid)
+            .or_insert(PendingSweep { coins: Vec::new(), own: load(entry) })
+            .coins
+            .push(coin);
+    }
+    Survey {
+        urgent_rate: rate(URGENT_TARGET),
+        patient_rate: rate(PATIENT_TARGET),
+        payouts: payouts.collect(),
+        sweeps: sweeps.into_values().collect(),
+    }
+}

@@ -1,0 +1,217 @@
+//! One machine: a disk, a clock, and the process that may be running on them.
+
+use std::fmt;
+use std::sync::Arc;
+
+use chain::{Hashrate, Millis, Now};
+use replica::{Config, Event, PeerId, Replica, Report, Standing};
+use store::MemoryStore;
+use vault::Key;
+
+use super::{Cluster, Incident};
+use crate::blueprint::{Outfit, START};
+
+/// A machine's number. The devices' come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct HostId(pub u8);
+
+impl HostId {
+    pub(super) fn peer(self) -> PeerId {
+        PeerId([self.0; 32])
+    }
+}
+
+impl fmt::Display for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "host {}", self.0)
+    }
+}
+
+pub(super) struct Host {
+    outfit: Outfit,
+    disk: Arc<MemoryStore>,
+    /// How far its wall clock is ahead, in milliseconds.
+    skew: i64,
+    /// Counts its starts.
+    pub(super) run: u64,
+    process: Option<Process>,
+}
+
+struct Process {
+    replica: Replica,
+    /// Its steady clock counts from here.
+    started_at: Millis,
+    wakes_at: Millis,
+    /// While it is paused, what waits in its sockets.
+    backlog: Option<Vec<Event>>,
+}
+
+impl Host {
+    pub(super) fn new(outfit: Outfit) -> Self {
+        Self { outfit, disk: MemoryStore::shared(), skew: 0, run: 0, process: None }
+    }
+
+    pub(super) fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub(super) fn wakes_at(&self) -> Option<Millis> {
+        self.running().map(|process| process.wakes_at)
+    }
+
+    fn running(&self) -> Option<&Process> {
+        self.process.as_ref().filter(|process| process.backlog.is_none())
+    }
+
+    fn clock(&self, now: Millis) -> Now {
+        let started_at = self.process.as_ref().map_or(now, |process| process.started_at);
+        Now { wall: Millis((START + now).0.saturating_add_signed(self.skew)), steady: now.since(started_at) }
+    }
+}
+
+impl Cluster {
+    /// Every machine.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> + use<> {
+        (0..self.hosts.len() as u8).map(HostId)
+    }
+
+    /// The devices' machines.
+    pub fn devices(&self) -> impl Iterator<Item = HostId> + use<> {
+        self.hosts().take(self.blueprint.federation.0)
+    }
+
+    /// The producers' machines.
+    pub fn producers(&self) -> impl Iterator<Item = HostId> + use<> {
+        self.hosts().skip(self.blueprint.federation.0)
+    }
+
+    /// A host's replica, unless it is down or paused.
+    pub fn replica(&self, host: HostId) -> Option<&Replica> {
+        self.host(host).running().map(|process| &process.replica)
+    }
+
+    /// What a client that asked the host now would be told first.
+    pub fn standing(&self, host: HostId) -> Option<Standing> {
+        Some(self.replica(host)?.standing(self.host(host).clock(self.now)))
+    }
+
+    /// Whether the host would answer a client now.
+    pub fn is_ready(&self, host: HostId) -> bool {
+        self.standing(host) == Some(Standing::Ready)
+    }
+
+    /// Runs `call` on a running host, as the API does.
+    pub fn call<T>(&mut self, host: HostId, call: impl FnOnce(&mut Replica, Now) -> T) -> Option<T> {
+        let (now, host) = (self.now, self.host_mut(host));
+        let clock = host.clock(now);
+        let process = host.process.as_mut().filter(|process| process.backlog.is_none())?;
+        process.wakes_at = now;
+        Some(call(&mut process.replica, clock))
+    }
+
+    /// Starts the host's process from its disk, unless it is up.
+    pub fn start(&mut self, id: HostId) {
+        let (now, genesis, host) = (self.now, self.genesis.clone(), self.host_mut(id));
+        if host.is_up() {
+            return;
+        }
+        let Outfit { keys, rigs } = host.outfit.clone();
+        let config = Config { genesis, id: id.peer(), keys, rigs, entropy: host.run };
+        match Replica::open(config, host.disk.clone(), host.clock(now)) {
+            Ok(replica) => {
+                host.process = Some(Process { replica, started_at: now, wakes_at: now, backlog: None })
+            }
+            Err(error) => self.incidents.push(Incident::Stopped(id, error.to_string())),
+        }
+    }
+
+    /// Cuts the host's power. What it had not synced is lost, and so is what it had sent that has not arrived.
+    pub fn crash(&mut self, id: HostId) {
+        let host = self.host_mut(id);
+        (host.process, host.disk) = (None, host.disk.after_crash());
+        host.run += 1;
+        self.network.reset(id);
+    }
+
+    /// A copy of the host's disk as a crash would leave it now.
+    pub fn backup(&self, host: HostId) -> Arc<MemoryStore> {
+        self.host(host).disk.after_crash()
+    }
+
+    /// Crashes the host and gives it another disk: an empty one, or a [`backup`](Self::backup).
+    pub fn swap_disk(&mut self, host: HostId, disk: &MemoryStore) {
+        self.crash(host);
+        self.host_mut(host).disk = disk.after_crash();
+    }
+
+    /// Freezes the process, with its connections open and its clocks running.
+    pub fn pause(&mut self, host: HostId) {
+        if let Some(process) = &mut self.host_mut(host).process {
+            process.backlog.get_or_insert_default();
+        }
+    }
+
+    /// Lets a paused process find all that was sent to it meanwhile.
+    pub fn resume(&mut self, host: HostId) {
+        let backlog = self.host_mut(host).process.as_mut().and_then(|process| process.backlog.take());
+        backlog.into_iter().flatten().for_each(|event| self.tell(host, event));
+    }
+
+    /// Puts the host's wall clock ahead by `millis`, or behind.
+    pub fn skew_clock(&mut self, host: HostId, millis: i64) {
+        self.host_mut(host).skew = millis;
+    }
+
+    /// The keys that the host holds.
+    pub fn keys(&self, host: HostId) -> Vec<Key> {
+        self.host(host).outfit.keys.iter().map(vault::SecretKey::key).collect()
+    }
+
+    /// Changes a producer's rig until its next start.
+    pub fn steer(&mut self, host: HostId, throttle: Option<Hashrate>, target: Option<Key>) {
+        self.call(host, |replica, _| {
+            replica.rigs().first().map(|rig| rig.id).map(|rig| replica.steer(rig, throttle, target))
+        });
+    }
+
+    pub(super) fn host(&self, id: HostId) -> &Host {
+        &self.hosts[usize::from(id.0)]
+    }
+
+    fn host_mut(&mut self, id: HostId) -> &mut Host {
+        &mut self.hosts[usize::from(id.0)]
+    }
+
+    pub(super) fn tell(&mut self, host: HostId, event: Event) {
+        let _span = tracing::info_span!("sim", at = self.now.0, host = host.0).entered();
+        match self.host_mut(host).process.as_mut().and_then(|process| process.backlog.as_mut()) {
+            Some(backlog) => backlog.push(event),
+            None => _ = self.call(host, |replica, now| replica.handle(event, now)),
+        }
+    }
+
+    pub(super) fn step(&mut self, id: HostId) {
+        let _span = tracing::info_span!("sim", at = self.now.0, host = id.0).entered();
+        let (now, host) = (self.now, self.host_mut(id));
+        let clock = host.clock(now);
+        let Some(process) = &mut host.process else { return };
+        let outcome = process.replica.flush(clock);
+        process.wakes_at = (process.started_at + process.replica.next_wake()).max(now + Millis(1));
+        match outcome {
+            Ok(actions) => actions.into_iter().for_each(|action| self.perform(id, action)),
+            Err(error) => {
+                self.incidents.push(Incident::Stopped(id, error.to_string()));
+                self.crash(id);
+            }
+        }
+    }
+
+    pub(super) fn hear_report(&mut self, host: HostId, report: Report) {
+        match report {
+            Report::Standing(Standing::Halted(reason)) => self.incidents.push(Incident::Halted(host, reason)),
+            Report::Standing(standing) => tracing::info!(?standing),
+            Report::Tip { .. } => tracing::trace!(?report),
+            Report::Mined(_) | Report::Sealed { .. } => tracing::debug!(?report),
+        }
+    }
+}

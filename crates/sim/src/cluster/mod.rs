@@ -1,0 +1,193 @@
+//! Hosts, a network and Basalt on one clock. Time jumps from each happening to the next.
+
+mod basalt;
+mod host;
+mod network;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use bitcoin::Transaction;
+use chain::{Genesis, Millis};
+use rand::{Rng, SeedableRng};
+use replica::{Action, Event, Offence};
+
+use self::basalt::{Basalt, Caller};
+use self::host::Host;
+pub use self::host::HostId;
+pub use self::network::Weather;
+use self::network::{Network, Packet};
+use crate::{Blueprint, Dice};
+
+/// How often hosts dial and hang up.
+const DIAL_PERIOD: Millis = Millis(200);
+
+/// A whole network. Nothing happens in it but during [`run_for`](Self::run_for).
+pub struct Cluster {
+    genesis: Arc<Genesis>,
+    blueprint: Blueprint,
+    dice: Dice,
+    now: Millis,
+    /// By time, and then in the order of planning.
+    agenda: BTreeMap<(Millis, u64), Happening>,
+    planned: u64,
+    hosts: Vec<Host>,
+    network: Network,
+    basalt: Basalt,
+    /// Every fully signed transaction that a host tried to broadcast, whether or not it reached Basalt.
+    signed: Vec<Arc<Transaction>>,
+    incidents: Vec<Incident>,
+    fingerprint: DefaultHasher,
+}
+
+/// What an operator would have been woken for.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Incident {
+    #[error("{0} dropped the honest {1}: {2}")]
+    Dropped(HostId, HostId, Offence),
+    #[error("{0} halted: {1}")]
+    Halted(HostId, String),
+    #[error("{0} stopped: {1}")]
+    Stopped(HostId, String),
+}
+
+enum Happening {
+    Dial,
+    Arrive(Packet),
+    /// An answer comes back to one run of a host.
+    Return(Caller, Event),
+    AskBasalt(Caller, cosign::basalt::Request),
+    /// Basalt gives up waiting for a block, on behalf of the poll with this number.
+    EndPoll(u64),
+    MineBasalt,
+}
+
+impl Cluster {
+    /// Founds the network and starts every host.
+    pub fn new(blueprint: Blueprint, seed: u64) -> Self {
+        let (genesis, ledger) = blueprint.found(format!("simulation {seed}"));
+        let mut cluster = Self {
+            hosts: blueprint.outfits().into_iter().map(Host::new).collect(),
+            genesis,
+            blueprint,
+            dice: Dice::seed_from_u64(seed),
+            now: Millis::ZERO,
+            agenda: BTreeMap::new(),
+            planned: 0,
+            network: Network::default(),
+            basalt: Basalt::new(ledger),
+            signed: Vec::new(),
+            incidents: Vec::new(),
+            fingerprint: DefaultHasher::new(),
+        };
+        cluster.hosts().for_each(|host| cluster.start(host));
+        cluster.plan(Millis::ZERO, Happening::Dial);
+        cluster.plan_basalt_block();
+        cluster
+    }
+
+    /// The network's founding file.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    /// Its shape.
+    pub fn blueprint(&self) -> &Blueprint {
+        &self.blueprint
+    }
+
+    /// The time since the founding.
+    pub fn now(&self) -> Millis {
+        self.now
+    }
+
+    /// A hash of every message that was sent, and when.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.finish()
+    }
+
+    pub(crate) fn signed(&self) -> &[Arc<Transaction>] {
+        &self.signed
+    }
+
+    pub(crate) fn incidents(&self) -> &[Incident] {
+        &self.incidents
+    }
+
+    /// Lets `span` pass.
+    pub fn run_for(&mut self, span: Millis) {
+        let end = self.now + span;
+        loop {
+            let happening_at = self.agenda.first_key_value().map_or(Millis::MAX, |((at, _), _)| *at);
+            let wakes = self.hosts().filter_map(|host| Some((self.host(host).wakes_at()?, host)));
+            // All that arrives in one millisecond is handled before the flush, as a busy driver would.
+            match wakes.min().filter(|&(at, _)| at < happening_at) {
+                Some((at, host)) if at <= end => {
+                    self.now = self.now.max(at);
+                    self.step(host);
+                }
+                None if happening_at <= end => {
+                    self.now = happening_at;
+                    if let Some((_, happening)) = self.agenda.pop_first() {
+                        self.happen(happening);
+                    }
+                }
+                _ => break,
+            }
+        }
+        self.now = end;
+    }
+
+    fn plan(&mut self, after: Millis, happening: Happening) {
+        self.planned += 1;
+        self.agenda.insert((self.now + after, self.planned), happening);
+    }
+
+    fn happen(&mut self, happening: Happening) {
+        match happening {
+            Happening::Dial => {
+                self.dial();
+                self.plan(DIAL_PERIOD, Happening::Dial);
+            }
+            Happening::Arrive(packet) => self.arrive(packet),
+            Happening::Return(Caller { host, run }, event) if self.host(host).run == run => {
+                self.tell(host, event)
+            }
+            Happening::Return(..) => {}
+            Happening::AskBasalt(caller, request) => self.ask_basalt(caller, request),
+            Happening::EndPoll(number) => self.end_poll(number),
+            Happening::MineBasalt => self.mine_basalt(),
+        }
+    }
+
+    /// Carries out one of a host's actions, as the real driver does.
+    fn perform(&mut self, host: HostId, action: Action) {
+        let caller = Caller { host, run: self.host(host).run };
+        match action {
+            Action::Publish(bytes) => {
+                (self.now, host, &bytes).hash(&mut self.fingerprint);
+                self.publish(host, bytes);
+            }
+            Action::Verdict(id, verdict) => self.relay(host, id, verdict),
+            Action::Send { to, bytes, bulk } => {
+                (self.now, host, &bytes).hash(&mut self.fingerprint);
+                to.into_iter().for_each(|peer| self.send(host, peer, bytes.clone(), bulk));
+            }
+            Action::Drop(peer, offence) => self.drop_peer(host, peer, offence),
+            Action::JoinFederation(joins) => self.network.join_federation(host, joins),
+            Action::Basalt(request) => {
+                if let cosign::basalt::Request::Broadcast(tx) = &request {
+                    self.signed.push(tx.clone());
+                }
+                let delay = self.basalt_delay();
+                self.plan(delay, Happening::AskBasalt(caller, request));
+            }
+            Action::Work(job) => {
+                let delay = Millis(self.dice.random_range(1..=if job.is_urgent() { 3 } else { 30 }));
+                self.plan(delay, Happening::Return(caller, Event::Done(job.run())));
+            }
+            Action::Report(report) => self.hear_report(host, report),
+        }
+    }
+}

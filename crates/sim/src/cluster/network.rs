@@ -1,0 +1,276 @@
+//! Connections, gossip, and all that can happen to a message on its way.
+//!
+//! Hosts stand in a ring, and each is connected to its two neighbours on either side, so that gossip has to be
+//! relayed. Devices, and whoever joins the federation, are connected to every device as well.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use chain::Millis;
+use rand::Rng;
+use replica::{Bytes, Event, GossipId, Offence, PeerId, Verdict};
+
+use super::{Cluster, Happening, HostId, Incident};
+
+const NEIGHBOURS_EACH_SIDE: usize = 2;
+
+/// A connection that is cut or hung is given up at each dial with one chance in this many: after 6 s on average.
+const HANG_UP_ODDS: u32 = 30;
+
+/// How many messages are kept for a stranger to garble.
+const OVERHEARD: usize = 64;
+
+/// Belongs to no host.
+const STRANGER: PeerId = PeerId([u8::MAX; 32]);
+
+/// What the network does to every message.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Weather {
+    /// The longest delay.
+    pub delay: Millis,
+    /// The share that is lost.
+    pub loss: f64,
+    /// The share that arrives twice.
+    pub duplication: f64,
+    /// The share that may overtake earlier ones.
+    pub reordering: f64,
+}
+
+impl Weather {
+    /// A healthy network.
+    pub const FAIR: Self = Self { delay: Millis(5), loss: 0.0, duplication: 0.0, reordering: 0.0 };
+}
+
+impl Default for Weather {
+    fn default() -> Self {
+        Self::FAIR
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Network {
+    weather: Weather,
+    /// The directions in which nothing gets through.
+    cuts: BTreeSet<(HostId, HostId)>,
+    joined: BTreeSet<HostId>,
+    hostile: BTreeSet<HostId>,
+    /// Each connection is here twice, as each end sees it.
+    links: BTreeMap<(HostId, HostId), Link>,
+    links_made: u64,
+    /// The gossip that each host has seen.
+    seen: BTreeMap<HostId, BTreeSet<u64>>,
+    /// Gossip that awaits a host's verdict, and whom it came from.
+    unjudged: BTreeMap<(HostId, GossipId), (HostId, Bytes)>,
+    /// Recent messages, and whether each was gossip.
+    overheard: Vec<(Bytes, bool)>,
+}
+
+struct Link {
+    number: u64,
+    /// When the last message that keeps its place in line arrives.
+    busy_until: Millis,
+}
+
+#[derive(Clone)]
+pub(super) struct Packet {
+    from: HostId,
+    to: HostId,
+    link: u64,
+    bytes: Bytes,
+    gossip: Option<GossipId>,
+}
+
+impl Network {
+    pub(super) fn join_federation(&mut self, host: HostId, joins: bool) {
+        _ = if joins { self.joined.insert(host) } else { self.joined.remove(&host) };
+    }
+
+    /// A host's process is gone. Its peers find out when they next dial.
+    pub(super) fn reset(&mut self, host: HostId) {
+        self.joined.remove(&host);
+        self.hostile.remove(&host);
+        self.seen.remove(&host);
+        self.links.retain(|(end, _), _| *end != host);
+        self.unjudged.retain(|(judge, _), _| *judge != host);
+    }
+
+    fn is_open(&self, from: HostId, to: HostId, number: u64) -> bool {
+        [(from, to), (to, from)]
+            .iter()
+            .all(|ends| self.links.get(ends).is_some_and(|link| link.number == number))
+    }
+}
+
+impl Cluster {
+    /// Changes what happens to messages from now on.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.network.weather = weather;
+    }
+
+    /// Loses all that `side` sends to the other hosts, and, if `both_ways`, all that they send to it.
+    pub fn cut_off(&mut self, side: &[HostId], both_ways: bool) {
+        for other in self.hosts().filter(|host| !side.contains(host)) {
+            self.network.cuts.extend(side.iter().map(|&host| (host, other)));
+            self.network.cuts.extend(side.iter().filter(|_| both_ways).map(|&host| (other, host)));
+        }
+    }
+
+    /// Mends every cut.
+    pub fn heal(&mut self) {
+        self.network.cuts.clear();
+    }
+
+    /// Makes a running host hostile until it next crashes.
+    pub fn compromise(&mut self, host: HostId) {
+        if self.call(host, |replica, _| replica.compromise()).is_some() {
+            self.network.hostile.insert(host);
+        }
+    }
+
+    /// Whether the host's word is worthless.
+    pub fn is_hostile(&self, host: HostId) -> bool {
+        self.network.hostile.contains(&host)
+    }
+
+    /// A stranger connects again and again, and each time sends a real message with a few bytes changed.
+    pub fn heckle(&mut self, host: HostId, times: u64) {
+        for number in 0..times {
+            let pick = self.dice.random_range(0..OVERHEARD);
+            let Some((bytes, is_gossip)) = self.network.overheard.get(pick).cloned() else { continue };
+            let mut garbled = bytes.to_vec();
+            for _ in 0..self.dice.random_range(0..4) {
+                let at = self.dice.random_range(0..garbled.len());
+                garbled[at] = [0, 1, u8::MAX, self.dice.random()][self.dice.random_range(0..4)];
+            }
+            let (from, id, bytes) = (STRANGER, GossipId(number), garbled.into());
+            self.tell(host, Event::Connected(STRANGER));
+            self.tell(
+                host,
+                if is_gossip { Event::Gossip { from, id, bytes } } else { Event::Direct { from, bytes } },
+            );
+        }
+        self.tell(host, Event::Disconnected(STRANGER));
+    }
+
+    pub(super) fn dial(&mut self) {
+        for a in self.hosts() {
+            for b in self.hosts().filter(|&b| a < b) {
+                self.dial_pair(a, b);
+            }
+        }
+    }
+
+    fn dial_pair(&mut self, a: HostId, b: HostId) {
+        let is_cut = self.network.cuts.contains(&(a, b)) || self.network.cuts.contains(&(b, a));
+        let can_talk = !is_cut && self.replica(a).is_some() && self.replica(b).is_some();
+        let is_open =
+            self.network.links.get(&(a, b)).is_some_and(|link| self.network.is_open(a, b, link.number));
+        if is_open && (can_talk || !self.dice.random_ratio(1, HANG_UP_ODDS)) {
+            return;
+        }
+        self.hang_up(a, b);
+        if can_talk && self.wants_link(a, b) && self.dice.random() {
+            self.network.links_made += 1;
+            for (end, other) in [(a, b), (b, a)] {
+                self.network
+                    .links
+                    .insert((end, other), Link { number: self.network.links_made, busy_until: self.now });
+                self.tell(end, Event::Connected(other.peer()));
+            }
+        }
+    }
+
+    fn wants_link(&self, a: HostId, b: HostId) -> bool {
+        let apart = usize::from(b.0 - a.0);
+        let is_device = usize::from(a.0) < self.blueprint.federation.0;
+        apart.min(self.hosts.len() - apart) <= NEIGHBOURS_EACH_SIDE
+            || (is_device && self.network.joined.contains(&b))
+    }
+
+    fn hang_up(&mut self, a: HostId, b: HostId) {
+        for (end, other) in [(a, b), (b, a)] {
+            if self.network.links.remove(&(end, other)).is_some() {
+                self.tell(end, Event::Disconnected(other.peer()));
+            }
+        }
+    }
+
+    pub(super) fn drop_peer(&mut self, host: HostId, peer: PeerId, offence: Offence) {
+        if let Some(other) = self.hosts().find(|other| other.peer() == peer) {
+            if !self.is_hostile(other) && !self.is_hostile(host) {
+                self.incidents.push(Incident::Dropped(host, other, offence));
+            }
+            self.hang_up(host, other);
+        }
+    }
+
+    pub(super) fn send(&mut self, from: HostId, to: PeerId, bytes: Bytes, bulk: bool) {
+        self.overhear(&bytes, false);
+        self.transmit(from, HostId(to.0[0]), &bytes, None, bulk);
+    }
+
+    pub(super) fn publish(&mut self, host: HostId, bytes: Bytes) {
+        let id = GossipId(BuildHasherDefault::<DefaultHasher>::default().hash_one(&bytes));
+        if self.network.seen.entry(host).or_default().insert(id.0) {
+            self.overhear(&bytes, true);
+            self.spread(host, host, id, &bytes);
+        }
+    }
+
+    pub(super) fn relay(&mut self, host: HostId, id: GossipId, verdict: Verdict) {
+        if let Some((source, bytes)) = self.network.unjudged.remove(&(host, id))
+            && verdict == Verdict::Forward
+        {
+            self.spread(host, source, id, &bytes);
+        }
+    }
+
+    fn spread(&mut self, from: HostId, source: HostId, id: GossipId, bytes: &Bytes) {
+        for to in self.hosts().filter(|&to| to != source) {
+            self.transmit(from, to, bytes, Some(id), true);
+        }
+    }
+
+    fn overhear(&mut self, bytes: &Bytes, is_gossip: bool) {
+        let (overheard, place) = (&mut self.network.overheard, self.planned as usize % OVERHEARD);
+        match overheard.get_mut(place) {
+            Some(slot) => *slot = (bytes.clone(), is_gossip),
+            None => overheard.push((bytes.clone(), is_gossip)),
+        }
+    }
+
+    /// A message that is `aside` travels on a stream of its own, and so keeps no order with the others.
+    fn transmit(&mut self, from: HostId, to: HostId, bytes: &Bytes, gossip: Option<GossipId>, aside: bool) {
+        let Network { weather, cuts, links, .. } = &mut self.network;
+        let (weather, dice) = (*weather, &mut self.dice);
+        let Some(link) = links.get_mut(&(from, to)) else { return };
+        if cuts.contains(&(from, to)) || dice.random_bool(weather.loss) {
+            return;
+        }
+        let mut arrival = self.now + Millis(dice.random_range(1..=weather.delay.0));
+        if !aside && !dice.random_bool(weather.reordering) {
+            arrival = arrival.max(link.busy_until);
+            link.busy_until = arrival;
+        }
+        let packet = Packet { from, to, link: link.number, bytes: bytes.clone(), gossip };
+        if dice.random_bool(weather.duplication) {
+            let delay = Millis(dice.random_range(1..=weather.delay.0 * 10));
+            self.plan(delay, Happening::Arrive(packet.clone()));
+        }
+        self.plan(arrival.since(self.now), Happening::Arrive(packet));
+    }
+
+    pub(super) fn arrive(&mut self, Packet { from, to, link, bytes, gossip }: Packet) {
+        if !self.network.is_open(from, to, link) {
+            return;
+        }
+        match gossip {
+            None => self.tell(to, Event::Direct { from: from.peer(), bytes }),
+            Some(id) if self.network.seen.entry(to).or_default().insert(id.0) => {
+                self.network.unjudged.insert((to, id), (from, bytes.clone()));
+                self.tell(to, Event::Gossip { from: from.peer(), id, bytes });
+            }
+            Some(_) => {}
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The production state machines over a simulated network, disk and clock.
+//!
+//! A seed decides everything: the shape of the network, what its users do, what goes wrong and when. Faults come
+//! first, then a calm in which all the work must get done. The same seed gives the same [`Summary`], bit for bit.
+//!
+//! | Part | Its job |
+//! |---|---|
+//! | [`Blueprint`] | founds a network |
+//! | [`Cluster`] | runs real replicas and Basalt's real ledger, and can break them |
+//! | [`Users`] | withdraw, deposit and ask |
+//! | `faults.rs` | draws what goes wrong |
+//! | [`Checker`] | judges what users were told, and Basalt's blocks, against the promises |
+//! | [`run`] | puts these together |
+
+mod blueprint;
+mod check;
+mod cluster;
+mod faults;
+mod run;
+mod users;
+
+pub use blueprint::Blueprint;
+pub use check::{Checker, Violation};
+pub use cluster::{Cluster, HostId, Weather};
+pub use run::{Failure, Summary, Trial, run};
+pub use users::Users;
+
+/// The only source of chance.
+type Dice = rand_chacha::ChaCha8Rng;

@@ -1,0 +1,191 @@
+//! One run: faults under load, then a calm in which the work must get done, then the audit.
+
+use chain::{Height, Millis};
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use vault::{Epoch, Sats, Vault};
+
+use crate::blueprint::ACCOUNTS;
+use crate::faults::Faults;
+use crate::{Blueprint, Checker, Cluster, Dice, HostId, Users, Violation};
+
+/// How often users and faults get their turn.
+const BEAT: Millis = Millis(50);
+
+/// A user sends a withdrawal again this often, until told that it is saved.
+const RESEND_PERIOD: Millis = Millis(10_000);
+
+/// 80 Basalt blocks. A late deposit needs about ten, and so does an emergency payout.
+const LONGEST_CALM: Millis = Millis(120_000);
+
+/// What a run did. A seed always gives the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// Withdrawals paid.
+    pub withdrawals: usize,
+    /// Deposits credited.
+    pub deposits: usize,
+    /// Faults caused.
+    pub faults: usize,
+    /// Signer sets that took office after the first.
+    pub recycles: usize,
+    /// Payouts signed on the emergency leaf.
+    pub emergency_payouts: usize,
+    /// Final Larkspur blocks.
+    pub height: Height,
+    /// How long the work took once the faults had ended.
+    pub calm: Millis,
+    /// A hash of every message and its time.
+    pub fingerprint: u64,
+}
+
+/// A run in which a promise was broken.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("seed {seed}, at {at}: {violation}")]
+pub struct Failure {
+    /// Replays it.
+    pub seed: u64,
+    /// The simulated time at which it was noticed.
+    pub at: Millis,
+    /// What was wrong.
+    pub violation: Violation,
+}
+
+/// Plays the run that `seed` stands for.
+pub fn run(seed: u64) -> Result<Summary, Failure> {
+    let mut dice = stream(seed, 1);
+    let mut trial = Trial::new(Blueprint::draw(&mut dice), seed);
+    tracing::info!(blueprint = ?trial.cluster.blueprint());
+    let length = Millis(dice.random_range(15_000..=50_000));
+    let outcome = trial.suffer(Faults::new(dice), length);
+    outcome.map_err(|violation| Failure { seed, at: trial.cluster.now(), violation })
+}
+
+/// Each part has its own dice, so that a change in the nodes leaves a seed's users and faults much as they were.
+fn stream(seed: u64, number: u64) -> Dice {
+    let mut dice = Dice::seed_from_u64(seed);
+    dice.set_stream(number);
+    dice
+}
+
+/// A network with its users and its checker. A test can break it by hand.
+pub struct Trial {
+    /// The network.
+    pub cluster: Cluster,
+    /// Its users.
+    pub users: Users,
+    /// What they were told.
+    pub checker: Checker,
+    dice: Dice,
+}
+
+impl Trial {
+    /// A network that has just been started.
+    pub fn new(blueprint: Blueprint, seed: u64) -> Self {
+        let cluster = Cluster::new(blueprint, seed);
+        Self { users: Users::new(&cluster), checker: Checker::default(), cluster, dice: stream(seed, 2) }
+    }
+
+    /// Lets `span` pass while users withdraw, deposit and ask.
+    pub fn work_for(&mut self, span: Millis) -> Result<(), Violation> {
+        (0..span.0.div_ceil(BEAT.0)).try_for_each(|_| {
+            self.load();
+            self.beat()
+        })
+    }
+
+    /// Waits until all that users have asked for is done, and audits it.
+    pub fn finish(&mut self) -> Result<Summary, Violation> {
+        let (began, epoch) =
+            (self.cluster.now(), self.checker.offices().next_back().map_or(Epoch::ZERO, Vault::epoch));
+        while let Some(left) = self.checker.work_left(&self.cluster, &self.users, epoch) {
+            if self.cluster.now().since(began) > LONGEST_CALM {
+                self.describe();
+                return Err(Violation::Unfinished(left));
+            }
+            (0..10).try_for_each(|_| self.beat())?;
+        }
+        self.cluster.hosts().try_for_each(|host| self.checker.ask(&mut self.cluster, host))?;
+        self.checker.audit(&self.cluster, &self.users)?;
+        let is_emergency = |tx: &&std::sync::Arc<bitcoin::Transaction>| tx.lock_time.to_consensus_u32() > 0;
+        Ok(Summary {
+            withdrawals: self.users.withdrawals.len(),
+            deposits: self.users.deposits.len(),
+            faults: 0,
+            recycles: self.checker.offices().count().saturating_sub(1),
+            emergency_payouts: self.cluster.signed().iter().filter(is_emergency).count(),
+            height: self.checker.final_height(),
+            calm: self.cluster.now().since(began),
+            fingerprint: self.cluster.fingerprint(),
+        })
+    }
+
+    fn suffer(&mut self, mut faults: Faults, length: Millis) -> Result<Summary, Violation> {
+        while self.cluster.now() < length {
+            faults.act(&mut self.cluster, &self.users);
+            self.work_for(BEAT)?;
+        }
+        tracing::info!(at = self.cluster.now().0, "calm");
+        faults.relent(&mut self.cluster);
+        Ok(Summary { faults: faults.count, ..self.finish()? })
+    }
+
+    fn any_host(&mut self) -> HostId {
+        self.cluster.hosts().choose(&mut self.dice).unwrap_or(HostId(0))
+    }
+
+    /// About three withdrawals a second, a few of them larger than most coins, and a deposit every two.
+    fn load(&mut self) {
+        let (host, dice) = (self.any_host(), &mut self.dice);
+        if dice.random_ratio(3, 20) {
+            let most = if dice.random_ratio(1, 20) { 1_500_000_000 } else { 5_000_000 };
+            let (from, amount) = (dice.random_range(0..ACCOUNTS), Sats(dice.random_range(330..=most)));
+            self.users.withdraw(&mut self.cluster, host, from, amount);
+        }
+        if dice.random_ratio(1, 40) {
+            let lag = if dice.random_ratio(1, 3) { dice.random_range(1..=3) } else { 0 };
+            let amount = Sats(dice.random_range(1_000_000..=100_000_000));
+            if let Some(vault) = self.checker.offices().rev().take(lag + 1).last() {
+                self.users.deposit(&mut self.cluster, vault, amount);
+            }
+        }
+    }
+
+    fn beat(&mut self) -> Result<(), Violation> {
+        self.cluster.run_for(BEAT);
+        let host = self.any_host();
+        if self.cluster.now().0.is_multiple_of(RESEND_PERIOD.0) {
+            let unsaved = self.users.withdrawals.iter().filter(|it| !self.checker.is_saved(it.request.id()));
+            self.cluster
+                .call(host, |replica, _| unsaved.for_each(|it| _ = replica.submit(it.request.clone())));
+        }
+        // An answer syncs the host's disk. Were that done often, a missing sync would never show.
+        if self.dice.random_ratio(1, 4) {
+            self.checker.ask(&mut self.cluster, host)?;
+        }
+        Ok(())
+    }
+
+    /// Logs where each host is stuck.
+    fn describe(&self) {
+        for (host, replica) in
+            self.cluster.hosts().filter_map(|host| Some((host, self.cluster.replica(host)?)))
+        {
+            let (chain, custody) = (replica.chain(), replica.custody());
+            tracing::warn!(
+                host = host.0,
+                standing = ?self.cluster.standing(host),
+                tip = %chain.tip(),
+                sealed = %chain.sealed(),
+                seal = %chain.last_seal_number(),
+                office = %chain.office().epoch(),
+                pool = chain.pending_count(),
+                ballot = ?replica.ballot(),
+                must_agree = ?custody.must_agree(chain),
+                baton = ?custody.baton().map(|baton| (baton.paid, baton.relies_on)),
+                home = ?custody.home(chain).map(Vault::epoch),
+                pending = custody.pending().len(),
+            );
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What the network's users do, and their own record of it.
+
+use basalt::faucet::Faucet;
+use bitcoin::opcodes::OP_TRUE;
+use bitcoin::opcodes::all::OP_DROP;
+use bitcoin::script::Builder;
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
+use chain::testing::account;
+use chain::{GenesisHash, Request};
+use vault::{Key, Sats, Vault};
+
+use crate::blueprint::{ACCOUNTS, OPENING_BALANCE};
+use crate::{Cluster, HostId};
+
+/// With this many outputs, a recipient's spend fills most of its cluster.
+const PIN_OUTPUTS: usize = 2_000;
+const PIN_OUTPUT: Amount = Amount::from_sat(330);
+const PIN_FEE: Amount = Amount::from_sat(90_000);
+
+/// Everyone who has money on Larkspur.
+pub struct Users {
+    network: GenesisHash,
+    fee: Sats,
+    /// Each opening account's next nonce, and what it has left once all that it asked for is recorded.
+    accounts: Vec<(u64, Sats)>,
+    pub(crate) withdrawals: Vec<Withdrawal>,
+    pub(crate) deposits: Vec<Deposit>,
+    faucet: Faucet,
+}
+
+/// Each goes to a recipient of its own, so a payment shows which withdrawal it is for.
+pub(crate) struct Withdrawal {
+    pub(crate) request: Request,
+    pub(crate) payment: TxOut,
+}
+
+/// Each is for an account of its own.
+pub(crate) struct Deposit {
+    pub(crate) account: Key,
+    pub(crate) amount: Sats,
+}
+
+impl Users {
+    /// Users who have done nothing yet.
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            network: cluster.genesis().hash(),
+            fee: cluster.genesis().params.withdrawal_fee,
+            accounts: vec![(0, OPENING_BALANCE); ACCOUNTS],
+            withdrawals: Vec::new(),
+            deposits: Vec::new(),
+            faucet: Faucet::default(),
+        }
+    }
+
+    /// Signs a withdrawal and hands it to one host, once. `None` if the account could not afford it.
+    pub fn withdraw(
+        &mut self,
+        cluster: &mut Cluster,
+        at: HostId,
+        from: usize,
+        amount: Sats,
+    ) -> Option<Request> {
+        let (nonce, balance) = self.accounts.get_mut(from)?;
+        *balance = balance.checked_sub(amount + self.fee)?;
+        let script = recipient(self.withdrawals.len()).to_p2wsh();
+        let request = Request::withdraw(self.network, &account(from), *nonce, script.clone(), amount);
+        *nonce += 1;
+        let payment = TxOut { value: Amount::from_sat(amount.0), script_pubkey: script };
+        self.withdrawals.push(Withdrawal { request: request.clone(), payment });
+        cluster.call(at, |replica, _| replica.submit(request.clone()));
+        Some(request)
+    }
+
+    /// Pays `vault` on Basalt, for a new account.
+    pub fn deposit(&mut self, cluster: &mut Cluster, vault: &Vault, amount: Sats) {
+        let account = account(ACCOUNTS + self.deposits.len()).key();
+        let outputs = [
+            vault.output(amount),
+            TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(account) },
+        ];
+        let payment = self.faucet.pay(cluster.ledger(), &outputs, None).ok();
+        if payment.is_some_and(|tx| cluster.broadcast(tx).is_ok()) {
+            self.deposits.push(Deposit { account, amount });
+        }
+    }
+
+    /// A recipient of a pending payout hangs a large, cheap spend on it. False if none can.
+    pub fn pin(&self, cluster: &mut Cluster) -> bool {
+        let pending = cluster.ledger().mempool().entries().flat_map(|entry| {
+            (0..).zip(&entry.tx.output).map(|(vout, output)| (OutPoint::new(entry.txid, vout), output))
+        });
+        let child = pending.into_iter().find_map(|(coin, output)| {
+            let number = self.withdrawals.iter().position(|withdrawal| withdrawal.payment == *output)?;
+            let rest = output.value.checked_sub(PIN_OUTPUT * PIN_OUTPUTS as u64 + PIN_FEE)?;
+            let crumb = TxOut { value: PIN_OUTPUT, script_pubkey: ScriptBuf::new().to_p2wsh() };
+            let mut outputs = vec![crumb; PIN_OUTPUTS];
+            outputs[0].value += rest;
+            Some(Transaction {
+                version: transaction::Version::TWO,
+                lock_time: absolute::LockTime::ZERO,
+                input: vec![TxIn {
+                    previous_output: coin,
+                    witness: Witness::from_slice(&[recipient(number)]),
+                    ..TxIn::default()
+                }],
+                output: outputs,
+            })
+        });
+        child.is_some_and(|child| cluster.broadcast(child).is_ok())
+    }
+
+    /// What each account must hold once every request and deposit is recorded.
+    pub(crate) fn balances(&self, deposit_fee: Sats) -> impl Iterator<Item = (Key, Sats)> {
+        let opening =
+            self.accounts.iter().enumerate().map(|(index, &(_, balance))| (account(index).key(), balance));
+        opening.chain(
+            self.deposits
+                .iter()
+                .map(move |deposit| (deposit.account, deposit.amount.saturating_sub(deposit_fee))),
+        )
+    }
+}
+
+/// Anyone can satisfy it.
+fn recipient(number: usize) -> ScriptBuf {
+    Builder::new()
+        .push_slice((number as u64).to_le_bytes())
+        .push_opcode(OP_DROP)
+        .push_opcode(OP_TRUE)
+        .into_script()
+}
