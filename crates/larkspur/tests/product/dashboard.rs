@@ -1,0 +1,51 @@
+//! The dashboard, in a real browser.
+
+use std::os::unix::fs::MetadataExt;
+
+use crate::network::{Network, RECIPIENT, until};
+
+/// Waits until Chromium, having run the page's scripts, shows every one of `words`.
+async fn shows(network: &Network, page: &str, words: &[&str]) {
+    let look = async || {
+        let mut browser = network.program(std::env::var("CHROMIUM").unwrap_or("chromium".into()));
+        browser.args([
+            "--headless",
+            "--disable-gpu",
+            "--disable-background-networking",
+            "--disable-component-update",
+        ]);
+        browser.args([
+            "--no-first-run",
+            "--no-proxy-server",
+            "--user-data-dir=browser",
+            "--virtual-time-budget=900",
+        ]);
+        if network.directory.path().metadata().unwrap().uid() == 0 {
+            // It will not start as root otherwise.
+            browser.arg("--no-sandbox");
+        }
+        browser.arg("--dump-dom").arg(network.url("device-1") + page);
+        let (_, shown) = network.output(browser).await;
+        network.write("shown.html", &shown);
+        words.iter().all(|word| shown.contains(word)).then_some(())
+    };
+    until(&format!("{page} shows {words:?}"), look).await;
+}
+
+#[tokio::test]
+async fn it_says_that_all_is_well_then_that_payments_are_late_then_that_its_node_is_cut_off() {
+    let mut network = Network::running().await;
+    let paid = network.run(&["wallet", "withdraw", "1.5btc", RECIPIENT, "--wait"]).await.unwrap();
+    let txid = paid["withdrawal"]["payment"]["txid"].as_str().unwrap();
+
+    shows(&network, "/", &["Yes, all of it", "Yes, in order", "4 of 4 devices online", "1.50 BTC"]).await;
+    shows(&network, "/#/withdrawal/0", &["The recipient got exactly 1.50 BTC", RECIPIENT, txid]).await;
+    shows(&network, "/#/withdrawal/7", &["Not found"]).await;
+
+    ["device-3", "device-4"].into_iter().for_each(|node| network.kill(node));
+    shows(&network, "/", &["they are late", "has 2 of its 4 devices online and needs 3", "Below quorum"])
+        .await;
+
+    ["device-2", "producer-1", "producer-2", "producer-3"].into_iter().for_each(|node| network.kill(node));
+    shows(&network, "/", &["Cut off", "hears too few of its peers"]).await;
+}

@@ -1,0 +1,193 @@
+//! The API's promises to an exchange.
+
+use api::{Client, ClientError, Cursor, ErrorCode, Event, EventStream, Outcome, PageQuery, Standing};
+use bitcoin::ScriptBuf;
+use chain::Request;
+use reqwest::Method;
+use serde_json::Value;
+use vault::Sats;
+
+use crate::network::{Network, RECIPIENT, until};
+
+pub(crate) async fn call(method: Method, url: String, body: impl Into<reqwest::Body>) -> (u16, String) {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let answer =
+        http.request(method, url).header("content-type", "application/json").body(body).send().await.unwrap();
+    (answer.status().as_u16(), answer.text().await.unwrap())
+}
+
+/// Calls again while the node is not ready, as it may briefly not be on a busy machine.
+pub(crate) async fn answer<T>(call: impl AsyncFn() -> Result<T, ClientError>) -> Result<T, ClientError> {
+    until("the node answers", async || {
+        Some(call().await).filter(|it| !it.as_ref().is_err_and(ClientError::is_retryable))
+    })
+    .await
+}
+
+async fn signer(network: &Network) -> impl Fn(u64, ScriptBuf, u64) -> Request + use<> {
+    let genesis = network.client("device-1").status().await.unwrap().genesis;
+    let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
+    move |nonce, script, sats| Request::withdraw(genesis, &secret, nonce, script, Sats(sats))
+}
+
+fn recipient() -> ScriptBuf {
+    api::script_of(RECIPIENT).unwrap()
+}
+
+async fn lone_node() -> Network {
+    let mut network = Network::founded().await;
+    network.start("device-1");
+    network.until("device-1", "it is cut off", |status| status.standing == Standing::CutOff).await;
+    network
+}
+
+async fn document(network: &Network) -> Value {
+    serde_json::from_str(&call(Method::GET, network.url("device-1") + "/v1/openapi.json", "").await.1)
+        .unwrap()
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from_the_past() {
+    let network = lone_node().await;
+    let get = async |path: &str| call(Method::GET, network.url("device-1") + path, "").await;
+    let key = node::keys::read_one(&network.path("wallet.key")).unwrap().key().to_string();
+
+    let mut answered = Vec::new();
+    let document = document(&network).await;
+    for (route, _) in document["paths"].as_object().unwrap().iter().filter(|(_, it)| it.get("get").is_some())
+    {
+        let path =
+            route.replace("{key}", &key).replace("{id}", &key).replace("{seq}", "0").replace("{epoch}", "0");
+        match get(&format!("{path}?amount=1000&limit=1")).await {
+            (200, _) => answered.push(route.as_str()),
+            (status, text) => {
+                assert!(status == 503 && text.contains("not_ready"), "{route}: {status} {text}")
+            }
+        }
+    }
+    answered.sort_unstable();
+    assert_eq!(answered, ["/v1/genesis", "/v1/history", "/v1/status"]);
+
+    let submitted = network.client("device-1").submit(&signer(&network).await(0, recipient(), 1_000)).await;
+    assert_eq!(submitted.unwrap_err().code(), Some(ErrorCode::NotReady));
+    assert_eq!((get("/healthz").await.0, get("/readyz").await.0), (200, 503));
+    let metrics = get("/metrics").await.1;
+    assert!(metrics.contains("larkspur_ready 0") && !metrics.contains("larkspur_vault_sats"), "{metrics}");
+}
+
+#[tokio::test]
+async fn every_mistake_is_answered_in_the_one_format_and_a_real_node_has_no_fault_controls() {
+    let network = lone_node().await;
+    let too_many = serde_json::json!({"ids": vec!["00".repeat(32); 1001]}).to_string();
+    for (method, path, body, code) in [
+        (Method::GET, "/v2/status", String::new(), ErrorCode::NoSuchRoute),
+        (Method::DELETE, "/v1/status", String::new(), ErrorCode::NoSuchRoute),
+        (Method::POST, "/test/fault", r#"{"do": "compromise"}"#.into(), ErrorCode::NoSuchRoute),
+        (Method::GET, "/v1/requests/nonsense", String::new(), ErrorCode::Malformed),
+        (Method::GET, "/v1/blocks?from=-1", String::new(), ErrorCode::Malformed),
+        (Method::GET, "/v1/events?cursor=yesterday", String::new(), ErrorCode::Malformed),
+        (Method::POST, "/v1/requests", "{".into(), ErrorCode::Malformed),
+        (Method::POST, "/v1/blocks", r#"{"hex": "ff"}"#.into(), ErrorCode::Malformed),
+        (Method::POST, "/v1/requests/lookup", too_many, ErrorCode::TooLarge),
+        (Method::POST, "/v1/requests", " ".repeat(2 * chain::MAX_BLOCK_BYTES + 1025), ErrorCode::TooLarge),
+    ] {
+        let (status, text) = call(method, network.url("device-1") + path, body).await;
+        let error: api::Error = serde_json::from_str(&text).expect(&text);
+        assert_eq!((status, error.code, error.retryable), (code.http_status(), code, false), "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_calls_too_often_is_told_to_wait_and_is_then_served_again() {
+    let mut network = Network::founded().await;
+    let config = network.read("device-1.toml").replace("calls_per_second = 100", "calls_per_second = 1");
+    network.write("device-1.toml", &config);
+    network.start("device-1");
+    let node = network.client("device-1");
+
+    let whole_page = async || node.blocks(PageQuery::starting_at(1)).await.err()?.code();
+    until("it is limited", async || whole_page().await.filter(|&code| code == ErrorCode::RateLimited)).await;
+    until("it is served", async || node.status().await.ok()).await;
+}
+
+#[tokio::test]
+async fn the_openapi_document_defines_every_schema_that_it_names() {
+    let document = document(&lone_node().await).await;
+    let text = document.to_string();
+    let named: Vec<_> =
+        text.split("#/components/schemas/").skip(1).map(|rest| rest.split('"').next().unwrap()).collect();
+
+    assert!(named.contains(&"SignedRequest") && named.contains(&"Error"));
+    for name in named {
+        assert!(document["components"]["schemas"][name].is_object(), "{name} is not defined");
+    }
+}
+
+#[tokio::test]
+async fn a_bad_request_is_refused_with_its_reason_and_a_good_one_is_taken_once_however_often_it_is_sent() {
+    let network = Network::running().await;
+    let (node, sign) = (network.client("device-1"), signer(&network).await);
+    let vault = answer(async || node.committees().await).await.unwrap().remove(0).script;
+    let good = sign(0, recipient(), 1_000);
+    let (requests, expected): (Vec<_>, Vec<_>) = [
+        (Request { nonce: 1, ..good.clone() }, Some(ErrorCode::BadSignature)),
+        (sign(0, recipient(), 293), Some(ErrorCode::Dust)),
+        (sign(0, ScriptBuf::new_op_return([1]), 1_000), Some(ErrorCode::NonStandardRecipient)),
+        (sign(0, vault, 1_000), Some(ErrorCode::RecipientIsVault)),
+        (sign(0, recipient(), 1_000_000_000), Some(ErrorCode::InsufficientBalance)),
+        (good.clone(), None),
+        (good.clone(), None),
+        (sign(0, recipient(), 2_000), Some(ErrorCode::NonceUsed)),
+    ]
+    .into_iter()
+    .unzip();
+
+    let outcomes = answer(async || node.submit_batch(&requests).await).await.unwrap();
+    let code = |outcome| if let Outcome::Refused(error) = outcome { Some(error.code) } else { None };
+    assert_eq!(outcomes.into_iter().map(code).collect::<Vec<_>>(), expected);
+
+    network.until("producer-3", "it is paid", |status| status.withdrawals.paid == 1).await;
+    let elsewhere = network.client("producer-3");
+    assert_eq!(answer(async || elsewhere.submit(&good).await).await.unwrap().id, good.id());
+    assert_eq!(answer(async || elsewhere.account(good.account).await).await.unwrap().next_nonce, 1);
+}
+
+/// Reads on until `paid` payments have been told, noting the `seq` of each saved and each paid withdrawal.
+async fn read(stream: &mut EventStream, heard: &mut [Vec<u64>; 2], paid: usize) {
+    let reading = async {
+        while heard[1].len() < paid {
+            match stream.next().await.unwrap().unwrap() {
+                Event::Saved(request) => heard[0].push(request.withdrawal.unwrap().seq.0),
+                Event::Paid(request) => heard[1].push(request.withdrawal.unwrap().seq.0),
+                Event::Status(_) => {}
+            }
+            assert!(heard[1].len() <= heard[0].len(), "a withdrawal was paid before it was saved");
+        }
+    };
+    tokio::time::timeout(crate::network::PATIENCE, reading).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_event_stream_that_is_resumed_at_another_node_misses_and_repeats_nothing() {
+    let mut network = Network::running().await;
+    let (first, second) = (network.client("device-4"), network.client("producer-1"));
+    let open = async |node: &Client, cursor: Option<Cursor>| {
+        answer(async || node.events(cursor).await).await.unwrap()
+    };
+    let sign = signer(&network).await;
+    let requests: Vec<_> = (0..500).map(|nonce| sign(nonce, recipient(), 1_000)).collect();
+    let mut heard = [Vec::new(), Vec::new()];
+
+    let mut stream = open(&first, None).await;
+    answer(async || second.submit_batch(&requests[..250]).await).await.unwrap();
+    read(&mut stream, &mut heard, 100).await;
+    network.kill("device-4");
+    answer(async || second.submit_batch(&requests[250..]).await).await.unwrap();
+    read(&mut open(&second, stream.cursor()).await, &mut heard, 500).await;
+
+    assert_eq!(heard, [Vec::from_iter(0..500), Vec::from_iter(0..500)]);
+    let page = answer(async || second.withdrawals(PageQuery { from: Some(300), limit: Some(150) }).await)
+        .await
+        .unwrap();
+    assert_eq!((page.items[0].id, page.items.len(), page.next), (requests[300].id(), 150, Some(450)));
+}

@@ -1,0 +1,8 @@
+//! What users and operators touch, on a small network of real processes that is founded as the runbook says.
+#![cfg(test)]
+
+mod dashboard;
+mod http;
+mod network;
+mod operator;
+mod wallet;

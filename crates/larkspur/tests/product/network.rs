@@ -1,0 +1,243 @@
+//! Four devices, three producers and a Basalt, made from the files in `deploy/` with the operator's own commands.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use api::{Client, Standing, Status};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub(crate) const NODES: [&str; 7] =
+    ["device-1", "device-2", "device-3", "device-4", "producer-1", "producer-2", "producer-3"];
+pub(crate) const RECIPIENT: &str = "bcrt1qzyg3zyg3zyg3zyg3zyg3zyg3zyg3zyg3lgth6c";
+const CREDENTIAL: &str = "open sesame";
+
+/// Only a test that is going to fail waits this long.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
+
+pub(crate) fn repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+pub(crate) async fn until<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(found) = check().await {
+            return found;
+        }
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Dropping it sends SIGKILL.
+pub(crate) struct Process(Child);
+
+impl Process {
+    pub(crate) fn start(command: &mut Command, log: &Path) -> Self {
+        let log = File::options().create(true).append(true).open(log).unwrap();
+        let child = command.stdin(Stdio::piped()).stdout(log.try_clone().unwrap()).stderr(log).spawn();
+        Self(child.unwrap_or_else(|error| {
+            panic!("{command:?}: {error}; scripts/test installs what the tests need")
+        }))
+    }
+
+    pub(crate) async fn succeeds(&mut self) -> bool {
+        until("a command ends", async || self.0.try_wait().unwrap()).await.success()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+pub(crate) struct Network {
+    processes: BTreeMap<&'static str, Process>,
+    pub(crate) directory: TempDir,
+    basalt_port: u16,
+    api_ports: BTreeMap<&'static str, u16>,
+}
+
+impl Network {
+    /// A running network, with 10 BTC in the account of `wallet.key`.
+    pub(crate) async fn running() -> Self {
+        let mut network = Self::founded().await;
+        NODES.into_iter().for_each(|node| network.start(node));
+        for node in NODES {
+            network.until(node, "it is ready", |status| status.standing == Standing::Ready).await;
+        }
+        network
+    }
+
+    /// The files of a network, with only its Basalt running.
+    pub(crate) async fn founded() -> Self {
+        let api_ports = NODES.map(|node| (node, free_port())).into();
+        let mut network = Self {
+            processes: BTreeMap::new(),
+            directory: TempDir::new().unwrap(),
+            basalt_port: free_port(),
+            api_ports,
+        };
+        let keys = network.write_genesis().await;
+        network.write_configs(&keys).await;
+
+        let mut basalt: basalt::server::Config = toml::from_str(&network.read("basalt.toml")).unwrap();
+        basalt.listen.set_port(network.basalt_port);
+        (basalt.credential, basalt.block_interval_ms) = (CREDENTIAL.into(), Some(500));
+        network.write("basalt.toml", &toml::to_string(&basalt).unwrap());
+        let process = Process::start(
+            &mut network.command(&["basalt", "--config", "basalt.toml"]),
+            &network.path("basalt.log"),
+        );
+        network.processes.insert("basalt", process);
+        network
+    }
+
+    async fn write_genesis(&self) -> BTreeMap<&'static str, String> {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis().to_string();
+        let mut plan = fs::read_to_string(repository("deploy/network.toml")).unwrap().replace("<now>", &now);
+        plan =
+            plan.replace("speed = 1 ", "speed = 200 ").replace("epoch_blocks = 2880", "epoch_blocks = 100");
+        plan = plan
+            .replace("<account>", self.run(&["wallet", "new"]).await.unwrap()["account"].as_str().unwrap());
+        let mut keys = BTreeMap::new();
+        for name in NODES.into_iter().chain(["rig-1", "rig-2", "rig-3"]) {
+            keys.insert(name, self.keygen(&format!("{name}.key"), "key").await);
+            plan = plan.replace(&format!("<{name}>"), &keys[name]);
+        }
+        self.write("network.toml", &plan);
+        self.run(&["genesis", "network.toml"]).await.unwrap();
+        keys
+    }
+
+    async fn write_configs(&self, keys: &BTreeMap<&str, String>) {
+        let mut addresses = Vec::<node::PeerAddress>::new();
+        for node in NODES {
+            let identity = self.keygen(&format!("{node}.identity"), "identity").await;
+            addresses.push(format!("{identity}@127.0.0.1:{}", free_port()).parse().unwrap());
+        }
+        for (node, address) in NODES.into_iter().zip(&addresses) {
+            let mut config: node::Config =
+                toml::from_str(&fs::read_to_string(repository("deploy/node.toml")).unwrap()).unwrap();
+            (config.data_dir, config.keys.identity) = (node.into(), format!("{node}.identity").into());
+            config.keys.signing = vec![format!("{node}.key").into()];
+            if let Some(number) = node.strip_prefix("producer-") {
+                let (index, target) = (number.parse::<u32>().unwrap() - 1, keys[node].parse().unwrap());
+                config.keys.rig_owners = vec![format!("rig-{number}.key").into()];
+                config.rigs = vec![node::config::RigConfig { index, target, hashrate: None }];
+            }
+            (config.p2p.federation, config.p2p.bootstrap) =
+                (addresses[..4].to_vec(), addresses[..2].to_vec());
+            config.p2p.listen.set_port(address.port);
+            config.api.listen.set_port(self.api_ports[node]);
+            config.basalt.url = format!("http://127.0.0.1:{}", self.basalt_port);
+            self.write(&format!("{node}.toml"), &config.to_toml().unwrap());
+        }
+    }
+
+    async fn keygen(&self, file: &str, field: &str) -> String {
+        self.run(&["keygen", file]).await.unwrap()[field].as_str().unwrap().to_owned()
+    }
+
+    pub(crate) fn start(&mut self, node: &'static str) {
+        let mut command = self.command(&["node", "--exit-with-stdin", "--config", &format!("{node}.toml")]);
+        self.processes.insert(node, Process::start(&mut command, &self.path(&format!("{node}.log"))));
+    }
+
+    pub(crate) fn kill(&mut self, node: &str) {
+        self.processes.remove(node).unwrap();
+    }
+
+    pub(crate) fn url(&self, node: &str) -> String {
+        format!("http://127.0.0.1:{}", self.api_ports[node])
+    }
+
+    pub(crate) fn client(&self, node: &str) -> Client {
+        Client::new(self.url(node))
+    }
+
+    pub(crate) fn basalt(&self) -> basalt::control::Client {
+        basalt::control::Client::new(([127, 0, 0, 1], self.basalt_port).into(), CREDENTIAL).unwrap()
+    }
+
+    pub(crate) async fn until(&self, node: &str, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        let client = self.client(node);
+        until(&format!("{node} says {what}"), async || client.status().await.ok().filter(&holds)).await
+    }
+
+    /// Any program, in the network's directory and with the variables that the demo prints.
+    pub(crate) fn program(&self, program: impl AsRef<Path>) -> Command {
+        let mut command = Command::new(program.as_ref());
+        command.current_dir(&self.directory).env_remove("LARKSPUR_KEY").env("no_proxy", "*").envs([
+            ("LARKSPUR_NODE", self.url(NODES[0])),
+            ("LARKSPUR_BASALT", format!("127.0.0.1:{}", self.basalt_port)),
+            ("LARKSPUR_BASALT_CREDENTIAL", CREDENTIAL.into()),
+        ]);
+        command
+    }
+
+    pub(crate) fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = self.program(env!("CARGO_BIN_EXE_larkspur"));
+        command.args(arguments);
+        command
+    }
+
+    /// Whether the command succeeded, and all that it printed.
+    pub(crate) async fn output(&self, mut command: Command) -> (bool, String) {
+        let log = tempfile::NamedTempFile::new_in(&self.directory).unwrap();
+        let succeeded = Process::start(&mut command, log.path()).succeeds().await;
+        (succeeded, fs::read_to_string(log).unwrap())
+    }
+
+    /// Runs `larkspur ARGUMENTS --json`, and again after an error that says to, as a user would.
+    pub(crate) async fn run(&self, arguments: &[&str]) -> Result<Value, api::Error> {
+        let attempt = async || {
+            let (succeeded, text) = self.output(self.command(&[arguments, &["--json"]].concat())).await;
+            let json: Value = serde_json::from_str(text.lines().last().unwrap_or_default()).expect(&text);
+            let outcome = if succeeded {
+                Ok(json)
+            } else {
+                Err(serde_json::from_value::<api::Error>(json).expect(&text))
+            };
+            outcome.as_ref().err().is_none_or(|error| !error.retryable).then_some(outcome)
+        };
+        until(&format!("{arguments:?} gets an answer"), attempt).await
+    }
+
+    pub(crate) fn path(&self, file: &str) -> PathBuf {
+        self.directory.path().join(file)
+    }
+
+    pub(crate) fn read(&self, file: &str) -> String {
+        fs::read_to_string(self.path(file)).unwrap()
+    }
+
+    pub(crate) fn write(&self, file: &str, text: &str) {
+        fs::write(self.path(file), text).unwrap();
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("the network's logs are in {}", self.directory.path().display());
+        }
+    }
+}
+
+/// From below the range that the system hands to outgoing connections, so that a stopped node gets its port back.
+fn free_port() -> u16 {
+    static TAKEN: AtomicU16 = AtomicU16::new(0);
+    let first = 1_100 + (std::process::id() % 24) as u16 * 250;
+    let candidates = std::iter::repeat_with(|| first + TAKEN.fetch_add(1, Ordering::Relaxed));
+    candidates.take(1_000).find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()).unwrap()
+}

@@ -1,0 +1,66 @@
+//! Founding a network, watching it, and auditing it.
+
+use std::fs;
+
+use reqwest::Method;
+use serde_json::json;
+use vault::Epoch;
+
+use crate::http::{answer, call};
+use crate::network::{Network, RECIPIENT, repository, until};
+
+#[tokio::test]
+async fn anyone_with_the_plan_builds_the_same_genesis_and_neither_it_nor_a_key_is_ever_overwritten() {
+    let network = Network::founded().await;
+    let key = network.read("device-1.key");
+
+    network.run(&["genesis", "network.toml", "--out", "elsewhere"]).await.unwrap();
+    assert_eq!(network.read("elsewhere/genesis.json"), network.read("genesis.json"));
+
+    assert!(network.run(&["genesis", "network.toml"]).await.unwrap_err().message.contains("genesis.json"));
+    assert!(network.run(&["keygen", "device-1.key"]).await.is_err());
+    assert_eq!(network.read("device-1.key"), key);
+}
+
+#[tokio::test]
+async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    network.run(&["wallet", "deposit", "--faucet", "2btc"]).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    let moved_on = async || node.vault().await.ok().filter(|it| it.addresses[0].epoch > Epoch(0));
+    let vault = until("the first address is empty", moved_on).await;
+
+    let audit = network
+        .run(&["audit", "--genesis", "genesis.json", "--node", &network.url("producer-2")])
+        .await
+        .unwrap();
+
+    let figures = &audit["figures"];
+    assert_eq!(
+        [&figures["deposits"], &figures["paid"], &figures["owed"]],
+        [&json!(1), &json!(1), &json!(vault.owed)]
+    );
+    assert_eq!(vault.owed.0, 1_000_000_000 + (200_000_000 - 5_000) - (100_000_000 + 2_000));
+    let elected = answer(async || node.committees().await).await.unwrap().remove(1);
+    assert_eq!(audit["committees"][1]["members"], json!(elected.members));
+}
+
+#[tokio::test]
+async fn every_metric_that_an_example_alert_reads_is_exported() {
+    let network = Network::running().await;
+    let scrape = async || Some(call(Method::GET, network.url("device-1") + "/metrics", "").await.1);
+    let metrics =
+        until("it has books", async || scrape().await.filter(|it| it.contains("larkspur_owed_sats"))).await;
+    let alerts = fs::read_to_string(repository("deploy/alerts.yml")).unwrap();
+    let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+
+    // An alarm has a series only while it is raised.
+    for name in words.filter(|word| word.starts_with("larkspur_") && *word != "larkspur_alarm") {
+        assert!(
+            metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)),
+            "{name} is missing:\n{metrics}"
+        );
+    }
+    assert!(metrics.contains("larkspur_weight_needed{layer=\"devices\"} 3"), "{metrics}");
+}

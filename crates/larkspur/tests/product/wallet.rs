@@ -1,0 +1,89 @@
+//! Someone who deposits and withdraws.
+
+use api::{DelayCause, ErrorCode, RequestStatus, Standing, State};
+use serde_json::{Value, from_value, json};
+
+use crate::network::{Network, Process, RECIPIENT, repository, until};
+
+#[tokio::test]
+async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
+    let network = Network::running().await;
+    let wallet =
+        async |arguments: &[&str]| network.run(&[&["wallet", "--key", "new.key"], arguments].concat()).await;
+    wallet(&["new"]).await.unwrap();
+    let refusal = wallet(&["withdraw", "0.25btc", RECIPIENT]).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::InsufficientBalance);
+
+    assert_eq!(wallet(&["deposit", "--faucet", "1btc"]).await.unwrap()["balance"], 99_995_000);
+    let quote = wallet(&["quote", "0.25btc", RECIPIENT]).await.unwrap();
+    let paid: RequestStatus =
+        from_value(wallet(&["withdraw", "0.25btc", RECIPIENT, "--wait"]).await.unwrap()).unwrap();
+
+    assert_eq!(paid.state, State::Paid);
+    let payment = paid.withdrawal.unwrap().payment.unwrap();
+    let output: Value = network.basalt().rpc("gettxout", json!([payment.txid, payment.vout])).await.unwrap();
+    assert_eq!((&output["value"], &output["scriptPubKey"]["hex"]), (&json!(0.25), &quote["script"]));
+    let balance = wallet(&["balance"]).await.unwrap()["latest"]["balance"].as_u64().unwrap();
+    assert_eq!(balance + quote["total"].as_u64().unwrap(), 99_995_000);
+    assert_eq!(wallet(&["status", "0"]).await.unwrap()["id"], json!(paid.id));
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_is_interrupted_and_run_again_is_made_once() {
+    let network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--wait"];
+    network.basalt().pause().await.unwrap();
+    let first_run = Process::start(&mut network.command(&withdraw), &network.path("first-run.log"));
+    network.until("producer-2", "it is saved", |status| status.withdrawals.saved == 1).await;
+    drop(first_run);
+    network.basalt().resume().await.unwrap();
+
+    let elsewhere = network.url("producer-2");
+    let again = network.run(&[&withdraw[..], &["--node", &elsewhere]].concat()).await.unwrap();
+    assert_eq!((&again["state"], &again["withdrawal"]["seq"]), (&json!("paid"), &json!(0)));
+
+    // Once its owner has seen it through, the same command means another withdrawal.
+    assert_eq!(network.run(&withdraw).await.unwrap()["withdrawal"]["seq"], 1);
+}
+
+#[tokio::test]
+async fn a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_returns() {
+    let mut network = Network::running().await;
+    let node = network.client("device-1");
+    network.kill("device-3");
+    network.kill("device-4");
+    network.until("device-1", "payments are late", |status| status.delay.is_some()).await;
+    let id = from_value(network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap()["id"].take())
+        .unwrap();
+
+    let late = until("it is deep", async || node.request(id).await.ok()?.filter(|it| it.depth > 24)).await;
+    assert_eq!(late.state, State::Recorded);
+    let withdrawal = late.withdrawal.unwrap();
+    assert_eq!(withdrawal.delay.unwrap().message, "the federation has 2 of its 4 devices online and needs 3");
+    assert_eq!(withdrawal.expected_seconds, None);
+    let awaits_seal =
+        |status: &api::Status| status.delay.as_ref().is_some_and(|it| it.cause == DelayCause::AwaitingSeal);
+    network.until("producer-1", "that seals have stopped", awaits_seal).await;
+
+    network.start("device-3");
+    assert_eq!(network.run(&["wallet", "status", &id.to_string(), "--wait"]).await.unwrap()["state"], "paid");
+    network
+        .until("device-1", "all is well", |status| {
+            status.standing == Standing::Ready && status.delay.is_none()
+        })
+        .await;
+}
+
+#[tokio::test]
+async fn the_python_example_deposits_withdraws_and_follows_its_payment() {
+    let network = Network::running().await;
+    let mut python = network.program(repository(".venv/bin/python"));
+    python.arg(repository("examples/exchange.py"));
+    let (succeeded, printed) = network.output(python).await;
+    assert!(succeeded, "{printed}");
+
+    let (txid, vout) = printed.trim().rsplit_once("paid by ").unwrap().1.split_once(':').unwrap();
+    let output: Value =
+        network.basalt().rpc("gettxout", json!([txid, vout.parse::<u32>().unwrap()])).await.unwrap();
+    assert_eq!(output["value"], 0.05);
+}

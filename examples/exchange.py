@@ -1,0 +1,111 @@
+#!/usr/bin/env python3
+"""What an exchange does, start to finish: deposit, withdraw, and follow the payment.
+
+It needs `pip install embit` and a test network, whose faucet stands in for a Basalt wallet. Set LARKSPUR_NODE,
+LARKSPUR_BASALT and LARKSPUR_BASALT_CREDENTIAL as `larkspur demo` prints them. docs/api.md explains each call.
+"""
+
+import hashlib
+import json
+import os
+import struct
+import time
+from http.client import HTTPException
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
+
+from embit.ec import PrivateKey
+from embit.script import address_to_scriptpubkey
+
+NODE = os.environ.get("LARKSPUR_NODE", "http://127.0.0.1:7780")
+RECIPIENT = address_to_scriptpubkey("bcrt1qzyg3zyg3zyg3zyg3zyg3zyg3zyg3zyg3lgth6c").data
+
+
+def fetch(url, body=None, headers={}):
+    data = None if body is None else json.dumps(body).encode()
+    return urlopen(Request(url, data, {"Content-Type": "application/json", **headers}), timeout=30)
+
+
+def call(path, body=None):
+    """Every call may be repeated, a submission included, so a timeout is no reason to wonder."""
+    while True:
+        try:
+            return json.load(fetch(f"{NODE}/v1/{path}", body))
+        except HTTPError as answer:
+            error = json.load(answer)
+            if not error["retryable"]:
+                raise SystemExit(f"{error['message']}. {error['what_to_do']}")
+        except (OSError, HTTPException) as silence:
+            print("no answer yet:", silence)
+        time.sleep(1)
+
+
+def events(cursor):
+    """Yields each event once, across broken connections. A real exchange stores the cursor with its books."""
+    while True:
+        try:
+            event = None
+            for line in fetch(f"{NODE}/v1/events?cursor={cursor}"):
+                field, _, value = line.decode().rstrip("\n").partition(": ")
+                if field == "id":
+                    after = value
+                elif field == "data":
+                    event = value
+                elif line == b"\n" and event:
+                    yield json.loads(event)
+                    cursor, event = after, None
+        except (OSError, HTTPException):
+            time.sleep(1)
+
+
+def digest(tag, message):
+    tag = hashlib.sha256(b"larkspur/" + tag).digest()
+    return hashlib.sha256(tag + tag + message).digest()
+
+
+def sign_withdrawal(secret, account, genesis, nonce, script, amount):
+    action = struct.pack("<BIB", 1, len(script) + 1, len(script)) + script + struct.pack("<Q", amount)
+    request_id = digest(b"payment-id", account + struct.pack("<Q", nonce) + action)
+    return {
+        "account": account.hex(),
+        "nonce": nonce,
+        "action": {"withdraw": {"script": script.hex(), "amount": amount}},
+        "signature": secret.schnorr_sign(digest(b"request", genesis + request_id)).serialize().hex(),
+    }
+
+
+def pay_on_basalt(*outputs):
+    fetch(
+        f"http://{os.environ['LARKSPUR_BASALT']}/control",
+        {"do": "faucet", "outputs": [{"script_pubkey": script, "value": sats} for script, sats in outputs]},
+        {"Authorization": f"Bearer {os.environ['LARKSPUR_BASALT_CREDENTIAL']}"},
+    )
+
+
+def main():
+    secret = PrivateKey(os.urandom(32))
+    account = secret.xonly()
+
+    deposit = call(f"accounts/{account.hex()}/deposit-address")
+    pay_on_basalt((deposit["script"], 10_000_000), (deposit["memo"], 0))
+    print(f"deposited to {deposit['address']}; waiting for {deposit['confirmations']} confirmations")
+    while not (state := call(f"accounts/{account.hex()}"))["saved"]["balance"]:
+        time.sleep(0.5)
+    print(f"credited {state['saved']['balance']} sat")
+
+    status, quote = call("status"), call("quote?amount=5000000")
+    genesis = bytes.fromhex(status["genesis"])
+    request = sign_withdrawal(secret, account, genesis, state["next_nonce"], RECIPIENT, quote["amount"])
+    request_id = call("requests", request)["id"]
+    print(f"withdrawing {quote['amount']} sat for a fee of {quote['fee']} sat, as {request_id}")
+
+    for event in events("{saved}-{paid}".format(**status["withdrawals"])):
+        if event["event"] == "saved" and event["id"] == request_id:
+            print(f"saved as number {event['withdrawal']['seq']}")
+        if event["event"] == "paid" and event["id"] == request_id:
+            print("paid by {txid}:{vout}".format(**event["withdrawal"]["payment"]))
+            return
+
+
+if __name__ == "__main__":
+    main()
