@@ -2,6 +2,7 @@
 
 mod amount;
 mod commands;
+mod interrupt;
 mod output;
 
 use std::process::ExitCode;

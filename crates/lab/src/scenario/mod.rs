@@ -21,6 +21,8 @@ pub use who::Who;
 pub const BLOCK_SECONDS: u64 = 30;
 /// What an account pays for a withdrawal in every scenario.
 pub const WITHDRAWAL_FEE: Sats = Sats(2_000);
+/// Basalt's market rate in sat/vB, until an event changes it.
+pub const OPENING_MARKET_RATE: f64 = 5.0;
 /// The length of an epoch in Larkspur blocks, unless the file says otherwise.
 pub const DEFAULT_EPOCH_BLOCKS: u32 = 2_880;
 /// The emergency delay in Basalt blocks, unless the file says otherwise.

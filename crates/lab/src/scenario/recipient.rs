@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use anyhow::Context;
 use bitcoin::key::{Keypair, Secp256k1, TapTweak};
 use bitcoin::opcodes::all::OP_CHECKSIG;
 use bitcoin::script::{Builder, PushBytesBuf};
@@ -53,8 +54,9 @@ impl Recipient {
         }
     }
 
-    /// Signs a transaction whose only input spends `spent`, an output that pays this recipient.
-    pub fn sign(self, mut transaction: Transaction, spent: &TxOut) -> anyhow::Result<Transaction> {
+    /// Signs the first input, which spends a payment to this recipient. `all_spent` is what each input spends.
+    pub fn sign(self, mut transaction: Transaction, all_spent: &[TxOut]) -> anyhow::Result<Transaction> {
+        let spent = all_spent.first().context("the transaction spends nothing")?;
         let pair = self.pair();
         let key = CompressedPublicKey(pair.public_key());
         let ecdsa = |sighash: Message| {
@@ -82,7 +84,7 @@ impl Recipient {
                 (Builder::new().push_slice(signature.serialize()).push_key(&key.into()), Witness::new())
             }
             Kind::P2tr => {
-                let spent = Prevouts::All(&[spent]);
+                let spent = Prevouts::All(all_spent);
                 let sighash = cache.taproot_key_spend_signature_hash(0, &spent, TapSighashType::Default)?;
                 let tweaked = pair.tap_tweak(&SECP, None).to_keypair();
                 let signature = SECP.sign_schnorr_no_aux_rand(&sighash.into(), &tweaked);

@@ -74,7 +74,7 @@ impl Scenario {
                 require(is_amount(*share), "share", || "a hashrate cannot be negative".into())
             }
             Action::Feerate { sat_per_vb } => {
-                require(is_amount(*sat_per_vb), "sat_per_vb", || "a rate cannot be negative".into())
+                basalt::Rate::try_from(*sat_per_vb).map(drop).map_err(|problem| ("sat_per_vb", problem))
             }
             Action::Kill { who } => {
                 so_far.killed.insert(*who);

@@ -2,9 +2,13 @@
 
 mod audit;
 mod basalt;
+mod bench;
+mod demo;
+mod generate;
 mod genesis;
 mod keygen;
 mod node;
+mod scenario;
 mod sim;
 mod wallet;
 
@@ -13,6 +17,14 @@ use std::process::ExitCode;
 /// What to do.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Start a whole network on this machine, and watch it pay withdrawals and recycle its vault.
+    Demo(demo::Args),
+    /// Play a scenario file on real processes, and check every promise against the two chains.
+    Scenario(scenario::Args),
+    /// Write a scenario file with uneven traffic.
+    Generate(generate::Args),
+    /// Generate a scenario, play it, and print its figures.
+    Bench(bench::Args),
     /// Run a node: a device, a producer, or one that only follows.
     Node(node::Args),
     /// Run Basalt, the simulated Bitcoin.
@@ -34,6 +46,10 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Demo(args) => demo::run(args),
+            Self::Scenario(args) => scenario::run(args),
+            Self::Generate(args) => generate::run(args),
+            Self::Bench(args) => bench::run(args),
             Self::Node(args) => node::run(args),
             Self::Basalt(args) => basalt::run(args),
             Self::Sim(args) => sim::run(args),

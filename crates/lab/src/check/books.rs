@@ -1,0 +1,133 @@
+//! The promises about the vault's money: none is left behind, and the books are right to the satoshi.
+
+use std::collections::BTreeMap;
+
+use vault::{Key, Path, Sats, VBytes};
+
+use super::{Audit, Books, Coin, Evidence, Promise, Trail};
+
+/// No coin at an old address is worth more than the dearest input that could sweep it, at the closing market rate.
+pub(super) fn nothing_stranded(Audit { trail, timeline, .. }: &Audit, evidence: &Evidence) -> Promise {
+    let newest = evidence.committees.values().flatten().map(|committee| committee.epoch).max();
+    let left = trail.unspent().filter(|coin| coin.epoch != newest.unwrap_or_default().max(trail.home));
+    let is_worth_sweeping = |coin: &&Coin| {
+        let leaf = trail.vaults.get(&coin.epoch).map(|vault| vault.leaf(Path::Normal));
+        let size = leaf.map_or(VBytes::ZERO, |leaf| leaf.spend_size(1, leaf.most_members(), 1, 43));
+        timeline.market.is_none_or(|market| coin.value > market.fee(size.0).into())
+    };
+    let stranded = left.clone().filter(is_worth_sweeping);
+    let (count, value) = (stranded.clone().count(), stranded.map(|coin| coin.value).sum::<Sats>());
+    let moved =
+        trail.coins.values().filter(|coin| coin.epoch < trail.home && coin.spent_by.is_some()).count();
+    let summary = format!("{moved} coins left old addresses, where {} of dust remain", left.count() - count);
+    Promise::judge("nothing_stranded", summary, Vec::new()).with_leftover(
+        (count > 0).then(|| format!("{count} coins worth {value} are at old addresses")),
+        evidence,
+    )
+}
+
+/// The least and the most that an account may hold.
+#[derive(Clone, Copy, Default)]
+struct Bounds {
+    least: Sats,
+    most: Sats,
+}
+
+/// Every balance, and the node's totals, are what the two chains make them, and the vault covers what is owed.
+pub(super) fn balanced(audit: &Audit, evidence: &Evidence) -> Promise {
+    let (trail, fee) = (&audit.trail, evidence.genesis.params.withdrawal_fee);
+    let held: Sats = trail.unspent().map(|coin| coin.value).sum();
+    let unpaid = audit.fates.iter().filter(|fate| fate.recorded.is_some() && fate.mined.is_none());
+    let unpaid: Sats = unpaid.map(|fate| Sats::from(fate.output.value) + fee).sum();
+    let is_settled =
+        evidence.books.as_ref().is_some_and(|books| books.vault.deposits == books.vault.deposits_credited);
+    let bounds = balances(audit, evidence, is_settled);
+    let least_owed = bounds.values().map(|bounds| bounds.least).sum::<Sats>() + unpaid;
+    let most_owed = bounds.values().map(|bounds| bounds.most).sum::<Sats>() + unpaid;
+
+    let mut breaches = Vec::new();
+    if held < least_owed && !evidence.basalt.is_empty() {
+        breaches.push(format!("the vault holds {held}, but Larkspur owes at least {least_owed}"));
+    }
+    let Some(Books { vault, balances }) = &evidence.books else {
+        return Promise::judge("books", format!("the vault holds {held}"), breaches)
+            .with_leftover(Some("no node's books were read".into()), evidence);
+    };
+    for (account, Bounds { least, most }) in bounds {
+        let balance = balances.get(&account).copied().unwrap_or_default();
+        if !(least..=most).contains(&balance) {
+            breaches
+                .push(format!("account {account} has {balance}, but the chains give it {least} to {most}"));
+        }
+    }
+    let in_accounts = balances.values().sum::<Sats>() + unpaid;
+    for (is_right, wrong) in [
+        (
+            vault.holdings == held,
+            format!("the node counts {} in the vault, and Basalt {held}", vault.holdings),
+        ),
+        (
+            (in_accounts..=most_owed).contains(&vault.owed),
+            format!("the node owes {}, but the accounts come to {in_accounts} to {most_owed}", vault.owed),
+        ),
+        (
+            vault.owed + vault.reserve == held,
+            format!("{} owed and {} in reserve are not {held}", vault.owed, vault.reserve),
+        ),
+    ] {
+        breaches.extend((!is_right).then_some(wrong));
+    }
+    let summary = format!(
+        "{held} held, {} owed to {} accounts, {} in reserve",
+        vault.owed,
+        balances.len(),
+        vault.reserve
+    );
+    Promise::judge("books", summary, breaches)
+}
+
+/// The bounds meet unless a deposit is still on its way to its account.
+fn balances(audit: &Audit, evidence: &Evidence, is_settled: bool) -> BTreeMap<Key, Bounds> {
+    let params = &evidence.genesis.params;
+    let mut bounds: BTreeMap<Key, Bounds> = evidence
+        .genesis
+        .accounts
+        .iter()
+        .map(|&(key, sats)| (key, Bounds { least: sats, most: sats }))
+        .collect();
+    for fate in audit.fates.iter().filter(|fate| fate.recorded.is_some()) {
+        if let Some(account) =
+            evidence.asked.get(&fate.event).and_then(|asked| bounds.get_mut(&asked.account))
+        {
+            let left = account.least.saturating_sub(Sats::from(fate.output.value) + params.withdrawal_fee);
+            *account = Bounds { least: left, most: left };
+        }
+    }
+    let credit = |coin: &Coin| coin.value.saturating_sub(params.deposit_fee);
+    let deposits = || audit.trail.coins.values().filter_map(|coin| Some((coin.deposit_for?, coin)));
+    let mut claims_by_spend = BTreeMap::<Option<usize>, Sats>::new();
+    for (_, coin) in deposits().filter(|(_, coin)| coin.epoch < coin.baton_then) {
+        *claims_by_spend.entry(coin.spent_by).or_default() += credit(coin);
+    }
+    for (account, coin) in deposits() {
+        let account = bounds.entry(account).or_default();
+        account.most += credit(coin);
+        if is_settled && has_earned_its_credit(&audit.trail, coin, &claims_by_spend) {
+            account.least += credit(coin);
+        }
+    }
+    bounds
+}
+
+/// A deposit is credited once it stands with the baton, and a late one for no more than its sweep brought home.
+fn has_earned_its_credit(
+    trail: &Trail,
+    coin: &Coin,
+    claims_by_spend: &BTreeMap<Option<usize>, Sats>,
+) -> bool {
+    if coin.epoch >= coin.baton_then {
+        return coin.epoch == coin.baton_then || coin.epoch == trail.home;
+    }
+    let claims = claims_by_spend.get(&coin.spent_by).copied().unwrap_or_default();
+    trail.spender(coin).is_some_and(|sweep| sweep.kept >= claims)
+}

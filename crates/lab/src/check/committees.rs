@@ -1,0 +1,57 @@
+//! One committee: each election is counted again from the blocks, and every node must have reported just that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use api::{BlockSummary, Committee};
+use chain::Genesis;
+use vault::{Epoch, SignerSet, Vault};
+
+use super::{Evidence, Promise, Trail};
+use crate::cluster::founding::elect;
+
+/// The vault of every election that has closed. Every key in a lab is eligible, and stays so.
+pub(super) fn elections(genesis: &Genesis, blocks: &[BlockSummary]) -> BTreeMap<Epoch, Vault> {
+    let params = &genesis.params;
+    let elected = (1..).map(Epoch).zip(blocks.chunks_exact(params.epoch_blocks.max(1) as usize));
+    let elected = elected.filter_map(|(epoch, blocks)| {
+        let members = elect(blocks.iter().map(|block| block.producer), params);
+        let deadline = blocks.last()?.basalt_height.plus(params.emergency_delay_blocks);
+        SignerSet::new(epoch, genesis.federation.clone(), members, deadline).ok().map(Vault::new)
+    });
+    genesis.first_vault().into_iter().chain(elected).map(|vault| (vault.epoch(), vault)).collect()
+}
+
+pub(super) fn one_committee(trail: &Trail, evidence: &Evidence) -> Promise {
+    let mut breaches = Vec::new();
+    let mut offices = BTreeMap::<Epoch, &Committee>::new();
+    for (node, reported) in &evidence.committees {
+        for committee in reported {
+            let epoch = committee.epoch;
+            if !trail.vaults.get(&epoch).is_some_and(|elected| is_the_same(committee, elected)) {
+                breaches
+                    .push(format!("{node} reported a committee for {epoch} that the blocks did not elect"));
+            } else if *offices.entry(epoch).or_insert(committee) != committee {
+                breaches.push(format!("{node} disagrees with another node on when {epoch} took office"));
+            }
+        }
+    }
+    for (node, reported) in &evidence.committees {
+        let epochs: BTreeSet<Epoch> = reported.iter().map(|committee| committee.epoch).collect();
+        let skipped = offices.keys().filter(|epoch| Some(*epoch) < epochs.last() && !epochs.contains(epoch));
+        breaches.extend(skipped.map(|epoch| format!("{node} does not know that {epoch} took office")));
+    }
+    if evidence.unfinished.is_none() {
+        let holders: BTreeSet<Epoch> = trail.coins.values().map(|coin| coin.epoch).collect();
+        let upstarts = holders.into_iter().filter(|epoch| !offices.contains_key(epoch));
+        breaches.extend(upstarts.map(|epoch| format!("coins went to {epoch}, which never took office")));
+    }
+    let evidence =
+        format!("{} committees as {} nodes reported them", offices.len(), evidence.committees.len());
+    Promise::judge("one_committee", evidence, breaches)
+}
+
+fn is_the_same(reported: &Committee, elected: &Vault) -> bool {
+    let members = elected.signers().members().iter().map(|member| (member.key, member.weight));
+    reported.script.as_script() == elected.script_pubkey()
+        && reported.members.iter().map(|member| (member.key, member.weight)).eq(members)
+}

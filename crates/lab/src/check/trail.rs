@@ -1,0 +1,153 @@
+//! The trail of the vault's coins through Basalt's blocks. It shares no code with the books that the nodes keep.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bitcoin::{Block, OutPoint, Script, Transaction, TxOut, Txid};
+use vault::{BasaltHeight, Epoch, Key, Sats, VBytes, Vault};
+
+/// An output at one of the vault's addresses.
+#[derive(Clone, Debug)]
+pub struct Coin {
+    /// Whose address it is at.
+    pub epoch: Epoch,
+    /// What it is worth.
+    pub value: Sats,
+    /// The block that made it.
+    pub made: BasaltHeight,
+    /// The transaction that spent it, by its place in [`Trail::spends`].
+    pub spent_by: Option<usize>,
+    /// The account that the output after it names, if it is a deposit.
+    pub deposit_for: Option<Key>,
+    /// Where the baton stood when it was made.
+    pub baton_then: Epoch,
+}
+
+/// A mined transaction that spends from the vault.
+#[derive(Clone, Debug)]
+pub struct Spend {
+    /// Its id.
+    pub txid: Txid,
+    /// Its block.
+    pub height: BasaltHeight,
+    /// Its place in that block.
+    pub index: usize,
+    /// Its size.
+    pub size: VBytes,
+    /// What it takes from the vault and does not pay out or back.
+    pub fee: Sats,
+    /// What it pays back to the vault.
+    pub kept: Sats,
+    /// The address that it passes the baton to, if it spends the baton.
+    pub baton_to: Option<Epoch>,
+    /// Its outputs that leave the vault, by their places in [`Trail::payments`].
+    pub payments: Range<usize>,
+}
+
+/// An output by which money leaves the vault.
+#[derive(Clone, Debug)]
+pub struct Payment {
+    /// Who gets how much.
+    pub output: TxOut,
+    /// Its transaction, by its place in [`Trail::spends`].
+    pub spend: usize,
+}
+
+/// Everything that ever happened to the vault on Basalt's final chain.
+#[derive(Clone, Debug)]
+pub struct Trail {
+    /// The address of every election that closed, whether or not it took office.
+    pub vaults: BTreeMap<Epoch, Vault>,
+    /// Every coin that it ever had.
+    pub coins: BTreeMap<OutPoint, Coin>,
+    /// In the chain's order.
+    pub spends: Vec<Spend>,
+    /// In the chain's order.
+    pub payments: Vec<Payment>,
+    /// The newest baton.
+    pub baton: OutPoint,
+    /// Its address.
+    pub home: Epoch,
+    epochs: BTreeMap<bitcoin::ScriptBuf, Epoch>,
+}
+
+impl Trail {
+    pub(super) fn follow(blocks: &[Block], vaults: BTreeMap<Epoch, Vault>, baton: OutPoint) -> Self {
+        let epochs = vaults.iter().map(|(&epoch, vault)| (vault.script_pubkey().into(), epoch)).collect();
+        let (coins, spends, payments) = Default::default();
+        let mut trail = Self { vaults, coins, spends, payments, baton, home: Epoch::ZERO, epochs };
+        for (height, block) in (0..).map(BasaltHeight).zip(blocks) {
+            for (index, transaction) in block.txdata.iter().enumerate() {
+                trail.enter(height, index, transaction);
+            }
+        }
+        trail
+    }
+
+    /// The coins that the vault holds at the end.
+    pub fn unspent(&self) -> impl Iterator<Item = &Coin> + Clone {
+        self.coins.values().filter(|coin| coin.spent_by.is_none())
+    }
+
+    /// The transaction that spent `coin`.
+    pub fn spender(&self, coin: &Coin) -> Option<&Spend> {
+        self.spends.get(coin.spent_by?)
+    }
+
+    /// Whether money in `output` has left the vault. An empty `OP_RETURN` is only a note.
+    pub(super) fn is_payment(&self, output: &TxOut) -> bool {
+        let is_note = output.script_pubkey.is_op_return() && output.value.to_sat() == 0;
+        !is_note && self.epoch_of(&output.script_pubkey).is_none()
+    }
+
+    fn epoch_of(&self, script: &Script) -> Option<Epoch> {
+        self.epochs.get(script).copied()
+    }
+
+    fn enter(&mut self, height: BasaltHeight, index: usize, transaction: &Transaction) {
+        let txid = transaction.compute_txid();
+        let mut taken = None;
+        for input in &transaction.input {
+            if let Some(coin) = self.coins.get_mut(&input.previous_output) {
+                coin.spent_by = Some(self.spends.len());
+                *taken.get_or_insert(Sats::ZERO) += coin.value;
+            }
+        }
+        let mut kept = Sats::ZERO;
+        for (vout, output) in transaction.output.iter().enumerate() {
+            let Some(epoch) = self.epoch_of(&output.script_pubkey) else { continue };
+            let memo = transaction.output.get(vout + 1).filter(|_| taken.is_none());
+            let deposit_for = memo.and_then(|memo| chain::memo_account(&memo.script_pubkey));
+            let (value, baton_then) = (output.value.into(), self.home);
+            let coin = Coin { epoch, value, made: height, spent_by: None, deposit_for, baton_then };
+            self.coins.insert(OutPoint::new(txid, vout as u32), coin);
+            kept += value;
+        }
+        let Some(taken) = taken else { return };
+
+        let first = self.payments.len();
+        let leaving = transaction.output.iter().filter(|output| self.is_payment(output));
+        let leaving: Vec<_> =
+            leaving.map(|output| Payment { output: output.clone(), spend: self.spends.len() }).collect();
+        let paid: Sats = leaving.iter().map(|payment| Sats::from(payment.output.value)).sum();
+        self.payments.extend(leaving);
+
+        let mut baton_to = None;
+        if transaction.input.first().is_some_and(|input| input.previous_output == self.baton) {
+            self.baton = OutPoint::new(txid, 0);
+            baton_to = self.coins.get(&self.baton).map(|baton| baton.epoch);
+            self.home = baton_to.unwrap_or(self.home);
+        }
+        let (size, fee) = (transaction.weight().into(), taken.saturating_sub(kept + paid));
+        self.spends.push(Spend {
+            txid,
+            height,
+            index,
+            size,
+            fee,
+            kept,
+            baton_to,
+            payments: first..self.payments.len(),
+        });
+    }
+}

@@ -1,0 +1,111 @@
+//! What can be done to a cluster. Doing what is already done, such as killing the dead, changes nothing.
+
+use anyhow::ensure;
+use vault::{Path, SignerSet};
+
+use super::{Cluster, Condition, NodeId, ProcessId, Snapshot};
+
+impl Cluster {
+    /// SIGKILL. The process is gone when this returns.
+    pub fn kill(&mut self, process: impl Into<ProcessId>) -> anyhow::Result<()> {
+        self.service(process.into())?.kill();
+        Ok(())
+    }
+
+    /// Starts a dead process again, on the same ports and under the same faults. It does not wait for it to answer.
+    pub fn restart(&mut self, process: impl Into<ProcessId>) -> anyhow::Result<()> {
+        Ok(self.service(process.into())?.start()?)
+    }
+
+    /// SIGSTOP.
+    pub fn pause(&mut self, process: impl Into<ProcessId>) -> anyhow::Result<()> {
+        Ok(self.service(process.into())?.pause()?)
+    }
+
+    /// SIGCONT.
+    pub fn resume(&mut self, process: impl Into<ProcessId>) -> anyhow::Result<()> {
+        Ok(self.service(process.into())?.resume()?)
+    }
+
+    /// Deletes everything but a node's keys and settings.
+    pub fn wipe(&mut self, node: NodeId) -> anyhow::Result<()> {
+        Ok(self.host_mut(node)?.service.replace_disk(None)?)
+    }
+
+    /// Copies a node's disk as a crash at this instant would leave it.
+    pub fn snapshot(&mut self, node: NodeId, name: Snapshot) -> anyhow::Result<()> {
+        Ok(self.host_mut(node)?.service.snapshot(name)?)
+    }
+
+    /// Puts back a disk that [`snapshot`](Self::snapshot) copied.
+    pub fn stale_disk(&mut self, node: NodeId, name: Snapshot) -> anyhow::Result<()> {
+        let service = &mut self.host_mut(node)?.service;
+        ensure!(service.has_snapshot(name), "no copy of {node}'s disk was taken then");
+        Ok(service.replace_disk(Some(name))?)
+    }
+
+    /// Cuts the sides off from each other, in place of any earlier partition. A node on no side joins the first,
+    /// and one on several joins the last of them.
+    pub fn partition(&mut self, sides: Vec<Vec<NodeId>>) -> anyhow::Result<()> {
+        self.sides = sides;
+        let places: Vec<_> = self.hosts.iter().map(|host| (self.side_of(host.id), host.identity)).collect();
+        for (host, &(own, _)) in self.hosts.iter_mut().zip(&places) {
+            let others = places.iter().filter(|(side, _)| *side != own).map(|&(_, identity)| identity);
+            host.change(|config| config.faults.cut_off = others.collect())?;
+        }
+        Ok(())
+    }
+
+    /// Ends the partition.
+    pub fn heal(&mut self) -> anyhow::Result<()> {
+        self.partition(Vec::new())
+    }
+
+    /// Which side of the partition a node is on. With no partition, all are on side 0.
+    pub fn side_of(&self, node: NodeId) -> usize {
+        self.sides.iter().rposition(|side| side.contains(&node)).unwrap_or(0)
+    }
+
+    /// Turns a node hostile for good.
+    pub fn compromise(&mut self, node: NodeId) -> anyhow::Result<()> {
+        self.host_mut(node)?.change(|config| config.faults.compromised = true)
+    }
+
+    /// Puts a node's wall clock ahead, or behind if `millis` is negative.
+    pub fn skew_clock(&mut self, node: NodeId, millis: i64) -> anyhow::Result<()> {
+        self.host_mut(node)?.change(|config| config.faults.clock_offset_ms = millis)
+    }
+
+    /// Sets the hashrate of producer key number `key`, in the scenario's units. It cannot pass the highest share
+    /// that the scenario gives that key.
+    pub fn set_share(&mut self, key: usize, share: f64) -> anyhow::Result<()> {
+        let hashrate = Some(self.shares.hashrate(share).0);
+        self.host_mut(self.holder(key))?.change(|config| {
+            config
+                .rigs
+                .iter_mut()
+                .filter(|rig| rig.index as usize == key)
+                .for_each(|rig| rig.hashrate = hashrate);
+        })
+    }
+
+    /// Waits until every running node obeys the partition, the compromises, the clocks and the shares set so far.
+    pub async fn faults_in_force(&self) {
+        for host in self.hosts.iter().filter(|host| host.service.condition() == Condition::Running) {
+            host.has_heard().await;
+        }
+    }
+
+    /// Whether some side of the network has enough working signers of both layers for a normal spend by `signers`.
+    pub fn has_quorum(&self, signers: &SignerSet) -> bool {
+        let holder = |seat| Some((seat, self.holder_of(&signers.key_at(seat)?)?));
+        let working: Vec<_> =
+            signers.seats().filter_map(holder).filter(|(_, node)| self.is_working(*node)).collect();
+        (0..self.sides.len().max(1)).any(|side| {
+            let here = working.iter().filter(|(_, node)| self.side_of(*node) == side);
+            let devices = here.clone().filter(|(_, node)| matches!(node, NodeId::Device(_))).count();
+            devices >= signers.devices_needed(Path::Normal)
+                && signers.weight_of(here.map(|&(seat, _)| seat)) >= signers.weight_needed(Path::Normal)
+        })
+    }
+}

@@ -1,0 +1,165 @@
+//! From a scenario to the two chains' starting points: keys, rigs, the first committee and the balances.
+
+use std::collections::BTreeMap;
+
+use anyhow::Context;
+use bitcoin::{Amount, OutPoint, TxOut};
+use chain::{BasaltStart, Genesis, Hashrate, Millis, Params, Rig, RigId};
+use rand::distr::weighted::WeightedIndex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use vault::{BasaltHeight, Federation, Key, Member, Sats, SecretKey, Weight};
+
+use super::NodeId;
+use crate::scenario::{AccountId, BLOCK_SECONDS, Scenario, WITHDRAWAL_FEE};
+
+/// Every secret of a cluster. They follow from its seed, so they protect nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct Keyring {
+    pub(crate) seed: u64,
+}
+
+impl Keyring {
+    /// A device's signing key.
+    pub fn device(self, number: usize) -> SecretKey {
+        self.derive("device", number)
+    }
+
+    /// A producer's signing key.
+    pub fn producer(self, number: usize) -> SecretKey {
+        self.derive("producer", number)
+    }
+
+    /// The key that owns a rig. Rig I mines for producer I, and the last rig is the spare.
+    pub fn rig(self, rig: RigId) -> SecretKey {
+        self.derive("rig", rig.0)
+    }
+
+    /// A client's key.
+    pub fn account(self, account: AccountId) -> SecretKey {
+        self.derive("account", account.0)
+    }
+
+    /// The key of the account that holds whatever no other account and not the reserve does.
+    pub fn bystander(self) -> SecretKey {
+        self.derive("bystander", 0)
+    }
+
+    pub(super) fn identity(self, node: NodeId) -> SecretKey {
+        self.derive("identity", node)
+    }
+
+    fn derive(self, role: &str, which: impl std::fmt::Display) -> SecretKey {
+        SecretKey::from_seed(format!("lab/{}/{role}/{which}", self.seed).as_bytes())
+    }
+}
+
+/// Turns a file's relative hashrates into the lottery's. The opening ones add up to one block in 30 seconds.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Shares {
+    total: f64,
+}
+
+impl Shares {
+    pub(super) fn of(scenario: &Scenario) -> Self {
+        Self { total: scenario.producers.iter().sum() }
+    }
+
+    pub(super) fn hashrate(self, share: f64) -> Hashrate {
+        Hashrate::from_share(share / self.total)
+    }
+}
+
+/// Both chains at height 0.
+pub(crate) struct Founding {
+    /// Its clock is yet to be set.
+    pub(crate) genesis: Genesis,
+    pub(crate) basalt_outputs: Vec<TxOut>,
+}
+
+impl Founding {
+    pub(crate) fn new(scenario: &Scenario, keyring: Keyring, speed: u32) -> anyhow::Result<Self> {
+        let params = Params {
+            block_seconds: BLOCK_SECONDS,
+            epoch_blocks: scenario.epoch_blocks.into(),
+            emergency_delay_blocks: scenario.emergency_delay_blocks,
+            withdrawal_fee: WITHDRAWAL_FEE,
+            ..Params::default()
+        };
+        let size = scenario.federation;
+        let devices = (0..size.n).map(|number| keyring.device(number).key()).collect();
+        let federation = Federation::new(devices, size.m, size.emergency())?;
+        let advertised: Vec<Key> =
+            (0..scenario.producers.len()).map(|number| keyring.producer(number).key()).collect();
+        let committee = warm_up(scenario, &advertised, &params, keyring.seed)?;
+
+        let vault = chain::first_vault(&federation, &committee, &params, BasaltHeight::ZERO)?;
+        let basalt_outputs =
+            with_faucet(scenario.vault_outputs.iter().map(|&sats| vault.output(sats)).collect());
+        let block = basalt::genesis_block(&basalt_outputs);
+        let (largest, _) =
+            (0..).zip(&scenario.vault_outputs).max_by_key(|coin| coin.1).context("no coins")?;
+        let baton = OutPoint::new(block.coinbase().context("an empty block")?.compute_txid(), largest);
+
+        let genesis = Genesis {
+            name: scenario.name.clone(),
+            start_ms: Millis::ZERO,
+            speed,
+            params,
+            federation,
+            rigs: rigs(scenario, keyring),
+            advertised,
+            committee,
+            accounts: accounts(scenario, keyring),
+            basalt: BasaltStart { height: BasaltHeight::ZERO, block: block.block_hash(), baton },
+        };
+        genesis.check()?;
+        Ok(Self { genesis, basalt_outputs })
+    }
+}
+
+/// Elects epoch 0's committee from one epoch of blocks drawn at the opening shares.
+fn warm_up(scenario: &Scenario, keys: &[Key], params: &Params, seed: u64) -> anyhow::Result<Vec<Member>> {
+    let winners = ChaCha8Rng::seed_from_u64(seed).sample_iter(WeightedIndex::new(&scenario.producers)?);
+    Ok(elect(
+        winners.take(scenario.epoch_blocks as usize).filter_map(|winner| keys.get(winner).copied()),
+        params,
+    ))
+}
+
+/// The committee that the producers of one epoch's blocks elect.
+pub(crate) fn elect(producers: impl IntoIterator<Item = Key>, params: &Params) -> Vec<Member> {
+    let mut tally = BTreeMap::<Key, Weight>::new();
+    for key in producers {
+        *tally.entry(key).or_default() += Weight(1);
+    }
+    let mut members: Vec<Member> = tally.into_iter().map(|(key, weight)| Member { key, weight }).collect();
+    members.sort_by_key(Member::rank_order);
+    members.truncate(params.committee_size);
+    members
+}
+
+/// A rig for each key, and a spare that wins every slot, so that it can outgrow any branch at once.
+fn rigs(scenario: &Scenario, keyring: Keyring) -> Vec<Rig> {
+    let shares = Shares::of(scenario);
+    let ceilings = scenario.highest_shares().into_iter().map(|share| shares.hashrate(share));
+    let spare = Hashrate::from_share(BLOCK_SECONDS as f64);
+    let rig = |(number, ceiling)| Rig { owner: keyring.rig(RigId(number)).key(), ceiling };
+    (0..).zip(ceilings.chain([spare])).map(rig).collect()
+}
+
+fn accounts(scenario: &Scenario, keyring: Keyring) -> Vec<(Key, Sats)> {
+    let funding = scenario.funding();
+    let clients =
+        funding.accounts.into_par_iter().map(|(account, sats)| (keyring.account(account).key(), sats));
+    clients.chain([(keyring.bystander().key(), funding.bystander)]).collect()
+}
+
+/// The faucet's coins go in block 0 too, so that no later block makes money. If the vault leaves no room for them,
+/// Basalt grants them in block 1.
+fn with_faucet(vault: Vec<TxOut>) -> Vec<TxOut> {
+    let both = [vault.as_slice(), &basalt::faucet::endowment()].concat();
+    let total: Sats = both.iter().map(|output| Sats::from(output.value)).sum();
+    if total <= Amount::MAX_MONEY.into() { both } else { vault }
+}

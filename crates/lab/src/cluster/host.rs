@@ -1,0 +1,167 @@
+//! One Larkspur node of a cluster: its files, and the faults that it is under.
+//!
+//! A fault must hold across a restart, and reach a node that is hung when it is set. So it is written to the node's
+//! settings, and a task of its own tells the running node until the node has heard.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use api::Fault;
+use chain::RigId;
+use node::config::{Api, Basalt, Faults, Keys, P2p, RigConfig};
+use node::{Config, Identity, PeerAddress};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use vault::SecretKey;
+
+use super::founding::Shares;
+use super::service::{DATA_DIR, Service};
+use super::{GENESIS_FILE, Keyring, NodeId};
+
+/// A call that was given up on could still be obeyed after a later one, once its node is resumed.
+const NEVER: Duration = Duration::from_secs(365 * 24 * 3_600);
+const RETRY: Duration = Duration::from_millis(50);
+
+/// Where a node is, and whom it knows at the start.
+pub(super) struct Wiring {
+    pub(super) p2p: P2p,
+    pub(super) api: SocketAddr,
+    pub(super) basalt: SocketAddr,
+}
+
+pub(super) struct Host {
+    pub(super) id: NodeId,
+    pub(super) identity: Identity,
+    pub(super) client: api::Client,
+    pub(super) service: Service,
+    wanted: watch::Sender<Config>,
+    heard: watch::Receiver<Config>,
+    messenger: JoinHandle<()>,
+}
+
+impl Host {
+    /// Writes the node's own keys, and no other's. `producers` are its producer keys, with their opening shares.
+    pub(super) fn new(
+        id: NodeId,
+        service: Service,
+        wiring: Wiring,
+        keyring: Keyring,
+        (producers, shares): (&[(usize, f64)], Shares),
+    ) -> anyhow::Result<Self> {
+        let key_file = |name: &str, keys: Vec<SecretKey>| -> anyhow::Result<Vec<PathBuf>> {
+            if keys.is_empty() {
+                return Ok(Vec::new());
+            }
+            node::keys::write(&service.dir.join(name), &keys)?;
+            Ok(vec![name.into()])
+        };
+        let signing = match id {
+            NodeId::Device(number) => vec![keyring.device(number)],
+            NodeId::Producer(_) => producers.iter().map(|&(key, _)| keyring.producer(key)).collect(),
+        };
+        let rigs = producers.iter().zip(&signing).map(|(&(key, share), signer)| RigConfig {
+            index: key as u32,
+            target: signer.key(),
+            hashrate: Some(shares.hashrate(share).0),
+        });
+        let rigs: Vec<RigConfig> = rigs.collect();
+        let owners = rigs.iter().map(|rig| keyring.rig(RigId(rig.index))).collect();
+        let keys = Keys {
+            identity: key_file("identity.key", vec![keyring.identity(id)])?.remove(0),
+            signing: key_file("signing.key", signing)?,
+            rig_owners: key_file("rigs.key", owners)?,
+        };
+        let config = Config {
+            genesis: PathBuf::from("..").join(GENESIS_FILE),
+            data_dir: DATA_DIR.into(),
+            testing: true,
+            keys,
+            rigs,
+            p2p: wiring.p2p,
+            api: Api { listen: wiring.api, ..Api::default() },
+            basalt: Basalt { url: format!("http://{}", wiring.basalt) },
+            faults: Faults::default(),
+        };
+        service.configure(&config.to_toml()?)?;
+
+        let client = api::Client::new(format!("http://{}", wiring.api));
+        let ((wanted, news), (told, heard)) = (watch::channel(config.clone()), watch::channel(config));
+        let messenger = tokio::spawn(keep_telling(client.clone().with_timeout(NEVER), news, told));
+        Ok(Self {
+            id,
+            identity: Identity::of(&keyring.identity(id)),
+            client,
+            service,
+            wanted,
+            heard,
+            messenger,
+        })
+    }
+
+    /// Changes the node's faults or rigs, now and for its later lives.
+    pub(super) fn change(&mut self, change: impl FnOnce(&mut Config)) -> anyhow::Result<()> {
+        self.wanted.send_modify(change);
+        Ok(self.service.configure(&self.wanted.borrow().to_toml()?)?)
+    }
+
+    pub(super) fn is_compromised(&self) -> bool {
+        self.wanted.borrow().faults.compromised
+    }
+
+    /// Waits until the running node has heard of every change.
+    pub(super) async fn has_heard(&self) {
+        let wanted = self.wanted.borrow().clone();
+        let _ = self.heard.clone().wait_for(|heard| *heard == wanted).await;
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.messenger.abort();
+    }
+}
+
+/// Three devices, which differ from node to node so that no one of them is needed.
+pub(super) fn bootstrap(place: usize, federation: &[PeerAddress]) -> Vec<PeerAddress> {
+    federation.iter().cycle().skip(place + 1).take(federation.len().min(3)).cloned().collect()
+}
+
+async fn keep_telling(
+    client: api::Client,
+    mut wanted: watch::Receiver<Config>,
+    heard: watch::Sender<Config>,
+) {
+    // Once a call has failed, the node may have restarted from any settings since those it last heard of.
+    let mut unsure = false;
+    while unsure || wanted.changed().await.is_ok() {
+        let config = wanted.borrow_and_update().clone();
+        let known = if unsure { Vec::new() } else { as_faults(&heard.borrow()) };
+        unsure = false;
+        for fault in as_faults(&config).iter().filter(|fault| !known.contains(fault)) {
+            if client.inject(fault).await.is_err() {
+                unsure = true;
+                break;
+            }
+        }
+        if unsure {
+            tokio::time::sleep(RETRY).await;
+        } else {
+            heard.send_replace(config);
+        }
+    }
+}
+
+fn as_faults(config: &Config) -> Vec<Fault> {
+    let Faults { cut_off, clock_offset_ms, compromised } = &config.faults;
+    let steer = |rig: &RigConfig| Fault::Steer { rig: rig.index, hashrate: rig.hashrate, target: None };
+    let always = [
+        Fault::Partition { blocked: cut_off.iter().map(ToString::to_string).collect() },
+        Fault::SkewClock { millis: *clock_offset_ms },
+    ];
+    always
+        .into_iter()
+        .chain(compromised.then_some(Fault::Compromise))
+        .chain(config.rigs.iter().map(steer))
+        .collect()
+}

@@ -1,0 +1,208 @@
+//! Basalt, the devices and the producers as real processes on loopback.
+//!
+//! Nothing that a [`Cluster`] starts outlives it, however it ends. Several can run side by side.
+
+mod faults;
+pub(crate) mod founding;
+mod host;
+mod ports;
+mod process;
+mod service;
+mod start;
+mod usage;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use chain::Genesis;
+use derive_more::{Display, From};
+use serde::Serialize;
+use vault::Key;
+
+pub use founding::Keyring;
+pub use service::{Condition, Snapshot};
+pub use usage::Usage;
+
+use founding::Shares;
+use host::Host;
+use ports::Ports;
+use service::Service;
+
+/// Opens Basalt's test controls. It guards nothing but a cluster whose every key follows from a seed.
+pub const CREDENTIAL: &str = "lab";
+
+const GENESIS_FILE: &str = "genesis.json";
+const ACCEPTANCE_LOG: &str = "acceptance.jsonl";
+
+/// How to run a cluster.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `larkspur` binary.
+    pub binary: PathBuf,
+    /// Where the processes keep their files. An earlier cluster's files there are deleted.
+    pub dir: PathBuf,
+    /// How many producer processes share the producer keys.
+    pub nodes: usize,
+    /// Seconds of chain time in a real second.
+    pub speed: u32,
+    /// Seeds the keys, the warm-up election, Basalt's miner and the clients' choice of nodes.
+    pub seed: u64,
+    /// Where the first device should serve its API, if that port is free. Any other port is the lab's choice.
+    pub front_door: Option<SocketAddr>,
+}
+
+/// A Larkspur process.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NodeId {
+    /// A device, by its number in the federation.
+    #[display("device:{_0}")]
+    Device(usize),
+    /// Producer process I of N, which holds keys I, I + N and so on.
+    #[display("producer:{_0}")]
+    Producer(usize),
+}
+
+impl Serialize for NodeId {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+/// Any process of a cluster.
+#[derive(Clone, Copy, Debug, Display, From, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ProcessId {
+    /// Basalt's server.
+    #[display("basalt")]
+    Basalt,
+    /// A Larkspur node.
+    Node(NodeId),
+}
+
+/// A running network.
+pub struct Cluster {
+    genesis: Arc<Genesis>,
+    keyring: Keyring,
+    shares: Shares,
+    /// The devices, then the producers.
+    hosts: Vec<Host>,
+    basalt: Service,
+    basalt_address: SocketAddr,
+    control: basalt::control::Client,
+    /// The partition's sides, or none.
+    sides: Vec<Vec<NodeId>>,
+    /// Last, so that the ports are given up only once nothing listens on them.
+    _ports: Ports,
+}
+
+impl Cluster {
+    /// What the network was founded with.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    /// Its secrets.
+    pub fn keyring(&self) -> Keyring {
+        self.keyring
+    }
+
+    /// The devices, then the producers.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.hosts.iter().map(|host| host.id)
+    }
+
+    /// A client of one node's public API. It stays good across restarts.
+    pub fn client(&self, node: NodeId) -> anyhow::Result<&api::Client> {
+        Ok(&self.host(node)?.client)
+    }
+
+    /// Basalt's RPC and test controls.
+    pub fn basalt(&self) -> &basalt::control::Client {
+        &self.control
+    }
+
+    /// Where Basalt listens.
+    pub fn basalt_address(&self) -> SocketAddr {
+        self.basalt_address
+    }
+
+    /// Where Basalt logs what it accepts and mines.
+    pub fn acceptance_log(&self) -> PathBuf {
+        self.basalt.dir.join(ACCEPTANCE_LOG)
+    }
+
+    /// The process that holds producer key number `key`.
+    pub fn holder(&self, key: usize) -> NodeId {
+        let producers = self.hosts.len().saturating_sub(self.genesis.federation.devices().len());
+        NodeId::Producer(key % producers.max(1))
+    }
+
+    /// The process that holds `key`, if it is a device's or a producer's.
+    pub fn holder_of(&self, key: &Key) -> Option<NodeId> {
+        let device = self.genesis.federation.index_of(key).map(|number| NodeId::Device(number.into()));
+        device.or_else(|| Some(self.holder(self.genesis.advertised.iter().position(|known| known == key)?)))
+    }
+
+    /// What a process is doing. One that does not exist is dead.
+    pub fn condition(&self, process: impl Into<ProcessId>) -> Condition {
+        match process.into() {
+            ProcessId::Basalt => self.basalt.condition(),
+            ProcessId::Node(node) => self.host(node).map_or(Condition::Dead, |host| host.service.condition()),
+        }
+    }
+
+    /// Whether a node is running and honest.
+    pub fn is_working(&self, node: NodeId) -> bool {
+        self.condition(node) == Condition::Running && self.host(node).is_ok_and(|host| !host.is_compromised())
+    }
+
+    /// The processes that have ended by themselves since the last call, each with its last words.
+    pub fn crashes(&mut self) -> Vec<String> {
+        let crash = |(process, service): (ProcessId, &mut Service)| {
+            service
+                .crash()
+                .map(|(status, last_words)| format!("{process} ended by itself ({status}): {last_words}"))
+        };
+        self.services().filter_map(crash).collect()
+    }
+
+    /// What each process has cost so far.
+    pub fn usage(&mut self) -> Vec<(ProcessId, Usage)> {
+        let measure = |(process, service): (ProcessId, &mut Service)| {
+            service.measure();
+            (process, service.usage())
+        };
+        self.services().map(measure).collect()
+    }
+
+    /// Stops every process and deletes the stores. Dropping a cluster stops it too, and leaves them.
+    pub fn stop(mut self) -> anyhow::Result<()> {
+        // All stand still first, so that the last to go do not fill their logs with the loss of the first.
+        self.services().try_for_each(|(_, service)| service.pause())?;
+        Ok(self.services().try_for_each(|(_, service)| service.retire())?)
+    }
+
+    fn services(&mut self) -> impl Iterator<Item = (ProcessId, &mut Service)> {
+        let nodes = self.hosts.iter_mut().map(|host| (host.id.into(), &mut host.service));
+        nodes.chain([(ProcessId::Basalt, &mut self.basalt)])
+    }
+
+    fn service(&mut self, process: ProcessId) -> anyhow::Result<&mut Service> {
+        self.services()
+            .find_map(|(id, service)| (id == process).then_some(service))
+            .with_context(|| absent(process))
+    }
+
+    fn host(&self, node: NodeId) -> anyhow::Result<&Host> {
+        self.hosts.iter().find(|host| host.id == node).with_context(|| absent(node.into()))
+    }
+
+    fn host_mut(&mut self, node: NodeId) -> anyhow::Result<&mut Host> {
+        self.hosts.iter_mut().find(|host| host.id == node).with_context(|| absent(node.into()))
+    }
+}
+
+fn absent(process: ProcessId) -> String {
+    format!("the cluster has no {process}")
+}

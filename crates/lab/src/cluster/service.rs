@@ -1,0 +1,164 @@
+//! One program with a directory of its own, through all its lives.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+use std::sync::Arc;
+use std::{fs, io};
+
+use super::process::{Group, Process};
+use super::usage::Usage;
+
+pub(super) const CONFIG_FILE: &str = "config.toml";
+pub(super) const DATA_DIR: &str = "data";
+const LOG_FILE: &str = "log";
+const SNAPSHOTS_DIR: &str = "snapshots";
+
+/// What a process is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// It runs, though it may not be ready.
+    Running,
+    /// It is hung, with its connections open.
+    Paused,
+    /// It was killed, or it ended by itself.
+    Dead,
+}
+
+/// Names a copy of a node's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Snapshot(pub usize);
+
+pub(super) struct Service {
+    pub(super) dir: PathBuf,
+    command: Command,
+    process: Option<Process>,
+    earlier_lives: Usage,
+    this_life: Usage,
+    /// Last, so that the process is reaped before its group goes.
+    group: Arc<Group>,
+}
+
+impl Service {
+    /// It is not started yet. Its settings belong in [`CONFIG_FILE`] in `dir`.
+    pub(super) fn new(group: Arc<Group>, binary: &Path, subcommand: &str, dir: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&dir)?;
+        let mut command = Command::new(binary);
+        command.arg(subcommand).arg("--config").arg(dir.join(CONFIG_FILE)).env("NO_COLOR", "1");
+        let (earlier_lives, this_life) = Default::default();
+        Ok(Self { dir, command, process: None, earlier_lives, this_life, group })
+    }
+
+    /// Replaces the settings in one step, since a process that is starting may be about to read them.
+    pub(super) fn configure(&self, settings: &str) -> io::Result<()> {
+        let draft = self.dir.join(CONFIG_FILE).with_extension("new");
+        fs::write(&draft, settings)?;
+        fs::rename(draft, self.dir.join(CONFIG_FILE))
+    }
+
+    pub(super) fn condition(&self) -> Condition {
+        match &self.process {
+            Some(process) if process.is_paused() => Condition::Paused,
+            Some(_) => Condition::Running,
+            None => Condition::Dead,
+        }
+    }
+
+    pub(super) fn start(&mut self) -> io::Result<()> {
+        if self.process.is_none() {
+            self.process = Some(self.group.spawn(&mut self.command, &self.dir.join(LOG_FILE))?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn kill(&mut self) {
+        self.measure();
+        self.process = None;
+        self.earlier_lives = self.earlier_lives.then(std::mem::take(&mut self.this_life));
+    }
+
+    pub(super) fn pause(&mut self) -> io::Result<()> {
+        self.process.as_mut().map_or(Ok(()), Process::pause)
+    }
+
+    pub(super) fn resume(&mut self) -> io::Result<()> {
+        self.process.as_mut().map_or(Ok(()), Process::resume)
+    }
+
+    /// If the process has ended by itself: how, and the last thing it said. It is reported once.
+    pub(super) fn crash(&mut self) -> Option<(ExitStatus, String)> {
+        let status = self.process.as_mut()?.exit_status()?;
+        self.kill();
+        let log = fs::read_to_string(self.dir.join(LOG_FILE)).unwrap_or_default();
+        let mut last: Vec<&str> = log.lines().rev().take(3).collect();
+        last.reverse();
+        Some((status, last.join(" / ")))
+    }
+
+    pub(super) fn measure(&mut self) {
+        if let Some(usage) = self.process.as_ref().and_then(|process| Usage::of(process.id())) {
+            self.this_life = usage;
+        }
+    }
+
+    pub(super) fn usage(&self) -> Usage {
+        self.earlier_lives.then(self.this_life)
+    }
+
+    /// Copies the disk as a crash at this instant would leave it. The process stands still meanwhile.
+    pub(super) fn snapshot(&mut self, name: Snapshot) -> io::Result<()> {
+        let was_running = self.condition() == Condition::Running;
+        self.pause()?;
+        let copied = copy_dir(&self.dir.join(DATA_DIR), &self.snapshot_dir(name));
+        if was_running {
+            self.resume()?;
+        }
+        copied
+    }
+
+    pub(super) fn has_snapshot(&self, name: Snapshot) -> bool {
+        self.snapshot_dir(name).exists()
+    }
+
+    /// Puts `snapshot`, or nothing, in place of the disk. A process that is not dead is killed for it and restarted.
+    pub(super) fn replace_disk(&mut self, snapshot: Option<Snapshot>) -> io::Result<()> {
+        let was_alive = self.condition() != Condition::Dead;
+        self.kill();
+        remove_dir(&self.dir.join(DATA_DIR))?;
+        if let Some(name) = snapshot {
+            copy_dir(&self.snapshot_dir(name), &self.dir.join(DATA_DIR))?;
+        }
+        if was_alive { self.start() } else { Ok(()) }
+    }
+
+    /// Kills it and deletes all that is large. The keys, the settings and the log stay.
+    pub(super) fn retire(&mut self) -> io::Result<()> {
+        self.kill();
+        remove_dir(&self.dir.join(DATA_DIR)).and(remove_dir(&self.dir.join(SNAPSHOTS_DIR)))
+    }
+
+    fn snapshot_dir(&self, name: Snapshot) -> PathBuf {
+        self.dir.join(SNAPSHOTS_DIR).join(name.0.to_string())
+    }
+}
+
+fn remove_dir(dir: &Path) -> io::Result<()> {
+    if dir.exists() { fs::remove_dir_all(dir) } else { Ok(()) }
+}
+
+/// A directory that does not exist is copied as an empty one.
+fn copy_dir(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    if !from.exists() {
+        return Ok(());
+    }
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let target = to.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_dir(&entry.path(), &target)?;
+        } else {
+            fs::copy(entry.path(), target)?;
+        }
+    }
+    Ok(())
+}

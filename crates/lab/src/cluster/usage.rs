@@ -1,0 +1,34 @@
+//! What a process has cost, as Linux reports it. Elsewhere the figures stay at zero.
+
+use std::fs;
+use std::time::Duration;
+
+/// The memory and CPU of one node, over all its restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The most memory that was ever resident, in KiB.
+    pub peak_kib: u64,
+    /// User and system time.
+    pub cpu: Duration,
+}
+
+impl Usage {
+    /// What a running process has used so far.
+    pub(super) fn of(process: u32) -> Option<Self> {
+        let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        let stat = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+        // The name may hold spaces. After it, `utime` and `stime` are the twelfth and thirteenth fields.
+        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: u64 = times.filter_map(|field| field.parse::<u64>().ok()).sum();
+        Some(Self {
+            peak_kib: peak.split_whitespace().next()?.parse().ok()?,
+            cpu: Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second().max(1)),
+        })
+    }
+
+    /// This, followed by a later life of the same node.
+    pub(super) fn then(self, later: Self) -> Self {
+        Self { peak_kib: self.peak_kib.max(later.peak_kib), cpu: self.cpu + later.cpu }
+    }
+}

@@ -1,0 +1,259 @@
+//! How fast and how cheaply a run paid, worked out from the two chains and Basalt's log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chain::Millis;
+use serde::Serialize;
+use vault::{BasaltHeight, Epoch, Sats};
+
+use crate::check::{Audit, Evidence, Fate, Spend, Trail};
+use crate::cluster::{NodeId, ProcessId, Usage};
+
+/// The figures of one run.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Figures {
+    /// How many paid withdrawals the figures below are taken from.
+    pub withdrawals_measured: usize,
+    /// The rate at which they reached depth 12, in an hour of chain time.
+    pub withdrawals_per_hour: Option<f64>,
+    /// Depth 12 to mined, in Basalt blocks. The very next block counts as 1.
+    pub wait_blocks: Option<Spread>,
+    /// The part of them that the very next block paid.
+    pub share_in_first_block: Option<f64>,
+    /// Depth 12 to accepted by Basalt, in real milliseconds.
+    pub signing_wait_ms: Option<Spread>,
+    /// The size of the payouts that paid them, for each payment.
+    pub vbytes_per_withdrawal: Option<f64>,
+    /// What those payouts paid Basalt, over the market rate times their size.
+    pub payout_fees_over_market: Option<f64>,
+    /// The same for every vault spend of the run, sweeps included.
+    pub fees_over_market: Option<f64>,
+    /// All that the vault paid Basalt.
+    pub fees_paid: Sats,
+    /// The most payments in one Basalt block.
+    pub most_payments_in_a_block: usize,
+    /// One for each change of office.
+    pub recycles: Vec<Recycle>,
+    /// What each kind of process cost.
+    pub roles: Vec<RoleUsage>,
+}
+
+/// Nearest-rank percentiles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Spread {
+    /// The median.
+    pub p50: i64,
+    /// All but the slowest twentieth.
+    pub p95: i64,
+    /// All but the slowest hundredth.
+    pub p99: i64,
+    /// The slowest.
+    pub max: i64,
+}
+
+/// The move of the coins that older addresses held when a signer set took office. Spans are in Basalt blocks from
+/// then, and are missing if the run ended first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Recycle {
+    /// The set that took office.
+    pub epoch: Epoch,
+    /// Basalt's height then.
+    pub in_office_basalt_height: BasaltHeight,
+    /// How many coins there were to move.
+    pub coins: usize,
+    /// Their value.
+    pub value: Sats,
+    /// Until the baton was handed over.
+    pub blocks_to_handover: Option<u32>,
+    /// Until nine tenths of the value had moved.
+    pub blocks_to_90_percent: Option<u32>,
+    /// Until the last coin that moved at all had moved.
+    pub blocks_to_last_sweep: Option<u32>,
+    /// How many never moved.
+    pub coins_left: usize,
+}
+
+/// The cost of the processes in one role.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RoleUsage {
+    /// `device`, `member` (a producer that was ever in office), `producer` or `basalt`.
+    pub role: &'static str,
+    /// How many had it.
+    pub processes: usize,
+    /// The most memory that any of them ever held.
+    pub peak_mib: f64,
+    /// Their CPU time together.
+    pub cpu_seconds: f64,
+    /// That of the busiest.
+    pub most_cpu_seconds: f64,
+}
+
+impl Spread {
+    fn of(mut samples: Vec<i64>) -> Option<Self> {
+        samples.sort_unstable();
+        let at =
+            |percent: usize| samples.get((samples.len() * percent).div_ceil(100).checked_sub(1)?).copied();
+        Some(Self { p50: at(50)?, p95: at(95)?, p99: at(99)?, max: at(100)? })
+    }
+}
+
+impl Fate {
+    /// Depth 12 to mined. After a Basalt reorg heights are not in the order of time, so it is at least 1.
+    pub fn wait_blocks(&self) -> Option<i64> {
+        Some(self.mined?.0.saturating_sub(self.depth12?.1.0).max(1).into())
+    }
+
+    /// Depth 12 to accepted.
+    pub fn signing_wait_ms(&self) -> Option<i64> {
+        Some(self.accepted?.0 as i64 - self.depth12?.0.0 as i64)
+    }
+}
+
+impl Figures {
+    pub(super) fn of(
+        evidence: &Evidence,
+        audit: &Audit,
+        nodes: usize,
+        is_measured: impl Fn(&Fate) -> bool,
+    ) -> Self {
+        let trail = &audit.trail;
+        let measured: Vec<&Fate> =
+            audit.fates.iter().filter(|fate| fate.mined.is_some() && is_measured(fate)).collect();
+        let waits: Vec<i64> = measured.iter().filter_map(|fate| fate.wait_blocks()).collect();
+        let payout_of = |fate: &&Fate| Some(trail.payments.get(fate.recorded?.0.0 as usize)?.spend);
+        let payouts: BTreeSet<usize> = measured.iter().filter_map(payout_of).collect();
+        let payouts = || payouts.iter().filter_map(|&place| trail.spends.get(place));
+        let times = || measured.iter().filter_map(|fate| Some(fate.depth12?.0));
+        let span = times().max().unwrap_or_default().since(times().min().unwrap_or_default());
+
+        let mut by_block = BTreeMap::<BasaltHeight, usize>::new();
+        for spend in &trail.spends {
+            *by_block.entry(spend.height).or_default() += spend.payments.len();
+        }
+        Self {
+            withdrawals_measured: measured.len(),
+            withdrawals_per_hour: ratio(measured.len() as f64, super::chain_hours(evidence, span)),
+            share_in_first_block: ratio(
+                waits.iter().filter(|&&wait| wait == 1).count() as f64,
+                waits.len() as f64,
+            ),
+            wait_blocks: Spread::of(waits),
+            signing_wait_ms: Spread::of(measured.iter().filter_map(|fate| fate.signing_wait_ms()).collect()),
+            vbytes_per_withdrawal: ratio(
+                payouts().map(|payout| payout.size.0 as f64).sum(),
+                payouts().map(|payout| payout.payments.len() as f64).sum(),
+            ),
+            payout_fees_over_market: over_market(audit, payouts()),
+            fees_over_market: over_market(audit, trail.spends.iter()),
+            fees_paid: trail.spends.iter().map(|spend| spend.fee).sum(),
+            most_payments_in_a_block: by_block.into_values().max().unwrap_or(0),
+            recycles: offices(evidence)
+                .into_iter()
+                .skip(1)
+                .map(|office| Recycle::of(trail, office))
+                .collect(),
+            roles: roles(evidence, nodes),
+        }
+    }
+}
+
+impl Recycle {
+    fn of(trail: &Trail, (epoch, began): (Epoch, BasaltHeight)) -> Self {
+        let handover =
+            trail.spends.iter().find(|spend| spend.baton_to >= Some(epoch)).map(|spend| spend.height);
+        // Deposits go to the old address until the handover is mined, so the coins are counted then.
+        let counted = handover.unwrap_or(BasaltHeight::MAX);
+        let old = trail.coins.values().filter(|coin| coin.epoch < epoch && coin.made <= counted);
+        let old = old.map(|coin| (trail.spender(coin).map(|spend| spend.height), coin.value));
+        let (mut moved, left): (Vec<_>, Vec<_>) = old
+            .filter(|(spent, _)| spent.is_none_or(|spent| spent >= counted))
+            .partition(|(spent, _)| spent.is_some());
+        moved.sort_unstable();
+
+        let value: Sats = moved.iter().chain(&left).map(|(_, value)| value).sum();
+        let mut so_far = Sats::ZERO;
+        let most = moved.iter().find(|(_, coin)| {
+            so_far += *coin;
+            so_far.saturating_mul(10) >= value.saturating_mul(9)
+        });
+        let blocks = |height: Option<BasaltHeight>| Some(height?.0.saturating_sub(began.0));
+        Self {
+            epoch,
+            in_office_basalt_height: began,
+            coins: moved.len() + left.len(),
+            value,
+            blocks_to_handover: blocks(handover),
+            blocks_to_90_percent: blocks(most.and_then(|coin| coin.0)),
+            blocks_to_last_sweep: blocks(moved.last().and_then(|coin| coin.0)),
+            coins_left: left.len(),
+        }
+    }
+
+    /// From the last Basalt block before it to the block of its last sweep, or else to `end`.
+    pub(super) fn span(&self, audit: &Audit, end: Millis) -> Option<(Millis, Millis)> {
+        let mined = |blocks| Some(audit.timeline.mined(self.in_office_basalt_height.plus(blocks))?.0);
+        Some((mined(0)?, self.blocks_to_last_sweep.and_then(mined).unwrap_or(end)))
+    }
+}
+
+fn offices(evidence: &Evidence) -> BTreeMap<Epoch, BasaltHeight> {
+    evidence
+        .committees
+        .values()
+        .flatten()
+        .map(|office| (office.epoch, office.in_office_basalt_height))
+        .collect()
+}
+
+fn over_market<'a>(audit: &Audit, spends: impl Iterator<Item = &'a Spend>) -> Option<f64> {
+    let priced =
+        spends.filter_map(|spend| Some((spend.fee, audit.timeline.mined(spend.height)?.1.fee(spend.size.0))));
+    let (paid, market) = priced
+        .fold((Sats::ZERO, Sats::ZERO), |(paid, market), (fee, price)| (paid + fee, market + price.into()));
+    ratio(paid.0 as f64, market.0 as f64)
+}
+
+fn roles(evidence: &Evidence, nodes: usize) -> Vec<RoleUsage> {
+    let members: BTreeSet<_> =
+        evidence.committees.values().flatten().flat_map(|c| &c.members).map(|m| m.key).collect();
+    let keys = evidence.genesis.advertised.iter().enumerate().filter(|(_, key)| members.contains(key));
+    let hosts: BTreeSet<usize> = keys.map(|(number, _)| number % nodes.max(1)).collect();
+    let mut by_role = BTreeMap::<&str, Vec<Usage>>::new();
+    for &(process, usage) in &evidence.usage {
+        let role = match process {
+            ProcessId::Basalt => "basalt",
+            ProcessId::Node(NodeId::Device(_)) => "device",
+            ProcessId::Node(NodeId::Producer(number)) if hosts.contains(&number) => "member",
+            ProcessId::Node(NodeId::Producer(_)) => "producer",
+        };
+        by_role.entry(role).or_default().push(usage);
+    }
+    let sum_up = |(role, usages): (&'static str, Vec<Usage>)| {
+        let seconds = usages.iter().map(|usage| usage.cpu.as_secs_f64());
+        RoleUsage {
+            role,
+            processes: usages.len(),
+            peak_mib: usages.iter().map(|usage| usage.peak_kib).max().unwrap_or(0) as f64 / 1024.0,
+            cpu_seconds: seconds.clone().sum(),
+            most_cpu_seconds: seconds.fold(0.0, f64::max),
+        }
+    };
+    by_role.into_iter().map(sum_up).collect()
+}
+
+fn ratio(over: f64, under: f64) -> Option<f64> {
+    (under > 0.0).then(|| over / under)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_p99_ignores_the_slowest_hundredth_and_no_more() {
+        let waits = |slow| Spread::of([vec![1; 200 - slow], vec![9; slow]].concat()).unwrap();
+        assert_eq!((waits(2).p99, waits(2).max), (1, 9));
+        assert_eq!((waits(3).p95, waits(3).p99), (1, 9));
+        assert_eq!(Spread::of(Vec::new()), None);
+    }
+}

@@ -1,0 +1,80 @@
+//! The files that let anyone audit a run with tools of their own.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+
+use api::RequestKind;
+use bitcoin::consensus::encode::serialize_hex;
+use serde_json::{Value, json};
+
+use crate::check::{Audit, Evidence, Fate};
+
+pub(super) fn write(out: &Path, evidence: &Evidence, audit: &Audit) -> io::Result<()> {
+    lines(&out.join("basalt-blocks.hex"), evidence.basalt.iter().map(serialize_hex))?;
+    lines(&out.join("larkspur-blocks.jsonl"), larkspur_blocks(evidence, audit))?;
+    lines(&out.join("withdrawals.jsonl"), audit.fates.iter().map(|fate| withdrawal(evidence, fate)))?;
+    lines(&out.join("committees.jsonl"), committees(evidence))
+}
+
+fn lines(path: &Path, lines: impl Iterator<Item = impl std::fmt::Display>) -> io::Result<()> {
+    let mut file = BufWriter::new(File::create(path)?);
+    for line in lines {
+        writeln!(file, "{line}")?;
+    }
+    file.flush()
+}
+
+fn larkspur_blocks(evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = Value> {
+    let mut seqs = 0..;
+    evidence.larkspur.iter().map(move |block| {
+        let count = block.requests.iter().filter(|request| request.kind == RequestKind::Withdraw).count();
+        let events: Vec<_> = seqs.by_ref().take(count).map(|seq| Some(audit.queued(seq)?.event)).collect();
+        json!({
+            "height": block.height,
+            "hash": block.hash,
+            "parent": block.parent,
+            "producer": block.producer,
+            "produced_ms": block.time_ms,
+            "basalt_height": block.basalt_height,
+            "withdrawals": events,
+        })
+    })
+}
+
+/// What has not happened to a withdrawal, because the run did not finish, is null.
+fn withdrawal(evidence: &Evidence, fate: &Fate) -> Value {
+    let asked = evidence.asked.get(&fate.event);
+    let (event, script, sats) = (fate.event, &fate.output.script_pubkey, fate.output.value.to_sat());
+    let id = asked.map(|asked| asked.id);
+    match asked.and_then(|asked| asked.refused.as_ref()) {
+        Some(reason) => json!({"event": event, "script": script, "sats": sats, "id": id, "refused": reason}),
+        None => json!({
+            "event": event,
+            "script": script,
+            "sats": sats,
+            "id": id,
+            "seq": fate.recorded.map(|(seq, _)| seq),
+            "depth12_ms": fate.depth12.map(|(time, _)| time),
+            "depth12_basalt_height": fate.depth12.map(|(_, height)| height),
+            "accepted_ms": fate.accepted,
+            "mined_basalt_height": fate.mined,
+        }),
+    }
+}
+
+fn committees(evidence: &Evidence) -> impl Iterator<Item = Value> {
+    let reports =
+        evidence.committees.iter().flat_map(|(node, list)| list.iter().map(move |office| (node, office)));
+    reports.map(|(node, office)| {
+        let members: Vec<_> = office.members.iter().map(|member| (member.key, member.weight)).collect();
+        json!({
+            "node": node,
+            "epoch": office.epoch,
+            "script": office.script,
+            "members": members,
+            "in_office_basalt_height": office.in_office_basalt_height,
+            "deadline": office.deadline,
+        })
+    })
+}

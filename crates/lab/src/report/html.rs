@@ -1,0 +1,193 @@
+//! `report.html`: one page that needs no script and loads nothing.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Write};
+
+use chain::Millis;
+
+use super::plot::{Backdrop, Series, Style};
+use super::{Report, chain_hours};
+use crate::check::{Audit, Evidence, Fate, Verdict};
+
+/// A plot has at most this many points across, however many withdrawals there are.
+const COLUMNS: f64 = 900.0;
+const MAX_FAULTS_LISTED: usize = 200;
+
+pub(super) fn page(report: &Report, evidence: &Evidence, audit: &Audit) -> Result<String, fmt::Error> {
+    let mut out = String::from("<!doctype html><html lang='en'><meta charset='utf-8'>");
+    out.push_str("<meta name='viewport' content='width=device-width, initial-scale=1'>");
+    let name = escape(&report.name);
+    write!(out, "<title>{name}</title><style>{}</style><h1>{name}</h1>", include_str!("report.css"))?;
+    summary(&mut out, report)?;
+    out.push_str("<h2>Over the hours of chain time</h2>");
+    plots(&mut out, report, evidence, audit)?;
+    promises(&mut out, report)?;
+    tables(&mut out, report, evidence)?;
+    Ok(out)
+}
+
+pub(super) fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('\'', "&#39;")
+}
+
+fn summary(out: &mut String, report: &Report) -> fmt::Result {
+    let (run, figures) = (&report.run, &report.figures);
+    write!(
+        out,
+        "<p class='faint'>{} devices, {} keys in {} producer processes, ",
+        run.devices, run.keys, run.nodes
+    )?;
+    write!(
+        out,
+        "{} coins, {} events. {} Larkspur blocks ",
+        run.vault_outputs, run.events, run.larkspur_height
+    )?;
+    let seconds = run.end_ms.since(run.start_ms).0 / 1000;
+    write!(out, "and {} Basalt blocks in {seconds} s, at speed {}.</p>", run.basalt_height, run.speed)?;
+    let class = if report.passed { "good" } else { "bad" };
+    write!(out, "<p class='verdict {class}'>{}</p><div class='tiles'>", escape(&report.headline()))?;
+    for (value, label) in [
+        (Some(figures.withdrawals_measured.to_string()), "withdrawals measured"),
+        (figures.wait_blocks.map(|wait| wait.p99.to_string()), "p99 wait, in blocks"),
+        (figures.share_in_first_block.map(|share| format!("{:.1}%", share * 100.0)), "in the first block"),
+        (figures.signing_wait_ms.map(|wait| format!("{} ms", wait.p99)), "p99 signing wait"),
+        (figures.vbytes_per_withdrawal.map(|size| format!("{size:.1} vB")), "a withdrawal"),
+        (figures.fees_over_market.map(|ratio| format!("{ratio:.2}×")), "fees over market"),
+    ] {
+        write!(out, "<div><b>{}</b><span class='faint'>{label}</span></div>", or_dash(value))?;
+    }
+    out.write_str("</div>")
+}
+
+fn plots(out: &mut String, report: &Report, evidence: &Evidence, audit: &Audit) -> fmt::Result {
+    let hours = |time: Millis| chain_hours(evidence, time.since(evidence.genesis.start_ms));
+    let recycles = report.figures.recycles.iter().filter_map(|recycle| {
+        let (from, to) = recycle.span(audit, evidence.ended)?;
+        Some((hours(from), hours(to), format!("{} coins move to {}", recycle.coins, recycle.epoch)))
+    });
+    let backdrop = Backdrop {
+        hours: hours(evidence.ended).max(0.01),
+        recycles: recycles.collect(),
+        faults: evidence.notes.faults.iter().map(|(time, label)| (hours(*time), label.clone())).collect(),
+    };
+    let thinned = |points: Vec<(Millis, i64)>| {
+        let mut highest = BTreeMap::<u32, i64>::new();
+        for (time, value) in points {
+            let column = highest.entry((hours(time) / backdrop.hours * COLUMNS) as u32).or_default();
+            *column = value.max(*column);
+        }
+        highest
+            .into_iter()
+            .map(|(column, value)| (f64::from(column) / COLUMNS * backdrop.hours, value as f64))
+            .collect()
+    };
+    let waits = |wait: fn(&Fate) -> Option<i64>| {
+        let points = audit.fates.iter().filter_map(|fate| Some((fate.depth12?.0, wait(fate)?))).collect();
+        [Series { name: "the longest, by time of depth 12", style: Style::Dots, points: thinned(points) }]
+    };
+    backdrop.plot(out, "Wait until mined, in Basalt blocks", &waits(Fate::wait_blocks))?;
+    backdrop.plot(out, "Signing wait, in milliseconds", &waits(Fate::signing_wait_ms))?;
+
+    let mined = |fate: &Fate| Some(audit.timeline.mined(fate.mined?)?.0);
+    let steps = |name, levels| Series { name, style: Style::Steps, points: thinned(levels) };
+    let queue = |leaves: &dyn Fn(&Fate) -> Option<Millis>| {
+        levels(audit.fates.iter().filter_map(|fate| Some((fate.depth12?.0, leaves(fate)))), evidence)
+    };
+    let series = [steps("not mined", queue(&mined)), steps("not accepted", queue(&|fate| fate.accepted))];
+    backdrop.plot(out, "Queue of withdrawals at depth 12", &series)
+}
+
+/// How many of `stays` are under way, at each change and in every column.
+fn levels(stays: impl Iterator<Item = (Millis, Option<Millis>)>, evidence: &Evidence) -> Vec<(Millis, i64)> {
+    let (start, span) = (evidence.genesis.start_ms, evidence.ended.since(evidence.genesis.start_ms));
+    let columns = 2 * COLUMNS as u64;
+    let mut changes: BTreeMap<Millis, i64> =
+        (0..=columns).map(|i| (start + Millis(span.0 * i / columns), 0)).collect();
+    for (from, to) in stays {
+        *changes.entry(from).or_default() += 1;
+        if let Some(to) = to {
+            *changes.entry(to).or_default() -= 1;
+        }
+    }
+    let running = |level: &mut i64, (time, change)| {
+        *level += change;
+        Some((time, *level))
+    };
+    changes.into_iter().scan(0, running).collect()
+}
+
+fn promises(out: &mut String, report: &Report) -> fmt::Result {
+    let rows = report.promises.iter().map(|promise| {
+        let class = if promise.verdict == Verdict::Held { "good" } else { "bad" };
+        let breaches =
+            promise.breaches.iter().map(|breach| format!("<br><span class='bad'>{}</span>", escape(breach)));
+        let details = escape(&promise.evidence) + &breaches.collect::<String>();
+        [promise.name.replace('_', " "), format!("<b class='{class}'>{}</b>", promise.verdict), details]
+    });
+    table(out, "Promises", ["Promise", "Verdict", "Checked"], rows)?;
+    table(out, "Warnings", ["What happened"], report.warnings.iter().map(|warning| [escape(warning)]))
+}
+
+fn tables(out: &mut String, report: &Report, evidence: &Evidence) -> fmt::Result {
+    let figures = &report.figures;
+    let spreads =
+        [("Until mined, blocks", figures.wait_blocks), ("Until accepted, ms", figures.signing_wait_ms)];
+    let waits = spreads.into_iter().filter_map(|(name, spread)| {
+        let [p50, p95, p99, max] =
+            spread.map(|s| [s.p50, s.p95, s.p99, s.max])?.map(|value| value.to_string());
+        Some([name.into(), p50, p95, p99, max])
+    });
+    table(out, "Waits from depth 12", ["", "Median", "p95", "p99", "Longest"], waits)?;
+
+    let recycles = figures.recycles.iter().map(|recycle| {
+        [
+            recycle.epoch.0.to_string(),
+            recycle.coins.to_string(),
+            or_dash(recycle.blocks_to_handover),
+            or_dash(recycle.blocks_to_90_percent),
+            or_dash(recycle.blocks_to_last_sweep),
+            recycle.coins_left.to_string(),
+        ]
+    });
+    let heads = ["Epoch", "Coins", "Handover", "90% of the value", "Last sweep", "Coins left"];
+    table(out, "Recycles, in Basalt blocks from taking office", heads, recycles)?;
+
+    let roles = figures.roles.iter().map(|role| {
+        let [peak, all, most] =
+            [role.peak_mib, role.cpu_seconds, role.most_cpu_seconds].map(|x| format!("{x:.1}"));
+        [role.role.into(), role.processes.to_string(), peak, all, most]
+    });
+    table(
+        out,
+        "Processes",
+        ["Role", "Count", "Peak memory, MiB", "CPU of all, s", "CPU of the busiest, s"],
+        roles,
+    )?;
+
+    let faults = evidence.notes.faults.iter().take(MAX_FAULTS_LISTED).map(|(time, label)| {
+        [format!("{:.2} h", chain_hours(evidence, time.since(evidence.genesis.start_ms))), escape(label)]
+    });
+    table(out, "Faults", ["When", "What"], faults)
+}
+
+/// A table with no rows is left out. The cells are HTML.
+fn table<const N: usize>(
+    out: &mut String,
+    title: &str,
+    heads: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> fmt::Result {
+    let rows: String = rows.map(|cells| format!("<tr><td>{}", cells.join("<td>"))).collect();
+    if rows.is_empty() {
+        return Ok(());
+    }
+    write!(
+        out,
+        "<h2>{title}</h2><div class='table'><table><tr><th>{}{rows}</table></div>",
+        heads.join("<th>")
+    )
+}
+
+fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("–".into(), |value| value.to_string())
+}

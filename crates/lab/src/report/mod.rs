@@ -1,0 +1,121 @@
+//! The verdict and the figures of a run, for programs and for people.
+
+mod figures;
+mod files;
+mod html;
+mod plot;
+
+use std::fs;
+use std::path::Path;
+
+use chain::Millis;
+use serde::Serialize;
+
+pub use figures::{Figures, Recycle, RoleUsage, Spread};
+
+use crate::check::{Audit, Evidence, Fate, Promise, Verdict};
+use crate::run::Options;
+use crate::scenario::Scenario;
+
+/// The contents of `report.json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The scenario's name.
+    pub name: String,
+    /// Whether the run finished with every promise held.
+    pub passed: bool,
+    /// Why it did not finish, if it did not.
+    pub unfinished: Option<String>,
+    /// The verdict on each.
+    pub promises: Vec<Promise>,
+    /// What went wrong that breaks no promise, such as a process that ended by itself.
+    pub warnings: Vec<String>,
+    /// How large the run was.
+    pub run: Extent,
+    /// How fast and how cheaply it paid.
+    pub figures: Figures,
+}
+
+/// How large a run was.
+#[derive(Clone, Debug, Serialize)]
+pub struct Extent {
+    /// Devices.
+    pub devices: usize,
+    /// Producer processes.
+    pub nodes: usize,
+    /// Producer keys.
+    pub keys: usize,
+    /// The vault's coins at the start.
+    pub vault_outputs: usize,
+    /// The scenario's events.
+    pub events: usize,
+    /// Seconds of chain time in a real second.
+    pub speed: u32,
+    /// The seed.
+    pub seed: u64,
+    /// When chain time began.
+    pub start_ms: Millis,
+    /// When the run ended.
+    pub end_ms: Millis,
+    /// The height of Larkspur's final chain.
+    pub larkspur_height: usize,
+    /// The height of Basalt's.
+    pub basalt_height: usize,
+}
+
+impl Report {
+    pub(crate) fn new(scenario: &Scenario, options: &Options, evidence: &Evidence, audit: &Audit) -> Self {
+        let promises = audit.promises(evidence);
+        let is_measured = |fate: &Fate| {
+            let event = scenario.events.get(fate.event);
+            options.measured.as_ref().is_none_or(|span| event.is_some_and(|event| span.contains(&event.at)))
+        };
+        let early =
+            audit.fates.iter().filter(|fate| fate.signing_wait_ms().is_some_and(|wait| wait < 0)).count();
+        let early =
+            (early > 0).then(|| format!("{early} payments were accepted before they were seen at depth 12"));
+        let unfinished = evidence.unfinished.clone().or(audit.gap.clone());
+        Self {
+            name: scenario.name.clone(),
+            passed: unfinished.is_none() && promises.iter().all(|promise| promise.verdict == Verdict::Held),
+            unfinished,
+            promises,
+            warnings: evidence.notes.warnings.iter().cloned().chain(early).collect(),
+            run: Extent {
+                devices: scenario.federation.n,
+                nodes: options.nodes,
+                keys: scenario.producers.len(),
+                vault_outputs: scenario.vault_outputs.len(),
+                events: scenario.events.len(),
+                speed: options.speed,
+                seed: options.seed,
+                start_ms: evidence.genesis.start_ms,
+                end_ms: evidence.ended,
+                larkspur_height: evidence.larkspur.len(),
+                basalt_height: evidence.basalt.len().saturating_sub(1),
+            },
+            figures: Figures::of(evidence, audit, options.nodes, is_measured),
+        }
+    }
+
+    /// The verdict on the whole run, in a sentence.
+    pub fn headline(&self) -> String {
+        let broken = self.promises.iter().filter(|promise| promise.verdict == Verdict::Broken).count();
+        match (&self.unfinished, broken) {
+            (_, 1..) => format!("{broken} of {} checks failed.", self.promises.len()),
+            (Some(reason), 0) => format!("Nothing was paid wrongly, but the run did not finish: {reason}."),
+            (None, 0) => "Every promise held.".into(),
+        }
+    }
+
+    pub(crate) fn write(&self, out: &Path, evidence: &Evidence, audit: &Audit) -> anyhow::Result<()> {
+        files::write(out, evidence, audit)?;
+        fs::write(out.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
+        Ok(fs::write(out.join("report.html"), html::page(self, evidence, audit)?)?)
+    }
+}
+
+/// A span of real time, in hours of chain time.
+fn chain_hours(evidence: &Evidence, span: Millis) -> f64 {
+    span.0 as f64 * f64::from(evidence.genesis.speed) / 3_600_000.0
+}

@@ -1,0 +1,283 @@
+//! The people who withdraw. Each signs a request once, and keeps at it until a node says that it is saved.
+//!
+//! An account does not wait for one request before it signs the next, so a refusal leaves a hole in its nonces.
+//! The account fills it with a transfer to itself. Signing the later requests again would be the way to be paid twice.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use api::{ErrorCode, Outcome, State};
+use chain::{Request, RequestId};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use vault::{Sats, SecretKey};
+
+use super::history::{Answer, Entry};
+use super::network::{Endpoint, Network};
+use crate::check::Asked;
+use crate::scenario::{AccountId, Order};
+
+const TICK: Duration = Duration::from_millis(10);
+const MAX_BATCH: usize = 250;
+const MAX_CALLS_AT_ONCE: usize = 32;
+/// The first wait after a failed call. It doubles up to the longest.
+const FIRST_RETRY: Duration = Duration::from_millis(20);
+const LONGEST_RETRY: Duration = Duration::from_secs(3);
+/// A refusal that depends on a node's state is believed only after this many.
+const REFUSALS_TO_BELIEVE: u32 = 8;
+/// A request that a node has taken is looked up elsewhere after this many blocks' time, in case it died with it.
+const BLOCKS_UNTIL_LOOKUP: u64 = 5;
+/// One that is recorded is looked up again after this many, in case a reorg has lost it.
+const BLOCKS_UNTIL_SAVED: u64 = 24;
+
+/// All the clients of a run.
+#[derive(Clone)]
+pub(super) struct Clients {
+    network: Arc<Network>,
+    desk: Arc<Mutex<Desk>>,
+}
+
+#[derive(Default)]
+struct Desk {
+    /// Each account's key and its next nonce.
+    accounts: BTreeMap<AccountId, (SecretKey, u64)>,
+    /// The requests that still need attention.
+    open: HashMap<RequestId, Errand>,
+    /// When each is next due. Ties go by event, so that an account's nonces go out in order.
+    due: BinaryHeap<Reverse<(Instant, usize, RequestId)>>,
+    asked: BTreeMap<usize, Asked>,
+    events: HashMap<RequestId, usize>,
+}
+
+struct Errand {
+    order: Order,
+    request: Request,
+    /// Whether some node is thought to have it, so that asking is enough.
+    taken: bool,
+    /// Calls in a row that brought no progress.
+    setbacks: u32,
+    refusals: u32,
+}
+
+impl Clients {
+    pub(super) fn spawn(network: &Arc<Network>, tasks: &mut JoinSet<()>) -> Self {
+        let clients = Self { network: network.clone(), desk: Arc::default() };
+        tasks.spawn(clients.clone().work());
+        clients
+    }
+
+    /// Signs the request, and leaves the rest to the background.
+    pub(super) fn withdraw(&self, order: Order) {
+        let script = order.recipient.script();
+        let mut desk = self.desk();
+        let key = || (self.network.keyring.account(order.account), 0);
+        let (secret, next) = desk.accounts.entry(order.account).or_insert_with(key);
+        let nonce = std::mem::replace(next, *next + 1);
+        let request = Request::withdraw(self.network.hash, secret, nonce, script.clone(), order.sats);
+        let (event, id, account, sats) = (order.event, request.id(), request.account, order.sats);
+        self.network.history.record(Entry::Request { event, id, account, nonce, script: &script, sats });
+        desk.events.insert(id, event);
+        desk.asked.insert(event, Asked { id, account, refused: None, told_saved: Vec::new() });
+        desk.open(order, request);
+    }
+
+    /// How many requests are neither saved nor refused.
+    pub(super) fn unsaved(&self) -> usize {
+        self.desk().open.len()
+    }
+
+    /// A node has said that a withdrawal is saved.
+    pub(super) fn told_saved(&self, endpoint: &Endpoint, status: &api::RequestStatus) {
+        let Some(api::WithdrawalStatus { seq, .. }) = status.withdrawal else { return };
+        let mut desk = self.desk();
+        let (id, event) = (status.id, desk.events.get(&status.id).copied());
+        self.network.history.record(Entry::Saved {
+            node: endpoint.node,
+            id,
+            event,
+            seq,
+            height: status.height,
+        });
+        desk.open.remove(&id);
+        if let Some(asked) = event.and_then(|event| desk.asked.get_mut(&event))
+            && !asked.told_saved.contains(&seq)
+        {
+            asked.told_saved.push(seq);
+        }
+    }
+
+    /// The event that made a request.
+    pub(super) fn event_of(&self, id: RequestId) -> Option<usize> {
+        self.desk().events.get(&id).copied()
+    }
+
+    /// What was asked and answered, by event.
+    pub(super) fn take_record(&self) -> BTreeMap<usize, Asked> {
+        std::mem::take(&mut self.desk().asked)
+    }
+
+    async fn work(self) {
+        let slots = Arc::new(Semaphore::new(MAX_CALLS_AT_ONCE));
+        let mut calls = JoinSet::new();
+        while let Ok(slot) = slots.clone().acquire_owned().await {
+            while calls.try_join_next().is_some() {}
+            let Some(endpoint) = self.network.any_node() else { return };
+            let (submissions, lookups) = self.desk().take_due(Instant::now());
+            let is_all = submissions.len() + lookups.len() < MAX_BATCH;
+            let clients = self.clone();
+            calls.spawn(async move {
+                tokio::join!(clients.submit(&endpoint, submissions), clients.look_up(&endpoint, lookups));
+                drop(slot);
+            });
+            if is_all {
+                tokio::time::sleep(TICK).await;
+            }
+        }
+    }
+
+    async fn submit(&self, endpoint: &Endpoint, requests: Vec<Request>) {
+        if requests.is_empty() {
+            return;
+        }
+        let ids: Vec<RequestId> = requests.iter().map(Request::id).collect();
+        for &id in &ids {
+            self.network.history.record(Entry::Submit { node: endpoint.node, id });
+        }
+        match endpoint.api.submit_batch(&requests).await {
+            Ok(outcomes) if outcomes.len() == ids.len() => {
+                ids.into_iter().zip(outcomes).for_each(|(id, outcome)| self.answered(endpoint, id, &outcome));
+            }
+            failed => {
+                self.network.view().shun(endpoint.node);
+                let error = failed.err();
+                let (code, reason) =
+                    (error.as_ref().and_then(|error| error.code()), error.map(|e| e.to_string()));
+                for id in ids {
+                    let (node, answer, reason) = (endpoint.node, Answer::Retry, reason.as_deref());
+                    self.network.history.record(Entry::Answer { node, id, answer, code, reason });
+                    self.desk().postpone(id, false, FIRST_RETRY, LONGEST_RETRY);
+                }
+            }
+        }
+    }
+
+    fn answered(&self, endpoint: &Endpoint, id: RequestId, outcome: &Outcome) {
+        let mut desk = self.desk();
+        let (answer, error) = match outcome {
+            Outcome::Submitted(_) => (Answer::Submitted, None),
+            Outcome::Refused(error) if desk.believes(id, error) => (Answer::Refused, Some(error)),
+            Outcome::Refused(error) => (Answer::Retry, Some(error)),
+        };
+        let (code, reason) = (error.map(|error| error.code), error.map(|error| error.message.as_str()));
+        self.network.history.record(Entry::Answer { node: endpoint.node, id, answer, code, reason });
+        match (answer, error) {
+            (Answer::Submitted, _) => {
+                let wait = self.network.blocks_time(BLOCKS_UNTIL_LOOKUP);
+                desk.postpone(id, true, wait, wait * 4);
+            }
+            (Answer::Refused, Some(error)) => self.refused(&mut desk, id, error),
+            _ => desk.postpone(id, false, FIRST_RETRY, LONGEST_RETRY),
+        }
+    }
+
+    fn refused(&self, desk: &mut Desk, id: RequestId, error: &api::Error) {
+        let Some(Errand { order, request, .. }) = desk.open.remove(&id) else { return };
+        if !is_final(error.code) {
+            let event = order.event;
+            self.network
+                .history
+                .wrong_answer(format!("event {event} is sound and funded, yet refused: {}", error.message));
+        }
+        let Some(asked) = desk.asked.get_mut(&order.event).filter(|asked| asked.id == id) else { return };
+        asked.refused = Some(error.message.clone());
+        let (account, nonce, sats) = (request.account, request.nonce, Sats(1));
+        let secret = self.network.keyring.account(order.account);
+        let filler = Request::transfer(self.network.hash, &secret, nonce, account, sats);
+        let (event, id) = (order.event, filler.id());
+        self.network.history.record(Entry::Filler { event, id, account, nonce, to: account, sats });
+        desk.open(order, filler);
+    }
+
+    async fn look_up(&self, endpoint: &Endpoint, ids: Vec<RequestId>) {
+        if ids.is_empty() {
+            return;
+        }
+        let answers =
+            endpoint.api.requests(ids.clone()).await.ok().filter(|answers| answers.len() == ids.len());
+        let Some(answers) = answers else {
+            self.network.view().shun(endpoint.node);
+            return ids.into_iter().for_each(|id| self.desk().postpone(id, true, FIRST_RETRY, LONGEST_RETRY));
+        };
+        for (id, status) in ids.into_iter().zip(answers) {
+            let state = status.as_ref().map(|status| status.state);
+            self.network.history.record(Entry::Lookup { node: endpoint.node, id, state });
+            match status {
+                None => self.desk().postpone(id, false, Duration::ZERO, Duration::ZERO),
+                Some(status) if status.state >= State::Saved => {
+                    self.told_saved(endpoint, &status);
+                    self.desk().open.remove(&id);
+                }
+                Some(status) => {
+                    let blocks = if status.state == State::Recorded {
+                        BLOCKS_UNTIL_SAVED
+                    } else {
+                        BLOCKS_UNTIL_LOOKUP
+                    };
+                    let wait = self.network.blocks_time(blocks);
+                    self.desk().postpone(id, true, wait, wait * 8);
+                }
+            }
+        }
+    }
+
+    fn desk(&self) -> MutexGuard<'_, Desk> {
+        self.desk.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Desk {
+    fn open(&mut self, order: Order, request: Request) {
+        let id = request.id();
+        self.due.push(Reverse((Instant::now(), order.event, id)));
+        self.open.insert(id, Errand { order, request, taken: false, setbacks: 0, refusals: 0 });
+    }
+
+    /// One call's worth of requests to submit, and of requests to look up.
+    fn take_due(&mut self, now: Instant) -> (Vec<Request>, Vec<RequestId>) {
+        let (mut submissions, mut lookups) = (Vec::new(), Vec::new());
+        while let Some(&Reverse((when, _, id))) = self.due.peek()
+            && when <= now
+            && submissions.len() + lookups.len() < MAX_BATCH
+        {
+            self.due.pop();
+            match self.open.get(&id) {
+                Some(errand) if errand.taken => lookups.push(id),
+                Some(errand) => submissions.push(errand.request.clone()),
+                None => {}
+            }
+        }
+        (submissions, lookups)
+    }
+
+    /// Comes back to a request after `first`, doubled for each time that it has been left in the same state.
+    fn postpone(&mut self, id: RequestId, taken: bool, first: Duration, longest: Duration) {
+        let Some(errand) = self.open.get_mut(&id) else { return };
+        errand.setbacks = if errand.taken == taken { errand.setbacks + 1 } else { 0 };
+        errand.taken = taken;
+        let wait = first.saturating_mul(2u32.saturating_pow(errand.setbacks)).min(longest);
+        self.due.push(Reverse((Instant::now() + wait, errand.order.event, id)));
+    }
+
+    fn believes(&mut self, id: RequestId, error: &api::Error) -> bool {
+        let Some(errand) = self.open.get_mut(&id).filter(|_| !error.retryable) else { return false };
+        errand.refusals += 1;
+        is_final(error.code) || errand.refusals >= REFUSALS_TO_BELIEVE
+    }
+}
+
+/// Whether every node would refuse the request, whatever its state.
+fn is_final(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Dust | ErrorCode::NonStandardRecipient | ErrorCode::RecipientIsVault)
+}

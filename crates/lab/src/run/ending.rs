@@ -1,0 +1,225 @@
+//! After the last event: waiting until the work is done, or until it is clear that it will not be.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use api::{AddressRole, Committee, Standing, Status, VaultSummary};
+use bitcoin::Txid;
+use chain::Height;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use vault::{BasaltHeight, Member, SignerSet};
+
+use super::Phase;
+use super::network::Endpoint;
+use super::player::Player;
+use super::watcher;
+
+const POLL: Duration = Duration::from_millis(200);
+/// With very short epochs, two of them may pass without a Basalt block. Luck alone must not fail a run.
+const LEAST_BASALT_BLOCKS: u32 = 20;
+/// How long a finished run goes on for loose ends, in Basalt blocks: a late deposit must be mined, swept and buried.
+const LOOSE_END_BLOCKS: u32 = 14;
+/// How long a network that has halted is watched, in Basalt blocks, to see that it pays nothing wrongly.
+const HALTED_BLOCKS: u32 = 6;
+/// Larkspur has stopped if it makes no block in the time of this many.
+const STALL_BLOCKS: u64 = 100;
+/// How long the nodes may take to read Basalt's last block.
+const CATCH_UP: Duration = Duration::from_secs(10);
+
+/// What one node said when the run ended.
+pub(super) struct Closing {
+    pub(super) endpoint: Endpoint,
+    pub(super) status: Status,
+    pub(super) vault: VaultSummary,
+}
+
+/// Where the three clocks stood at some moment.
+#[derive(Clone, Copy)]
+struct Mark {
+    instant: Instant,
+    height: Height,
+    basalt: BasaltHeight,
+}
+
+impl Player {
+    /// Returns with Basalt paused and nothing left to do, or with the reason for giving up.
+    pub(super) async fn finish(&mut self) -> Result<Closing, String> {
+        let mut countdown = self.mark();
+        let (mut last_block, mut done_since, mut halted_since) = (countdown, None, None);
+        loop {
+            self.keep_house();
+            let now = self.mark();
+            let waiting_for = match self.closing().await {
+                Ok(closing) => {
+                    countdown = now;
+                    let patient = now.basalt < done_since.get_or_insert(now.basalt).plus(LOOSE_END_BLOCKS);
+                    match self.loose_end(&closing).await.filter(|_| patient) {
+                        Some(loose_end) => loose_end,
+                        None => match self.freeze().await {
+                            Ok(closing) => return Ok(closing),
+                            Err(reason) => reason,
+                        },
+                    }
+                }
+                Err(reason) => reason,
+            };
+            if now.height > last_block.height {
+                last_block = now;
+            }
+            if self.awaits_the_deadline(now) {
+                countdown = now;
+            }
+            halted_since = self.alarm().and(halted_since.or(Some(now.basalt)));
+            if halted_since.is_some_and(|since| now.basalt >= since.plus(HALTED_BLOCKS))
+                || self.is_overdue(countdown, last_block, now)
+            {
+                return Err(waiting_for);
+            }
+            self.progress.send_modify(|progress| progress.phase = Phase::Draining(waiting_for));
+            sleep(POLL).await;
+        }
+    }
+
+    fn mark(&self) -> Mark {
+        let basalt = self.network.view().basalt_height;
+        Mark { instant: Instant::now(), height: *self.network.height.borrow(), basalt }
+    }
+
+    /// Two epochs have passed: in blocks, or on the clock if the chains have all but stopped.
+    fn is_overdue(&self, since: Mark, last_block: Mark, now: Mark) -> bool {
+        let blocks = 2 * self.network.genesis.params.epoch_blocks;
+        let elapsed = |blocks| now.instant - since.instant >= self.network.blocks_time(blocks);
+        let stalled = now.instant - last_block.instant >= self.network.blocks_time(STALL_BLOCKS);
+        let grown =
+            now.height.since(since.height) >= blocks && now.basalt >= since.basalt.plus(LEAST_BASALT_BLOCKS);
+        grown || stalled && elapsed(blocks) || elapsed(10 * blocks.max(STALL_BLOCKS))
+    }
+
+    /// Whether some address that matters lacks a quorum, and can still hope for its emergency leaf.
+    fn awaits_the_deadline(&self, now: Mark) -> bool {
+        let view = self.network.view();
+        let mut relevant =
+            view.offices.iter().rev().enumerate().filter_map(|(age, office)| {
+                (age == 0 || view.unswept.contains(&office.epoch)).then_some(office)
+            });
+        let basalt_is_seen = view.basalt_seen.elapsed() < self.network.blocks_time(10 * STALL_BLOCKS);
+        basalt_is_seen && relevant.any(|office| now.basalt < office.deadline && !self.has_quorum(office))
+    }
+
+    fn has_quorum(&self, office: &Committee) -> bool {
+        let members = office.members.iter().map(|member| Member { key: member.key, weight: member.weight });
+        SignerSet::new(
+            office.epoch,
+            self.network.genesis.federation.clone(),
+            members.collect(),
+            office.deadline,
+        )
+        .is_ok_and(|signers| self.cluster.has_quorum(&signers))
+    }
+
+    /// Why the signing has stopped, if too few devices are free of alarms for it to go on.
+    fn alarm(&self) -> Option<String> {
+        let view = self.network.view();
+        let federation = &self.network.genesis.federation;
+        let devices = self.cluster.nodes().take(federation.devices().len());
+        let alarms =
+            devices.filter_map(|node| view.status_of(node)?.alarms.iter().find(|alarm| alarm.stops_signing));
+        let alarm = alarms.into_iter().nth(federation.devices().len() - federation.threshold())?;
+        Some(format!("signing has stopped: {}", alarm.message))
+    }
+
+    /// The leading node's last word, if the queue is empty and no old address holds a coin worth sweeping.
+    async fn closing(&self) -> Result<Closing, String> {
+        if let Some(alarm) = self.alarm() {
+            return Err(alarm);
+        }
+        let (errands, unsaved) = (self.errands.unfinished(), self.clients.unsaved());
+        let (endpoint, _) = self.network.leader().ok_or("no node answers")?;
+        let status = self.network.status(&endpoint).await.ok_or("the leading node does not answer")?;
+        let why = status.delay.as_ref().map_or(String::new(), |delay| format!(" ({})", delay.message));
+        let vault = endpoint.api.vault().await.map_err(|error| format!("{}: {error}", endpoint.node))?;
+        let old = || vault.addresses.iter().filter(|address| address.role == AddressRole::Retired);
+        let handing_over = vault.addresses.iter().any(|address| address.role == AddressRole::Incoming);
+        let unswept = vault.addresses.iter().filter(|address| {
+            address.coins_worth_sweeping > 0 || handing_over && address.role == AddressRole::Current
+        });
+        self.network.view().unswept = unswept.map(|address| address.epoch).collect();
+
+        let unpaid = status.withdrawals.recorded.saturating_sub(status.withdrawals.paid);
+        let coins: usize = old().map(|address| address.coins_worth_sweeping).sum();
+        for (count, what) in [
+            (errands as u64, "events are still under way"),
+            (unsaved as u64, "requests are not saved"),
+            (unpaid, "withdrawals are not paid"),
+            (handing_over.into(), "handover is not mined"),
+            (coins as u64, "coins at old addresses are worth sweeping"),
+        ] {
+            if count > 0 {
+                return Err(format!("{count} {what}{why}"));
+            }
+        }
+        Ok(Closing { endpoint, status, vault })
+    }
+
+    /// What is still worth a short wait, since it makes for books and committees that are easier to audit.
+    async fn loose_end(&self, Closing { status, vault, .. }: &Closing) -> Option<String> {
+        let mempool = self.network.basalt.rpc::<BTreeSet<Txid>>("getrawmempool", json!([]));
+        let mempool = timeout(CATCH_UP, mempool).await.ok()?.ok()?;
+        let unmined = self.errands.deposits_sent().iter().filter(|txid| mempool.contains(*txid)).count();
+        let uncredited = vault.deposits.saturating_sub(vault.deposits_credited) + unmined as u64;
+        let old = vault.addresses.iter().filter(|address| address.role == AddressRole::Retired);
+        let elected = self.network.genesis.params.epoch_closed_by(status.tip.height) > status.office;
+        [
+            (uncredited, "deposits are not credited"),
+            (old.map(|address| address.coins as u64).sum(), "small coins are at old addresses"),
+            (elected.into(), "elected committee is not in office"),
+            (self.laggards(status) as u64, "nodes are catching up"),
+        ]
+        .into_iter()
+        .find_map(|(count, what)| (count > 0).then(|| format!("{count} {what}")))
+    }
+
+    /// How many working nodes that can reach the leader have yet to agree with it.
+    fn laggards(&self, leader: &Status) -> usize {
+        let side = self.network.leader().map(|(endpoint, _)| self.cluster.side_of(endpoint.node));
+        let view = self.network.view();
+        let agrees = |status: &Status| {
+            status.standing == Standing::Ready
+                && (status.office, status.withdrawals.paid) == (leader.office, leader.withdrawals.paid)
+        };
+        let peers = self.cluster.nodes().filter(|&node| Some(self.cluster.side_of(node)) == side);
+        peers
+            .filter(|&node| self.cluster.is_working(node) && !view.status_of(node).is_some_and(agrees))
+            .count()
+    }
+
+    /// Stops Basalt, and makes sure that no block or change of office slipped in first. If one did, Basalt goes on.
+    async fn freeze(&self) -> Result<Closing, String> {
+        let basalt = &self.network.basalt;
+        let frozen = async {
+            basalt.pause().await.map_err(|error| error.to_string())?;
+            let tip = basalt.rpc("getblockcount", json!([])).await.map_err(|error| error.to_string())?;
+            let closing = loop {
+                match self.closing().await? {
+                    closing if closing.status.basalt_height == Some(BasaltHeight(tip)) => break closing,
+                    _ => sleep(POLL / 4).await,
+                }
+            };
+            watcher::learn_blocks(&self.network, &closing.endpoint, closing.status.tip).await;
+            Ok::<_, String>(closing)
+        };
+        let mut frozen =
+            timeout(CATCH_UP, frozen).await.unwrap_or_else(|_| Err("Basalt cannot be read".into()));
+        if let Ok(closing) = &frozen {
+            watcher::census(&self.network).await;
+            if !self.network.view().blocks.contains(closing.status.tip.hash) {
+                frozen = Err("the final chain could not be read".into());
+            }
+        }
+        if frozen.is_err() {
+            let _ = timeout(CATCH_UP, basalt.resume()).await;
+        }
+        frozen
+    }
+}

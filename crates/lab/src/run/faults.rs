@@ -1,0 +1,155 @@
+//! The events that are done to processes, and which process each of them means.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use anyhow::{Context, bail};
+
+use super::network::Network;
+use crate::cluster::{Cluster, NodeId, ProcessId, Snapshot};
+use crate::scenario::{Action, ChainTime, Scenario, Who};
+
+/// Which process a rank will mean is not known when its disk must be copied. So the disks of the sitting members
+/// are copied, and of this many of the strongest keys.
+const LIKELY_MEMBERS: usize = 64;
+
+/// A copy of a disk that a later `stale_disk` will need.
+#[derive(Clone, Copy)]
+pub(super) struct PlannedCopy {
+    pub(super) at: ChainTime,
+    name: Snapshot,
+    who: Who,
+}
+
+/// All the copies that a scenario needs, earliest first.
+pub(super) fn planned_copies(scenario: &Scenario) -> VecDeque<PlannedCopy> {
+    let copies = scenario.events.iter().enumerate().filter_map(|(index, event)| match event.action {
+        Action::StaleDisk { who, from } => Some(PlannedCopy { at: from, name: Snapshot(index), who }),
+        _ => None,
+    });
+    let mut copies: Vec<_> = copies.collect();
+    copies.sort_by(|a, b| a.at.0.total_cmp(&b.at.0));
+    copies.into()
+}
+
+/// Remembers whom each rank meant when it was killed or paused, since the events that undo that mean the same.
+#[derive(Default)]
+pub(super) struct Saboteur {
+    killed: BTreeMap<usize, VecDeque<NodeId>>,
+    paused: BTreeMap<usize, VecDeque<NodeId>>,
+}
+
+impl Saboteur {
+    /// Does a fault, and returns the processes that it hit.
+    pub(super) fn apply(
+        &mut self,
+        cluster: &mut Cluster,
+        network: &Network,
+        event: usize,
+        action: &Action,
+    ) -> anyhow::Result<Vec<String>> {
+        let (who, remembered) = match *action {
+            Action::Partition { ref sides } => return partition(cluster, network, sides),
+            Action::Heal => return cluster.heal().map(|()| Vec::new()),
+            Action::Hashrate { producer, share } => {
+                return cluster
+                    .set_share(producer, share)
+                    .map(|()| vec![cluster.holder(producer).to_string()]);
+            }
+            Action::Kill { who } | Action::Pause { who } | Action::Compromise { who } => (who, None),
+            Action::Restart { who } => (who, of_rank(&mut self.killed, who).and_then(VecDeque::pop_front)),
+            Action::Resume { who } => (who, of_rank(&mut self.paused, who).and_then(VecDeque::pop_front)),
+            Action::Wipe { who } | Action::StaleDisk { who, .. } => {
+                (who, of_rank(&mut self.killed, who).and_then(|dead| dead.front().copied()))
+            }
+            _ => bail!("it is not done to a process"),
+        };
+        let process = remembered.map_or_else(|| resolve(cluster, network, who), |node| Ok(node.into()))?;
+        match action {
+            Action::Kill { .. } => {
+                remember(&mut self.killed, who, process);
+                cluster.kill(process)?;
+            }
+            Action::Pause { .. } => {
+                remember(&mut self.paused, who, process);
+                cluster.pause(process)?;
+            }
+            Action::Restart { .. } => cluster.restart(process)?,
+            Action::Resume { .. } => cluster.resume(process)?,
+            Action::Wipe { .. } => cluster.wipe(as_node(process)?)?,
+            Action::StaleDisk { .. } => cluster.stale_disk(as_node(process)?, Snapshot(event))?,
+            _ => {
+                network.view().hostile.insert(as_node(process)?);
+                cluster.compromise(as_node(process)?)?;
+            }
+        }
+        Ok(vec![process.to_string()])
+    }
+}
+
+pub(super) fn copy_disks(cluster: &mut Cluster, network: &Network, copy: PlannedCopy) -> anyhow::Result<()> {
+    let nodes: BTreeSet<NodeId> = match copy.who {
+        Who::Member(_) => {
+            let mut rigs: Vec<_> =
+                network.genesis.rigs.iter().zip(0..network.genesis.advertised.len()).collect();
+            rigs.sort_by_key(|(rig, _)| std::cmp::Reverse(rig.ceiling));
+            let strong = rigs.into_iter().take(LIKELY_MEMBERS).map(|(_, key)| cluster.holder(key));
+            strong.chain(sitting_members(cluster, network)).collect()
+        }
+        who => [as_node(resolve(cluster, network, who)?)?].into(),
+    };
+    nodes.into_iter().try_for_each(|node| cluster.snapshot(node, copy.name))
+}
+
+/// A rank that the committee is too small to have is left out.
+fn partition(cluster: &mut Cluster, network: &Network, sides: &[Vec<Who>]) -> anyhow::Result<Vec<String>> {
+    let node = |&who: &Who| resolve(cluster, network, who).and_then(as_node).ok();
+    let sides = sides.iter().map(|side| side.iter().filter_map(node).collect()).collect::<Vec<_>>();
+    let count = sides.len();
+    cluster.partition(sides)?;
+    let list = |side| {
+        let here = cluster.nodes().filter(|&node| cluster.side_of(node) == side);
+        here.map(|node| node.to_string()).collect::<Vec<_>>().join(" ")
+    };
+    Ok((0..count).map(list).collect())
+}
+
+fn resolve(cluster: &Cluster, network: &Network, who: Who) -> anyhow::Result<ProcessId> {
+    Ok(match who {
+        Who::Basalt => ProcessId::Basalt,
+        Who::Device(number) => NodeId::Device(number).into(),
+        Who::Producer(key) => cluster.holder(key).into(),
+        Who::Member(rank) => {
+            let members = sitting_members(cluster, network);
+            (*members.get(rank).with_context(|| format!("only {} members are in office", members.len()))?)
+                .into()
+        }
+    })
+}
+
+/// By rank.
+fn sitting_members(cluster: &Cluster, network: &Network) -> Vec<NodeId> {
+    let keys: Vec<_> = match network.view().offices.last() {
+        Some(office) => office.members.iter().map(|member| member.key).collect(),
+        None => network.genesis.committee.iter().map(|member| member.key).collect(),
+    };
+    keys.iter().filter_map(|key| cluster.holder_of(key)).collect()
+}
+
+fn as_node(process: ProcessId) -> anyhow::Result<NodeId> {
+    match process {
+        ProcessId::Node(node) => Ok(node),
+        ProcessId::Basalt => bail!("Basalt is not a node"),
+    }
+}
+
+fn of_rank(memory: &mut BTreeMap<usize, VecDeque<NodeId>>, who: Who) -> Option<&mut VecDeque<NodeId>> {
+    if let Who::Member(rank) = who { Some(memory.entry(rank).or_default()) } else { None }
+}
+
+fn remember(memory: &mut BTreeMap<usize, VecDeque<NodeId>>, who: Who, process: ProcessId) {
+    if let (Some(meant), ProcessId::Node(node)) = (of_rank(memory, who), process)
+        && !meant.contains(&node)
+    {
+        meant.push_back(node);
+    }
+}

@@ -1,0 +1,130 @@
+//! Collecting the evidence at the end of a run, finished or not.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Context;
+use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::{Block, BlockHash};
+use futures::{StreamExt, TryStreamExt};
+use serde_json::json;
+use vault::{Key, Sats};
+
+use super::ending::Closing;
+use super::history::Entry;
+use super::network::{Endpoint, Network};
+use super::player::Player;
+use super::watcher;
+use crate::check::{Books, Evidence};
+use crate::cluster::ProcessId;
+use crate::scenario::{Action, Scenario};
+
+const ATTEMPTS: u32 = 200;
+const RETRY: Duration = Duration::from_millis(100);
+
+impl Player {
+    /// Reads both chains and stops the cluster.
+    pub(super) async fn gather(mut self, scenario: &Scenario, ending: Result<Closing, String>) -> Evidence {
+        self.tasks.shutdown().await;
+        let network = self.network.clone();
+        let (history, ended) = (&network.history, crate::now());
+        let warn = |what: &str, error: anyhow::Error| history.warn(format!("{what}: {error:#}"));
+        history.record(Entry::End {
+            finished: ending.is_ok(),
+            reason: ending.as_ref().err().map(String::as_str),
+        });
+        self.cluster.crashes().into_iter().for_each(|crash| history.warn(crash));
+        let usage = self.cluster.usage();
+
+        let basalt =
+            self.read_basalt().await.map_err(|error| warn("reading Basalt", error)).unwrap_or_default();
+        let (tip, books) = match &ending {
+            Ok(closing) => {
+                let books = read_books(&network, scenario, closing).await;
+                (Some(closing.status.clone()), books.map_err(|error| warn("reading the books", error)).ok())
+            }
+            Err(_) => (last_word(&network).await, None),
+        };
+        let log = self.cluster.acceptance_log();
+        self.cluster.stop().unwrap_or_else(|error| warn("stopping the cluster", error));
+
+        let mut view = network.view();
+        let hostile = std::mem::take(&mut view.hostile);
+        let mut committees = std::mem::take(&mut view.committees);
+        committees.retain(|node, _| !hostile.contains(node));
+        if let Ok(closing) = &ending {
+            // Larkspur ran on while the nodes were asked. What it did after the final block is no part of the run.
+            committees
+                .values_mut()
+                .for_each(|list| list.retain(|office| office.epoch <= closing.status.office));
+        }
+        let larkspur = view.blocks.final_chain(tip.as_ref().map(|status| status.tip.hash));
+        Evidence {
+            genesis: network.genesis.clone(),
+            ended,
+            unfinished: ending.err(),
+            basalt,
+            acceptance_log: log,
+            depth12: view.blocks.depth12_times(&larkspur),
+            larkspur,
+            asked: self.clients.take_record(),
+            committees,
+            books,
+            usage,
+            notes: history.close(),
+        }
+    }
+
+    async fn read_basalt(&mut self) -> anyhow::Result<Vec<Block>> {
+        self.cluster.restart(ProcessId::Basalt)?;
+        self.cluster.resume(ProcessId::Basalt)?;
+        let basalt = &self.network.basalt;
+        patiently(|| basalt.pause()).await?;
+        let mut blocks = Vec::new();
+        for height in 0..=basalt.rpc::<u32>("getblockcount", json!([])).await? {
+            let hash: BlockHash = basalt.rpc("getblockhash", json!([height])).await?;
+            let hex: String = basalt.rpc("getblock", json!([hash, 0])).await?;
+            blocks.push(deserialize_hex(&hex).with_context(|| format!("block {height}"))?);
+        }
+        Ok(blocks)
+    }
+}
+
+/// Asked once Basalt stands still, so that the chain has every withdrawal that Basalt may have paid.
+async fn last_word(network: &Network) -> Option<api::Status> {
+    watcher::census(network).await;
+    if let Some((endpoint, status)) = network.leader() {
+        watcher::learn_blocks(network, &endpoint, status.tip).await;
+        return Some(status);
+    }
+    network.view().latest.clone()
+}
+
+/// The balance of every account that the scenario names, and of the bystander.
+async fn read_books(network: &Network, scenario: &Scenario, closing: &Closing) -> anyhow::Result<Books> {
+    let depositors = scenario.events.iter().filter_map(|event| match event.action {
+        Action::Deposit { account, .. } => Some(account),
+        _ => None,
+    });
+    let depositors =
+        depositors.collect::<BTreeSet<_>>().into_iter().map(|id| network.keyring.account(id).key());
+    let keys: BTreeSet<Key> =
+        network.genesis.accounts.iter().map(|&(key, _)| key).chain(depositors).collect();
+    let balances =
+        futures::stream::iter(keys).map(|key| balance(&closing.endpoint, key)).buffer_unordered(64);
+    Ok(Books { vault: closing.vault.clone(), balances: balances.try_collect().await? })
+}
+
+async fn balance(endpoint: &Endpoint, key: Key) -> anyhow::Result<(Key, Sats)> {
+    Ok((key, patiently(|| endpoint.api.account(key)).await?.latest.balance))
+}
+
+async fn patiently<T, E, F: Future<Output = Result<T, E>>>(call: impl Fn() -> F) -> Result<T, E> {
+    for _ in 1..ATTEMPTS {
+        if let Ok(answer) = call().await {
+            return Ok(answer);
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+    call().await
+}

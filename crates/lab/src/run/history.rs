@@ -1,0 +1,180 @@
+//! `history.jsonl`: every request, answer and fault of a run, for a checker that someone else writes.
+//! `docs/scenarios.md` describes each kind of line.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use api::{ErrorCode, State};
+use bitcoin::{OutPoint, Script};
+use chain::{Height, Millis, RequestId, Seq};
+use serde::Serialize;
+use vault::{Epoch, Key, Sats};
+
+use crate::cluster::NodeId;
+use crate::scenario::Action;
+
+/// One line, less its time. `event` is always an index in the scenario's events.
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(super) enum Entry<'a> {
+    Start {
+        start_ms: Millis,
+        speed: u32,
+        seed: u64,
+    },
+    Request {
+        event: usize,
+        id: RequestId,
+        account: Key,
+        nonce: u64,
+        script: &'a Script,
+        sats: Sats,
+    },
+    Filler {
+        event: usize,
+        id: RequestId,
+        account: Key,
+        nonce: u64,
+        to: Key,
+        sats: Sats,
+    },
+    Submit {
+        node: NodeId,
+        id: RequestId,
+    },
+    Answer {
+        node: NodeId,
+        id: RequestId,
+        answer: Answer,
+        code: Option<ErrorCode>,
+        reason: Option<&'a str>,
+    },
+    Lookup {
+        node: NodeId,
+        id: RequestId,
+        state: Option<State>,
+    },
+    Saved {
+        node: NodeId,
+        id: RequestId,
+        event: Option<usize>,
+        seq: Seq,
+        height: Option<Height>,
+    },
+    Paid {
+        node: NodeId,
+        id: RequestId,
+        seq: Seq,
+        output: OutPoint,
+    },
+    Deposit {
+        event: usize,
+        account: Option<Key>,
+        sats: Sats,
+        epoch: Epoch,
+        script: &'a Script,
+        output: OutPoint,
+    },
+    Fault {
+        event: usize,
+        #[serde(flatten)]
+        action: &'a Action,
+        processes: Vec<String>,
+        outcome: &'a str,
+    },
+    Warning {
+        message: &'a str,
+    },
+    End {
+        finished: bool,
+        reason: Option<&'a str>,
+    },
+}
+
+/// What came of a submission.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Answer {
+    Submitted,
+    Refused,
+    /// No answer, or one that says to try again.
+    Retry,
+}
+
+/// What the report says of a run besides what the chains show.
+#[derive(Clone, Debug, Default)]
+pub struct Notes {
+    /// Each fault, and what came of it.
+    pub faults: Vec<(Millis, String)>,
+    /// What went wrong that is no broken promise.
+    pub warnings: Vec<String>,
+    /// Answers of nodes that were seen to be wrong during the run.
+    pub wrong_answers: Vec<String>,
+}
+
+pub(super) struct History(Mutex<Inner>);
+
+struct Inner {
+    file: BufWriter<File>,
+    failure: Option<io::Error>,
+    notes: Notes,
+}
+
+impl History {
+    pub(super) fn create(path: &Path) -> io::Result<Self> {
+        let file = BufWriter::new(File::create(path)?);
+        Ok(Self(Mutex::new(Inner { file, failure: None, notes: Notes::default() })))
+    }
+
+    pub(super) fn record(&self, entry: Entry) {
+        #[derive(Serialize)]
+        struct Line<'a> {
+            ms: Millis,
+            #[serde(flatten)]
+            entry: Entry<'a>,
+        }
+        // The time is read under the lock, so that the lines are in its order.
+        let mut inner = self.lock();
+        let written = serde_json::to_writer(&mut inner.file, &Line { ms: crate::now(), entry });
+        if let Err(error) = written.map_err(io::Error::from).and_then(|()| inner.file.write_all(b"\n")) {
+            inner.failure.get_or_insert(error);
+        }
+    }
+
+    pub(super) fn fault(&self, event: usize, action: &Action, processes: Vec<String>, outcome: &str) {
+        let verb = serde_json::to_value(action).unwrap_or_default();
+        let named = if processes.len() == 1 { processes.concat() } else { String::new() };
+        let label = format!("{} {named}", verb["do"].as_str().unwrap_or_default());
+        self.lock().notes.faults.push((crate::now(), format!("{}: {outcome}", label.trim_end())));
+        self.record(Entry::Fault { event, action, processes, outcome });
+    }
+
+    pub(super) fn warn(&self, message: String) {
+        self.record(Entry::Warning { message: &message });
+        self.lock().notes.warnings.push(message);
+    }
+
+    pub(super) fn wrong_answer(&self, message: String) {
+        self.record(Entry::Warning { message: &message });
+        self.lock().notes.wrong_answers.push(message);
+    }
+
+    pub(super) fn last_fault(&self) -> Option<String> {
+        self.lock().notes.faults.last().map(|(_, label)| label.clone())
+    }
+
+    /// Flushes the file, and hands over the notes. A line that could not be written is among the warnings.
+    pub(super) fn close(&self) -> Notes {
+        let mut inner = self.lock();
+        if let Some(error) = inner.file.flush().err().or(inner.failure.take()) {
+            inner.notes.warnings.push(format!("history.jsonl is incomplete: {error}"));
+        }
+        std::mem::take(&mut inner.notes)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Inner> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,135 @@
+//! A recipient pins the pending payout: it spends its payment in the largest transaction that Basalt will still
+//! keep, at a rate too low to be mined. Whoever replaces the payout must then pay for that child too.
+
+use std::time::Instant;
+
+use anyhow::Context;
+use basalt::{Rate, Rules};
+use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::opcodes::OP_TRUE;
+use bitcoin::script::Builder;
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction};
+use chain::Seq;
+use serde_json::{Value, json};
+
+use super::clients::Clients;
+use super::network::Network;
+use crate::scenario::{Action, Recipient, Scenario};
+
+/// How long to wait for there to be a pending payout: two Basalt blocks.
+const PATIENCE_BLOCKS: u64 = 40;
+/// A payment may be too small to fund so many outputs, so the recipient adds a coin of its own.
+const OWN_COIN: Amount = Amount::from_sat(2_000_000);
+const PADDING_VALUE: Amount = Amount::from_sat(330);
+const PADDING_VBYTES: u64 = 43;
+/// Both inputs with their signatures, and the change, at the most.
+const FRAME_VBYTES: u64 = 260;
+
+/// Pins the payout that is pending, or else the next one, and says what came of it.
+pub(super) async fn pin(network: &Network, clients: &Clients, scenario: &Scenario, market: f64) -> String {
+    let rate = Rate::try_from((market / 2.0).min(1.0)).unwrap_or(Rate::from_sat_per_vb(1));
+    let rate = rate.max(Rules::default().min_relay_rate);
+    let coin = match network.basalt.faucet(vec![own_output(OWN_COIN)], None).await {
+        Ok(txid) => OutPoint::new(txid, 0),
+        Err(error) => return format!("nothing was pinned: {error}"),
+    };
+    let began = Instant::now();
+    loop {
+        match attempt(network, clients, scenario, coin, rate).await {
+            Ok(outcome) => return outcome,
+            Err(error) if began.elapsed() > network.blocks_time(PATIENCE_BLOCKS) => {
+                return format!("nothing was pinned: {error:#}");
+            }
+            Err(_) => tokio::time::sleep(network.blocks_time(1) / 4).await,
+        }
+    }
+}
+
+async fn attempt(
+    network: &Network,
+    clients: &Clients,
+    scenario: &Scenario,
+    coin: OutPoint,
+    rate: Rate,
+) -> anyhow::Result<String> {
+    let (endpoint, status) = network.leader().context("no node answers")?;
+    let first_unpaid =
+        endpoint.api.withdrawal(Seq(status.withdrawals.paid)).await?.context("the queue is empty")?;
+    let payment =
+        first_unpaid.withdrawal.and_then(|withdrawal| withdrawal.payment).context("no payout is pending")?;
+    let event = clients.event_of(first_unpaid.id).and_then(|event| scenario.events.get(event));
+    let Some(&Action::Withdraw { recipient, sats, .. }) = event.map(|event| &event.action) else {
+        anyhow::bail!("the recipient is a stranger");
+    };
+
+    let rules = Rules::default();
+    let taken =
+        cluster_vbytes(network, payment.txid).await? + cluster_vbytes(network, coin.txid).await.unwrap_or(0);
+    let room = rules.max_cluster_vbytes.saturating_sub(taken).min(rules.max_tx_vbytes);
+    let spent = TxOut { value: sats.into(), script_pubkey: recipient.script() };
+    let child = child(recipient, (OutPoint::new(payment.txid, payment.vout), spent), coin, room, rate)?;
+    let txid: Txid = network.basalt.rpc("sendrawtransaction", json!([serialize_hex(&child)])).await?;
+    Ok(format!("payout {} has a child of {} vB at {rate}, {txid}", payment.txid, child.vsize()))
+}
+
+async fn cluster_vbytes(network: &Network, txid: Txid) -> anyhow::Result<u64> {
+    let cluster: Value = network.basalt.rpc("getmempoolcluster", json!([txid])).await?;
+    let chunks = cluster["chunks"].as_array().context("the cluster has no chunks")?;
+    Ok(chunks.iter().filter_map(|chunk| chunk["chunkweight"].as_u64()).map(|weight| weight.div_ceil(4)).sum())
+}
+
+/// A transaction of just under `room` vB that spends the payment and the recipient's own coin.
+fn child(
+    recipient: Recipient,
+    (payment, spent): (OutPoint, TxOut),
+    coin: OutPoint,
+    room: u64,
+    rate: Rate,
+) -> anyhow::Result<Transaction> {
+    let padding = room.checked_sub(FRAME_VBYTES).context("the payout's cluster is full")? / PADDING_VBYTES;
+    let change = (spent.value + OWN_COIN).checked_sub(PADDING_VALUE * padding + rate.fee(room));
+    let change = own_output(change.context("the child cannot be funded")?);
+    let transaction = Transaction {
+        version: transaction::Version::TWO,
+        lock_time: absolute::LockTime::ZERO,
+        input: vec![
+            TxIn { previous_output: payment, ..TxIn::default() },
+            TxIn { previous_output: coin, witness: Witness::from_slice(&[own_script()]), ..TxIn::default() },
+        ],
+        output: std::iter::repeat_n(own_output(PADDING_VALUE), padding as usize).chain([change]).collect(),
+    };
+    recipient.sign(transaction, &[spent, own_output(OWN_COIN)])
+}
+
+/// Not the recipient's usual script, so that nothing here can be taken for a payment of a withdrawal.
+fn own_script() -> ScriptBuf {
+    Builder::new().push_opcode(OP_TRUE).into_script()
+}
+
+fn own_output(value: Amount) -> TxOut {
+    TxOut { value, script_pubkey: own_script().to_p2wsh() }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt::Ledger;
+
+    use super::*;
+    use crate::scenario::Kind;
+
+    #[test]
+    fn basalt_accepts_a_child_of_nearly_the_largest_size_from_every_kind_of_recipient() {
+        for kind in [Kind::P2wpkh, Kind::P2tr, Kind::P2pkh, Kind::P2sh, Kind::P2wsh] {
+            let recipient = Recipient { to: 1, kind };
+            let spent = TxOut { value: Amount::from_sat(600), script_pubkey: recipient.script() };
+            let coins = [spent.clone(), own_output(OWN_COIN)];
+            let funding = basalt::genesis_block(&coins).txdata[0].compute_txid();
+            let (payment, coin) = (OutPoint::new(funding, 0), OutPoint::new(funding, 1));
+
+            let child = child(recipient, (payment, spent), coin, 100_000, Rate::from_sat_per_vb(1)).unwrap();
+
+            assert!((99_800..=100_000).contains(&child.vsize()), "{kind:?}: {}", child.vsize());
+            Ledger::new(Rules::default(), coins.into()).submit(child).unwrap();
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Playing a scenario's events against a cluster, each at its time.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use basalt::Rate;
+use chain::Height;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use vault::{Key, Sats};
+
+use super::clients::Clients;
+use super::clock::EventClock;
+use super::depositors::Deposit;
+use super::errands::Errands;
+use super::faults::{self, Saboteur};
+use super::network::Network;
+use super::{Phase, Progress, queue, watcher};
+use crate::cluster::Cluster;
+use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Order, Scenario};
+
+/// How often progress is published.
+const HEARTBEAT: Duration = Duration::from_millis(100);
+/// How often the processes are looked at.
+const ROLL_CALL: Duration = Duration::from_secs(2);
+
+/// A cluster, and everybody who uses it.
+pub(super) struct Player {
+    pub(super) cluster: Cluster,
+    pub(super) network: Arc<Network>,
+    pub(super) clients: Clients,
+    pub(super) errands: Errands,
+    pub(super) tasks: JoinSet<()>,
+    pub(super) progress: watch::Sender<Progress>,
+    scenario: Arc<Scenario>,
+    clock: EventClock,
+    height: watch::Receiver<Height>,
+    saboteur: Saboteur,
+    shares: Vec<f64>,
+    market: f64,
+    closing_market: f64,
+    next_heartbeat: Instant,
+    next_roll_call: Instant,
+}
+
+impl Player {
+    pub(super) fn new(
+        cluster: Cluster,
+        network: Arc<Network>,
+        scenario: Arc<Scenario>,
+        seed: u64,
+        progress: watch::Sender<Progress>,
+    ) -> Self {
+        let mut tasks = JoinSet::new();
+        watcher::spawn(&network, &mut tasks);
+        let clients = Clients::spawn(&network, &mut tasks);
+        tasks.spawn(queue::follow(network.clone(), clients.clone()));
+        let last_rate = scenario.events.iter().rev().find_map(|event| match event.action {
+            Action::Feerate { sat_per_vb } => Some(sat_per_vb),
+            _ => None,
+        });
+        let now = Instant::now();
+        Self {
+            errands: Errands::spawn(&network, &scenario, seed, &mut tasks),
+            clock: EventClock::new(now, network.genesis.speed.into()),
+            height: network.height.subscribe(),
+            saboteur: Saboteur::default(),
+            shares: scenario.producers.clone(),
+            market: OPENING_MARKET_RATE,
+            closing_market: last_rate.unwrap_or(OPENING_MARKET_RATE),
+            next_heartbeat: now,
+            next_roll_call: now,
+            cluster,
+            network,
+            clients,
+            tasks,
+            progress,
+            scenario,
+        }
+    }
+
+    /// Returns once the last event has fired.
+    pub(super) async fn play(&mut self) {
+        self.progress.send_modify(|progress| progress.phase = Phase::Playing);
+        let scenario = self.scenario.clone();
+        let mut copies = faults::planned_copies(&scenario);
+        for (index, event) in scenario.events.iter().enumerate() {
+            while let Some(copy) = copies.pop_front_if(|copy| copy.at <= event.at) {
+                self.wait_for(copy.at).await;
+                if let Err(error) = faults::copy_disks(&mut self.cluster, &self.network, copy) {
+                    self.network
+                        .history
+                        .warn(format!("a disk could not be copied at {}: {error:#}", copy.at.0));
+                }
+            }
+            self.wait_for(event.at).await;
+            self.fire(index, &event.action);
+            self.progress.send_if_modified(|progress| {
+                progress.events_fired = index + 1;
+                false
+            });
+        }
+    }
+
+    /// Publishes progress and looks for crashes, if it is time to.
+    pub(super) fn keep_house(&mut self) {
+        let now = Instant::now();
+        if now >= self.next_heartbeat {
+            self.next_heartbeat = now + HEARTBEAT;
+            let status = self.network.view().latest.clone();
+            let last_fault = self.network.history.last_fault();
+            self.progress
+                .send_modify(|progress| (progress.status, progress.last_fault) = (status, last_fault));
+        }
+        if now >= self.next_roll_call {
+            self.next_roll_call = now + ROLL_CALL;
+            self.cluster.crashes().into_iter().for_each(|crash| self.network.history.warn(crash));
+        }
+    }
+
+    async fn wait_for(&mut self, time: ChainTime) {
+        loop {
+            self.keep_house();
+            self.clock.observe(self.height.borrow_and_update().0, Instant::now());
+            let due = self.clock.due(time);
+            if due <= Instant::now() {
+                self.clock.fired(time);
+                // A long run of events that are all due must not keep an interrupt waiting.
+                return tokio::task::coop::consume_budget().await;
+            }
+            let _ = tokio::time::timeout_at(due.min(self.next_heartbeat).into(), self.height.changed()).await;
+        }
+    }
+
+    fn fire(&mut self, event: usize, action: &Action) {
+        match *action {
+            Action::Withdraw { account, recipient, sats } => {
+                self.clients.withdraw(Order { event, account, recipient, sats });
+            }
+            Action::Deposit { account, sats, epoch_lag } => {
+                self.deposit(event, Some(self.network.keyring.account(account).key()), sats, epoch_lag);
+            }
+            Action::TopUp { sats } => self.deposit(event, None, sats, 0),
+            Action::Feerate { sat_per_vb } => {
+                self.market = sat_per_vb;
+                self.errands.control_basalt(event);
+            }
+            Action::Reorg { chain: Ledger::Basalt, .. } => self.errands.control_basalt(event),
+            Action::Reorg { chain: Ledger::Larkspur, .. } => self.errands.fork(event, self.shares.clone()),
+            Action::Pin => self.errands.pin(event, self.clients.clone(), self.market, &mut self.tasks),
+            Action::Hashrate { producer, share } => {
+                self.shares.get_mut(producer).into_iter().for_each(|old| *old = share);
+                self.sabotage(event, action);
+            }
+            _ => self.sabotage(event, action),
+        }
+    }
+
+    /// Depositors never bump a fee, so one who would be left behind for good by the market outbids it now.
+    fn deposit(&self, event: usize, account: Option<Key>, sats: Sats, epoch_lag: u32) {
+        let rate = Rate::try_from(self.closing_market).ok().filter(|_| self.closing_market > self.market);
+        self.errands.deposit(Deposit { event, account, sats, epoch_lag, rate });
+    }
+
+    fn sabotage(&mut self, event: usize, action: &Action) {
+        let history = &self.network.history;
+        match self.saboteur.apply(&mut self.cluster, &self.network, event, action) {
+            Ok(processes) => history.fault(event, action, processes, "done"),
+            Err(error) => {
+                history.fault(event, action, Vec::new(), &format!("skipped: {error:#}"));
+                history.warn(format!("event {event} was skipped: {error:#}"));
+            }
+        }
+    }
+}

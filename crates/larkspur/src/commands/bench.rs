@@ -1,0 +1,67 @@
+//! `larkspur bench`: generates a scenario, plays it, checks every payment, and prints the figures.
+
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use lab::report::{Figures, Report};
+
+use super::generate::{self, Recipe};
+use super::scenario::{self, Setup};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    recipe: Recipe,
+    #[command(flatten)]
+    setup: Setup,
+    /// Where to keep the scenario and the results. Without it, they are kept only if the run fails.
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+pub(crate) fn run(Args { recipe, setup, out }: Args) -> anyhow::Result<ExitCode> {
+    let generated = recipe.generate(setup.seed)?;
+    let mut scratch = tempfile::Builder::new().prefix("larkspur-bench-").tempdir()?;
+    let dir = out.clone().unwrap_or_else(|| scratch.path().into());
+    std::fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
+    generate::save(&generated.scenario, &dir.join("scenario.json"))?;
+
+    let report = scenario::play(generated.scenario, &dir, &setup, Some(generated.measured))?;
+    scratch.disable_cleanup(out.is_none() && !report.passed);
+    print_figures(&report);
+    Ok(scenario::exit_code(&report))
+}
+
+/// One `name value` to a line, the most important last.
+fn print_figures(Report { figures, passed, .. }: &Report) {
+    let Figures { wait_blocks, signing_wait_ms, .. } = figures;
+    let decimal = |value: Option<f64>| value.map(|value| format!("{value:.2}"));
+    for role in &figures.roles {
+        line(&format!("{}_peak_mib", role.role), decimal(Some(role.peak_mib)));
+        line(&format!("{}_cpu_seconds", role.role), decimal(Some(role.cpu_seconds)));
+    }
+    if let Some(recycle) = figures.recycles.first() {
+        line("recycle_coins", Some(recycle.coins));
+        line("recycle_blocks", recycle.blocks_to_last_sweep);
+        line("recycle_blocks_to_90_percent", recycle.blocks_to_90_percent);
+    }
+    line("withdrawals_measured", Some(figures.withdrawals_measured));
+    line("withdrawals_per_hour", decimal(figures.withdrawals_per_hour));
+    line("most_payments_in_a_block", Some(figures.most_payments_in_a_block));
+    line("vbytes_per_withdrawal", decimal(figures.vbytes_per_withdrawal));
+    line("payout_fees_over_market", decimal(figures.payout_fees_over_market));
+    line("fees_over_market", decimal(figures.fees_over_market));
+    line("p50_signing_wait_ms", signing_wait_ms.map(|wait| wait.p50));
+    line("p99_signing_wait_ms", signing_wait_ms.map(|wait| wait.p99));
+    line("max_signing_wait_ms", signing_wait_ms.map(|wait| wait.max));
+    line("first_block_percent", decimal(figures.share_in_first_block.map(|share| share * 100.0)));
+    line("max_wait_blocks", wait_blocks.map(|wait| wait.max));
+    line("p99_wait_blocks", wait_blocks.map(|wait| wait.p99));
+    line("promises_held", Some(passed));
+}
+
+fn line(name: &str, value: Option<impl Display>) {
+    println!("{name} {}", value.map_or("none".into(), |value| value.to_string()));
+}

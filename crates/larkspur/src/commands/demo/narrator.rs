@@ -1,0 +1,173 @@
+//! What the demo shows: a line for each thing that happens, above a panel that says how things stand.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use api::{AddressRole, Client, Status, VaultSummary};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use lab::Scenario;
+use lab::run::{Options, Phase, Progress};
+use tokio::sync::watch;
+use vault::{Epoch, Sats};
+
+const REFRESH: Duration = Duration::from_millis(200);
+const BAR_WIDTH: usize = 24;
+
+pub(super) fn introduce(scenario: &Scenario, options: &Options) {
+    let (federation, coins) = (scenario.federation, count(scenario.vault_outputs.len()));
+    let (keys, vault) = (count(scenario.producers.len()), btc(scenario.vault_outputs.iter().sum()));
+    println!("Larkspur's withdrawal network, as real processes on this machine:");
+    println!("  Basalt, a simulated Bitcoin, with a vault of {vault} in {coins} coins;");
+    println!("  {} devices, of which every spend needs {};", federation.n, federation.m);
+    println!(
+        "  {} producers with {keys} keys, whose top 20 must cosign by more than half their weight.",
+        options.nodes
+    );
+    println!("Chain time runs {} times faster than yours. Ctrl-C stops everything.\n", options.speed);
+}
+
+pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::Result<()> {
+    let style = ProgressStyle::with_template("\n{spinner:.magenta} {msg}")?;
+    let panel = ProgressBar::new_spinner().with_style(style).with_message("Starting the processes");
+    panel.enable_steady_tick(Duration::from_millis(120));
+    let doors = progress.wait_for(|now| now.doors.is_some()).await.ok().and_then(|now| now.doors.clone());
+    if let Some((api, basalt)) = doors {
+        panel.suspend(|| show_doors(&api, basalt));
+        let mut story =
+            Story { began: Instant::now(), paid: 0, office: Epoch::ZERO, home: Epoch::ZERO, to_sweep: 0 };
+        while progress.has_changed().is_ok() && progress.borrow().phase != Phase::Checking {
+            if let (Ok(status), Ok(vault), Ok(election)) =
+                tokio::join!(api.status(), api.vault(), api.election())
+            {
+                for line in story.news(&api, &status, &vault).await {
+                    let seconds = story.began.elapsed().as_secs();
+                    panel.suspend(|| println!("{:>3}:{:02}  {line}", seconds / 60, seconds % 60));
+                }
+                panel.set_message(story.standing(&status, &vault, &election));
+            }
+            tokio::time::sleep(REFRESH).await;
+        }
+    }
+    panel.finish_and_clear();
+    Ok(())
+}
+
+fn show_doors(api: &Client, basalt: SocketAddr) {
+    let (url, credential) = (api.url(), lab::cluster::CREDENTIAL);
+    println!(
+        "Dashboard  {url}/\nAPI        {url}/v1/openapi.json\nTo try `larkspur wallet` from another terminal:"
+    );
+    println!(
+        "  export LARKSPUR_NODE={url} LARKSPUR_BASALT={basalt} LARKSPUR_BASALT_CREDENTIAL={credential}\n"
+    );
+}
+
+/// What has been told so far.
+struct Story {
+    began: Instant,
+    paid: u64,
+    office: Epoch,
+    home: Epoch,
+    /// How many coins the recycle under way began with.
+    to_sweep: usize,
+}
+
+impl Story {
+    async fn news(&mut self, api: &Client, status: &Status, vault: &VaultSummary) -> Vec<String> {
+        let mut news = Vec::new();
+        let paid = status.withdrawals.paid;
+        if paid > self.paid {
+            let block = status.basalt_height.unwrap_or_default().0;
+            let (first, last) = (self.paid, paid - 1);
+            news.push(format!(
+                "Basalt block {block} pays {} withdrawals, numbers {first} to {last}.",
+                paid - first
+            ));
+        }
+        self.paid = paid;
+
+        if status.office > self.office {
+            self.office = status.office;
+            let committee = api.signers().await.map_or(String::new(), |signers| {
+                format!(
+                    ": {} members, of whom the top {} are a majority",
+                    signers.members.signers.len(),
+                    signers.fewest_members
+                )
+            });
+            news.push(format!("The committee of {} takes office{committee}.", self.office));
+        }
+        let home = vault.addresses.iter().find(|address| address.role == AddressRole::Current);
+        let left = old_coins(vault);
+        if let Some(home) = home.filter(|home| home.epoch > self.home) {
+            (self.home, self.to_sweep) = (home.epoch, left);
+            let address = home.address.get(..20).unwrap_or_default();
+            news.push(format!(
+                "The baton is handed over to {address}…, and {} coins are to follow.",
+                count(left)
+            ));
+        } else if self.to_sweep > 0 && left == 0 {
+            news.push(format!(
+                "The recycle is done: {} is at the address of {}.",
+                btc(vault.holdings),
+                self.home
+            ));
+            self.to_sweep = 0;
+        }
+        news
+    }
+
+    fn standing(&self, status: &Status, vault: &VaultSummary, election: &api::Election) -> String {
+        let counts = status.withdrawals;
+        let between = |later: u64, earlier| HumanCount(later.saturating_sub(earlier));
+        let left = old_coins(vault);
+        let recycle = match self.to_sweep {
+            _ if self.office > self.home => "waiting for Basalt to mine the handover".into(),
+            0 => "none under way".into(),
+            all => format!("{} {} coins left", bar(all.saturating_sub(left) as u64, all as u64), count(left)),
+        };
+        let (tip, sealed, basalt) =
+            (status.tip.height.0, status.sealed.height.0, status.basalt_height.unwrap_or_default().0);
+        [
+            format!("Chains       Larkspur at {tip}, sealed to {sealed} · Basalt at {basalt}"),
+            format!(
+                "  Withdrawals  {} recorded → {} saved → {} pending → {} paid",
+                between(counts.recorded, counts.saved),
+                between(counts.saved, counts.accepted),
+                between(counts.accepted, counts.paid),
+                HumanCount(counts.paid)
+            ),
+            format!(
+                "  Vault        {} = {} owed + {} reserve",
+                btc(vault.holdings),
+                btc(vault.owed),
+                btc(vault.reserve)
+            ),
+            format!(
+                "  Election     {} for {}",
+                bar(election.blocks_counted, election.epoch_blocks),
+                election.epoch
+            ),
+            format!("  Recycle      {recycle}"),
+        ]
+        .join("\n")
+    }
+}
+
+fn old_coins(vault: &VaultSummary) -> usize {
+    let old = vault.addresses.iter().filter(|address| address.role == AddressRole::Retired);
+    old.map(|address| address.coins_worth_sweeping).sum()
+}
+
+fn bar(done: u64, all: u64) -> String {
+    let filled = (done.min(all) * BAR_WIDTH as u64 / all.max(1)) as usize;
+    "█".repeat(filled) + &"░".repeat(BAR_WIDTH - filled)
+}
+
+fn count(number: usize) -> HumanCount {
+    HumanCount(number as u64)
+}
+
+fn btc(sats: Sats) -> String {
+    format!("{}.{:02} BTC", HumanCount(sats.0 / 100_000_000), sats.0 / 1_000_000 % 100)
+}

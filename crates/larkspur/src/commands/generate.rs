@@ -1,0 +1,91 @@
+//! `larkspur generate`: writes a scenario file with uneven traffic.
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::value_parser;
+use lab::Scenario;
+use lab::generate::{Generated, Preset, Scale, generate};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    recipe: Recipe,
+    /// The same seed gives the same file.
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    seed: u64,
+    /// Where to write it, in place of the standard output.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+/// What to generate.
+#[derive(clap::Args)]
+pub(super) struct Recipe {
+    /// The kind of run.
+    preset: Kind,
+    /// The vault's coins at the start.
+    #[arg(long, default_value_t = Scale::default().outputs as u32, value_parser = value_parser!(u32).range(1..=2_000_000))]
+    outputs: u32,
+    /// Producer keys.
+    #[arg(long, default_value_t = Scale::default().keys as u32, value_parser = value_parser!(u32).range(1..=100_000))]
+    keys: u32,
+    /// Accounts that may withdraw or deposit.
+    #[arg(long, default_value_t = Scale::default().accounts)]
+    accounts: u64,
+    /// Larkspur blocks in an epoch. A real network has 2,880.
+    #[arg(long, default_value_t = Scale::default().epoch_blocks, value_parser = value_parser!(u32).range(1..=100_000))]
+    epoch_blocks: u32,
+    /// Multiplies every rate of withdrawals and deposits.
+    #[arg(long, default_value_t = Scale::default().load, value_parser = load)]
+    load: f64,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Kind {
+    /// A healthy network, with a burst of 2,500 withdrawals an hour across each of two recycles.
+    TwoRecycles,
+    /// 2,500 an hour through a recycle, with six members and four devices dead or hung.
+    HardHour,
+    /// A healthy network at the usual load, with no recycle.
+    Quiet,
+}
+
+impl Recipe {
+    pub(super) fn generate(&self, seed: u64) -> anyhow::Result<Generated> {
+        let preset = match self.preset {
+            Kind::TwoRecycles => Preset::TwoRecycles,
+            Kind::HardHour => Preset::HardHour,
+            Kind::Quiet => Preset::Quiet,
+        };
+        let &Self { outputs, keys, accounts, epoch_blocks, load, .. } = self;
+        let scale = Scale { outputs: outputs as usize, keys: keys as usize, accounts, epoch_blocks, load };
+        let generated = generate(preset, scale, seed);
+        generated.scenario.validate().context("these settings make no scenario")?;
+        Ok(generated)
+    }
+}
+
+pub(crate) fn run(Args { recipe, seed, out }: Args) -> anyhow::Result<ExitCode> {
+    let scenario = recipe.generate(seed)?.scenario;
+    match out {
+        Some(path) => save(&scenario, &path)?,
+        None => scenario.write(BufWriter::new(std::io::stdout().lock()))?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+pub(super) fn save(scenario: &Scenario, path: &Path) -> anyhow::Result<()> {
+    let written = File::create(path).and_then(|file| scenario.write(BufWriter::new(file)));
+    written.with_context(|| format!("writing {}", path.display()))
+}
+
+fn load(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|load| (0.001..=1_000.0).contains(load))
+        .ok_or("expected a number from 0.001 to 1,000")
+}

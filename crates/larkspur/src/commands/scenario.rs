@@ -1,0 +1,139 @@
+//! `larkspur scenario`: plays a file on real processes. `docs/scenarios.md` is the contract.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use indicatif::{ProgressBar, ProgressStyle};
+use lab::Scenario;
+use lab::report::Report;
+use lab::run::{Options, Phase, Progress};
+use lab::scenario::{ChainTime, Parsed};
+use tokio::sync::watch;
+
+const BAD_INPUT: u8 = 2;
+/// Where there is no terminal for a bar, a line is printed this often.
+const LOG_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The scenario, in JSON (see docs/scenarios.md).
+    file: PathBuf,
+    /// Where to write the two chains, the history and the report.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+/// How to run any scenario.
+#[derive(clap::Args)]
+pub(super) struct Setup {
+    /// How many producer processes share the producer keys.
+    #[arg(long, value_name = "N", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=9_000))]
+    nodes: u16,
+    /// How many times faster than the wall clock chain time runs. It is rounded to a whole number.
+    #[arg(long, value_name = "X", default_value = "100", value_parser = speed)]
+    speed: u32,
+    /// Seeds the keys, the first committee, Basalt's miner and the clients.
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    pub(super) seed: u64,
+}
+
+pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
+    let Parsed { scenario, ignored } = match Scenario::read(&file) {
+        Ok(parsed) => parsed,
+        Err(error) => return Ok(bad_input(&file, error)),
+    };
+    if let Err(error) = std::fs::create_dir_all(&out) {
+        return Ok(bad_input(&out, error));
+    }
+    for field in ignored {
+        eprintln!("warning: {}: {field} is not a field of a scenario, and is ignored", file.display());
+    }
+    Ok(exit_code(&play(scenario, &out, &setup, None)?))
+}
+
+/// Runs a scenario under a progress bar, and prints the verdicts.
+#[tokio::main]
+pub(super) async fn play(
+    scenario: Scenario,
+    out: &Path,
+    setup: &Setup,
+    measured: Option<Range<ChainTime>>,
+) -> anyhow::Result<Report> {
+    let binary = std::env::current_exe().context("finding this program")?;
+    let &Setup { nodes, speed, seed } = setup;
+    let options =
+        Options { binary, out: out.into(), nodes: nodes.into(), speed, seed, front_door: None, measured };
+    let (progress, watched) = watch::channel(Progress::default());
+    let bar = tokio::spawn(show_progress(watched, scenario.events.len()));
+    let report = lab::run::run(Arc::new(scenario), &options, progress, crate::interrupt::listen()?).await?;
+    bar.await??;
+
+    for promise in &report.promises {
+        println!("{:<10} {:<22} {}", promise.verdict.to_string(), promise.name, promise.evidence);
+        promise.breaches.iter().for_each(|breach| println!("{:<10} {breach}", ""));
+    }
+    for warning in report.warnings.iter().take(20) {
+        println!("{:<10} {warning}", "warning");
+    }
+    println!("{} See {}", report.headline(), out.join("report.html").display());
+    Ok(report)
+}
+
+pub(super) fn exit_code(report: &Report) -> ExitCode {
+    if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn bad_input(path: &Path, error: impl std::fmt::Display) -> ExitCode {
+    eprintln!("error: {}: {error}", path.display());
+    ExitCode::from(BAD_INPUT)
+}
+
+fn speed(text: &str) -> Result<u32, &'static str> {
+    let speed = text.parse::<f64>().ok().filter(|speed| (1.0..=10_000.0).contains(speed));
+    speed.map(|speed| speed.round() as u32).ok_or("expected a number from 1 to 10,000")
+}
+
+async fn show_progress(mut progress: watch::Receiver<Progress>, events: usize) -> anyhow::Result<()> {
+    let style =
+        ProgressStyle::with_template("{elapsed_precise} {bar:24.magenta} {pos}/{len} events  {wide_msg}")?;
+    let bar = ProgressBar::new(events as u64).with_style(style).with_message(describe(&Progress::default()));
+    bar.enable_steady_tick(Duration::from_millis(250));
+    let (began, mut logged) = (Instant::now(), Instant::now());
+    while progress.changed().await.is_ok() {
+        let now = progress.borrow_and_update().clone();
+        bar.set_position(now.events_fired as u64);
+        bar.set_message(describe(&now));
+        if bar.is_hidden() && logged.elapsed() >= LOG_EVERY {
+            logged = Instant::now();
+            eprintln!(
+                "{:>5} s  {}/{events} events  {}",
+                began.elapsed().as_secs(),
+                now.events_fired,
+                describe(&now)
+            );
+        }
+    }
+    bar.finish_and_clear();
+    Ok(())
+}
+
+fn describe(Progress { phase, status, .. }: &Progress) -> String {
+    let chains = status.as_ref().map_or(String::new(), |status| {
+        let (height, sealed, counts) = (status.tip.height.0, status.sealed.height.0, status.withdrawals);
+        let basalt = status.basalt_height.unwrap_or_default().0;
+        let queue = format!("{} saved, {} paid", counts.saved, counts.paid);
+        format!("height {height} ({sealed} sealed), Basalt {basalt}, {}, {queue}", status.office)
+    });
+    match phase {
+        Phase::Starting => "starting the processes".into(),
+        Phase::Playing => chains,
+        Phase::Draining(reason) => format!("{chains}; {reason}"),
+        Phase::Checking => "checking the promises".into(),
+    }
+}
