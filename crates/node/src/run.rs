@@ -60,7 +60,7 @@ pub enum Error {
     #[error(transparent)]
     Replica(OpenError),
     /// The store failed. Nothing that depended on the failed write has left the node.
-    #[error("{0}; nothing was lost, so mend the disk and start the node again")]
+    #[error("{0}; mend the disk and start the node again")]
     Store(#[from] StoreError),
     /// The operating system refused a thread or a socket.
     #[error(transparent)]

@@ -1,10 +1,11 @@
 //! The store on a real disk: redb, under the writes that it has not yet been given.
 
 mod directory;
+mod pages;
 mod tree;
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::Bound::{Excluded, Included};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -63,22 +64,18 @@ impl Contents {
     }
 
     /// Up to `limit` entries in `from..end`.
-    fn scan(&self, mut from: Vec<u8>, end: &[u8], limit: usize) -> Result<Vec<Entry>, StoreError> {
-        // Small pages at first, because what lies past the table's end is read for nothing.
-        let (mut entries, mut page_size) = (Vec::new(), 4);
-        while entries.len() < limit && *from < *end {
-            let page = self.tree.at_or_after(&from, page_size.min(limit - entries.len()))?;
-            let next =
-                page.last().map_or(end.to_vec(), |(last, _)| [last, &[0][..]].concat().min(end.to_vec()));
-            let stored = page.into_iter().filter(|(at, _)| *at < next && !self.overlay.contains_key(at));
-            let written = self.overlay.range::<[u8], _>((Bound::Included(&*from), Bound::Excluded(&*next)));
-            let written = written.filter_map(|(at, value)| Some((at.clone(), value.clone()?))).take(limit);
-            entries.extend(stored.chain(written));
-            (from, page_size) = (next, (page_size * 2).min(256));
+    fn scan(&self, from: &[u8], end: &[u8], limit: usize) -> Result<Vec<Entry>, StoreError> {
+        let written = self.overlay.range::<[u8], _>((Included(from), Excluded(end)));
+        // Each removal may hide one stored entry, so that many more are read.
+        let removals = written.clone().filter(|(_, value)| value.is_none()).count();
+        let mut entries = BTreeMap::from_iter(self.tree.scan(from, end, limit.saturating_add(removals))?);
+        for (place, value) in written.take(limit.saturating_add(removals)) {
+            match value {
+                Some(value) => entries.insert(place.clone(), value.clone()),
+                None => entries.remove(place),
+            };
         }
-        entries.sort_by(|(a, _), (b, _)| a.cmp(b));
-        entries.truncate(limit);
-        Ok(entries)
+        Ok(entries.into_iter().take(limit).collect())
     }
 
     /// The last entry at or below `place`.
@@ -113,7 +110,7 @@ impl Store for DiskStore {
 
     fn scan(&self, table: &'static str, from: &[u8], limit: usize) -> Vec<Entry> {
         let end = [table.as_bytes(), &[1]].concat();
-        let entries = self.attempt(|contents| contents.scan(place(table, from), &end, limit));
+        let entries = self.attempt(|contents| contents.scan(&place(table, from), &end, limit));
         entries.into_iter().flatten().filter_map(|entry| within(table, entry)).collect()
     }
 

@@ -79,6 +79,7 @@ proptest! {
 }
 
 const ENTRIES: u32 = 3000;
+const FLIPS: u32 = 100;
 
 fn entry(number: u32) -> Entry {
     (number.to_be_bytes().to_vec(), number.to_le_bytes().repeat(4))
@@ -120,7 +121,47 @@ fn a_flipped_bit_is_refused_or_harmless_but_never_a_wrong_answer() {
     assert!(refused > FLIPS / 2, "only {refused} flips hit anything");
 }
 
-const FLIPS: u32 = 100;
+#[test]
+fn a_sound_page_in_the_wrong_place_is_refused() {
+    let directory = filled();
+    let tree = directory.path().join("tree.redb");
+    let mut bytes = fs::read(&tree).unwrap();
+    let page_of =
+        |number| bytes.windows(16).position(|bytes| bytes == entry(number).1).unwrap() / 4096 * 4096;
+    let (here, elsewhere) = (page_of(2000), page_of(1000));
+    bytes.copy_within(elsewhere..elsewhere + 4096, here);
+    fs::write(&tree, bytes).unwrap();
+
+    let outcome = DiskStore::open(directory.path()).and_then(|store| {
+        store.get("a", &entry(2000).0);
+        store.health()
+    });
+    assert!(matches!(outcome, Err(StoreError::Corrupt(_))));
+}
+
+#[test]
+fn a_power_cut_in_the_middle_of_a_sync_leaves_the_one_before() {
+    let directory = filled();
+    let tree = directory.path().join("tree.redb");
+    let (store, mut rng) = (DiskStore::open(directory.path()).unwrap(), StdRng::seed_from_u64(1));
+    for round in 0..20 {
+        let (before, expected) = (fs::read(&tree).unwrap(), store.scan("a", &[], usize::MAX));
+        (0..50).for_each(|_| store.put("a", entry(rng.random_range(0..ENTRIES)).0, Some(vec![round])));
+        store.sync().unwrap();
+
+        // Any of the new pages and checksums may have reached the disk, but not the header that commits them.
+        let (mut torn, after) = (before.clone(), fs::read(&tree).unwrap());
+        torn.resize(after.len().max(before.len()), 0);
+        for (page, (old, new)) in torn.chunks_mut(4096).zip(after.chunks(4096)).enumerate() {
+            if page != 1 && rng.random() {
+                old.copy_from_slice(new);
+            }
+        }
+        let crashed = TempDir::new().unwrap();
+        fs::write(crashed.path().join("tree.redb"), torn).unwrap();
+        assert!(DiskStore::open(crashed.path()).unwrap().scan("a", &[], usize::MAX) == expected);
+    }
+}
 
 #[test]
 fn garbage_and_a_file_cut_short_are_corrupt() {
@@ -143,4 +184,16 @@ fn a_directory_serves_one_node_of_one_network() {
     assert!(matches!(DataDir::lock(path.path()), Err(DataDirError::InUse)));
     assert!(matches!(directory.open(theirs), Err(DataDirError::OtherGenesis(found)) if found == ours));
     assert!(directory.open(ours).is_ok());
+}
+
+#[test]
+fn a_value_larger_than_a_group_of_pages_survives_a_crash() {
+    let directory = TempDir::new().unwrap();
+    let store = DiskStore::open(directory.path()).unwrap();
+    let large: Vec<u8> = (0..3_000_000_u32).flat_map(u32::to_le_bytes).collect();
+    store.put("a", vec![1], Some(large.clone()));
+    store.sync().unwrap();
+
+    let directory = after_kill(&directory);
+    assert!(DiskStore::open(directory.path()).unwrap().get("a", &[1]) == Some(large));
 }

@@ -1,0 +1,131 @@
+//! The file under redb, with a checksum on every page.
+//!
+//! redb checks its own checksums only in a repair, which reads the whole file. On an ordinary read it believes
+//! whatever is there, so one flipped bit in a pointer can make a saved entry look absent.
+//!
+//! The file is a row of groups, each a page of checksums followed by the pages that they cover. A crash can part a
+//! page from its checksum, but only for a commit that did not finish, and redb never reads those pages.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+const PAGE: usize = 4096;
+const SUM: usize = 4;
+const GROUP_PAGES: u64 = (PAGE / SUM) as u64;
+
+/// redb overwrites its header in place, so that has its checksum in the same sector, which a disk writes whole.
+const SECTOR: usize = 512;
+const HEADER: usize = SECTOR - SUM;
+
+#[derive(Debug)]
+pub(super) struct CheckedFile(File);
+
+/// Consecutive pages of one group.
+struct Run {
+    /// Their place in the caller's buffer.
+    bytes: Range<usize>,
+    first_page: u64,
+    pages_at: u64,
+    sums_at: u64,
+}
+
+impl CheckedFile {
+    pub(super) fn open(path: &Path) -> io::Result<Self> {
+        File::options().read(true).write(true).create(true).truncate(false).open(path).map(Self)
+    }
+
+    /// The header's sector, which is all zeros until it is first written.
+    fn header(&self) -> io::Result<[u8; SECTOR]> {
+        let mut sector = [0; SECTOR];
+        self.0.read_exact_at(&mut sector, PAGE as u64)?;
+        let (header, sum) = sector.split_at(HEADER);
+        if sector == [0; SECTOR] || sum == checksum(0, header) { Ok(sector) } else { Err(damaged(0)) }
+    }
+}
+
+impl redb::StorageBackend for CheckedFile {
+    fn len(&self) -> io::Result<u64> {
+        let pages = self.0.metadata()?.len().div_ceil(PAGE as u64);
+        // The stump of a file must not pass for a new one.
+        if pages == 1 { Err(damaged(0)) } else { Ok((pages - pages.div_ceil(GROUP_PAGES + 1)) * PAGE as u64) }
+    }
+
+    fn set_len(&self, length: u64) -> io::Result<()> {
+        let pages = length.div_ceil(PAGE as u64);
+        self.0.set_len((pages + pages.div_ceil(GROUP_PAGES)) * PAGE as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        if offset == 0 && out.len() <= HEADER {
+            out.copy_from_slice(&self.header()?[..out.len()]);
+            return Ok(());
+        }
+        for run in runs(offset, out.len())? {
+            let pages = &mut out[run.bytes];
+            let mut stored = vec![0; pages.len() / PAGE * SUM];
+            self.0.read_exact_at(pages, run.pages_at)?;
+            self.0.read_exact_at(&mut stored, run.sums_at)?;
+            if stored != checksums(run.first_page, pages) {
+                return Err(damaged(run.first_page));
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        if offset == 0 && data.len() <= HEADER {
+            let mut sector = [0; SECTOR];
+            let (header, sum) = sector.split_at_mut(HEADER);
+            header[..data.len()].copy_from_slice(data);
+            sum.copy_from_slice(&checksum(0, header));
+            return self.0.write_all_at(&sector, PAGE as u64);
+        }
+        for run in runs(offset, data.len())? {
+            let pages = &data[run.bytes];
+            self.0.write_all_at(pages, run.pages_at)?;
+            self.0.write_all_at(&checksums(run.first_page, pages), run.sums_at)?;
+        }
+        Ok(())
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+/// Splits whole pages of redb's into runs that each lie together in the file.
+fn runs(offset: u64, length: usize) -> io::Result<Vec<Run>> {
+    if !offset.is_multiple_of(PAGE as u64) || !length.is_multiple_of(PAGE) {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    let (mut runs, mut done) = (Vec::new(), 0);
+    while done < length {
+        let first_page = (offset + done as u64) / PAGE as u64;
+        let (group, place) = (first_page / GROUP_PAGES, first_page % GROUP_PAGES);
+        let group_at = group * (GROUP_PAGES + 1) * PAGE as u64;
+        let end = length.min(done + (GROUP_PAGES - place) as usize * PAGE);
+        let (pages_at, sums_at) = (group_at + (place + 1) * PAGE as u64, group_at + place * SUM as u64);
+        runs.push(Run { bytes: done..end, first_page, pages_at, sums_at });
+        done = end;
+    }
+    Ok(runs)
+}
+
+fn checksums(first_page: u64, pages: &[u8]) -> Vec<u8> {
+    (first_page..).zip(pages.chunks(PAGE)).flat_map(|(number, page)| checksum(number, page)).collect()
+}
+
+/// It covers the page's number, so a sound page in the wrong place fails too.
+fn checksum(number: u64, page: &[u8]) -> [u8; SUM] {
+    let mut crc = crc32fast::Hasher::new();
+    crc.update(&number.to_le_bytes());
+    crc.update(page);
+    crc.finalize().to_le_bytes()
+}
+
+fn damaged(page: u64) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("a checksum fails at page {page}"))
+}
