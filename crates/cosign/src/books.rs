@@ -254,15 +254,16 @@ impl Clerk<'_> {
     }
 
     /// Claims follow their coins into the one output, but never for more than arrives there. Otherwise a Basalt
-    /// miner could be credited for a deposit that came back to it as the fee.
+    /// miner could be credited for a deposit that came back to it as the fee. All claims shrink alike, so that
+    /// the smallest deposit does not pay for the whole sweep.
     fn enter_sweep(&mut self, tx: &BasaltTx, spent: &[Coin]) {
         let Some((outpoint, output)) = outputs_of(tx).next() else { return };
         let Some(address) = Address::of(&output.script_pubkey) else { return };
         let amount = Sats::from(output.value);
-        let mut unclaimed = amount;
+        let claimed: Sats = spent.iter().flat_map(|coin| &coin.claims).map(|claim| claim.amount).sum();
         let claims = spent.iter().flat_map(|coin| &coin.claims).filter_map(|&claim| {
-            let amount = claim.amount.min(unclaimed);
-            unclaimed = unclaimed.saturating_sub(amount);
+            let share = (u128::from(claim.amount.0) * u128::from(amount.0)).checked_div(claimed.0.into())?;
+            let amount = claim.amount.min(Sats(u64::try_from(share).ok()?));
             (amount > Sats::ZERO).then_some(Claim { amount, ..claim })
         });
         self.make(Coin { outpoint, address, amount, claims: claims.collect() });

@@ -36,6 +36,7 @@ pub(crate) struct Withdrawal {
 
 /// Each is for an account of its own.
 pub(crate) struct Deposit {
+    pub(crate) coin: OutPoint,
     pub(crate) account: Key,
     pub(crate) amount: Sats,
 }
@@ -80,8 +81,8 @@ impl Users {
             TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(account) },
         ];
         let payment = self.faucet.pay(cluster.ledger(), &outputs, None).ok();
-        if payment.is_some_and(|tx| cluster.broadcast(tx).is_ok()) {
-            self.deposits.push(Deposit { account, amount });
+        if let Some(txid) = payment.and_then(|tx| cluster.broadcast(tx).ok()) {
+            self.deposits.push(Deposit { coin: OutPoint::new(txid, 0), account, amount });
         }
     }
 
@@ -110,15 +111,9 @@ impl Users {
         child.is_some_and(|child| cluster.broadcast(child).is_ok())
     }
 
-    /// What each account must hold once every request and deposit is recorded.
-    pub(crate) fn balances(&self, deposit_fee: Sats) -> impl Iterator<Item = (Key, Sats)> {
-        let opening =
-            self.accounts.iter().enumerate().map(|(index, &(_, balance))| (account(index).key(), balance));
-        opening.chain(
-            self.deposits
-                .iter()
-                .map(move |deposit| (deposit.account, deposit.amount.saturating_sub(deposit_fee))),
-        )
+    /// What each opening account must hold once every request is recorded.
+    pub(crate) fn balances(&self) -> impl Iterator<Item = (Key, Sats)> {
+        self.accounts.iter().enumerate().map(|(index, &(_, balance))| (account(index).key(), balance))
     }
 }
 

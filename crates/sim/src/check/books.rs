@@ -6,6 +6,7 @@ use bitcoin::OutPoint;
 use vault::{Epoch, Sats};
 
 use super::{Checker, Violation, mined};
+use crate::users::Deposit;
 use crate::{Cluster, Users};
 
 impl Checker {
@@ -16,7 +17,10 @@ impl Checker {
     }
 
     pub(super) fn check_books(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
-        let balances: Vec<_> = users.balances(cluster.genesis().params.deposit_fee).collect();
+        let mut balances: Vec<_> = users.balances().collect();
+        for deposit in &users.deposits {
+            balances.push((deposit.account, self.check_credit(cluster, deposit)?));
+        }
         let owed: Sats = balances.iter().map(|(_, balance)| balance).sum();
         let held: Sats = self.vault_coins(cluster).map(|(_, amount)| amount).sum();
         if held < owed {
@@ -37,6 +41,26 @@ impl Checker {
             }
         }
         Ok(())
+    }
+
+    /// A deposit is credited once, less the deposit fee. A late one may also lose its share of its sweeps' fees.
+    fn check_credit(&self, cluster: &Cluster, deposit: &Deposit) -> Result<Sats, Violation> {
+        let credits = self.blocks.iter().flat_map(|block| &block.body.credits);
+        let credits: Vec<_> = credits.filter(|credit| credit.account == deposit.account).collect();
+        let [credit] = credits[..] else { return Err(Violation::WrongCredit(deposit.coin)) };
+        let most = deposit.amount.saturating_sub(cluster.genesis().params.deposit_fee);
+        let (mut coin, mut least) = (deposit.coin, u128::from(most.0));
+        for (_, tx) in mined(cluster).take_while(|&(height, _)| height <= credit.basalt_height.0) {
+            if let ([output], true) =
+                (&tx.output[..], tx.input.iter().any(|input| input.previous_output == coin))
+            {
+                let spent: u128 = tx.input.iter().map(|input| value_of(cluster, input.previous_output)).sum();
+                least = least * u128::from(output.value.to_sat()) / spent;
+                coin = OutPoint::new(tx.compute_txid(), 0);
+            }
+        }
+        let is_fair = (least..=most.0.into()).contains(&credit.amount.0.into());
+        is_fair.then_some(credit.amount).ok_or(Violation::WrongCredit(deposit.coin))
     }
 
     pub(super) fn check_late_deposits(&self, cluster: &Cluster) -> Result<(), Violation> {
@@ -67,4 +91,9 @@ impl Checker {
         }
         Ok(())
     }
+}
+
+fn value_of(cluster: &Cluster, coin: OutPoint) -> u128 {
+    let output = cluster.ledger().transaction(&coin.txid).and_then(|tx| tx.output.get(coin.vout as usize));
+    output.map_or(0, |output| output.value.to_sat().into())
 }

@@ -36,6 +36,8 @@ pub enum Violation {
     OutOfOrder(Txid),
     #[error("deposit {0} was credited while its coin was at a retired address")]
     CreditedTooSoon(OutPoint),
+    #[error("deposit {0} was not credited once, or not in full")]
+    WrongCredit(OutPoint),
     #[error("account {account} holds {found}, and should hold {due}")]
     WrongBalance { account: Key, found: Sats, due: Sats },
     #[error("the vault holds {held}, and Larkspur owes {owed}")]
