@@ -11,3 +11,6 @@ deposits, the claims were filled in input order, which is largest first, so the 
 run, and a small enough deposit would have lost everything. Found by the simulation's balance check, in 35 of the first 1,000 seeds.
 All claims in a sweep now shrink in proportion. The check had demanded the full amount, which the rule never promised; it now allows
 a late deposit its proportional share of the fee and no more.
+**A node that had lost Basalt went on showing its books.** A replica stays ready through an outage of Basalt, so that Larkspur
+keeps recording, and the API took that readiness for its own: it would have handed out a deposit address that the baton had
+since left. Found by reading the replica while writing the runbook. What depends on Basalt now answers 503 until it is back.

@@ -48,9 +48,9 @@ pub struct Status {
 pub enum Standing {
     /// It is up to date with both chains.
     Ready,
-    /// It is behind its peers or Basalt.
+    /// It is behind its peers or Basalt, or cannot reach Basalt.
     CatchingUp,
-    /// It cannot reach its peers or Basalt.
+    /// It hears too few peers to tell.
     CutOff,
     /// It saw something that must never happen, and waits for its operator.
     Halted,

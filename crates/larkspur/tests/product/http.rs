@@ -76,6 +76,20 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
 }
 
 #[tokio::test]
+async fn a_node_that_loses_basalt_still_records_requests_but_shows_no_books_and_no_deposit_address() {
+    let mut network = Network::running().await;
+    let (node, request) = (network.client("device-1"), signer(&network).await(0, recipient(), 1_000));
+    network.kill("basalt");
+    let names_basalt = |status: &api::Status| status.reason.as_ref().is_some_and(|it| it.contains("Basalt"));
+    network.until("device-1", "that it has lost Basalt", names_basalt).await;
+
+    assert_eq!(node.vault().await.unwrap_err().code(), Some(ErrorCode::NotReady));
+    assert_eq!(node.deposit_address(request.account).await.unwrap_err().code(), Some(ErrorCode::NotReady));
+    answer(async || node.submit(&request).await).await.unwrap();
+    network.until("producer-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+}
+
+#[tokio::test]
 async fn every_mistake_is_answered_in_the_one_format_and_a_real_node_has_no_fault_controls() {
     let network = lone_node().await;
     let too_many = serde_json::json!({"ids": vec!["00".repeat(32); 1001]}).to_string();

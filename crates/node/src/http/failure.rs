@@ -7,6 +7,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use chain::Refusal;
 
+use super::view::Unready;
 use crate::Stopped;
 
 /// The router's own complaints can quote what the client sent.
@@ -32,6 +33,12 @@ impl From<Error> for Failure {
 impl From<Stopped> for Failure {
     fn from(stopped: Stopped) -> Self {
         Self::new(ErrorCode::NotReady, stopped)
+    }
+}
+
+impl From<Unready> for Failure {
+    fn from(unready: Unready) -> Self {
+        Self::new(ErrorCode::NotReady, unready.reason)
     }
 }
 

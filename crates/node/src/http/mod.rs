@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::{ErrorCode, Standing, Status};
+use api::Status;
 use axum::extract::{ConnectInfo, DefaultBodyLimit};
 use axum::{Extension, Router, middleware};
 use hyper::server::conn::http1;
@@ -86,19 +86,27 @@ impl App {
         Ok(self.node.call(|replica, now| read(&View::new(replica, now))).await?)
     }
 
-    /// Reads the replica, unless that would be answering from the past.
+    /// Reads the replica, unless that would be answering from the past. The standing is judged in the same step,
+    /// so a node that was just paused cannot slip through.
     async fn read<T: Send + 'static>(&self, read: impl FnOnce(&View) -> T + Send + 'static) -> Result<T> {
+        self.peek(|view| view.unready().map_or_else(|| Ok(read(view)), Err)).await?.map_err(Into::into)
+    }
+
+    /// The same for what does not depend on Basalt's newest block, and so outlasts an outage of Basalt.
+    async fn read_larkspur<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&View) -> T + Send + 'static,
+    ) -> Result<T> {
         self.act(|replica, now| read(&View::new(replica, now))).await
     }
 
-    /// The standing is judged in the same step as `act` runs, so a node that was just paused cannot slip through.
+    /// Changes the replica, unless it is behind on Larkspur: it could refuse for a reason that no longer holds.
     async fn act<T: Send + 'static>(
         &self,
         act: impl FnOnce(&mut Replica, chain::Now) -> T + Send + 'static,
     ) -> Result<T> {
-        let guarded = |replica: &mut Replica, now| match View::new(replica, now).standing() {
-            (Standing::Ready, _) => Ok(act(replica, now)),
-            (_, reason) => Err(api::Error::new(ErrorCode::NotReady, reason.unwrap_or_default())),
+        let guarded = |replica: &mut Replica, now| {
+            View::new(replica, now).unready_on_larkspur().map_or_else(|| Ok(act(replica, now)), Err)
         };
         Ok(self.node.call(guarded).await??)
     }

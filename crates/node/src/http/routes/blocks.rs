@@ -18,7 +18,7 @@ pub(super) async fn blocks(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<BlockSummary>>> {
     allowance.spend_on(page.length())?;
-    let (blocks, sealed) = app.read(move |view| (view.blocks(page), view.sealed())).await?;
+    let (blocks, sealed) = app.read_larkspur(move |view| (view.blocks(page), view.sealed())).await?;
     Ok(Json(blocks.map(|block| summarize(&block, app.node.genesis(), sealed))))
 }
 
@@ -30,7 +30,7 @@ pub(super) async fn raw_blocks(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Encoded>>> {
     allowance.spend_on(page.length())?;
-    Ok(Json(app.read(move |view| view.blocks(page)).await?.map(|block| Encoded::of(&block))))
+    Ok(Json(app.read_larkspur(move |view| view.blocks(page)).await?.map(|block| Encoded::of(&block))))
 }
 
 /// The seals that changed the office, then the newest.
@@ -41,7 +41,7 @@ pub(super) async fn raw_seals(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Encoded>>> {
     allowance.spend_on(page.length())?;
-    Ok(Json(app.read(move |view| view.seals(page)).await?.map(|seal| Encoded::of(&seal))))
+    Ok(Json(app.read_larkspur(move |view| view.seals(page)).await?.map(|seal| Encoded::of(&seal))))
 }
 
 /// Hand the node a block, as a peer would.

@@ -22,11 +22,11 @@ pub(super) async fn committees(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Committee>>> {
     allowance.spend_on(page.length())?;
-    app.read(move |view| view.committees(page)).await.map(Json)
+    app.read_larkspur(move |view| view.committees(page)).await.map(Json)
 }
 
 /// The running tally of the election under way. It is not final.
 #[utoipa::path(get, path = "/election", tag = "signers", responses((status = OK, body = Election)))]
 pub(super) async fn election(State(app): State<App>) -> Result<Json<Election>> {
-    app.read(|view| view.election()).await.map(Json)
+    app.read_larkspur(|view| view.election()).await.map(Json)
 }

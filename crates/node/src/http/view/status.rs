@@ -12,25 +12,42 @@ const GRACE: Millis = Millis(3_000);
 /// A payout that arrives just before a Basalt block can miss it. Missing this many needs a reason.
 const BLOCKS_OF_GRACE: u32 = 2;
 
+/// Why a node may not answer.
+pub(in crate::http) struct Unready {
+    standing: Standing,
+    pub(in crate::http) reason: String,
+}
+
 impl View<'_> {
-    /// With the reason, unless it is ready.
-    pub(in crate::http) fn standing(&self) -> (Standing, Option<String>) {
-        let (standing, reason) = match self.replica.standing(self.now) {
-            replica::Standing::Ready => return (Standing::Ready, None),
-            replica::Standing::Halted(why) => (Standing::Halted, format!("this node has halted: {why}")),
-            replica::Standing::CutOff => (Standing::CutOff, "this node hears too few of its peers".into()),
-            replica::Standing::CatchingUp if !self.custody.follows_basalt(self.now) => {
-                (Standing::CatchingUp, "this node is behind Basalt, or cannot reach it".into())
-            }
-            replica::Standing::CatchingUp => {
-                (Standing::CatchingUp, "this node is catching up with its peers".into())
-            }
-        };
-        (standing, Some(reason))
+    /// A replica that loses Basalt stays ready, so that Larkspur goes on. Its books are then a thing of the past.
+    pub(in crate::http) fn unready(&self) -> Option<Unready> {
+        self.unready_on_larkspur().or_else(|| self.behind_basalt())
+    }
+
+    pub(in crate::http) fn unready_on_larkspur(&self) -> Option<Unready> {
+        let unready =
+            |standing, reason: &str| Some(Unready { standing, reason: format!("this node {reason}") });
+        match self.replica.standing(self.now) {
+            replica::Standing::Ready => None,
+            replica::Standing::Halted(why) => unready(Standing::Halted, &format!("has halted: {why}")),
+            replica::Standing::CutOff => unready(Standing::CutOff, "hears too few of its peers"),
+            replica::Standing::CatchingUp => self
+                .behind_basalt()
+                .or_else(|| unready(Standing::CatchingUp, "is catching up with its peers")),
+        }
+    }
+
+    fn behind_basalt(&self) -> Option<Unready> {
+        (!self.custody.follows_basalt(self.now)).then(|| Unready {
+            standing: Standing::CatchingUp,
+            reason: "this node is behind Basalt, or cannot reach it".into(),
+        })
     }
 
     pub(in crate::http) fn status(&self, node: Identity) -> Status {
-        let ((standing, reason), withdrawals) = (self.standing(), self.counts());
+        let (standing, reason) =
+            self.unready().map_or((Standing::Ready, None), |it| (it.standing, Some(it.reason)));
+        let withdrawals = self.counts();
         let delay = (standing == Standing::Ready).then(|| self.delay(withdrawals)).flatten();
         Status {
             network: self.genesis.name.clone(),
@@ -114,7 +131,7 @@ impl View<'_> {
             DelayCause::FeesTooHigh => Some(alarm("fees_too_high", delay.message.clone(), false)),
             _ => None,
         });
-        let emergency = (self.is_emergency() && self.standing().0 == Standing::Ready).then(|| {
+        let emergency = (self.is_emergency() && self.unready().is_none()).then(|| {
             let epoch = self.chain.office().epoch();
             alarm(
                 "emergency",
