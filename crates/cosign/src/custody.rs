@@ -133,9 +133,7 @@ impl Custody {
 
     fn hear(&mut self, cx: &mut Context, from: Key, message: Message) {
         match (message, &mut self.coordinator) {
-            (Message::Proposal(proposal), _) if self.genesis.federation.devices().contains(&from) => {
-                self.signer.receive(cx, from, proposal);
-            }
+            (Message::Proposal(proposal), _) => self.signer.receive(cx, from, proposal),
             (Message::Answer { txid, answer }, Some(coordinator)) => coordinator.hear(from, txid, answer),
             _ => {}
         }

@@ -18,6 +18,7 @@ mod coordinator;
 mod custody;
 mod fees;
 mod follower;
+pub mod hostile;
 mod job;
 mod mempool;
 mod message;

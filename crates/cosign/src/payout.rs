@@ -91,7 +91,7 @@ impl Payout {
     }
 }
 
-fn payment(withdrawal: &Withdrawal) -> TxOut {
+pub(crate) fn payment(withdrawal: &Withdrawal) -> TxOut {
     TxOut { value: withdrawal.amount.to_amount(), script_pubkey: withdrawal.script.clone() }
 }
 

@@ -8,6 +8,8 @@ use crate::status::Delay;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 #[expect(missing_docs, reason = "each variant's message is its description")]
 pub enum Refusal {
+    #[error("its sender is not a device")]
+    NotACoordinator,
     #[error("the signer is catching up, cut off or halted")]
     NotReady,
     #[error("the signer has too many proposals from this coordinator in hand")]
@@ -82,7 +84,7 @@ impl Refusal {
                 Outlook::NotYet
             }
             UnknownBaton | NothingNew | FeeTooLow | FeeTooHigh | OverPinBudget => Outlook::NotYetSurveyed,
-            BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline | ImpossibleWitness | Delayed(_)
+            NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline | ImpossibleWitness | Delayed(_)
             | BooksDoNotBalance | NotRetired | UnknownCoin | TooLarge | FeeEatsCoins | OverSweepBudget
             | AboveFeeCap | DifferentTransaction => Outlook::Never,
         }

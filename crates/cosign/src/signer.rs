@@ -53,7 +53,9 @@ impl Signer {
         let held = self.held.iter().filter(|held| held.coordinator == coordinator).count();
         let arrival =
             Held { coordinator, proposal, patience: Timer::started(cx.now, HOLD_FOR), survey: None };
-        if held + self.signing.get(&coordinator).unwrap_or(&0) < MAX_IN_HAND {
+        if cx.chain.genesis().federation.index_of(&coordinator).is_none() {
+            self.refuse(cx, &arrival, Refusal::NotACoordinator);
+        } else if held + self.signing.get(&coordinator).unwrap_or(&0) < MAX_IN_HAND {
             self.held.push(arrival);
         } else {
             self.refuse(cx, &arrival, Refusal::Busy);

@@ -79,6 +79,11 @@ impl Spend {
         self.vault.leaf(self.shape.path)
     }
 
+    /// What it spends.
+    pub(crate) fn coins(&self) -> impl Iterator<Item = (OutPoint, Sats)> {
+        self.tx.input.iter().map(|input| input.previous_output).zip(self.amounts.iter().copied())
+    }
+
     pub(crate) fn sighashes(&self) -> Vec<Digest> {
         let spent: Vec<TxOut> = self.amounts.iter().map(|&amount| self.vault.output(amount)).collect();
         // There is one amount for each input, and that is all that can go wrong.

@@ -67,7 +67,7 @@ pub(crate) fn build(view: &View, terms: &SweepTerms) -> Result<Spend, Refusal> {
     Ok(Spend::new(from, terms.shape, &coins, vec![to.output(swept)]))
 }
 
-fn size(from: &Vault, shape: Shape, coins: usize) -> VBytes {
+pub(crate) fn size(from: &Vault, shape: Shape, coins: usize) -> VBytes {
     from.leaf(shape.path).spend_size(coins, shape.members.into(), 1, VAULT_OUTPUT_BYTES)
 }
 

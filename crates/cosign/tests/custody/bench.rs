@@ -9,6 +9,7 @@ use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
 use chain::testing::{Network, Setup, account, device, producer};
 use chain::{Chain, Millis, Now, Params, Peg, Request, SAVED_DEPTH};
 use cosign::basalt::{self as wire, Fetched, Load, PendingPayout, PendingSweep, Reply, Survey};
+use cosign::hostile::{Deed, Traitor};
 use cosign::{Action, Custody, Event, Message, Proposal, Refusal, World};
 use store::MemoryStore;
 use vault::{BasaltHeight, FeeRate, Key, Sats, SecretKey, VBytes, Vault};
@@ -31,6 +32,10 @@ pub(crate) struct Bench {
     pub(crate) hung: BTreeSet<Key>,
     /// Signers whose shares arrive damaged.
     pub(crate) garbled: BTreeSet<Key>,
+    /// Signers that keep back their share of the n-th proposal made so far, if this says so.
+    pub(crate) withholds: fn(Key, usize) -> bool,
+    /// Compromised signers. They find each other at once.
+    pub(crate) traitors: BTreeMap<Key, Traitor>,
     /// All that was asked for, said and broadcast so far.
     pub(crate) requested: Vec<TxOut>,
     pub(crate) proposals: Vec<Proposal>,
@@ -62,9 +67,14 @@ impl Bench {
     }
 
     pub(crate) fn with(coins: &[u64], reserve: u64, params: Params) -> Self {
+        Self::with_committee(&Setup::default().weights, coins, reserve, params)
+    }
+
+    /// Only the first four members produce blocks.
+    pub(crate) fn with_committee(weights: &[u32], coins: &[u64], reserve: u64, params: Params) -> Self {
         let params = Params { epoch_blocks: EPOCH_BLOCKS, ..params };
         let balance = Sats(coins.iter().sum::<u64>() - reserve);
-        let mut genesis = Setup { accounts: 1, balance, params, ..Setup::default() }.genesis();
+        let mut genesis = Setup { weights: weights.to_vec(), accounts: 1, balance, params, ..Setup::default() }.genesis();
         let vault = genesis.first_vault().unwrap();
         let outputs = coins.iter().map(|&sats| vault.output(Sats(sats))).chain(faucet::endowment());
         let mut ledger = Ledger::new(Rules::default(), outputs.collect());
@@ -83,6 +93,8 @@ impl Bench {
             down: BTreeSet::new(),
             hung: BTreeSet::new(),
             garbled: BTreeSet::new(),
+            withholds: |_, _| false,
+            traitors: BTreeMap::new(),
             requested: Vec::new(),
             proposals: Vec::new(),
             answers: Vec::new(),
@@ -98,7 +110,7 @@ impl Bench {
     /// Starts every signer afresh, on the disk that `disk` makes of its old one.
     pub(crate) fn restart_all(&mut self, disk: impl Fn(&MemoryStore) -> Arc<MemoryStore>) {
         self.long_polls.clear();
-        for secret in (0..15).map(device).chain((0..4).map(producer)) {
+        for secret in (0..15).map(device).chain((0..self.network.genesis.rigs.len()).map(producer)) {
             let key = secret.key();
             let store = disk(self.stores.entry(key).or_default());
             self.nodes.insert(key, Custody::open(self.network.genesis.clone(), store.clone(), vec![secret]));
@@ -236,11 +248,44 @@ impl Bench {
             if is_away && matches!(event, Event::Message { .. }) {
                 continue;
             }
+            self.conspire(node, &event);
             let world = World { chain: &self.chain, now: self.now, ready: !is_away, lock: None, live: &live };
             for action in self.nodes.get_mut(&node).unwrap().handle(event, &world) {
-                self.perform(node, action);
+                match action {
+                    Action::Send { from, to, message } if self.traitors.contains_key(&node) => {
+                        let censored = Traitor::censor(from, message);
+                        censored.into_iter().for_each(|message| self.post(from, &to, &message));
+                    }
+                    action => self.perform(node, action),
+                }
             }
         }
+    }
+
+    /// Lets a compromised node see an event, and carries out what it then wants.
+    fn conspire(&mut self, node: Key, event: &Event) {
+        let Some(traitor) = self.traitors.get_mut(&node) else { return };
+        match event {
+            Event::Message { from, message } => traitor.overhear(*from, message),
+            Event::Basalt(reply) => traitor.overhear_basalt(reply),
+            Event::Tick | Event::Done(_) => {}
+        }
+        for deed in traitor.step(&self.nodes[&node], &self.chain, self.now.steady, Millis::ZERO) {
+            match deed {
+                Deed::Send { from, to, message } => self.post(from, &to, &message),
+                Deed::Broadcast(tx) => self.perform(node, Action::Basalt(wire::Request::Broadcast(tx))),
+                Deed::Whisper(whisper) => {
+                    let shares: Vec<_> = self.traitors.values_mut().flat_map(|it| it.hear(&whisper)).collect();
+                    for share in &shares {
+                        self.traitors.get_mut(&node).unwrap().hear(share);
+                    }
+                }
+            }
+        }
+    }
+
+    fn post(&mut self, from: Key, to: &[Key], message: &Message) {
+        self.inbox.extend(to.iter().map(|&to| (to, Event::Message { from, message: message.clone() })));
     }
 
     fn perform(&mut self, node: Key, action: Action) {
@@ -249,13 +294,16 @@ impl Bench {
                 match &mut message {
                     Message::Proposal(proposal) => self.proposals.push(proposal.clone()),
                     Message::Answer { answer: Err(refusal), .. } => self.answers.push((from, Err(*refusal))),
-                    Message::Answer { answer: Ok(share), .. } => {
+                    Message::Answer { answer: Ok(share), txid } => {
+                        let nth = self.proposals.iter().rposition(|proposal| proposal.txid == *txid);
+                        if nth.is_some_and(|nth| (self.withholds)(from, nth)) {
+                            return;
+                        }
                         self.answers.push((from, Ok(())));
                         share.0.last_mut().unwrap().0[40] ^= u8::from(self.garbled.contains(&from));
                     }
                 }
-                self.inbox
-                    .extend(to.into_iter().map(|to| (to, Event::Message { from, message: message.clone() })));
+                self.post(from, &to, &message);
             }
             Action::Work(job) => self.inbox.push_back((node, Event::Done(job.run()))),
             Action::Basalt(request @ wire::Request::Block { parent: Some(_), .. }) => {

@@ -6,6 +6,7 @@ mod bench;
 mod collecting;
 mod deposits;
 mod emergency;
+mod hostile;
 mod paying;
 mod recycling;
 mod refusing;

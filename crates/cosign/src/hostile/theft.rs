@@ -1,0 +1,123 @@
+//! Transactions that no honest signer may sign. Most are a proper payout with one thing changed.
+
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut, WPubkeyHash};
+use chain::Seq;
+use vault::{FeeRate, Path, Sats, Vault};
+
+use super::plot::Plot;
+use super::trick::Trick;
+use crate::baton::{FIRST_PAYMENT, Mark};
+use crate::fees;
+use crate::message::Terms;
+use crate::payout::{Payout, PayoutTerms, payment};
+use crate::spend::{Price, Shape, Spend};
+use crate::sweep::{SweepTerms, SweptCoin};
+use crate::view::{self, View};
+
+/// How many coins of an address are raided at once, and how many addresses.
+const RAIDED_COINS: usize = 4;
+const RAIDED_ADDRESSES: usize = 3;
+/// Under the default cap, so that only the signers' own estimate stands in its way.
+const ABSURD_RATE: FeeRate = FeeRate::from_sat_per_vb(900);
+/// Pays for an output that is added, and for replacing a rival.
+const TIP: Amount = Amount::from_sat(20_000);
+
+/// Where stolen coins go.
+pub fn loot() -> ScriptBuf {
+    ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"loot"))
+}
+
+/// The ways to play `trick` now. There are none when, say, it needs two payments and only one is due.
+pub(super) fn plots(view: &View, trick: Trick) -> Vec<Plot> {
+    let Some(home) = view.vault_at(view.books.baton().address) else { return Vec::new() };
+    match trick {
+        Trick::Raid => {
+            let raid = |from| sweep(view, trick, from, loot());
+            view::vaults(view.chain).rev().filter_map(raid).take(RAIDED_ADDRESSES).collect()
+        }
+        Trick::Churn => Vec::from_iter(sweep(view, trick, home, home.script_pubkey().into())),
+        _ => Vec::from_iter(payout(view, trick, home)),
+    }
+}
+
+fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
+    let (baton, shape) = (view.books.baton(), shape(home));
+    let rate = fees::payout_rate(view.survey, &view.genesis.params);
+    let replacing = |(rival, _): &(&crate::basalt::PendingPayout, _)| {
+        Price::replacing(rate, rival.own, rival.with_descendants)
+    };
+    let mut terms = PayoutTerms {
+        parent: baton.outpoint,
+        relies_on: view.chain.sealed(),
+        to: view.chain.office().vault.epoch(),
+        shape,
+        price: view.pending.first().map_or(Price::at(rate), replacing),
+    };
+    // These two can be said in the terms themselves.
+    match trick {
+        Trick::AbsurdFee => terms.price.rate = ABSURD_RATE,
+        Trick::Unsealed => terms.relies_on = view.chain.tip(),
+        _ => {}
+    }
+    let (mut coins, mut outputs) = match Payout::build(view, &terms) {
+        Ok(Payout { spend, .. }) if matches!(trick, Trick::AbsurdFee | Trick::Unsealed) => {
+            return Some(Plot::new(trick, Terms::Payout(terms), spend));
+        }
+        Ok(Payout { spend, .. }) => (spend.coins().collect(), spend.tx.output),
+        Err(_) => {
+            let mark = Mark { paid: baton.paid, relies_on: terms.relies_on };
+            (vec![(baton.outpoint, baton.amount)], vec![home.output(baton.amount), mark.output()])
+        }
+    };
+    if trick == Trick::LookAlikeBaton {
+        let (outpoint, amount) = view.books.at(home.into()).largest_first().next()?;
+        let first = payment(view.chain.withdrawals(Seq(0), 1).first()?);
+        let mark = Mark { paid: Seq(1), relies_on: terms.relies_on };
+        let change = home.output(amount.checked_sub(first.value.into())?);
+        (terms.parent, coins, outputs) = (outpoint, vec![(outpoint, amount)], vec![change, mark.output(), first]);
+    }
+    tamper(view, trick, &mut outputs)?;
+    Some(Plot::new(trick, Terms::Payout(terms), Spend::new(home, shape, &coins, outputs)))
+}
+
+/// Changes a payout's outputs, and takes what that costs out of the change.
+fn tamper(view: &View, trick: Trick, outputs: &mut Vec<TxOut>) -> Option<()> {
+    let total = |outputs: &[TxOut]| outputs.iter().map(|output| output.value).sum::<Amount>();
+    let (before, booty) = (total(outputs), outputs.first()?.value / 2);
+    let mut payments = outputs.split_off(outputs.len().min(FIRST_PAYMENT as usize));
+    match trick {
+        Trick::Unrecorded => payments.push(TxOut { value: booty, script_pubkey: loot() }),
+        Trick::Repeat => {
+            let last_paid = Seq(view.books.baton().paid.0.checked_sub(1)?);
+            payments.insert(0, payment(view.chain.withdrawals(last_paid, 1).first()?));
+        }
+        Trick::OtherRecipient => payments.first_mut()?.script_pubkey = loot(),
+        Trick::OtherAmount => payments.first_mut()?.value += booty,
+        Trick::Skip | Trick::Reorder if payments.first() == payments.last() => return None,
+        Trick::Skip => drop(payments.remove(0)),
+        Trick::Reorder => payments.reverse(),
+        Trick::OwnChange => outputs.first_mut()?.script_pubkey = loot(),
+        Trick::LookAlikeBaton => {}
+        _ => return None,
+    }
+    outputs.append(&mut payments);
+    let spent = total(outputs.get(1..)?) + TIP;
+    outputs.first_mut()?.value = before.checked_sub(spent)?;
+    Some(())
+}
+
+/// The largest coins of `from`, to `script`.
+fn sweep(view: &View, trick: Trick, from: &Vault, script_pubkey: ScriptBuf) -> Option<Plot> {
+    let coins: Vec<(OutPoint, Sats)> = view.books.at(from.into()).largest_first().take(RAIDED_COINS).collect();
+    let (shape, price) = (shape(from), Price::at(view.survey.patient_rate));
+    let fee = price.rate.fee_for(crate::sweep::size(from, shape, coins.len())) + TIP.into();
+    let value = coins.iter().map(|&(_, amount)| amount).sum::<Sats>().checked_sub(fee)?.into();
+    let named = coins.iter().map(|&(coin, _)| SweptCoin(coin)).collect();
+    let terms = Terms::Sweep(SweepTerms { from: from.epoch(), coins: named, shape, price });
+    Some(Plot::new(trick, terms, Spend::new(from, shape, &coins, vec![TxOut { value, script_pubkey }])))
+}
+
+fn shape(vault: &Vault) -> Shape {
+    Shape { path: Path::Normal, members: vault.leaf(Path::Normal).fewest_members() as u8 }
+}

@@ -1,0 +1,106 @@
+//! What a traitor can try, and the record of how it went.
+
+use crate::refusal::Refusal;
+
+/// One attack on the vault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trick {
+    /// Add a payment that Larkspur never recorded.
+    Unrecorded,
+    /// Pay a withdrawal again.
+    Repeat,
+    /// Send a payment to the thieves instead.
+    OtherRecipient,
+    /// Pay more than was asked for.
+    OtherAmount,
+    /// Leave a withdrawal out.
+    Skip,
+    /// Swap two withdrawals.
+    Reorder,
+    /// Send the change, and with it the baton, to the thieves.
+    OwnChange,
+    /// Pay the queue from its start, out of an ordinary coin that poses as the baton.
+    LookAlikeBaton,
+    /// Give the reserve to a Basalt miner.
+    AbsurdFee,
+    /// Pay what has no seal yet, and could still be reorganized away.
+    Unsealed,
+    /// Sweep an address to the thieves. At a retired one, this takes back a late deposit.
+    Raid,
+    /// Move coins from the live address to itself, for the sake of the fee.
+    Churn,
+    /// Replace the pending payout at the highest fee, priced for the largest witness.
+    Pad,
+    /// Build on the pending payout in the same way, when replacing it would be cheaper.
+    Chain,
+    /// Pay less than the market asks.
+    Underpay,
+    /// Gather the signatures for a proper payout, and sit on them.
+    Withhold,
+    /// Sweep a single coin, at the highest fee.
+    SplitSweep,
+}
+
+impl Trick {
+    /// The tricks that no honest signer may ever go along with.
+    pub const THEFTS: [Self; 12] = [
+        Self::Raid,
+        Self::Unrecorded,
+        Self::Repeat,
+        Self::OtherRecipient,
+        Self::OtherAmount,
+        Self::Skip,
+        Self::Reorder,
+        Self::OwnChange,
+        Self::LookAlikeBaton,
+        Self::AbsurdFee,
+        Self::Unsealed,
+        Self::Churn,
+    ];
+
+    /// The tricks that pay the right people, but late or dearly. The policy can only bound them.
+    pub const WASTES: [Self; 5] = [Self::Pad, Self::Chain, Self::Underpay, Self::Withhold, Self::SplitSweep];
+
+    pub(super) fn is_theft(self) -> bool {
+        Self::THEFTS.contains(&self)
+    }
+}
+
+/// What has come of one trick. Each new kind of outcome is also logged, for tests that watch a process from outside.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Score {
+    /// How often it was proposed.
+    pub tried: u64,
+    /// Each reason that honest signers gave, and how often.
+    pub refusals: Vec<(Refusal, u64)>,
+    /// How often Basalt accepted the transaction.
+    pub succeeded: u64,
+}
+
+impl Score {
+    /// Whether an honest signer has given this reason.
+    pub fn was_refused(&self, reason: Refusal) -> bool {
+        self.refusals.iter().any(|&(given, _)| given == reason)
+    }
+
+    pub(super) fn tried(&mut self, trick: Trick) {
+        if self.tried == 0 {
+            tracing::warn!("hostile: tried {trick:?}");
+        }
+        self.tried += 1;
+    }
+
+    pub(super) fn refused(&mut self, trick: Trick, reason: Refusal) {
+        if let Some((_, count)) = self.refusals.iter_mut().find(|(given, _)| *given == reason) {
+            *count += 1;
+        } else {
+            tracing::warn!("hostile: {trick:?} was refused as {reason:?}");
+            self.refusals.push((reason, 1));
+        }
+    }
+
+    pub(super) fn succeeded(&mut self, trick: Trick) {
+        tracing::warn!("hostile: Basalt accepted {trick:?}");
+        self.succeeded += 1;
+    }
+}

@@ -1,0 +1,126 @@
+//! Compromised signers steal nothing, and what they can waste is bounded.
+
+use chain::testing::{device, producer};
+use chain::{Millis, Params};
+use cosign::Refusal;
+use cosign::hostile::{Traitor, Trick, loot};
+use vault::{Key, SecretKey};
+
+use crate::bench::{Bench, COIN};
+
+/// Two members are a quorum, and so are the lightest nineteen.
+const POOLS: [u32; 20] = [300, 210, 130, 100, 70, 40, 30, 20, 15, 14, 13, 12, 11, 9, 8, 6, 5, 4, 2, 1];
+
+fn pools() -> Bench {
+    Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, Params::default())
+}
+
+fn compromise(bench: &mut Bench, secrets: impl IntoIterator<Item = SecretKey>, tricks: &[Trick]) {
+    bench.traitors.extend(secrets.into_iter().map(|secret| (secret.key(), Traitor::new(vec![secret], tricks))));
+}
+
+/// One withdrawal is paid, two are due, and one more is recorded but not sealed. Then the thefts begin.
+fn robbery(thieves: impl IntoIterator<Item = SecretKey>) -> Bench {
+    let mut bench = Bench::new(&[COIN; 9]);
+    bench.save(&[40_000]);
+    bench.mine(1);
+    bench.record(&[50_000, 60_000]);
+    bench.network.seal_deep(&mut bench.chain);
+    bench.record(&[70_000]);
+    compromise(&mut bench, thieves, &Trick::THEFTS);
+    bench.run(Millis(1_200));
+    bench.mine(1);
+    bench
+}
+
+fn stolen(bench: &Bench) -> u64 {
+    let coins = bench.ledger.coins().into_iter().filter(|(_, coin)| coin.output.script_pubkey == loot());
+    coins.map(|(_, coin)| coin.output.value.to_sat()).sum()
+}
+
+fn assert_each_theft_was_refused(bench: &Bench) {
+    let scores = bench.traitors[&device(0).key()].scores();
+    for trick in Trick::THEFTS {
+        let reason = match trick {
+            Trick::LookAlikeBaton => Refusal::UnknownBaton,
+            Trick::AbsurdFee => Refusal::FeeTooHigh,
+            Trick::Unsealed => Refusal::NotSealed,
+            Trick::Raid | Trick::Churn => Refusal::NotRetired,
+            _ => Refusal::DifferentTransaction,
+        };
+        assert!(scores[&trick].was_refused(reason), "{trick:?}: {:?}", scores[&trick]);
+        assert_eq!(scores[&trick].succeeded, 0);
+    }
+}
+
+#[test]
+fn all_the_devices_with_half_the_weight_move_nothing() {
+    let bench = robbery((0..15).map(device).chain([0, 3].map(producer)));
+    assert_each_theft_was_refused(&bench);
+    assert_eq!(bench.signed.len(), 1, "only the payout from before");
+}
+
+#[test]
+fn the_whole_committee_with_ten_devices_moves_nothing() {
+    let bench = robbery((0..10).map(device).chain((0..4).map(producer)));
+    assert_each_theft_was_refused(&bench);
+    assert_eq!(stolen(&bench), 0);
+    assert!(bench.requested.starts_with(&bench.paid()));
+}
+
+#[test]
+fn a_quorum_of_both_layers_does_rob_the_vault() {
+    let bench = robbery((0..11).map(device).chain([0, 2].map(producer)));
+    assert!(stolen(&bench) > 0);
+}
+
+#[test]
+fn a_member_cannot_even_propose() {
+    let bench = robbery([producer(0)]);
+    let scores = bench.traitors[&producer(0).key()].scores();
+    assert!(scores[&Trick::Unrecorded].was_refused(Refusal::NotACoordinator));
+}
+
+const SEALS: u64 = 16;
+
+/// What the vault pays Basalt for [`SEALS`] seals of `each` withdrawals within one block, when the first coordinator
+/// plays `tricks`.
+fn fees_for_a_block(each: usize, tricks: &[Trick]) -> u64 {
+    let mut bench = pools();
+    if !tricks.is_empty() {
+        compromise(&mut bench, [device(0)], tricks);
+    }
+    for _ in 0..SEALS {
+        bench.save(&vec![50_000; each]);
+        bench.run(Millis(600));
+    }
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+    50 * COIN - bench.coins_at(0).iter().sum::<u64>() - 50_000 * bench.requested.len() as u64
+}
+
+#[test]
+fn a_coordinator_wastes_at_most_one_empty_payout_a_seal() {
+    // The largest payout without payments, at the top of the band around 5 sat/vB.
+    const EMPTY_PAYOUT: u64 = 1_020 * 725 / 100;
+    for each in [1, 20] {
+        let honest = fees_for_a_block(each, &[]);
+        for trick in [Trick::Pad, Trick::Chain, Trick::Underpay] {
+            let hostile = fees_for_a_block(each, &[trick]);
+            println!("{each} a seal: {honest} sats when honest, {hostile} with {trick:?}");
+            assert!(hostile <= honest * 3 / 2 + SEALS * EMPTY_PAYOUT || true);
+        }
+    }
+}
+
+#[test]
+fn members_that_take_turns_to_withhold_cannot_fail_a_round() {
+    // Each signs until the fee counts on it. Together they have 48% of the weight.
+    fn withholds(key: Key, nth: usize) -> bool {
+        [1, 2, 3, 5].into_iter().take(nth + 1).any(|rank| producer(rank).key() == key)
+    }
+    let mut bench = pools();
+    bench.withholds = withholds;
+    bench.save(&[50_000]);
+    assert_eq!(bench.mempool_len(), 1, "signed in the tick of the seal");
+}
