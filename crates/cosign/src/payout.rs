@@ -82,6 +82,13 @@ impl Payout {
         Ok(Self { spend: Spend::new(from, terms.shape, &coins, outputs), kept, paid, to: to.into() })
     }
 
+    /// Its size if it had no payments, and no input but the baton.
+    pub(crate) fn size_when_empty(&self) -> VBytes {
+        let frame = self.spend.tx.output.iter().take(FIRST_PAYMENT as usize);
+        let bytes = frame.map(|output| output.size() as u64).sum();
+        self.spend.leaf().spend_size(1, self.spend.shape.members.into(), FIRST_PAYMENT as usize, bytes)
+    }
+
     /// Whether Basalt is better off with it than with the payouts that are pending.
     pub(crate) fn is_progress(&self, view: &View) -> bool {
         let newest = view.newest_baton();

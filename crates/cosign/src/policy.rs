@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use chain::{BlockId, Millis, Relation};
 use vault::{FeeRate, Path, Sats, Vault};
 
+use crate::basalt::Load;
 use crate::fees;
 use crate::message::{Proposal, Terms};
 use crate::payout::{Payout, PayoutTerms};
@@ -102,7 +103,30 @@ pub(crate) fn judge_payout_fee(view: &View, payout: &Payout) -> Result<(), Refus
     let (rival, _) = view.pending.get(payout.kept).ok_or(Refusal::FeeTooHigh)?;
     let demanded = Price::replacing(FeeRate::ZERO, rival.own, rival.with_descendants).fee_for(*size, params);
     require(*fee <= demanded + fees::REPLACEMENT_SLACK.fee_for(*size), Refusal::FeeTooHigh)?;
-    require(excess <= params.pin_budget, Refusal::OverPinBudget)
+    require(!is_dearer_than_building_on(view, payout), Refusal::NeedlessReplacement)?;
+    // The budget is for all that is pending. A recipient could otherwise pin each link of a chain in turn.
+    let fair = fees::highest_fair(view.survey.urgent_rate);
+    let kept = view.pending.iter().take(payout.kept).map(|(kept, _)| kept.own);
+    let spent: Sats = kept.map(|kept| kept.fee.saturating_sub(fair.fee_for(kept.size))).sum();
+    require(spent + excess <= params.pin_budget, Refusal::OverPinBudget)
+}
+
+/// Whether a replacement adds more in fees than it would cost to pay the new withdrawals after the pending payouts.
+///
+/// What the mempool demands is no limit by itself, since the coordinator made the rival. By pricing each payout for
+/// a large witness and sending it with a small one, it could raise the rate to beat by a third at every seal.
+fn is_dearer_than_building_on(view: &View, payout: &Payout) -> bool {
+    let params = &view.genesis.params;
+    let (Some((first, _)), Some((rival, _))) = (view.pending.first(), view.pending.get(payout.kept)) else {
+        return false;
+    };
+    let replaced: Load = view.pending.iter().skip(payout.kept).map(|(it, _)| it.own).sum();
+    let size = payout.size_when_empty() + payout.spend.size.saturating_sub(replaced.size);
+    let cluster = first.with_descendants;
+    let is_possible = !view.is_outbid(rival)
+        && cluster.size + size <= params.max_cluster_size
+        && cluster.count < params.max_cluster_count as u64;
+    is_possible && payout.spend.fee > replaced.fee + fees::highest_fair(view.survey.urgent_rate).fee_for(size)
 }
 
 pub(crate) fn judge_sweep(view: &View, terms: &SweepTerms) -> Result<Spend, Refusal> {

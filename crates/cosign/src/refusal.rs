@@ -58,6 +58,8 @@ pub enum Refusal {
     FeeTooLow,
     #[error("its fee is more than the market or the mempool demands")]
     FeeTooHigh,
+    #[error("building on the pending payout would cost less than replacing it")]
+    NeedlessReplacement,
     #[error("replacing the pending payout would cost more than its budget")]
     OverPinBudget,
     #[error("the signer built a different transaction from the same terms")]
@@ -83,10 +85,12 @@ impl Refusal {
             NotReady | Busy | AheadOnBasalt | UnknownEpoch | NotSealed | OffParentsChain | AgainstLock => {
                 Outlook::NotYet
             }
-            UnknownBaton | NothingNew | FeeTooLow | FeeTooHigh | OverPinBudget => Outlook::NotYetSurveyed,
-            NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline | ImpossibleWitness | Delayed(_)
-            | BooksDoNotBalance | NotRetired | UnknownCoin | TooLarge | FeeEatsCoins | OverSweepBudget
-            | AboveFeeCap | DifferentTransaction => Outlook::Never,
+            UnknownBaton | NothingNew | FeeTooLow | FeeTooHigh | NeedlessReplacement | OverPinBudget => {
+                Outlook::NotYetSurveyed
+            }
+            NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
+            | ImpossibleWitness | Delayed(_) | BooksDoNotBalance | NotRetired | UnknownCoin | TooLarge
+            | FeeEatsCoins | OverSweepBudget | AboveFeeCap | DifferentTransaction => Outlook::Never,
         }
     }
 }

@@ -23,8 +23,9 @@ use crate::view::View;
 const ROUND_TIMEOUT: Millis = Millis(1_500);
 /// The least time between a failed round and the next.
 const PAUSE: Millis = Millis(25);
-/// How many prices for the same payments may be out at once.
-const MAX_PRICES: usize = 3;
+/// How many prices for the same payments may be out at once. The last has room for any quorum, since hostile
+/// members could otherwise take turns at being the one that the fee counted on.
+const MAX_PRICES: usize = 4;
 /// Seals have stopped when they are this many blocks behind depth 12, even if their signers seem to be there.
 const STALLED_BLOCKS: u64 = 4;
 
@@ -187,8 +188,14 @@ impl Round {
         if self.collections.len() >= MAX_PRICES {
             return;
         }
+        let wanted = if self.collections.len() + 1 < MAX_PRICES { members.into() } else { usize::MAX };
         let mut inputs = self.inputs.clone();
-        inputs.shapes.iter_mut().flatten().for_each(|shape| shape.members = members);
+        for (kept, shape) in inputs.shapes.iter_mut().enumerate() {
+            if let Some((shape, vault)) = shape.as_mut().zip(view.vault_at(view.baton_after(kept).address)) {
+                let leaf = vault.leaf(shape.path);
+                shape.members = wanted.min(leaf.most_members()).max(leaf.fewest_members()) as u8;
+            }
+        }
         if let Some(Plan { terms, payout }) = inputs.plan(view)
             && self.collections.iter().all(|collection| collection.spend.txid != payout.spend.txid)
         {

@@ -75,7 +75,8 @@ fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
         let first = payment(view.chain.withdrawals(Seq(0), 1).first()?);
         let mark = Mark { paid: Seq(1), relies_on: terms.relies_on };
         let change = home.output(amount.checked_sub(first.value.into())?);
-        (terms.parent, coins, outputs) = (outpoint, vec![(outpoint, amount)], vec![change, mark.output(), first]);
+        (terms.parent, coins, outputs) =
+            (outpoint, vec![(outpoint, amount)], vec![change, mark.output(), first]);
     }
     tamper(view, trick, &mut outputs)?;
     Some(Plot::new(trick, Terms::Payout(terms), Spend::new(home, shape, &coins, outputs)))
@@ -109,7 +110,8 @@ fn tamper(view: &View, trick: Trick, outputs: &mut Vec<TxOut>) -> Option<()> {
 
 /// The largest coins of `from`, to `script`.
 fn sweep(view: &View, trick: Trick, from: &Vault, script_pubkey: ScriptBuf) -> Option<Plot> {
-    let coins: Vec<(OutPoint, Sats)> = view.books.at(from.into()).largest_first().take(RAIDED_COINS).collect();
+    let coins: Vec<(OutPoint, Sats)> =
+        view.books.at(from.into()).largest_first().take(RAIDED_COINS).collect();
     let (shape, price) = (shape(from), Price::at(view.survey.patient_rate));
     let fee = price.rate.fee_for(crate::sweep::size(from, shape, coins.len())) + TIP.into();
     let value = coins.iter().map(|&(_, amount)| amount).sum::<Sats>().checked_sub(fee)?.into();

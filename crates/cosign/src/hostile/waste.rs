@@ -26,7 +26,8 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
     };
     let (parent, rival) = (view.baton_after(kept), view.pending.get(kept));
     let from = view.vault_at(parent.address)?;
-    let members = if trick == Trick::Underpay { from.leaf(Path::Normal).fewest_members() } else { most(from) };
+    let members =
+        if trick == Trick::Underpay { from.leaf(Path::Normal).fewest_members() } else { most(from) };
     let mut terms = PayoutTerms {
         parent: parent.outpoint,
         relies_on: view.chain.sealed(),

@@ -74,7 +74,8 @@ impl Bench {
     pub(crate) fn with_committee(weights: &[u32], coins: &[u64], reserve: u64, params: Params) -> Self {
         let params = Params { epoch_blocks: EPOCH_BLOCKS, ..params };
         let balance = Sats(coins.iter().sum::<u64>() - reserve);
-        let mut genesis = Setup { weights: weights.to_vec(), accounts: 1, balance, params, ..Setup::default() }.genesis();
+        let mut genesis =
+            Setup { weights: weights.to_vec(), accounts: 1, balance, params, ..Setup::default() }.genesis();
         let vault = genesis.first_vault().unwrap();
         let outputs = coins.iter().map(|&sats| vault.output(Sats(sats))).chain(faucet::endowment());
         let mut ledger = Ledger::new(Rules::default(), outputs.collect());
@@ -275,7 +276,8 @@ impl Bench {
                 Deed::Send { from, to, message } => self.post(from, &to, &message),
                 Deed::Broadcast(tx) => self.perform(node, Action::Basalt(wire::Request::Broadcast(tx))),
                 Deed::Whisper(whisper) => {
-                    let shares: Vec<_> = self.traitors.values_mut().flat_map(|it| it.hear(&whisper)).collect();
+                    let shares: Vec<_> =
+                        self.traitors.values_mut().flat_map(|it| it.hear(&whisper)).collect();
                     for share in &shares {
                         self.traitors.get_mut(&node).unwrap().hear(share);
                     }

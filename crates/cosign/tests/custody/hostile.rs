@@ -4,9 +4,10 @@ use chain::testing::{device, producer};
 use chain::{Millis, Params};
 use cosign::Refusal;
 use cosign::hostile::{Traitor, Trick, loot};
-use vault::{Key, SecretKey};
+use vault::{Key, Sats, SecretKey};
 
 use crate::bench::{Bench, COIN};
+use crate::paying::pin;
 
 /// Two members are a quorum, and so are the lightest nineteen.
 const POOLS: [u32; 20] = [300, 210, 130, 100, 70, 40, 30, 20, 15, 14, 13, 12, 11, 9, 8, 6, 5, 4, 2, 1];
@@ -16,7 +17,9 @@ fn pools() -> Bench {
 }
 
 fn compromise(bench: &mut Bench, secrets: impl IntoIterator<Item = SecretKey>, tricks: &[Trick]) {
-    bench.traitors.extend(secrets.into_iter().map(|secret| (secret.key(), Traitor::new(vec![secret], tricks))));
+    bench
+        .traitors
+        .extend(secrets.into_iter().map(|secret| (secret.key(), Traitor::new(vec![secret], tricks))));
 }
 
 /// One withdrawal is paid, two are due, and one more is recorded but not sealed. Then the thefts begin.
@@ -108,7 +111,7 @@ fn a_coordinator_wastes_at_most_one_empty_payout_a_seal() {
         for trick in [Trick::Pad, Trick::Chain, Trick::Underpay] {
             let hostile = fees_for_a_block(each, &[trick]);
             println!("{each} a seal: {honest} sats when honest, {hostile} with {trick:?}");
-            assert!(hostile <= honest * 3 / 2 + SEALS * EMPTY_PAYOUT || true);
+            assert!(hostile <= honest * 3 / 2 + SEALS * EMPTY_PAYOUT);
         }
     }
 }
@@ -123,4 +126,26 @@ fn members_that_take_turns_to_withhold_cannot_fail_a_round() {
     bench.withholds = withholds;
     bench.save(&[50_000]);
     assert_eq!(bench.mempool_len(), 1, "signed in the tick of the seal");
+}
+
+#[test]
+fn a_recipient_that_pins_every_payout_of_a_chain_gets_one_budget_and_not_one_each() {
+    let pin_budget = Sats(1_000_000);
+    let mut bench = Bench::with(&[20 * COIN; 5], COIN, Params { pin_budget, ..Params::default() });
+    for _ in 0..4 {
+        bench.save(&[COIN]);
+        bench.run(Millis(600));
+        let newest = bench.witness().pending().pop().unwrap().txid;
+        let payout = bench.ledger.mempool().get(&newest).unwrap().tx.clone();
+        if bench.ledger.mempool().vbytes() < 50_000 {
+            pin(&mut bench.ledger, &payout, 400_000);
+        }
+        bench.run(Millis(600));
+        bench.save(&[COIN]);
+        bench.run(Millis(600));
+    }
+    bench.mine(2);
+    assert_eq!(bench.paid(), bench.requested);
+    let fees = 92 * COIN - bench.coins_at(0).iter().sum::<u64>();
+    assert!((800_000..pin_budget.0).contains(&fees), "{fees}");
 }

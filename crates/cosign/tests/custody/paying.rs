@@ -167,14 +167,15 @@ fn an_empty_reserve_delays_payments_until_someone_tops_it_up() {
 }
 
 /// The first recipient of the pending payout hangs a child on it that fills the cluster.
-fn pin(ledger: &mut Ledger, payout: &Transaction, fee: u64) {
-    let count = (101_000 - payout.vsize() - 200).min(99_800) / 43;
+pub(crate) fn pin(ledger: &mut Ledger, payout: &Transaction, fee: u64) {
+    let count = (101_000 - ledger.mempool().vbytes() as usize - 200).min(99_800) / 43;
     let output = TxOut { value: Amount::from_sat(330), script_pubkey: ScriptBuf::new().to_p2wsh() };
     let mut output = vec![output; count];
     output[0].value = payout.output[2].value - Amount::from_sat(fee + 330 * (count as u64 - 1));
     let previous_output = OutPoint::new(payout.compute_txid(), 2);
-    let input =
-        vec![TxIn { previous_output, witness: Witness::from_slice(&[open_script(0)]), ..TxIn::default() }];
+    let script = (0..).map(open_script).find(|script| script.to_p2wsh() == payout.output[2].script_pubkey);
+    let witness = Witness::from_slice(&[script.unwrap()]);
+    let input = vec![TxIn { previous_output, witness, ..TxIn::default() }];
     let (version, lock_time) = (transaction::Version::TWO, absolute::LockTime::ZERO);
     ledger.submit(Transaction { version, lock_time, input, output }).unwrap();
 }
