@@ -26,6 +26,9 @@ pub enum Invalid {
     /// Over the network's limits.
     #[error("it holds too many requests or credits")]
     TooLarge,
+    /// Only genesis has height zero.
+    #[error("its height is not one more than its parent's")]
+    WrongHeight,
     /// A ticket would be used twice on one chain.
     #[error("its slot is not later than its parent's")]
     SlotNotLater,
@@ -96,6 +99,10 @@ impl WonBlock {
         check_request: impl Fn(&Request) -> Result<CheckedRequest, Refusal>,
     ) -> Result<CheckedBlock, Invalid> {
         let Block { header, body, .. } = &self.0;
+        // Heights count blocks. The parent was looked up one below, but there is nothing below zero.
+        if header.height != parent.height.next() {
+            return Err(Invalid::WrongHeight);
+        }
         // Slots rise, so a chain is no longer than the tickets behind it.
         if header.slot <= parent.slot {
             return Err(Invalid::SlotNotLater);

@@ -137,3 +137,20 @@ fn a_block_from_far_in_the_future_is_not_kept() {
     assert_eq!(chain.add_block(block, net.time_of(origin.slot), &net.peg), Err(BlockError::FromTheFuture));
     assert_eq!(chain.unsealed_blocks(), 0);
 }
+
+#[test]
+fn a_child_of_genesis_cannot_claim_height_zero() {
+    let net = Network::default();
+    let store = store::MemoryStore::shared();
+    let mut chain = net.open(store.clone());
+    let header =
+        Header { height: Height::ZERO, ..net.block(&net.genesis.header(), 0, Body::default()).header };
+    let imposter = net.sign(header, Body::default());
+    let verdict = offer(&net, &mut chain, &imposter);
+
+    // No seal would ever prune it, and a restart would find a block without a parent.
+    net.grow(&mut chain, [0; 12]);
+    net.seal_deep(&mut chain);
+    assert_eq!(net.open(store).tip(), chain.tip());
+    assert_eq!(verdict, Err(Invalid::WrongHeight.into()));
+}
