@@ -51,6 +51,8 @@ pub(crate) struct Expectations {
     /// Since when it could have proposed how much, rising. Only the first entry is older than the grace period.
     possible: VecDeque<(Millis, Progress)>,
     distrusted: BTreeSet<u8>,
+    /// The last few leaders whose rounds failed, oldest first.
+    failed: VecDeque<u8>,
 }
 
 impl Expectations {
@@ -71,6 +73,20 @@ impl Expectations {
     /// Says whether this is news.
     pub(crate) fn distrust(&mut self, leader: u8) -> bool {
         self.distrusted.insert(leader)
+    }
+
+    /// Remembers the leader of a failed round, and as many before it as can be faulty in all.
+    ///
+    /// A proposer chooses the succession. Accomplices could therefore pass the lead among themselves, and each
+    /// make every seal wait for its timeout, if they were let back in.
+    pub(crate) fn note_failure(&mut self, leader: u8, most_faulty: usize) {
+        self.failed.retain(|&device| device != leader);
+        self.failed.push_back(leader);
+        self.failed.drain(..self.failed.len().saturating_sub(most_faulty));
+    }
+
+    pub(crate) fn has_failed_lately(&self, leader: u8) -> bool {
+        self.failed.contains(&leader)
     }
 
     /// Once the lead has passed on the grudge is dropped: an honest device that lost its disk equivocates too.

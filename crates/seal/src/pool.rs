@@ -73,6 +73,7 @@ impl Pool {
             if backing.progress() > to_beat
                 && chain.relation(backing.block, chain.sealed()) == Relation::Compatible
                 && !chain.is_parked(backing.block)
+                && world.finds_deep(backing.block)
                 && world.allows(backing.block)
             {
                 best = Some(backing);

@@ -180,10 +180,14 @@ impl Voter {
         let succession = Succession(chain.succession());
         if let Some((old, seal)) = self.ballot.as_ref().zip(chain.last_seal())
             && old.number() == seal.number()
-            && old.succession().failed_before(seal.round, succession.leader(0))
         {
-            // Its statement was sealed only because it was locked. It could stall every seal that way.
-            self.expectations.distrust(succession.leader(0));
+            if old.succession().failed_before(seal.round, succession.leader(0)) {
+                // Its statement was sealed only because it was locked. It could stall every seal that way.
+                self.expectations.distrust(succession.leader(0));
+            }
+            for &leader in old.succession().0.iter().take(seal.round as usize) {
+                self.expectations.note_failure(leader, self.roster.veto() - 1);
+            }
         }
         self.expectations.lead_is_with(succession.leader(0));
         self.pool.prune(chain);
@@ -236,11 +240,14 @@ impl Voter {
         let names_its_leader = !is_new || candidate.statement.succession.first() == Some(&leader);
         match if names_its_leader { world.judge(candidate) } else { Verdict::Never } {
             Verdict::NotYet => return false,
+            Verdict::Valid if is_new && !world.finds_deep(candidate.statement.block) => return false,
             Verdict::Never => ballot.refuse(round, world),
             Verdict::Valid => {
                 let progress = Progress::of(&candidate.statement);
                 let on_trial = is_new && ballot.succession().is_first_turn(round);
-                if on_trial && !self.expectations.are_met(leader, progress, world.now.steady) {
+                let takes_over = round > 0 && self.expectations.has_failed_lately(leader);
+                if on_trial && (takes_over || !self.expectations.are_met(leader, progress, world.now.steady))
+                {
                     ballot.refuse(round, world);
                 }
                 // Even after a refusal: if a quorum prevotes it all the same, we go along.

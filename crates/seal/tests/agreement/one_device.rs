@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chain::testing::{Network, device, producer};
-use chain::{Attestation, Block, BlockId, Chain, Height, Millis, Now, SealNumber, StatementId};
+use chain::{Attestation, Block, BlockId, Chain, Height, Millis, Now, Seal, SealNumber, StatementId};
 use seal::{Action, Attester, Candidate, Forged, Lock, Message, Phase, Polka, Proposal, Vote, Voter, World};
 use store::{MemoryStore, Store};
 use vault::{BasaltHeight, Signature};
@@ -118,7 +118,7 @@ impl Bench {
 #[test]
 fn a_device_that_lacks_the_block_waits_for_it_and_then_votes() {
     let mut bench = Bench::new(14);
-    let late = bench.kit.branch(&bench.main[14].header, [4]);
+    let late = bench.kit.branch(&bench.main[14].header, [4; 12]);
     let candidate = bench.candidate(&late[0], 0);
     assert_eq!(bench.answer([bench.proposal(0, &candidate, None)]), []);
 
@@ -330,4 +330,35 @@ fn a_process_attests_each_newly_deep_block_with_each_of_its_keys_that_is_in_offi
 
     kit.grow(&mut chain, [4, 4]);
     assert_eq!(attest(&chain), [by_both(6), by_both(5)].concat());
+}
+
+#[test]
+fn the_committee_cannot_have_a_private_fork_or_a_fresh_block_sealed() {
+    for me in [0, 14] {
+        let mut bench = Bench::new(me);
+        for block in [bench.rival[0].clone(), bench.main[14].clone()] {
+            let candidate = bench.candidate(&block, 0);
+            let attestations = candidate.attestations.iter().copied().map(Message::Attestation);
+            assert_eq!(bench.give(attestations.chain([bench.proposal(0, &candidate, None)])), []);
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_let_its_round_fail_is_not_handed_the_lead_back_by_an_accomplice() {
+    let mut bench = Bench::new(14);
+    let network = bench.kit.id();
+    let vote = |by: u8, place, id| Vote::sign(network, (by, &device(by.into())), place, id);
+    // Device 0 stayed silent. Device 1 led the next round, and put device 0 second in line.
+    bench.give([]);
+    let Candidate { statement, attestations } = bench.candidate(&bench.main[0], 1);
+    let precommit = |by| (by, vote(by, (FIRST, 1, Phase::Precommit), Some(statement.id())).signature);
+    let commit = (0..11).map(precommit).collect();
+    bench.chain.add_seal(Seal { statement, round: 1, commit, attestations }).unwrap();
+
+    // Now device 1 stays silent. They could go on like this, and make every seal wait for their timeouts.
+    bench.give((0..11).map(|by| Message::Vote(vote(by, (FIRST.next(), 0, Phase::Precommit), None))));
+    let candidate = bench.candidate(&bench.main[1], 1);
+    let proposal = Proposal::sign(network, (0, &device(0)), 1, candidate, None);
+    assert_eq!(bench.answer([Message::Proposal(proposal.into())]), [(1, Phase::Prevote, None)]);
 }
