@@ -7,7 +7,7 @@ use bitcoin::OutPoint;
 use chain::testing::{account, device, federation, producer};
 use chain::{BasaltStart, Genesis, Hashrate, Millis, Params, RigId};
 use rand::Rng;
-use vault::{BasaltHeight, Member, Sats, SecretKey, Weight};
+use vault::{BasaltHeight, Member, Sats, SecretKey, VBytes, Weight};
 
 use crate::Dice;
 
@@ -27,6 +27,8 @@ pub struct Blueprint {
     pub federation: (usize, usize, usize),
     /// Each producer's hashrate, in proportion. Each is a process with one rig, a key and a spare key.
     pub producers: Vec<u32>,
+    /// How many processes hold no key at all.
+    pub followers: usize,
     /// The most members.
     pub committee_size: usize,
     /// Larkspur blocks in an epoch.
@@ -35,10 +37,12 @@ pub struct Blueprint {
     pub emergency_delay_blocks: u32,
     /// How many coins the vault starts with, besides the baton.
     pub coins: u64,
+    /// Whether transactions, clusters and blocks are so small that the load runs into their limits.
+    pub cramped: bool,
 }
 
 /// What one process is started with.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Outfit {
     pub(crate) keys: Vec<SecretKey>,
     pub(crate) rigs: Vec<replica::Rig>,
@@ -49,10 +53,12 @@ impl Default for Blueprint {
         Self {
             federation: (4, 3, 2),
             producers: vec![4, 3, 2, 1],
+            followers: 2,
             committee_size: 3,
             epoch_blocks: 40,
             emergency_delay_blocks: 4_032,
             coins: 8,
+            cramped: false,
         }
     }
 }
@@ -63,10 +69,12 @@ impl Blueprint {
         Self {
             federation: if dice.random_ratio(1, 8) { (7, 5, 4) } else { (4, 3, 2) },
             producers,
+            followers: dice.random_range(0..=2),
             committee_size: dice.random_range(2..=5),
             epoch_blocks: dice.random_range(25..=70),
-            emergency_delay_blocks: if dice.random_ratio(1, 3) { dice.random_range(10..=25) } else { 4_032 },
-            coins: dice.random_range(1..=20),
+            emergency_delay_blocks: if dice.random_ratio(1, 3) { dice.random_range(8..=20) } else { 4_032 },
+            coins: dice.random_range(1..=40),
+            cramped: dice.random_ratio(1, 3),
         }
     }
 
@@ -79,12 +87,13 @@ impl Blueprint {
     pub(crate) fn found(&self, name: String) -> (Arc<Genesis>, Ledger) {
         let (devices, threshold, emergency_threshold) = self.federation;
         let federation = federation(devices, threshold, emergency_threshold);
+        let (limits, rules) = self.limits();
         let params = Params {
             basalt_block_seconds: 150,
             epoch_blocks: self.epoch_blocks,
             committee_size: self.committee_size,
             emergency_delay_blocks: self.emergency_delay_blocks,
-            ..Params::default()
+            ..limits
         };
         let advertised: Vec<_> = (0..self.producers.len()).map(|index| producer(index).key()).collect();
         let members = advertised
@@ -98,7 +107,7 @@ impl Blueprint {
         let coin = Sats((OPENING_BALANCE.0 * ACCOUNTS as u64).div_ceil(self.coins));
         let coins = (0..self.coins).map(|_| vault.output(coin));
         let outputs = [vault.output(RESERVE)].into_iter().chain(coins).chain(basalt::faucet::endowment());
-        let ledger = Ledger::new(Rules::default(), outputs.collect());
+        let ledger = Ledger::new(rules, outputs.collect());
         let grant = ledger.block_at(0).and_then(|block| block.coinbase()).expect("block 0 makes the coins");
         let baton = OutPoint::new(grant.compute_txid(), 0);
 
@@ -120,7 +129,29 @@ impl Blueprint {
         (Arc::new(genesis), ledger)
     }
 
-    /// The devices' processes, then the producers'.
+    fn limits(&self) -> (Params, Rules) {
+        if !self.cramped {
+            return (Params::default(), Rules::default());
+        }
+        let params = Params {
+            max_tx_size: VBytes(1_500),
+            max_cluster_size: VBytes(2_500),
+            max_cluster_count: 4,
+            sweep_size: VBytes(1_200),
+            max_block_requests: 4,
+            ..Params::default()
+        };
+        let rules = Rules {
+            max_block_vbytes: 8_000,
+            max_tx_vbytes: params.max_tx_size.0,
+            max_cluster_vbytes: params.max_cluster_size.0,
+            max_cluster_transactions: params.max_cluster_count,
+            ..Rules::default()
+        };
+        (params, rules)
+    }
+
+    /// The devices' processes, then the producers', then the followers'.
     pub(crate) fn outfits(&self) -> Vec<Outfit> {
         let total: u32 = self.producers.iter().sum();
         let devices =
@@ -132,6 +163,7 @@ impl Blueprint {
                 replica::Rig { id: RigId(index as u32), target: owner.key(), owner: owner.clone(), throttle };
             Outfit { keys: vec![owner, spare_key], rigs: vec![rig] }
         });
-        devices.chain(producers).collect()
+        let followers = (0..self.followers).map(|_| Outfit::default());
+        devices.chain(producers).chain(followers).collect()
     }
 }

@@ -82,8 +82,10 @@ pub(crate) struct Faults {
 }
 
 impl Faults {
-    pub(crate) fn new(mut dice: Dice) -> Self {
-        let kinds = KINDS.into_iter().filter(|_| dice.random_ratio(2, 3)).collect();
+    /// With `deadline_in_reach`, long outages are common, so that the emergency comes.
+    pub(crate) fn new(mut dice: Dice, deadline_in_reach: bool) -> Self {
+        let mut kinds: Vec<_> = KINDS.into_iter().filter(|_| dice.random_ratio(2, 3)).collect();
+        kinds.extend(deadline_in_reach.then_some((Kind::Outage, 6)));
         let mean_gap = Millis(dice.random_range(500..=3_000));
         let (remedies, backups) = (Vec::new(), BTreeMap::new());
         Self { dice, kinds, mean_gap, next_at: mean_gap, remedies, backups, unsound: None, count: 0 }
@@ -105,7 +107,7 @@ impl Faults {
         self.count += 1;
         let remedy = self.cause(kind, host, cluster, users);
         let longest =
-            if kind == Kind::Outage { 45_000 } else { [300, 3_000, 10_000][self.dice.random_range(0..3)] };
+            if kind == Kind::Outage { 45_000 } else { [300, 3_000, 15_000][self.dice.random_range(0..3)] };
         let until = now + Millis(self.dice.random_range(longest / 4..=longest));
         tracing::info!(at = now.0, ?kind, host = host.0, ?remedy, until = until.0, "fault");
         self.remedies.extend(remedy.map(|remedy| (until, remedy)));
@@ -123,6 +125,8 @@ impl Faults {
         match kind {
             Kind::Crash => return Some(crash(cluster, vec![host])),
             Kind::Blackout => return Some(crash(cluster, cluster.hosts().collect())),
+            // One at a time, or there would never be enough signers left for the emergency leaf.
+            Kind::Outage if cluster.hosts().filter(|&host| cluster.replica(host).is_none()).count() > 1 => {}
             Kind::Outage => {
                 let (devices, _, emergency) = cluster.blueprint().federation;
                 let members = cluster.producers().choose_multiple(dice, cluster.producers().count() / 2);

@@ -56,8 +56,9 @@ pub fn run(seed: u64) -> Result<Summary, Failure> {
     let mut dice = stream(seed, 1);
     let mut trial = Trial::new(Blueprint::draw(&mut dice), seed);
     tracing::info!(blueprint = ?trial.cluster.blueprint());
-    let length = Millis(dice.random_range(15_000..=50_000));
-    let outcome = trial.suffer(Faults::new(dice), length);
+    let deadline_in_reach = trial.cluster.blueprint().emergency_delay_blocks < 100;
+    let length = Millis(dice.random_range(15_000..=if deadline_in_reach { 100_000 } else { 50_000 }));
+    let outcome = trial.suffer(Faults::new(dice, deadline_in_reach), length);
     outcome.map_err(|violation| Failure { seed, at: trial.cluster.now(), violation })
 }
 

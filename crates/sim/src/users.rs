@@ -12,10 +12,11 @@ use vault::{Key, Sats, Vault};
 use crate::blueprint::{ACCOUNTS, OPENING_BALANCE};
 use crate::{Cluster, HostId};
 
-/// With this many outputs, a recipient's spend fills most of its cluster.
-const PIN_OUTPUTS: usize = 2_000;
+/// A pin has one output of 43 vB for this much of the largest transaction, and so fills most of its cluster.
+const VBYTES_PER_PIN_OUTPUT: u64 = 50;
 const PIN_OUTPUT: Amount = Amount::from_sat(330);
-const PIN_FEE: Amount = Amount::from_sat(90_000);
+/// For each output: just over 1 sat/vB.
+const PIN_FEE: Amount = Amount::from_sat(48);
 
 /// Everyone who has money on Larkspur.
 pub struct Users {
@@ -88,14 +89,15 @@ impl Users {
 
     /// A recipient of a pending payout hangs a large, cheap spend on it. False if none can.
     pub fn pin(&self, cluster: &mut Cluster) -> bool {
+        let count = cluster.ledger().rules().max_tx_vbytes / VBYTES_PER_PIN_OUTPUT;
         let pending = cluster.ledger().mempool().entries().flat_map(|entry| {
             (0..).zip(&entry.tx.output).map(|(vout, output)| (OutPoint::new(entry.txid, vout), output))
         });
         let child = pending.into_iter().find_map(|(coin, output)| {
             let number = self.withdrawals.iter().position(|withdrawal| withdrawal.payment == *output)?;
-            let rest = output.value.checked_sub(PIN_OUTPUT * PIN_OUTPUTS as u64 + PIN_FEE)?;
+            let rest = output.value.checked_sub((PIN_OUTPUT + PIN_FEE) * count)?;
             let crumb = TxOut { value: PIN_OUTPUT, script_pubkey: ScriptBuf::new().to_p2wsh() };
-            let mut outputs = vec![crumb; PIN_OUTPUTS];
+            let mut outputs = vec![crumb; count as usize];
             outputs[0].value += rest;
             Some(Transaction {
                 version: transaction::Version::TWO,

@@ -82,7 +82,12 @@ impl Cluster {
 
     /// The producers' machines.
     pub fn producers(&self) -> impl Iterator<Item = HostId> + use<> {
-        self.hosts().skip(self.blueprint.federation.0)
+        self.hosts().skip(self.blueprint.federation.0).take(self.blueprint.producers.len())
+    }
+
+    /// The machines that hold no key.
+    pub fn followers(&self) -> impl Iterator<Item = HostId> + use<> {
+        self.hosts().skip(self.hosts.len() - self.blueprint.followers)
     }
 
     /// A host's replica, unless it is down or paused.
