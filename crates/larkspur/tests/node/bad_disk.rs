@@ -1,0 +1,95 @@
+//! What a node does about a disk that is damaged, full or somebody else's, and how it ends.
+
+use std::fs;
+use std::process::{Output, Stdio};
+
+use lab::cluster::NodeId;
+use tokio::process::{Child, Command};
+
+use crate::network::{BINARY, Network, PATIENCE, eventually};
+
+const NODE: NodeId = NodeId::Device(0);
+
+/// Starts the node by hand, after `preamble` has run in its shell.
+fn start(network: &Network, preamble: &str) -> Child {
+    Command::new("sh")
+        .arg("-c")
+        .arg(format!("{preamble} exec \"$0\" node --exit-with-stdin --config \"$1\""))
+        .arg(BINARY)
+        .arg(network.file(NODE, "config.toml"))
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap()
+}
+
+/// Waits for the node to end by itself, and returns its exit code and its log.
+async fn end_of(mut node: Child) -> (Option<i32>, String) {
+    let _open = node.stdin.take();
+    let Output { status, stderr, .. } =
+        tokio::time::timeout(PATIENCE, node.wait_with_output()).await.unwrap().unwrap();
+    (status.code(), String::from_utf8(stderr).unwrap())
+}
+
+#[tokio::test]
+async fn a_corrupt_store_is_set_aside_and_rebuilt_from_peers() {
+    let mut network = Network::start().await;
+    network.cluster.kill(NODE).unwrap();
+    let store = network.file(NODE, "data/store/tree.redb");
+    let mut bytes = fs::read(&store).unwrap();
+    bytes.iter_mut().skip(4096).step_by(7).for_each(|byte| *byte ^= 0x55);
+    fs::write(&store, bytes).unwrap();
+
+    network.cluster.restart(NODE).unwrap();
+    network.still_pays_through(NODE).await;
+    assert!(network.log(NODE).contains("set the store aside"));
+    assert!(network.file(NODE, "data/store.corrupt/tree.redb").exists());
+}
+
+#[tokio::test]
+async fn a_full_disk_stops_the_node_and_it_goes_on_once_there_is_room() {
+    let mut network = Network::start().await;
+    network.cluster.kill(NODE).unwrap();
+
+    // A limit on the size of files is the full disk that needs no privileges.
+    let (code, log) = end_of(start(&network, "trap '' XFSZ; ulimit -f 16;")).await;
+    assert_eq!(code, Some(1));
+    assert!(log.contains("the disk failed") && log.contains("start the node again"), "{log}");
+
+    network.cluster.restart(NODE).unwrap();
+    network.still_pays_through(NODE).await;
+    assert!(!network.file(NODE, "data/store.corrupt").exists());
+}
+
+#[tokio::test]
+async fn a_directory_that_is_in_use_or_from_another_network_is_refused() {
+    let mut network = Network::start().await;
+    let (code, log) = end_of(start(&network, "")).await;
+    assert!(code == Some(1) && log.contains("another node is using it"), "{log}");
+
+    network.cluster.kill(NODE).unwrap();
+    let other = chain::Genesis { name: "another".into(), ..chain::Genesis::clone(network.cluster.genesis()) };
+    fs::write(network.config(NODE).genesis, serde_json::to_vec(&other).unwrap()).unwrap();
+    let (code, log) = end_of(start(&network, "")).await;
+    assert!(code == Some(1) && log.contains("it belongs to the network with genesis"), "{log}");
+}
+
+#[tokio::test]
+async fn a_node_ends_cleanly_on_a_signal_or_when_its_parent_is_gone() {
+    let mut network = Network::start().await;
+    network.cluster.kill(NODE).unwrap();
+    let client = network.cluster.client(NODE).unwrap();
+
+    for signal in [Some("-TERM"), Some("-INT"), None] {
+        let mut node = start(&network, "");
+        eventually("the node answers", async || client.status().await.ok()).await;
+        if let Some(signal) = signal {
+            let kill = format!("kill {signal} {}", node.id().unwrap());
+            Command::new("sh").args(["-c", &kill]).status().await.unwrap();
+        } else {
+            node.stdin = None;
+        }
+        assert_eq!(end_of(node).await.0, Some(0), "after {signal:?}");
+    }
+}

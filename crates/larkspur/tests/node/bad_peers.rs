@@ -1,0 +1,174 @@
+//! A malformed, oversized, forged or flooding peer is dropped, and nothing else happens.
+
+use api::PageQuery;
+use borsh::BorshSerialize;
+use chain::{Block, Request};
+use lab::cluster::NodeId;
+use node::network::{Control, Frame};
+use replica::{MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Offence};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use vault::{Key, Signature};
+
+use crate::network::{Network, eventually};
+use crate::stranger::Stranger;
+
+const VICTIM: NodeId = NodeId::Device(0);
+
+/// The tags of the replica's messages on the wire. A wrong one would show as the wrong offence.
+const GOSSIP_BLOCK: u8 = 0;
+const GOSSIP_REQUESTS: u8 = 2;
+const DIRECT_PRESENCE: u8 = 1;
+
+fn encode(tag: u8, message: impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(&(tag, message)).unwrap()
+}
+
+fn requests(salt: u64, requests: &[Request]) -> Vec<u8> {
+    encode(GOSSIP_REQUESTS, ([salt; 2], requests))
+}
+
+fn presence(proofs: &[(Key, Signature)]) -> Frame {
+    Frame::Message(encode(DIRECT_PRESENCE, proofs).into())
+}
+
+/// A network in which strangers misbehave one after another.
+struct Trial {
+    network: Network,
+    offenders: usize,
+}
+
+impl Trial {
+    /// One device is down at first, so the victim is needed for every seal while it is under attack.
+    async fn start() -> Self {
+        let mut network = Network::start().await;
+        network.cluster.kill(NodeId::Device(3)).unwrap();
+        Self { network, offenders: 0 }
+    }
+
+    /// The stranger must be dropped for `offence`, and refused when it calls again.
+    async fn convicts(&mut self, name: &str, offence: Offence, act: impl AsyncFnOnce(&mut Stranger)) {
+        let victim = self.network.config(VICTIM);
+        let mut stranger = Stranger::call(name, &victim).await.unwrap();
+        let verdict = format!("peer={:?} offence={offence}", stranger.identity);
+        act(&mut stranger).await;
+        stranger.until_hung_up_on().await;
+
+        let log = self.network.log(VICTIM);
+        assert!(log.contains(&verdict), "{name}: no `{verdict}` in\n{log}");
+        assert!(Stranger::call(name, &victim).await.is_none(), "{name} was let back in");
+        self.offenders += 1;
+    }
+
+    /// The network seals and pays, and no honest node was blamed for passing anything on.
+    async fn nothing_else_happened(mut self) {
+        let client = self.network.cluster.client(VICTIM).unwrap();
+        let sealed = async || client.status().await.ok().map(|status| status.seal_number);
+        let before = eventually("the victim answers", sealed).await;
+        eventually("there is a new seal", async || sealed().await.filter(|now| *now > before)).await;
+
+        self.network.cluster.restart(NodeId::Device(3)).unwrap();
+        self.network.still_pays_through(VICTIM).await;
+        for node in self.network.cluster.nodes() {
+            let dropped = self.network.log(node).matches("dropped a peer").count();
+            assert_eq!(dropped, if node == VICTIM { self.offenders } else { 0 }, "peers dropped by {node}");
+        }
+    }
+
+    async fn a_real_block(&self) -> Block {
+        let client = self.network.cluster.client(VICTIM).unwrap();
+        let fetch = async || client.raw_blocks(PageQuery::default()).await.ok()?.items.pop();
+        eventually("the victim shows a block", fetch).await
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_sends_nonsense_or_too_much_at_once_is_dropped() {
+    let mut trial = Trial::start().await;
+    let malformed = Offence::Malformed;
+
+    trial.convicts("no frame", malformed, async |it| _ = it.write(b"GET / HTTP/1.1\r\n").await).await;
+    let nonsense = || vec![0xee; 100];
+    trial
+        .convicts("direct", malformed, async |it| _ = it.send(Frame::Message(nonsense().into())).await)
+        .await;
+    trial.convicts("gossip", malformed, async |it| _ = it.gossip(nonsense()).await).await;
+
+    let header = [&[0][..], &(MAX_DIRECT_BYTES as u32 + 1).to_be_bytes()].concat();
+    trial.convicts("long frame", malformed, async |it| _ = it.write(&header).await).await;
+    trial
+        .convicts("long gossip", malformed, async |it| _ = it.gossip(vec![0; MAX_GOSSIP_BYTES + 1]).await)
+        .await;
+    let endless_list = Frame::Message(encode(DIRECT_PRESENCE, u32::MAX).into());
+    trial.convicts("long list", malformed, async |it| _ = it.send(endless_list).await).await;
+
+    trial.nothing_else_happened().await;
+}
+
+#[tokio::test]
+async fn a_peer_that_forges_a_block_a_request_or_a_key_is_dropped() {
+    let mut trial = Trial::start().await;
+
+    let mut block = trial.a_real_block().await;
+    block.header.producer = trial.network.cluster.keyring().bystander().key();
+    trial
+        .convicts("block", Offence::Forged, async |it| _ = it.gossip(encode(GOSSIP_BLOCK, block)).await)
+        .await;
+
+    // It has the id of the true withdrawal, which must still go through afterwards.
+    let request = Request { signature: Signature([1; 64]), ..trial.network.withdrawal() };
+    trial.convicts("request", Offence::Forged, async |it| _ = it.gossip(requests(0, &[request])).await).await;
+
+    let device = trial.network.cluster.keyring().device(3).key();
+    let claim = presence(&[(device, Signature([1; 64]))]);
+    trial.convicts("device", Offence::Forged, async |it| _ = it.send(claim).await).await;
+
+    trial.nothing_else_happened().await;
+}
+
+#[tokio::test]
+async fn a_peer_that_floods_with_harmless_messages_is_dropped() {
+    let mut trial = Trial::start().await;
+
+    let mut burst = Vec::new();
+    for _ in 0..1000 {
+        presence(&[]).write(&mut burst).await.unwrap();
+    }
+    trial.convicts("direct", Offence::Flooding, async |it| while it.write(&burst).await {}).await;
+
+    let still_here = || Frame::Control(Control::StillHere);
+    trial.convicts("control", Offence::Flooding, async |it| while it.send(still_here()).await {}).await;
+
+    let gossip = async |it: &mut Stranger| {
+        for salt in 0.. {
+            if !it.gossip(requests(salt, &[])).await || (salt % 20_000 == 0 && !it.send(presence(&[])).await)
+            {
+                break;
+            }
+        }
+    };
+    trial.convicts("gossip", Offence::Flooding, gossip).await;
+
+    trial.nothing_else_happened().await;
+}
+
+#[tokio::test]
+async fn a_caller_that_says_nothing_or_speaks_no_protocol_is_let_go() {
+    let trial = Trial::start().await;
+    let victim = trial.network.config(VICTIM);
+
+    let mute = Stranger::call("mute", &victim).await.unwrap();
+    let mut sockets = Vec::new();
+    for greeting in [&b""[..], b"GET / HTTP/1.1\r\n\r\n", &[0xff; 4096]] {
+        let mut socket = TcpStream::connect(victim.p2p.listen).await.unwrap();
+        socket.write_all(greeting).await.unwrap();
+        sockets.push(socket);
+    }
+    mute.until_hung_up_on().await;
+    for mut socket in sockets {
+        let mut answer = Vec::new();
+        drop(tokio::time::timeout(crate::network::PATIENCE, socket.read_to_end(&mut answer)).await.unwrap());
+    }
+
+    trial.nothing_else_happened().await;
+}

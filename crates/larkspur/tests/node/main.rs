@@ -1,0 +1,8 @@
+//! One node's process under attack from its peers and its disk, in a small network that must carry on regardless.
+
+#![cfg(test)]
+
+mod bad_disk;
+mod bad_peers;
+mod network;
+mod stranger;

@@ -1,0 +1,96 @@
+//! A small real network, and the proof that it still does its job.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use api::{Standing, Status};
+use chain::Request;
+use lab::cluster::{NodeId, Options};
+use lab::scenario::AccountId;
+use lab::{Cluster, Scenario};
+use serde_json::json;
+use tempfile::TempDir;
+use vault::Sats;
+
+pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_larkspur");
+pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
+
+const AMOUNT: Sats = Sats(100_000);
+
+pub(crate) struct Network {
+    pub(crate) cluster: Cluster,
+    directory: TempDir,
+}
+
+/// Waits until `probe` yields something.
+pub(crate) async fn eventually<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = probe().await {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+impl Network {
+    /// Three of four devices, and three producers. It returns once a block is sealed everywhere.
+    pub(crate) async fn start() -> Self {
+        // The event is never played. It is there so that the account is funded.
+        let file = json!({
+            "name": "one node",
+            "vault_outputs": [1_000_000_000],
+            "producers": [0.4, 0.3, 0.3],
+            "federation": {"n": 4, "m": 3},
+            "events": [{"at": 0, "do": "withdraw", "account": 0, "to": 0, "kind": "p2wpkh", "sats": AMOUNT}],
+        });
+        let scenario = Scenario::parse(file.to_string().as_bytes()).unwrap().scenario;
+        let directory = TempDir::new().unwrap();
+        let options = Options {
+            binary: BINARY.into(),
+            dir: directory.path().into(),
+            nodes: 3,
+            speed: 200,
+            seed: 1,
+            front_door: None,
+        };
+        let network = Self { cluster: Cluster::start(&scenario, &options).await.unwrap(), directory };
+        network.all_see("a block is sealed", |status| status.sealed.height.0 > 0).await;
+        network
+    }
+
+    pub(crate) fn file(&self, node: NodeId, name: &str) -> PathBuf {
+        self.directory.path().join(node.to_string().replace(':', "-")).join(name)
+    }
+
+    pub(crate) fn config(&self, node: NodeId) -> node::Config {
+        node::Config::load(&self.file(node, "config.toml")).unwrap()
+    }
+
+    pub(crate) fn log(&self, node: NodeId) -> String {
+        std::fs::read_to_string(self.file(node, "log")).unwrap()
+    }
+
+    pub(crate) fn withdrawal(&self) -> Request {
+        let account = self.cluster.keyring().account(AccountId(0));
+        Request::withdraw(self.cluster.genesis().hash(), &account, 0, chain::testing::recipient(0), AMOUNT)
+    }
+
+    /// Withdraws through `node`. Every node must see it paid, and none may have died meanwhile.
+    pub(crate) async fn still_pays_through(&mut self, node: NodeId) {
+        let (client, request) = (self.cluster.client(node).unwrap(), self.withdrawal());
+        eventually("the withdrawal is taken", async || client.submit(&request).await.ok()).await;
+        self.all_see("it is paid", |status| status.withdrawals.paid == 1).await;
+        assert_eq!(self.cluster.crashes(), Vec::<String>::new());
+    }
+
+    async fn all_see(&self, what: &str, holds: impl Fn(&Status) -> bool) {
+        for node in self.cluster.nodes() {
+            let client = self.cluster.client(node).unwrap();
+            let good = |status: &Status| status.standing == Standing::Ready && holds(status);
+            eventually(&format!("{node} sees that {what}"), async || client.status().await.ok().filter(good))
+                .await;
+        }
+    }
+}

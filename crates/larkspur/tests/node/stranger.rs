@@ -1,0 +1,90 @@
+//! A peer that speaks the transport correctly and says whatever a test tells it to.
+
+use futures::{AsyncWriteExt, StreamExt};
+use libp2p::gossipsub;
+use libp2p::swarm::SwarmEvent;
+use libp2p::{Stream, Swarm};
+use node::Identity;
+use node::network::{self, Behaviour, BehaviourEvent, Control, Frame, Lane, Opened, Purpose};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use vault::SecretKey;
+
+use crate::network::PATIENCE;
+
+pub(crate) struct Stranger {
+    pub(crate) identity: Identity,
+    prompt: Stream,
+    _bulk: Stream,
+    gossip: mpsc::Sender<Vec<u8>>,
+    /// Ends when the connection does.
+    connection: JoinHandle<()>,
+}
+
+impl Stranger {
+    /// Connects and says hello. `None` if the node hangs up first.
+    pub(crate) async fn call(name: &str, victim: &node::Config) -> Option<Self> {
+        let secret = SecretKey::from_seed(name.as_bytes());
+        let mut swarm = network::swarm(&secret).unwrap();
+        swarm.dial(network::multiaddr(victim.p2p.listen)).unwrap();
+        let (mut lanes, mut subscribed) = ([None, None], false);
+        while !subscribed || lanes.iter().any(Option::is_none) {
+            match swarm.select_next_some().await {
+                SwarmEvent::Behaviour(BehaviourEvent::Lanes(Opened { lane, stream, .. })) => {
+                    lanes[lane as usize] = Some(stream);
+                }
+                SwarmEvent::Behaviour(BehaviourEvent::Gossip(gossipsub::Event::Subscribed { .. })) => {
+                    subscribed = true;
+                }
+                SwarmEvent::ConnectionClosed { .. } | SwarmEvent::OutgoingConnectionError { .. } => {
+                    return None;
+                }
+                _ => {}
+            }
+        }
+        let (gossip, to_publish) = mpsc::channel(1);
+        let mut stranger = Self {
+            identity: Identity::of(&secret),
+            prompt: lanes[Lane::Prompt as usize].take()?,
+            _bulk: lanes[Lane::Bulk as usize].take()?,
+            gossip,
+            connection: tokio::spawn(drive(swarm, to_publish)),
+        };
+        stranger.send(Frame::Control(Control::Hello { port: 1, purpose: Purpose::Gossip })).await;
+        Some(stranger)
+    }
+
+    /// False once the node has hung up.
+    pub(crate) async fn send(&mut self, frame: Frame) -> bool {
+        let mut bytes = Vec::new();
+        frame.write(&mut bytes).await.unwrap();
+        self.write(&bytes).await
+    }
+
+    /// Writes on the prompt lane with no framing. False once the node has hung up.
+    pub(crate) async fn write(&mut self, bytes: &[u8]) -> bool {
+        self.prompt.write_all(bytes).await.is_ok() && self.prompt.flush().await.is_ok()
+    }
+
+    /// False once the node has hung up.
+    pub(crate) async fn gossip(&self, bytes: Vec<u8>) -> bool {
+        self.gossip.send(bytes).await.is_ok()
+    }
+
+    pub(crate) async fn until_hung_up_on(self) {
+        tokio::time::timeout(PATIENCE, self.connection).await.unwrap().unwrap();
+    }
+}
+
+async fn drive(mut swarm: Swarm<Behaviour>, mut to_publish: mpsc::Receiver<Vec<u8>>) {
+    loop {
+        tokio::select! {
+            Some(bytes) = to_publish.recv() => drop(swarm.behaviour_mut().gossip.publish(network::topic(), bytes)),
+            event = swarm.select_next_some() => {
+                if matches!(event, SwarmEvent::ConnectionClosed { .. }) {
+                    return;
+                }
+            }
+        }
+    }
+}
