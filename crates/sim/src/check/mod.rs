@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Script, Txid};
 use chain::{Block, BlockId, Chain, Height, RequestId};
+use replica::Standing;
 use vault::{Epoch, Key, Sats, Vault};
 
 use crate::{Cluster, HostId, Users};
@@ -157,7 +158,11 @@ impl Checker {
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
         let credits: usize = self.blocks.iter().map(|block| block.body.credits.len()).sum();
         let uncredited = users.deposits.len().saturating_sub(credits);
-        let unready = cluster.hosts().filter(|&host| !cluster.is_ready(host)).count();
+        let unready = cluster
+            .hosts()
+            .filter_map(|host| cluster.standing(host))
+            .filter(|it| *it != Standing::Ready)
+            .count();
         let left = [
             (unready, "hosts are not ready"),
             (unsaved, "withdrawals are not saved"),
@@ -176,7 +181,7 @@ impl Checker {
 
     /// The verdict on a run whose work is done.
     pub fn audit(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
-        self.check_payments(cluster, users)?;
+        self.check_payments(cluster.signed(), cluster, users)?;
         self.check_late_deposits(cluster)?;
         self.check_books(cluster, users)
     }

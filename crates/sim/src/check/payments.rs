@@ -5,6 +5,7 @@
 //! and no path pays anyone twice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, TxOut, absolute};
 use chain::RequestId;
@@ -19,12 +20,17 @@ pub(super) fn count_mined(cluster: &Cluster, users: &Users) -> usize {
 }
 
 impl Checker {
-    pub(crate) fn check_payments(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
+    pub(super) fn check_payments(
+        &self,
+        signed: &[Arc<Transaction>],
+        cluster: &Cluster,
+        users: &Users,
+    ) -> Result<(), Violation> {
         let asked: BTreeMap<&TxOut, RequestId> =
             users.withdrawals.iter().map(|it| (&it.payment, it.request.id())).collect();
         // For each baton, all that is paid on the way to it.
         let mut paths = BTreeMap::from([(cluster.genesis().basalt.baton, Vec::new())]);
-        for tx in cluster.signed() {
+        for tx in signed {
             let txid = tx.compute_txid();
             let payments =
                 self.leaving(tx).map(|output| asked.get(output).copied().ok_or(Violation::Theft(txid)));
@@ -58,5 +64,53 @@ impl Checker {
         tx.output
             .iter()
             .filter(move |output| !is_mark(output) && self.epoch_of(&output.script_pubkey).is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Amount, Txid};
+    use chain::Millis;
+
+    use super::*;
+    use crate::{Blueprint, Trial};
+
+    /// The verdict on a healthy run in which one more payout was signed: a real one, changed by `plant`.
+    fn verdict(plant: impl FnOnce(&mut Transaction)) -> (Result<(), Violation>, Txid) {
+        let mut trial = Trial::new(Blueprint::default(), 0);
+        trial.work_for(Millis(8_000)).unwrap();
+        trial.finish().unwrap();
+        let mut signed = trial.cluster.signed().to_vec();
+        let mut planted = Transaction::clone(signed.iter().find(|tx| tx.output.len() >= 4).unwrap());
+        plant(&mut planted);
+        let txid = planted.compute_txid();
+        signed.push(planted.into());
+        (trial.checker.check_payments(&signed, &trial.cluster, &trial.users), txid)
+    }
+
+    #[test]
+    fn a_child_that_repeats_its_parents_payments_is_caught_though_it_was_never_mined() {
+        let (verdict, txid) = verdict(|tx| tx.input[0].previous_output = OutPoint::new(tx.compute_txid(), 0));
+        assert_eq!(verdict, Err(Violation::PaidTwice(txid)));
+    }
+
+    #[test]
+    fn a_payout_funded_without_the_baton_is_caught() {
+        let (verdict, txid) = verdict(|tx| tx.input[0].previous_output = OutPoint::null());
+        assert_eq!(verdict, Err(Violation::NoBaton(txid)));
+    }
+
+    #[test]
+    fn a_swapped_pair_and_a_dropped_payment_are_caught() {
+        let (swapped, txid) = verdict(|tx| tx.output.swap(2, 3));
+        assert_eq!(swapped, Err(Violation::OutOfOrder(txid)));
+        let (dropped, txid) = verdict(|tx| _ = tx.output.remove(2));
+        assert_eq!(dropped, Err(Violation::OutOfOrder(txid)));
+    }
+
+    #[test]
+    fn one_satoshi_too_many_is_caught() {
+        let (verdict, txid) = verdict(|tx| tx.output[2].value += Amount::ONE_SAT);
+        assert_eq!(verdict, Err(Violation::Theft(txid)));
     }
 }

@@ -1,0 +1,127 @@
+//! A node is ready only when it holds all that clients were told, and it always gets there.
+
+use chain::{Hashrate, Millis};
+use replica::Standing;
+use sim::{Blueprint, Cluster, HostId, Trial, Weather};
+use store::MemoryStore;
+
+use crate::{busy_network, chain, run_until, run_while, seconds};
+
+const DEVICE: HostId = HostId(0);
+
+fn all_ready(cluster: &Cluster) -> bool {
+    cluster.hosts().all(|host| cluster.is_ready(host))
+}
+
+/// Starts `hosts`, and checks each at the very moment when it would first answer a client.
+fn expect_no_answer_from_the_past(trial: &mut Trial, hosts: &[HostId]) {
+    let told = trial.checker.final_height();
+    hosts.iter().for_each(|&host| trial.cluster.start(host));
+    run_until(&mut trial.cluster, |cluster| {
+        let ready: Vec<_> = hosts.iter().filter(|&&host| cluster.is_ready(host)).collect();
+        assert!(ready.iter().all(|&&host| chain(cluster, host).sealed().height >= told));
+        ready.len() == hosts.len()
+    });
+}
+
+#[test]
+fn a_cold_start_converges_and_lagging_a_block_never_costs_readiness() {
+    let mut cluster = Cluster::new(Blueprint::default(), 0);
+    run_until(&mut cluster, all_ready);
+
+    cluster.set_weather(Weather { delay: Millis(150), ..Weather::FAIR });
+    run_while(&mut cluster, seconds(30), all_ready);
+}
+
+#[test]
+fn a_wiped_device_fetches_many_batches_and_every_change_of_office_before_it_answers() {
+    let mut trial = busy_network(Blueprint::default());
+    while trial.checker.final_height().0 < 600 {
+        trial.work_for(seconds(1)).unwrap();
+    }
+
+    trial.cluster.swap_disk(DEVICE, &MemoryStore::default());
+    expect_no_answer_from_the_past(&mut trial, &[DEVICE]);
+
+    assert!(chain(&trial.cluster, DEVICE).offices().len() >= trial.checker.offices().count());
+    trial.finish().unwrap();
+}
+
+#[test]
+fn signers_that_all_return_with_old_disks_wait_for_the_followers_who_know_better() {
+    let mut trial = busy_network(Blueprint::default());
+    let signers: Vec<_> = trial.cluster.devices().chain(trial.cluster.producers()).collect();
+    let backups: Vec<_> = signers.iter().map(|&host| trial.cluster.backup(host)).collect();
+    trial.work_for(seconds(20)).unwrap();
+
+    for (&host, backup) in signers.iter().zip(&backups) {
+        trial.cluster.swap_disk(host, backup);
+        trial.cluster.start(host);
+    }
+    // They find each other well before they find anyone else, and Basalt gives them no hint.
+    trial.cluster.cut_off(&signers, true);
+    trial.cluster.hide_basalt(&signers);
+    let old_tip = signers.iter().map(|&host| chain(&trial.cluster, host).tip().height).max().unwrap();
+    run_while(&mut trial.cluster, seconds(4), |cluster| {
+        signers.iter().all(|&host| chain(cluster, host).tip().height <= old_tip)
+    });
+    trial.cluster.heal();
+    trial.cluster.hide_basalt(&[]);
+
+    expect_no_answer_from_the_past(&mut trial, &signers);
+    trial.work_for(seconds(5)).unwrap();
+    trial.finish().unwrap();
+}
+
+#[test]
+fn what_waited_in_the_sockets_during_a_pause_does_not_make_a_node_ready() {
+    let mut trial = busy_network(Blueprint::default());
+    trial.cluster.pause(DEVICE);
+    trial.cluster.run_for(seconds(2));
+
+    trial.cluster.cut_off(&[DEVICE], true);
+    trial.cluster.resume(DEVICE);
+    run_while(&mut trial.cluster, seconds(10), |cluster| !cluster.is_ready(DEVICE));
+
+    trial.cluster.heal();
+    expect_no_answer_from_the_past(&mut trial, &[DEVICE]);
+}
+
+#[test]
+fn a_peer_that_boasts_and_never_delivers_delays_a_wiped_node_and_unsettles_nobody() {
+    let mut trial = busy_network(Blueprint::default());
+    let (liar, wiped) = (HostId(1), DEVICE);
+    trial.cluster.compromise(liar);
+    trial.cluster.swap_disk(wiped, &MemoryStore::default());
+
+    expect_no_answer_from_the_past(&mut trial, &[wiped]);
+    run_while(&mut trial.cluster, seconds(20), all_ready);
+}
+
+#[test]
+fn a_device_that_hears_only_producers_is_cut_off() {
+    let mut trial = busy_network(Blueprint::default());
+    trial.cluster.devices().skip(1).for_each(|host| trial.cluster.crash(host));
+
+    run_until(&mut trial.cluster, |cluster| cluster.standing(DEVICE) == Some(Standing::CutOff));
+    assert!(trial.cluster.producers().all(|host| trial.cluster.is_ready(host)));
+}
+
+#[test]
+fn a_fork_longer_than_a_batch_is_crossed() {
+    let mut trial = busy_network(Blueprint::default());
+    let loner = trial.cluster.producers().last().unwrap();
+    // With no seals, neither branch is final, and the longer one must win.
+    trial.cluster.devices().for_each(|host| trial.cluster.crash(host));
+    trial.cluster.cut_off(&[loner], true);
+    trial.cluster.steer(loner, Some(Hashrate::from_share(0.6)), None);
+    trial.cluster.run_for(seconds(200));
+    let (short, long) = (chain(&trial.cluster, loner).tip(), chain(&trial.cluster, HostId(4)).tip());
+    assert!((300..long.height.0).contains(&short.height.0));
+
+    trial.cluster.heal();
+    run_until(&mut trial.cluster, |cluster| chain(cluster, loner).on_best_chain(long));
+
+    trial.cluster.devices().for_each(|host| trial.cluster.start(host));
+    trial.finish().unwrap();
+}

@@ -1,0 +1,46 @@
+//! Whole networks of real replicas, in simulated time. The times in these tests are simulated too, and exact.
+
+#![cfg(test)]
+
+mod catching_up;
+mod mining;
+mod outages;
+mod seeds;
+
+use chain::{Chain, Millis};
+use sim::{Blueprint, Cluster, HostId, Trial};
+
+const fn seconds(count: u64) -> Millis {
+    Millis(count * 1_000)
+}
+
+/// A network that has been paying withdrawals for a while.
+fn busy_network(blueprint: Blueprint) -> Trial {
+    let mut trial = Trial::new(blueprint, 0);
+    trial.work_for(seconds(10)).unwrap();
+    assert!(trial.checker.final_height().0 > 0);
+    trial
+}
+
+fn chain(cluster: &Cluster, host: HostId) -> &Chain {
+    cluster.replica(host).unwrap().chain()
+}
+
+/// Runs up to the first millisecond in which `done` holds, which must come within a minute.
+#[track_caller]
+fn run_until(cluster: &mut Cluster, done: impl Fn(&Cluster) -> bool) {
+    let limit = cluster.now() + seconds(60);
+    while !done(cluster) {
+        assert!(cluster.now() < limit, "it never happened");
+        cluster.run_for(Millis(1));
+    }
+}
+
+/// Runs for `span`, in every millisecond of which `holds` must hold.
+#[track_caller]
+fn run_while(cluster: &mut Cluster, span: Millis, holds: impl Fn(&Cluster) -> bool) {
+    for _ in 0..span.0 {
+        assert!(holds(cluster), "it stopped holding at {}", cluster.now());
+        cluster.run_for(Millis(1));
+    }
+}

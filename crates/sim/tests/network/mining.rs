@@ -1,0 +1,57 @@
+//! Rigs mine when they run, for the key that they are pointed at.
+
+use chain::{Hashrate, Header, Height};
+use sim::{Blueprint, Cluster, HostId};
+
+use crate::{busy_network, chain, run_until, seconds};
+
+const PRODUCER: HostId = HostId(4);
+
+/// The headers of that producer's blocks, as it has them.
+fn its_blocks(cluster: &Cluster) -> Vec<Header> {
+    let (chain, rig) = (chain(cluster, PRODUCER), cluster.replica(PRODUCER).unwrap().rigs()[0].id);
+    let headers = (1..=chain.tip().height.0).filter_map(|height| chain.header_at(Height(height)));
+    headers.filter(|header| header.rig == rig).collect()
+}
+
+#[test]
+fn a_rig_pointed_at_a_new_key_gets_it_advertised_and_elected() {
+    let mut trial = busy_network(Blueprint::default());
+    let new_key = trial.cluster.keys(PRODUCER)[1];
+    assert_eq!(chain(&trial.cluster, PRODUCER).candidacy(new_key), None);
+
+    trial.cluster.steer(PRODUCER, None, Some(new_key));
+
+    run_until(&mut trial.cluster, |cluster| {
+        chain(cluster, HostId(0)).office().vault.signers().seat_of(&new_key).is_some()
+    });
+    trial.work_for(seconds(5)).unwrap();
+    trial.finish().unwrap();
+}
+
+#[test]
+fn an_idle_rig_mines_nothing() {
+    let mut trial = busy_network(Blueprint::default());
+    trial.cluster.steer(PRODUCER, Some(Hashrate::ZERO), None);
+    let before = its_blocks(&trial.cluster).len();
+
+    trial.cluster.run_for(seconds(20));
+
+    assert!((1..=before).contains(&its_blocks(&trial.cluster).len()));
+}
+
+#[test]
+fn a_rig_does_not_mine_the_slots_that_passed_while_it_was_paused() {
+    let mut trial = busy_network(Blueprint { producers: vec![1], ..Blueprint::default() });
+    let genesis = trial.cluster.genesis().clone();
+    let slot = |cluster: &Cluster| genesis.slot_at(genesis.start_ms + cluster.now());
+    let paused = slot(&trial.cluster);
+    trial.cluster.pause(PRODUCER);
+    trial.cluster.run_for(seconds(10));
+    trial.cluster.resume(PRODUCER);
+    let resumed = slot(&trial.cluster);
+
+    run_until(&mut trial.cluster, |cluster| chain(cluster, PRODUCER).tip_header().slot > resumed);
+
+    assert!(its_blocks(&trial.cluster).iter().all(|header| header.slot <= paused || header.slot >= resumed));
+}

@@ -1,0 +1,66 @@
+//! Splits and outages cost time, and stop only what they must.
+
+use chain::{RequestStatus, SAVED_DEPTH};
+use sim::{Blueprint, Cluster, HostId};
+use vault::Sats;
+
+use crate::{busy_network, chain, run_until, run_while, seconds};
+
+#[test]
+fn only_one_side_of_a_split_saves_and_the_others_request_is_recorded_afterwards_unasked() {
+    let mut trial = busy_network(Blueprint { epoch_blocks: 1_000, ..Blueprint::default() });
+    trial.finish().unwrap();
+    let (major, minor) = (HostId(4), HostId(7));
+    let side: Vec<_> = trial.cluster.followers().chain([minor]).collect();
+    trial.cluster.cut_off(&side, true);
+    trial.cluster.run_for(seconds(1));
+
+    let mut withdraw =
+        |at, from| trial.users.withdraw(&mut trial.cluster, at, from, Sats(50_000)).unwrap().id();
+    let (ours, theirs) = (withdraw(major, 0), withdraw(minor, 1));
+    let status = |cluster: &Cluster, host, id| match chain(cluster, host).request_status(id) {
+        Some(RequestStatus::Recorded { depth, sealed, .. }) => (depth, sealed),
+        _ => (0, false),
+    };
+    while status(&trial.cluster, minor, theirs).0 <= SAVED_DEPTH {
+        trial.cluster.run_for(seconds(1));
+        assert!(trial.cluster.now() < seconds(300), "the smaller side stopped growing");
+    }
+    assert!(status(&trial.cluster, major, ours).1);
+    assert!(!status(&trial.cluster, minor, theirs).1);
+
+    // Its own side must not mine it again, or nothing would show that it was passed on.
+    trial.cluster.steer(minor, Some(chain::Hashrate::ZERO), None);
+    trial.cluster.heal();
+    run_until(&mut trial.cluster, |cluster| status(cluster, major, theirs).1);
+    trial.finish().unwrap();
+}
+
+#[test]
+fn larkspur_goes_on_answering_and_sealing_while_basalt_is_down() {
+    let mut trial = busy_network(Blueprint::default());
+    let hosts: Vec<_> = trial.cluster.hosts().collect();
+    trial.cluster.hide_basalt(&hosts);
+    let request = trial.users.withdraw(&mut trial.cluster, hosts[0], 0, Sats(50_000)).unwrap();
+
+    run_while(&mut trial.cluster, seconds(15), |cluster| hosts.iter().all(|&host| cluster.is_ready(host)));
+    trial.checker.ask(&mut trial.cluster, hosts[0]).unwrap();
+    assert!(trial.checker.is_saved(request.id()));
+
+    trial.cluster.hide_basalt(&[]);
+    trial.finish().unwrap();
+}
+
+#[test]
+fn eight_of_fifteen_devices_restart_by_themselves_and_pay_after_the_deadline() {
+    let blueprint = Blueprint { federation: (15, 11, 8), emergency_delay_blocks: 20, ..Blueprint::default() };
+    let mut trial = busy_network(blueprint);
+    trial.cluster.hosts().for_each(|host| trial.cluster.crash(host));
+    trial.cluster.hosts().skip(7).for_each(|host| trial.cluster.start(host));
+    run_until(&mut trial.cluster, |cluster| cluster.hosts().skip(7).all(|host| cluster.is_ready(host)));
+
+    for from in 0..3 {
+        trial.users.withdraw(&mut trial.cluster, HostId(7), from, Sats(50_000)).unwrap();
+    }
+    assert!(trial.finish().unwrap().emergency_payouts > 0);
+}
