@@ -1,1 +1,231 @@
-//! x
+//! The check passes an honest run, and fails each fault that is planted in it.
+
+use std::sync::Arc;
+
+use api::{BlockSummary, Candidate, Committee, Recorded, VaultSummary};
+use bitcoin::{Amount, Block};
+use chain::{BlockHash, Genesis, Slot};
+use serde_json::json;
+use vault::testing::{forge_witness, spend};
+use vault::{Epoch, Path, Sats, Seat, Vault};
+
+use super::*;
+use crate::cluster::founding::Founding;
+use crate::cluster::{Keyring, NodeId};
+use crate::scenario::AccountId;
+
+const KEYRING: Keyring = Keyring { seed: 1 };
+const VAULT: u64 = 100_000_000;
+const BASALT_FEE: u64 = 1_000;
+const QUORUM: [Seat; 3] = [Seat::Device(0), Seat::Device(1), Seat::Member(0)];
+
+/// Three withdrawals, of which the first two are identical, recorded in block 1 of 12.
+struct Run {
+    scenario: Scenario,
+    evidence: Evidence,
+    vault: Vault,
+}
+
+impl Run {
+    /// One payout pays the withdrawals numbered in `payments`, and is signed by `signers`.
+    fn paying(payments: &[usize], signers: &[Seat]) -> Self {
+        let withdraw = |to, sats| json!({"at": 0, "do": "withdraw", "account": 0, "to": to, "kind": "p2tr", "sats": sats});
+        let file = json!({
+            "vault_outputs": [VAULT],
+            "producers": [1],
+            "federation": {"n": 3, "m": 2},
+            "events": [withdraw(1, 5_000), withdraw(1, 5_000), withdraw(2, 7_000)],
+        });
+        let scenario = Scenario::parse(file.to_string().as_bytes()).unwrap().scenario;
+        let Founding { genesis, basalt_outputs } = Founding::new(&scenario, KEYRING, 1).unwrap();
+        let vault = genesis.first_vault().unwrap();
+        let mut evidence = Evidence::of_nothing(genesis.clone(), String::new());
+        evidence.unfinished = None;
+        evidence.basalt = vec![basalt::genesis_block(&basalt_outputs)];
+        evidence.committees = [0, 1].map(|number| (NodeId::Device(number), vec![committee(&vault)])).into();
+        let mut run = Self { scenario, evidence, vault };
+        run.record();
+        run.pay(&genesis, payments, signers);
+        run
+    }
+
+    fn honest() -> Self {
+        Self::paying(&[0, 1, 2], &QUORUM)
+    }
+
+    fn record(&mut self) {
+        let account = KEYRING.account(AccountId(0)).key();
+        let mut first = block(1, 0, 0);
+        for event in 0..3 {
+            let id = RequestId([event as u8; 32]);
+            first.requests.push(Recorded { id, kind: RequestKind::Withdraw });
+            let told_saved = vec![Seq(event as u64)];
+            self.evidence.asked.insert(event, Asked { id, account, refused: None, told_saved });
+        }
+        self.evidence.larkspur =
+            [first].into_iter().chain((2..=12).map(|height| block(height, 0, 0))).collect();
+        self.evidence.depth12 = [(Height(1), Millis(12))].into();
+    }
+
+    fn pay(&mut self, genesis: &Genesis, payments: &[usize], signers: &[Seat]) {
+        let orders: Vec<_> = self.scenario.orders().collect();
+        let output =
+            |&n: &usize| TxOut { value: orders[n].sats.into(), script_pubkey: orders[n].recipient.script() };
+        let paid: Amount = payments.iter().map(|n| output(n).value).sum();
+        let holdings = Sats(VAULT - paid.to_sat() - BASALT_FEE);
+        let leaf = self.vault.leaf(Path::Normal);
+        let outputs = [self.vault.output(holdings)].into_iter().chain(payments.iter().map(output)).collect();
+        let mut payout = spend(leaf, [genesis.basalt.baton], outputs);
+        let sighash = leaf.sighashes(&payout, &[self.vault.output(Sats(VAULT))]).unwrap()[0];
+        let secret = |seat| match seat {
+            Seat::Device(number) => KEYRING.device(number.into()),
+            Seat::Member(_) => KEYRING.producer(0),
+        };
+        payout.input[0].witness =
+            forge_witness(leaf, |seat| signers.contains(&seat).then(|| secret(seat).sign(&sighash)));
+        let header = self.evidence.basalt[0].header;
+        self.evidence.basalt.push(Block { header, txdata: vec![payout] });
+
+        let owed = self.scenario.funding().bystander;
+        let vault = VaultSummary {
+            holdings,
+            owed,
+            reserve: holdings.saturating_sub(owed),
+            deposits: 0,
+            deposits_credited: 0,
+            baton: genesis.basalt.baton,
+            pending_payouts: 0,
+            addresses: Vec::new(),
+        };
+        self.evidence.books = Some(Books { vault, balances: [(KEYRING.bystander().key(), owed)].into() });
+    }
+
+    fn with(&self, verdict: Verdict) -> Vec<&'static str> {
+        let promises = Audit::of(&self.scenario, &self.evidence).promises(&self.evidence);
+        promises
+            .into_iter()
+            .filter(|promise| promise.verdict == verdict)
+            .map(|promise| promise.name)
+            .collect()
+    }
+
+    fn broken(&self) -> Vec<&'static str> {
+        self.with(Verdict::Broken)
+    }
+}
+
+fn committee(vault: &Vault) -> Committee {
+    let members =
+        vault.signers().members().iter().map(|member| Candidate { key: member.key, weight: member.weight });
+    Committee {
+        epoch: vault.epoch(),
+        script: vault.script_pubkey().into(),
+        members: members.collect(),
+        deadline: vault.signers().deadline(),
+        in_office_basalt_height: BasaltHeight::ZERO,
+    }
+}
+
+fn hash(height: u8, branch: u8) -> BlockHash {
+    BlockHash(std::array::from_fn(|index| if index == 0 { branch } else { height }))
+}
+
+/// A block of `branch` on a parent of `parent_branch`. It is made at as many milliseconds as it is high.
+fn block(height: u8, branch: u8, parent_branch: u8) -> BlockSummary {
+    BlockSummary {
+        height: Height(height.into()),
+        hash: hash(height, branch),
+        parent: hash(height - 1, parent_branch),
+        slot: Slot(height.into()),
+        time_ms: Millis(height.into()),
+        rig: 0,
+        producer: KEYRING.producer(0).key(),
+        basalt_height: BasaltHeight::ZERO,
+        withdrawals: 0,
+        requests: Vec::new(),
+        sealed: false,
+    }
+}
+
+#[test]
+fn an_honest_run_keeps_every_promise() {
+    assert_eq!(Run::honest().with(Verdict::Held).len(), 7);
+}
+
+#[test]
+fn a_third_payment_of_two_identical_withdrawals_is_caught() {
+    assert!(Run::paying(&[0, 1, 2, 0], &QUORUM).broken().contains(&"exactly_once"));
+}
+
+#[test]
+fn a_dropped_payment_breaks_a_finished_run_and_only_delays_an_unfinished_one() {
+    let mut run = Run::paying(&[0, 1], &QUORUM);
+    assert!(run.broken().contains(&"exactly_once"));
+
+    (run.evidence.unfinished, run.evidence.books) = (Some("it gave up".into()), None);
+    assert!(run.broken().is_empty());
+    assert!(run.with(Verdict::Unfinished).contains(&"exactly_once"));
+}
+
+#[test]
+fn a_payment_before_depth_12_is_caught() {
+    let mut run = Run::honest();
+    run.evidence.depth12.clear();
+    assert_eq!(run.broken(), ["exactly_once"]);
+}
+
+#[test]
+fn a_swapped_pair_is_caught() {
+    let broken = Run::paying(&[0, 2, 1], &QUORUM).broken();
+    assert!(broken.contains(&"in_order") && !broken.contains(&"exactly_once"));
+}
+
+#[test]
+fn a_spend_that_lacks_either_layer_is_caught() {
+    let devices_alone = [Seat::Device(0), Seat::Device(1), Seat::Device(2)];
+    assert_eq!(Run::paying(&[0, 1, 2], &devices_alone).broken(), ["both_layers"]);
+    assert_eq!(Run::paying(&[0, 1, 2], &[Seat::Device(0), Seat::Member(0)]).broken(), ["both_layers"]);
+}
+
+#[test]
+fn a_node_that_reports_another_weight_is_caught() {
+    let mut run = Run::honest();
+    run.evidence.committees.get_mut(&NodeId::Device(1)).unwrap()[0].members[0].weight.0 += 1;
+    assert_eq!(run.broken(), ["one_committee"]);
+}
+
+#[test]
+fn a_coin_left_at_the_old_address_is_caught() {
+    let mut run = Run::honest();
+    Arc::make_mut(&mut run.evidence.genesis).params.epoch_blocks = 10;
+    let elected = committees::elections(&run.evidence.genesis, &run.evidence.larkspur);
+    run.evidence.committees.values_mut().for_each(|list| list.push(committee(&elected[&Epoch(1)])));
+    assert_eq!(run.broken(), ["nothing_stranded"]);
+}
+
+#[test]
+fn a_saved_that_was_taken_back_is_caught() {
+    let mut run = Run::honest();
+    run.evidence.asked.get_mut(&2).unwrap().told_saved.push(Seq(1));
+    assert_eq!(run.broken(), ["faults_cost_time_only"]);
+}
+
+#[test]
+fn one_satoshi_too_many_in_an_account_is_caught() {
+    let mut run = Run::honest();
+    run.evidence.books.as_mut().unwrap().balances.insert(KEYRING.account(AccountId(0)).key(), Sats(1));
+    assert_eq!(run.broken(), ["books"]);
+}
+
+#[test]
+fn a_reorg_above_a_block_does_not_move_the_time_it_reached_depth_12() {
+    let mut tree = BlockTree::new(hash(0, 0));
+    let rival = |height| BlockSummary { time_ms: Millis(99), ..block(height, 1, u8::from(height > 2)) };
+    assert!(
+        (1..=12).map(|height| block(height, 0, 0)).chain((2..=13).map(rival)).all(|block| tree.insert(block))
+    );
+
+    let times = tree.depth12_times(&tree.final_chain(Some(hash(13, 1))));
+
+    assert_eq!(times, [(Height(1), Millis(12)), (Height(2), Millis(99))].into());
+}

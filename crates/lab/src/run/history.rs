@@ -161,14 +161,19 @@ impl History {
         self.lock().notes.wrong_answers.push(message);
     }
 
-    pub(super) fn last_fault(&self) -> Option<String> {
-        self.lock().notes.faults.last().map(|(_, label)| label.clone())
+    /// So that the file can be followed, and is of use even if the lab is killed.
+    pub(super) fn flush(&self) {
+        let mut inner = self.lock();
+        if let Err(error) = inner.file.flush() {
+            inner.failure.get_or_insert(error);
+        }
     }
 
     /// Flushes the file, and hands over the notes. A line that could not be written is among the warnings.
     pub(super) fn close(&self) -> Notes {
+        self.flush();
         let mut inner = self.lock();
-        if let Some(error) = inner.file.flush().err().or(inner.failure.take()) {
+        if let Some(error) = inner.failure.take() {
             inner.notes.warnings.push(format!("history.jsonl is incomplete: {error}"));
         }
         std::mem::take(&mut inner.notes)

@@ -66,8 +66,6 @@ pub struct Progress {
     pub doors: Option<(api::Client, SocketAddr)>,
     /// What the node that is furthest along says.
     pub status: Option<api::Status>,
-    /// The newest fault.
-    pub last_fault: Option<String>,
 }
 
 /// The parts of a run.

@@ -108,9 +108,8 @@ impl Player {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + HEARTBEAT;
             let status = self.network.view().latest.clone();
-            let last_fault = self.network.history.last_fault();
-            self.progress
-                .send_modify(|progress| (progress.status, progress.last_fault) = (status, last_fault));
+            self.progress.send_modify(|progress| progress.status = status);
+            self.network.history.flush();
         }
         if now >= self.next_roll_call {
             self.next_roll_call = now + ROLL_CALL;

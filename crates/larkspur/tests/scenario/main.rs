@@ -1,0 +1,144 @@
+//! `larkspur scenario` as an outsider uses it: a file goes in, and a directory and an exit code come out.
+
+#![cfg(test)]
+
+use std::fs;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use bitcoin::Block;
+use bitcoin::consensus::encode::deserialize_hex;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const FILES: [&str; 7] = [
+    "basalt-blocks.hex",
+    "larkspur-blocks.jsonl",
+    "withdrawals.jsonl",
+    "committees.jsonl",
+    "history.jsonl",
+    "report.json",
+    "report.html",
+];
+
+fn scenario(dir: &TempDir, events: Value) -> Command {
+    let file = json!({
+        "name": "a test",
+        "vault_outputs": [40_000_000, 90_000_000, 7_000_000, 7_000_000],
+        "producers": [0.4, 0.3, 0.2, 0.1],
+        "federation": {"n": 4, "m": 3},
+        "epoch_blocks": 150,
+        "events": events,
+    });
+    fs::write(dir.path().join("in.json"), file.to_string()).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+    command.args(["scenario", "in.json", "--out", "out", "--nodes", "3", "--speed", "150"]).current_dir(dir);
+    command
+}
+
+fn withdraw(at: u32, kind: &str, sats: u64) -> Value {
+    json!({"at": at, "do": "withdraw", "account": 7, "to": 3, "kind": kind, "sats": sats})
+}
+
+fn lines(dir: &TempDir, name: &str) -> Vec<Value> {
+    let text = fs::read_to_string(dir.path().join("out").join(name)).unwrap();
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn wait_until(what: &str, condition: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < Duration::from_secs(300), "waited in vain until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// How many processes were started with a file under `dir`.
+fn processes_under(dir: &TempDir) -> usize {
+    let dir = dir.path().canonicalize().unwrap().display().to_string();
+    let command_line = |process: fs::DirEntry| fs::read_to_string(process.path().join("cmdline")).ok();
+    fs::read_dir("/proc")
+        .unwrap()
+        .flatten()
+        .filter_map(command_line)
+        .filter(|line| line.contains(&dir))
+        .count()
+}
+
+#[test]
+fn withdrawals_are_paid_once_and_in_order_through_faults_and_a_recycle() {
+    let dir = TempDir::new().unwrap();
+    let events = json!([
+        withdraw(10, "p2wpkh", 5_000_000),
+        withdraw(10, "p2wpkh", 5_000_000),
+        withdraw(11, "p2tr", 1),
+        withdraw(12, "p2pkh", 600_000),
+        {"at": 300, "do": "deposit", "account": 1, "sats": 3_000_000, "epoch_lag": 0},
+        {"at": 600, "do": "reorg", "chain": "larkspur", "depth": 3},
+        {"at": 900, "do": "kill", "who": "member:2"},
+        {"at": 900, "do": "stale_disk", "who": "member:2", "from": 300},
+        {"at": 1_200, "do": "restart", "who": "member:2"},
+        {"at": 4_200, "do": "pause", "who": "device:0"},
+        withdraw(4_450, "p2wsh", 100_000_000),
+        withdraw(4_900, "p2sh", 70_000),
+    ]);
+
+    let run = scenario(&dir, events).output().unwrap();
+
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&[run.stdout, run.stderr].concat()));
+    let report: Value =
+        serde_json::from_slice(&fs::read(dir.path().join("out/report.json")).unwrap()).unwrap();
+    assert_eq!(report["warnings"], json!([]));
+    assert!(lines(&dir, "committees.jsonl").iter().any(|line| line["epoch"] != 0));
+
+    let (refused, saved): (Vec<_>, Vec<_>) =
+        lines(&dir, "withdrawals.jsonl").into_iter().partition(|line| line.get("refused").is_some());
+    assert!(refused.len() == 1 && refused[0]["event"] == 2);
+    assert!(saved.iter().zip(0..).all(|(line, seq)| line["seq"] == seq && line["accepted_ms"].is_u64()));
+    let recorded = lines(&dir, "larkspur-blocks.jsonl");
+    let recorded: Vec<_> =
+        recorded.iter().flat_map(|block| block["withdrawals"].as_array().unwrap()).collect();
+    assert_eq!(recorded, [0, 1, 3, 10, 11]);
+
+    let owed: Vec<_> = saved.iter().map(|line| (line["script"].clone(), line["sats"].clone())).collect();
+    let blocks = fs::read_to_string(dir.path().join("out/basalt-blocks.hex")).unwrap();
+    let transactions = blocks.lines().flat_map(|line| deserialize_hex::<Block>(line).unwrap().txdata);
+    let outputs =
+        transactions.flat_map(|tx| tx.output).map(|out| (json!(out.script_pubkey), json!(out.value)));
+    let paid: Vec<_> = outputs.filter(|(script, _)| owed.iter().any(|owed| owed.0 == *script)).collect();
+    assert_eq!(paid, owed);
+}
+
+#[test]
+fn a_bad_file_gets_exit_code_2_and_an_error_that_names_the_place() {
+    let dir = TempDir::new().unwrap();
+
+    let run =
+        scenario(&dir, json!([withdraw(1, "p2tr", 9_000), withdraw(2, "p2pk", 9_000)])).output().unwrap();
+
+    assert_eq!(run.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&run.stderr).contains("in.json: events[1].kind"));
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+fn no_process_outlives_a_lab_that_is_interrupted_or_killed() {
+    for signal in ["INT", "KILL"] {
+        let dir = TempDir::new().unwrap();
+        let events = json!([{"at": 0, "do": "pause", "who": "device:1"}, withdraw(9_000_000, "p2tr", 9_000)]);
+        let mut lab = scenario(&dir, events).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        let out = dir.path().join("out");
+        let history = || fs::read_to_string(out.join("history.jsonl")).unwrap_or_default();
+        wait_until("a device is paused", || history().contains("pause"));
+        assert_eq!(processes_under(&dir), 1 + 4 + 3);
+
+        Command::new("sh").args(["-c", &format!("kill -s {signal} {}", lab.id())]).status().unwrap();
+
+        let code = lab.wait().unwrap().code();
+        wait_until("all are gone", || processes_under(&dir) == 0);
+        if signal == "INT" {
+            assert_eq!(code, Some(1));
+            assert!(FILES.iter().all(|name| out.join(name).exists()));
+        }
+    }
+}
