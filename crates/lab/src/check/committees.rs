@@ -2,19 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use api::{BlockSummary, Committee};
-use chain::Genesis;
-use vault::{Epoch, SignerSet, Vault};
+use api::Committee;
+use vault::{Epoch, Key, SignerSet, Vault};
 
 use super::{Evidence, Promise, Trail};
 use crate::cluster::founding::elect;
 
-/// The vault of every election that has closed. Every key in a lab is eligible, and stays so.
-pub(super) fn elections(genesis: &Genesis, blocks: &[BlockSummary]) -> BTreeMap<Epoch, Vault> {
-    let params = &genesis.params;
+/// The vault of every election that has closed. Every key in a lab is eligible until it is replaced.
+pub(super) fn elections(
+    Evidence { genesis, larkspur: blocks, replaced, .. }: &Evidence,
+) -> BTreeMap<Epoch, Vault> {
+    let (params, mut gone) = (&genesis.params, BTreeSet::<Key>::new());
     let elected = (1..).map(Epoch).zip(blocks.chunks_exact(params.epoch_blocks.max(1) as usize));
     let elected = elected.filter_map(|(epoch, blocks)| {
-        let members = elect(blocks.iter().map(|block| block.producer), params);
+        let requests = blocks.iter().flat_map(|block| &block.requests);
+        gone.extend(requests.filter_map(|request| replaced.get(&request.id)));
+        let members =
+            elect(blocks.iter().map(|block| block.producer).filter(|key| !gone.contains(key)), params);
         let deadline = blocks.last()?.basalt_height.plus(params.emergency_delay_blocks);
         SignerSet::new(epoch, genesis.federation.clone(), members, deadline).ok().map(Vault::new)
     });

@@ -30,6 +30,8 @@ pub struct Evidence {
     pub depth12: BTreeMap<Height, Millis>,
     /// Each `withdraw` event that fired, by its index.
     pub asked: BTreeMap<usize, Asked>,
+    /// The producer keys that were replaced, by the request that says so.
+    pub replaced: BTreeMap<RequestId, Key>,
     /// Every different committee that each honest node ever reported.
     pub committees: BTreeMap<NodeId, Vec<Committee>>,
     /// One node's books, if the run finished.
@@ -75,6 +77,7 @@ impl Evidence {
             larkspur: Vec::new(),
             depth12: BTreeMap::new(),
             asked: BTreeMap::new(),
+            replaced: BTreeMap::new(),
             committees: BTreeMap::new(),
             books: None,
             usage: Vec::new(),

@@ -125,7 +125,7 @@ impl Audit {
         });
         let mut fates: Vec<Fate> = fates.collect();
         let queue = read_queue(evidence, &mut fates);
-        let vaults = committees::elections(&evidence.genesis, &evidence.larkspur);
+        let vaults = committees::elections(evidence);
         let trail = Trail::follow(&evidence.basalt, vaults, evidence.genesis.basalt.baton);
 
         let owed: Vec<_> = queue.iter().map(|&place| Some(fates.get(place?)?.output.clone())).collect();

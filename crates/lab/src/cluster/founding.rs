@@ -31,6 +31,11 @@ impl Keyring {
         self.derive("producer", number)
     }
 
+    /// The key that replaces a producer's.
+    pub fn successor(self, number: usize) -> SecretKey {
+        self.derive("successor", number)
+    }
+
     /// The key that owns a rig. Rig I mines for producer I, and the last rig is the spare.
     pub fn rig(self, rig: RigId) -> SecretKey {
         self.derive("rig", rig.0)

@@ -3,6 +3,7 @@
 //! A fault must hold across a restart, and reach a node that is hung when it is set. So it is written to the node's
 //! settings, and a task of its own tells the running node until the node has heard.
 
+use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use node::config::{Api, Basalt, Faults, Keys, P2p, RigConfig};
 use node::{Config, Identity, PeerAddress};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use vault::SecretKey;
+use vault::{Key, SecretKey};
 
 use super::founding::Shares;
 use super::service::{DATA_DIR, Service};
@@ -21,6 +22,7 @@ use super::{GENESIS_FILE, Keyring, NodeId};
 
 /// A call that was given up on could still be obeyed after a later one, once its node is resumed.
 const NEVER: Duration = Duration::from_secs(365 * 24 * 3_600);
+const SIGNING_FILE: &str = "signing.key";
 const RETRY: Duration = Duration::from_millis(50);
 
 /// Where a node is, and whom it knows at the start.
@@ -58,7 +60,7 @@ impl Host {
         };
         let signing = match id {
             NodeId::Device(number) => vec![keyring.device(number)],
-            NodeId::Producer(_) => producers.iter().map(|&(key, _)| keyring.producer(key)).collect(),
+            _ => producers.iter().map(|&(key, _)| keyring.producer(key)).collect(),
         };
         let rigs = producers.iter().zip(&signing).map(|(&(key, share), signer)| RigConfig {
             index: key as u32,
@@ -69,7 +71,7 @@ impl Host {
         let owners = rigs.iter().map(|rig| keyring.rig(RigId(rig.index))).collect();
         let keys = Keys {
             identity: key_file("identity.key", vec![keyring.identity(id)])?.remove(0),
-            signing: key_file("signing.key", signing)?,
+            signing: key_file(SIGNING_FILE, signing)?,
             rig_owners: key_file("rigs.key", owners)?,
         };
         let config = Config {
@@ -83,26 +85,56 @@ impl Host {
             basalt: Basalt { url: format!("http://{}", wiring.basalt) },
             faults: Faults::default(),
         };
-        service.configure(&config.to_toml()?)?;
+        Self::configured(id, &keyring.identity(id), service, config)
+    }
 
-        let client = api::Client::new(format!("http://{}", wiring.api));
+    /// Another machine with this one's settings and keys, but for its identity and its sockets.
+    pub(super) fn twin(
+        &self,
+        id: NodeId,
+        identity: &SecretKey,
+        api: SocketAddr,
+        p2p: SocketAddr,
+    ) -> anyhow::Result<Self> {
+        let (service, mut config) =
+            (self.service.sibling("node", &dir_name(id))?, self.wanted.borrow().clone());
+        for file in config.keys.signing.iter().chain(&config.keys.rig_owners) {
+            fs::copy(self.service.dir.join(file), service.dir.join(file))?;
+        }
+        node::keys::write(&service.dir.join(&config.keys.identity), std::slice::from_ref(identity))?;
+        (config.api.listen, config.p2p.listen) = (api, p2p);
+        Self::configured(id, identity, service, config)
+    }
+
+    fn configured(
+        id: NodeId,
+        identity: &SecretKey,
+        service: Service,
+        config: Config,
+    ) -> anyhow::Result<Self> {
+        service.configure(&config.to_toml()?)?;
+        let client = api::Client::new(format!("http://{}", config.api.listen));
         let ((wanted, news), (told, heard)) = (watch::channel(config.clone()), watch::channel(config));
         let messenger = tokio::spawn(keep_telling(client.clone().with_timeout(NEVER), news, told));
-        Ok(Self {
-            id,
-            identity: Identity::of(&keyring.identity(id)),
-            client,
-            service,
-            wanted,
-            heard,
-            messenger,
-        })
+        Ok(Self { id, identity: Identity::of(identity), client, service, wanted, heard, messenger })
     }
 
     /// Changes the node's faults or rigs, now and for its later lives.
     pub(super) fn change(&mut self, change: impl FnOnce(&mut Config)) -> anyhow::Result<()> {
         self.wanted.send_modify(change);
         Ok(self.service.configure(&self.wanted.borrow().to_toml()?)?)
+    }
+
+    /// From its next start, the node has `new` and no longer `old`.
+    pub(super) fn replace_key(&mut self, old: Key, new: &SecretKey) -> anyhow::Result<()> {
+        let file = self.service.dir.join(SIGNING_FILE);
+        let mut keys = node::keys::read(&file)?;
+        keys.iter_mut().filter(|key| key.key() == old).for_each(|key| *key = new.clone());
+        fs::remove_file(&file)?;
+        node::keys::write(&file, &keys)?;
+        self.change(|config| {
+            config.rigs.iter_mut().filter(|rig| rig.target == old).for_each(|rig| rig.target = new.key())
+        })
     }
 
     pub(super) fn is_compromised(&self) -> bool {
@@ -120,6 +152,11 @@ impl Drop for Host {
     fn drop(&mut self) {
         self.messenger.abort();
     }
+}
+
+/// Where in the cluster's directory a node keeps its files.
+pub(super) fn dir_name(node: NodeId) -> String {
+    node.to_string().replace(':', "-")
 }
 
 /// Three devices, which differ from node to node so that no one of them is needed.

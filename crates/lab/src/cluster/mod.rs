@@ -5,18 +5,20 @@
 mod faults;
 pub(crate) mod founding;
 mod host;
+mod keys;
 mod ports;
 mod process;
 mod service;
 mod start;
 mod usage;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use chain::Genesis;
+use chain::{Genesis, RequestId};
 use derive_more::{Display, From};
 use serde::Serialize;
 use vault::Key;
@@ -62,6 +64,9 @@ pub enum NodeId {
     /// Producer process I of N, which holds keys I, I + N and so on.
     #[display("producer:{_0}")]
     Producer(usize),
+    /// A second machine with another node's keys, numbered as they were [added](Cluster::add_twin).
+    #[display("twin:{_0}")]
+    Twin(usize),
 }
 
 impl Serialize for NodeId {
@@ -85,15 +90,16 @@ pub struct Cluster {
     genesis: Arc<Genesis>,
     keyring: Keyring,
     shares: Shares,
-    /// The devices, then the producers.
+    /// The devices, then the producers, then any twins.
     hosts: Vec<Host>,
     basalt: Service,
     basalt_address: SocketAddr,
     control: basalt::control::Client,
     /// The partition's sides, or none.
     sides: Vec<Vec<NodeId>>,
+    replaced: BTreeMap<RequestId, Key>,
     /// Last, so that the ports are given up only once nothing listens on them.
-    _ports: Ports,
+    ports: Ports,
 }
 
 impl Cluster {
@@ -107,7 +113,7 @@ impl Cluster {
         self.keyring
     }
 
-    /// The devices, then the producers.
+    /// The devices, then the producers, then any twins.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.hosts.iter().map(|host| host.id)
     }
@@ -134,14 +140,14 @@ impl Cluster {
 
     /// The process that holds producer key number `key`.
     pub fn holder(&self, key: usize) -> NodeId {
-        let producers = self.hosts.len().saturating_sub(self.genesis.federation.devices().len());
+        let producers = self.nodes().filter(|node| matches!(node, NodeId::Producer(_))).count();
         NodeId::Producer(key % producers.max(1))
     }
 
     /// The process that holds `key`, if it is a device's or a producer's.
     pub fn holder_of(&self, key: &Key) -> Option<NodeId> {
         let device = self.genesis.federation.index_of(key).map(|number| NodeId::Device(number.into()));
-        device.or_else(|| Some(self.holder(self.genesis.advertised.iter().position(|known| known == key)?)))
+        device.or_else(|| Some(self.holder(self.number_of(key)?)))
     }
 
     /// What a process is doing. One that does not exist is dead.

@@ -48,6 +48,16 @@ impl Service {
         Ok(Self { dir, command, process: None, earlier_lives, this_life, group })
     }
 
+    /// The same program, in the directory `name` beside this one's.
+    pub(super) fn sibling(&self, subcommand: &str, name: &str) -> io::Result<Self> {
+        Self::new(
+            self.group.clone(),
+            self.command.get_program().as_ref(),
+            subcommand,
+            self.dir.with_file_name(name),
+        )
+    }
+
     /// Replaces the settings in one step, since a process that is starting may be about to read them.
     pub(super) fn configure(&self, settings: &str) -> io::Result<()> {
         let draft = self.dir.join(CONFIG_FILE).with_extension("new");

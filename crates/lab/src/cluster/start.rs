@@ -1,5 +1,6 @@
 //! Starting a cluster: Basalt first, then the nodes, and the chains' clocks last.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -58,7 +59,7 @@ impl Cluster {
         for (id, wiring) in wire(scenario, options, keyring, &mut ports, settings.listen)? {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
-            let service = service("node", &id.to_string().replace(':', "-"))?;
+            let service = service("node", &host::dir_name(id))?;
             hosts.push(Host::new(id, service, wiring, keyring, (&keys, shares))?);
         }
         genesis.start_ms = crate::now() + time_to_start(scenario, &genesis, hosts.len()).into();
@@ -74,7 +75,8 @@ impl Cluster {
             basalt_address: settings.listen,
             control,
             sides: Vec::new(),
-            _ports: ports,
+            replaced: BTreeMap::new(),
+            ports,
         };
         cluster.start_nodes().await?;
         Ok(cluster)

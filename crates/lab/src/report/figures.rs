@@ -225,6 +225,7 @@ fn roles(evidence: &Evidence, nodes: usize) -> Vec<RoleUsage> {
             ProcessId::Node(NodeId::Device(_)) => "device",
             ProcessId::Node(NodeId::Producer(number)) if hosts.contains(&number) => "member",
             ProcessId::Node(NodeId::Producer(_)) => "producer",
+            ProcessId::Node(NodeId::Twin(_)) => "twin",
         };
         by_role.entry(role).or_default().push(usage);
     }

@@ -45,7 +45,7 @@ impl Player {
             }
             Err(_) => (last_word(&network).await, None),
         };
-        let log = self.cluster.acceptance_log();
+        let (log, replaced) = (self.cluster.acceptance_log(), self.cluster.replaced().clone());
         self.cluster.stop().unwrap_or_else(|error| warn("stopping the cluster", error));
 
         let mut view = network.view();
@@ -68,6 +68,7 @@ impl Player {
             depth12: view.blocks.depth12_times(&larkspur),
             larkspur,
             asked: self.clients.take_record(),
+            replaced,
             committees,
             books,
             usage,

@@ -6,6 +6,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use anyhow::Context;
 use api::{ErrorCode, State};
 use bitcoin::{OutPoint, Script};
 use chain::{Height, Millis, RequestId, Seq};
@@ -123,8 +124,9 @@ struct Inner {
 }
 
 impl History {
-    pub(super) fn create(path: &Path) -> io::Result<Self> {
-        let file = BufWriter::new(File::create(path)?);
+    pub(super) fn create_in(dir: &Path) -> anyhow::Result<Self> {
+        std::fs::create_dir_all(dir).with_context(|| format!("creating {}", dir.display()))?;
+        let file = BufWriter::new(File::create(dir.join("history.jsonl")).context("creating history.jsonl")?);
         Ok(Self(Mutex::new(Inner { file, failure: None, notes: Notes::default() })))
     }
 

@@ -13,6 +13,7 @@ mod network;
 mod pin;
 mod player;
 mod queue;
+mod session;
 mod watcher;
 
 use std::net::SocketAddr;
@@ -24,6 +25,7 @@ use anyhow::Context;
 use tokio::sync::watch;
 
 pub use history::Notes;
+pub use session::Session;
 
 use crate::check::{Audit, Evidence};
 use crate::cluster::founding::Founding;
@@ -82,6 +84,26 @@ pub enum Phase {
     Checking,
 }
 
+/// A run that has ended.
+pub struct Outcome {
+    /// What was gathered.
+    pub evidence: Evidence,
+    /// What the two chains show.
+    pub audit: Audit,
+    /// The verdict and the figures.
+    pub report: Report,
+}
+
+impl Outcome {
+    /// Checks the promises, and writes the output files.
+    fn judge(scenario: &Scenario, options: &Options, evidence: Evidence) -> anyhow::Result<Self> {
+        let (out, audit) = (&options.out, Audit::of(scenario, &evidence));
+        let report = Report::new(scenario, options, &evidence, &audit);
+        report.write(out, &evidence, &audit).with_context(|| format!("writing to {}", out.display()))?;
+        Ok(Self { evidence, audit, report })
+    }
+}
+
 /// Plays `scenario`, checks the promises and writes every output file, however the run ends. It ends early once
 /// `interrupt` is ready. The only errors are those of writing the files.
 ///
@@ -92,9 +114,7 @@ pub async fn run(
     progress: watch::Sender<Progress>,
     interrupt: impl Future<Output = ()>,
 ) -> anyhow::Result<Report> {
-    let out = &options.out;
-    std::fs::create_dir_all(out).with_context(|| format!("creating {}", out.display()))?;
-    let history = History::create(&out.join("history.jsonl")).context("creating history.jsonl")?;
+    let history = History::create_in(&options.out)?;
     let evidence = match play(&scenario, options, history, &progress, interrupt).await {
         Ok(evidence) => evidence,
         Err(error) => {
@@ -102,10 +122,24 @@ pub async fn run(
             Evidence::of_nothing(genesis, format!("the cluster did not start: {error:#}"))
         }
     };
-    let audit = Audit::of(&scenario, &evidence);
-    let report = Report::new(&scenario, options, &evidence, &audit);
-    report.write(out, &evidence, &audit).with_context(|| format!("writing to {}", out.display()))?;
-    Ok(report)
+    Ok(Outcome::judge(&scenario, options, evidence)?.report)
+}
+
+async fn start(
+    scenario: &Arc<Scenario>,
+    options: &Options,
+    history: History,
+    progress: &watch::Sender<Progress>,
+) -> anyhow::Result<Player> {
+    let &Options { nodes, speed, seed, front_door, .. } = options;
+    let (binary, dir) = (options.binary.clone(), options.out.join("cluster"));
+    let setup = cluster::Options { binary, dir, nodes, speed, seed, front_door };
+    let cluster = Cluster::start(scenario, &setup).await?;
+    history.record(Entry::Start { start_ms: cluster.genesis().start_ms, speed, seed });
+    let network = Arc::new(Network::new(&cluster, history, seed)?);
+    let doors = network.endpoints.first().map(|first| (first.api.clone(), cluster.basalt_address()));
+    progress.send_modify(|progress| progress.doors = doors);
+    Ok(Player::new(cluster, network, scenario.clone(), seed, progress.clone()))
 }
 
 async fn play(
@@ -115,20 +149,11 @@ async fn play(
     progress: &watch::Sender<Progress>,
     interrupt: impl Future<Output = ()>,
 ) -> anyhow::Result<Evidence> {
-    let &Options { nodes, speed, seed, front_door, .. } = options;
-    let (binary, dir) = (options.binary.clone(), options.out.join("cluster"));
-    let setup = cluster::Options { binary, dir, nodes, speed, seed, front_door };
     tokio::pin!(interrupt);
-    let cluster = tokio::select! {
-        cluster = Cluster::start(scenario, &setup) => cluster?,
+    let mut player = tokio::select! {
+        player = start(scenario, options, history, progress) => player?,
         () = &mut interrupt => anyhow::bail!(INTERRUPTED),
     };
-    history.record(Entry::Start { start_ms: cluster.genesis().start_ms, speed, seed });
-    let network = Arc::new(Network::new(&cluster, history, seed)?);
-    let doors = network.endpoints.first().map(|first| (first.api.clone(), cluster.basalt_address()));
-    progress.send_modify(|progress| progress.doors = doors);
-
-    let mut player = Player::new(cluster, network, scenario.clone(), seed, progress.clone());
     let whole = async {
         player.play().await;
         player.finish().await

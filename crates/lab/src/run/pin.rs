@@ -29,18 +29,35 @@ const FRAME_VBYTES: u64 = 260;
 pub(super) async fn pin(network: &Network, clients: &Clients, scenario: &Scenario, market: f64) -> String {
     let rate = Rate::try_from((market / 2.0).min(1.0)).unwrap_or(Rate::from_sat_per_vb(1));
     let rate = rate.max(Rules::default().min_relay_rate);
-    let coin = match network.basalt.faucet(vec![own_output(OWN_COIN)], None).await {
-        Ok(txid) => OutPoint::new(txid, 0),
-        Err(error) => return format!("nothing was pinned: {error}"),
-    };
+    match pin_at(network, clients, scenario, rate).await {
+        Ok(Pin { payout, child, vbytes }) => {
+            format!("payout {payout} has a child of {vbytes} vB at {rate}, {child}")
+        }
+        Err(error) => format!("nothing was pinned: {error:#}"),
+    }
+}
+
+/// A child that Basalt has accepted.
+pub(super) struct Pin {
+    payout: Txid,
+    pub(super) child: Txid,
+    vbytes: usize,
+}
+
+pub(super) async fn pin_at(
+    network: &Network,
+    clients: &Clients,
+    scenario: &Scenario,
+    rate: Rate,
+) -> anyhow::Result<Pin> {
+    let coin = OutPoint::new(network.basalt.faucet(vec![own_output(OWN_COIN)], None).await?, 0);
     let began = Instant::now();
     loop {
         match attempt(network, clients, scenario, coin, rate).await {
-            Ok(outcome) => return outcome,
-            Err(error) if began.elapsed() > network.blocks_time(PATIENCE_BLOCKS) => {
-                return format!("nothing was pinned: {error:#}");
+            Err(_) if began.elapsed() <= network.blocks_time(PATIENCE_BLOCKS) => {
+                tokio::time::sleep(network.blocks_time(1) / 4).await;
             }
-            Err(_) => tokio::time::sleep(network.blocks_time(1) / 4).await,
+            outcome => return outcome,
         }
     }
 }
@@ -51,7 +68,7 @@ async fn attempt(
     scenario: &Scenario,
     coin: OutPoint,
     rate: Rate,
-) -> anyhow::Result<String> {
+) -> anyhow::Result<Pin> {
     let (endpoint, status) = network.leader().context("no node answers")?;
     let first_unpaid =
         endpoint.api.withdrawal(Seq(status.withdrawals.paid)).await?.context("the queue is empty")?;
@@ -69,7 +86,7 @@ async fn attempt(
     let spent = TxOut { value: sats.into(), script_pubkey: recipient.script() };
     let child = child(recipient, (OutPoint::new(payment.txid, payment.vout), spent), coin, room, rate)?;
     let txid: Txid = network.basalt.rpc("sendrawtransaction", json!([serialize_hex(&child)])).await?;
-    Ok(format!("payout {} has a child of {} vB at {rate}, {txid}", payment.txid, child.vsize()))
+    Ok(Pin { payout: payment.txid, child: txid, vbytes: child.vsize() })
 }
 
 async fn cluster_vbytes(network: &Network, txid: Txid) -> anyhow::Result<u64> {

@@ -131,7 +131,7 @@ impl Player {
         }
     }
 
-    fn fire(&mut self, event: usize, action: &Action) {
+    pub(super) fn fire(&mut self, event: usize, action: &Action) {
         match *action {
             Action::Withdraw { account, recipient, sats } => {
                 self.clients.withdraw(Order { event, account, recipient, sats });

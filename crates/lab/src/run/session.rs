@@ -1,0 +1,65 @@
+//! A run that is steered by hand, for stories that a file cannot tell: those that wait for a condition, or look at
+//! the network halfway. It has the same clients, the same check and the same output as any other run.
+
+use std::sync::Arc;
+
+use basalt::Rate;
+use bitcoin::Txid;
+use tokio::sync::watch;
+
+use super::history::History;
+use super::player::Player;
+use super::{Options, Outcome, Progress, pin};
+use crate::cluster::Cluster;
+use crate::scenario::Scenario;
+
+/// A scenario whose events fire when they are told to, whatever their times.
+pub struct Session {
+    player: Player,
+    scenario: Arc<Scenario>,
+    options: Options,
+    fired: usize,
+}
+
+impl Session {
+    /// Returns once the cluster is up.
+    pub async fn start(scenario: Scenario, options: Options) -> anyhow::Result<Self> {
+        let (scenario, history) = (Arc::new(scenario), History::create_in(&options.out)?);
+        let progress = watch::Sender::new(Progress::default());
+        let player = super::start(&scenario, &options, history, &progress).await?;
+        Ok(Self { player, scenario, options, fired: 0 })
+    }
+
+    /// The processes.
+    pub fn cluster(&self) -> &Cluster {
+        &self.player.cluster
+    }
+
+    /// The same, for faults. Those that are done here are not in the history.
+    pub fn cluster_mut(&mut self) -> &mut Cluster {
+        &mut self.player.cluster
+    }
+
+    /// Fires the next `count` events, or as many as are left.
+    pub fn fire(&mut self, count: usize) {
+        for (index, event) in self.scenario.events.iter().enumerate().skip(self.fired).take(count) {
+            self.player.fire(index, &event.action);
+            self.fired += 1;
+        }
+    }
+
+    /// Pins the pending payout with a child that pays `rate`, and returns the child.
+    pub async fn pin(&self, rate: Rate) -> anyhow::Result<Txid> {
+        let Player { network, clients, .. } = &self.player;
+        Ok(pin::pin_at(network, clients, &self.scenario, rate).await?.child)
+    }
+
+    /// Ends like any run. The events that never fired are left out of the check.
+    pub async fn finish(mut self) -> anyhow::Result<Outcome> {
+        let mut played = Scenario::clone(&self.scenario);
+        played.events.truncate(self.fired);
+        let ending = self.player.finish().await;
+        let evidence = self.player.gather(&played, ending).await;
+        Outcome::judge(&played, &self.options, evidence)
+    }
+}
