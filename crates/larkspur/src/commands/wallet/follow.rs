@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 
 use super::Wallet;
 use crate::amount::Amount;
-use crate::output::roughly;
+use crate::output::{explain, roughly};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -30,53 +30,54 @@ impl FromStr for Name {
 }
 
 impl Wallet {
-    pub(super) async fn status(&self, name: Name, wait: bool) -> anyhow::Result<()> {
-        let id = match name {
-            Name::Id(id) => id,
-            Name::Seq(seq) => self.node.withdrawal(seq).await?.ok_or_else(unknown)?.id,
-        };
-        self.report(id, None, wait).await
-    }
-
-    /// Prints where request `id` is. Given the `signed` request, it sends that again if the node forgets it.
+    /// Prints where a request is. Given the `signed` request, it sends that again if the node forgets it.
     pub(super) async fn report(
         &self,
-        id: RequestId,
+        name: Name,
         signed: Option<&Request>,
         wait: bool,
     ) -> anyhow::Result<()> {
-        let status = if wait { self.follow(id, signed).await? } else { self.look(id, signed).await? };
+        let status = if wait { self.follow(name, signed).await? } else { self.look(name, signed).await? };
         let mut rows = rows(&status);
         if !is_done(&status) {
-            rows.push(("follow it", format!("larkspur wallet status {id} --wait")));
+            rows.push(("follow it", format!("larkspur wallet status {} --wait", status.id)));
         }
         self.output.show(&status, &rows)
     }
 
-    async fn look(&self, id: RequestId, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
-        if let Some(status) = self.node.request(id).await? {
+    async fn look(&self, name: Name, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
+        let find = async || match name {
+            Name::Id(id) => self.node.request(id).await,
+            Name::Seq(seq) => self.node.withdrawal(seq).await,
+        };
+        if let Some(status) = find().await? {
             return Ok(status);
         }
         self.node.submit(signed.ok_or_else(unknown)?).await?;
-        Ok(self.node.request(id).await?.ok_or_else(unknown)?)
+        Ok(find().await?.ok_or_else(unknown)?)
     }
 
-    /// Progress goes to standard error: a line for each new state, and on a terminal a live one.
-    async fn follow(&self, id: RequestId, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
+    /// Progress goes to standard error: a line for each new stage, and on a terminal a live one.
+    async fn follow(&self, mut name: Name, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
         let (progress, mut announced) = (spinner(), None);
         loop {
-            match self.look(id, signed).await {
+            let (stage, line) = match self.look(name, signed).await {
                 Ok(status) if is_done(&status) => return Ok(status),
                 Ok(status) => {
+                    // A reorg can give its number to another withdrawal.
+                    name = Name::Id(status.id);
                     let cause = status.withdrawal.as_ref().and_then(|it| Some(it.delay.as_ref()?.cause));
-                    if announced.replace((status.state, cause)) != Some((status.state, cause)) {
-                        progress.suspend(|| eprintln!("  {}", summary(&status)));
-                    }
-                    progress.set_message(summary(&status));
+                    (Some((status.state, cause)), summary(&status))
                 }
-                Err(error) if error.is_retryable() => progress.set_message(format!("still trying: {error}")),
+                Err(error) if error.is_retryable() => {
+                    (None, format!("still trying: {}", explain(&error.into()).message))
+                }
                 Err(error) => return Err(error),
+            };
+            if announced.replace(stage) != Some(stage) {
+                progress.suspend(|| eprintln!("  {line}"));
             }
+            progress.set_message(line);
             tokio::time::sleep(POLL).await;
         }
     }

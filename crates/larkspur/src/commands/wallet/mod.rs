@@ -107,7 +107,7 @@ pub(crate) async fn run(Args { node, key, output, command }: Args) -> anyhow::Re
         Command::Withdraw { amount, address, options } => wallet.withdraw(amount, &address, options).await,
         Command::Transfer { amount, account, options } => wallet.transfer(amount, account, options).await,
         Command::Advertise { replaces, options } => wallet.advertise(replaces, options).await,
-        Command::Status { id, wait } => wallet.status(id, wait).await,
+        Command::Status { id, wait } => wallet.report(id, None, wait).await,
     };
     output.finish(outcome.map(|()| ExitCode::SUCCESS))
 }

@@ -7,6 +7,7 @@ use chain::{GenesisHash, Request};
 use vault::{Key, SecretKey};
 
 use super::Wallet;
+use super::follow::Name;
 use super::outbox::{Outbox, Outgoing};
 use crate::amount::Amount;
 use crate::output::{advise, explain};
@@ -70,7 +71,7 @@ impl Wallet {
             return Err(self.not_taken(error, &outgoing, &outbox).await);
         }
         let request = &outgoing.request;
-        self.report(request.id(), Some(request), options.wait).await.map_err(unfinished)?;
+        self.report(Name::Id(request.id()), Some(request), options.wait).await.map_err(unfinished)?;
         Ok(outbox.release()?)
     }
 
