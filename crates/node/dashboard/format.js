@@ -4,8 +4,8 @@ export const count = (number) => number.toLocaleString("en-US");
 
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
-export function btc(sats, decimals = 8) {
-  const digits = { minimumFractionDigits: Math.min(2, decimals), maximumFractionDigits: decimals };
+export function btc(sats, mostDecimals = 8, fewestDecimals = 2) {
+  const digits = { minimumFractionDigits: fewestDecimals, maximumFractionDigits: mostDecimals };
   return `${(sats / 1e8).toLocaleString("en-US", digits)} BTC`;
 }
 

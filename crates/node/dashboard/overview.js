@@ -4,14 +4,12 @@ import { chart } from "./chart.js";
 import { card, figures, h, meter, pill, table } from "./dom.js";
 import { STATES, btc, count, duration, percent, plural, sentence, short } from "./format.js";
 
-const LATEST = 7;
+const LATEST = 6;
 const LEADERS = 6;
 const ROLES = { current: ["good", "Current"], incoming: ["accent", "Incoming"], retired: ["plain", "Retired"] };
 
 export async function overview({ get, history, status, genesis }) {
-  const from = Math.max(0, status.withdrawals.recorded - LATEST);
-  const paths = ["vault", "signers", "election", `withdrawals?from=${from}&limit=${LATEST}`];
-  const [samples, vault, signers, election, latest] = await Promise.all([history(), ...paths.map(get)]);
+  const [samples, vault, signers, election, latest] = await Promise.all([history(), get("vault"), get("signers"), get("election"), newestByState(get, status)]);
   return [
     money(vault),
     payments(status, samples.at(-1)),
@@ -20,8 +18,19 @@ export async function overview({ get, history, status, genesis }) {
     layers(signers),
     race(election, signers, genesis),
     addresses(vault, samples, status, genesis),
-    newest(latest.items),
+    newest(latest),
   ];
+}
+
+// Under load the end of the queue is all at depth 1, which shows nothing of how withdrawals move.
+async function newestByState(get, { withdrawals: { recorded, saved, paid } }) {
+  const wanted = new Set([recorded, saved, paid].flatMap((end) => [end - 1, end - 2]));
+  for (let seq = recorded - 1; wanted.size < LATEST; seq--) wanted.add(seq);
+  const numbers = [...wanted].filter((seq) => seq >= 0).sort((a, b) => b - a);
+  const starts = numbers.filter((seq) => !numbers.includes(seq - 1));
+  const pages = await Promise.all(starts.map((from) => get(`withdrawals?from=${from}&limit=${LATEST}`)));
+  const bySeq = new Map(pages.flatMap((page) => page.items).map((request) => [request.withdrawal.seq, request]));
+  return numbers.map((seq) => bySeq.get(seq)).filter(Boolean);
 }
 
 const answer = (tone, headline, detail) => [h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), headline), h("p.detail", detail)];
@@ -33,7 +42,7 @@ function money({ holdings, owed, reserve }) {
     : answer("bad", "No", `The vault holds ${btc(owed - holdings)} less than Larkspur owes.`);
   return card("hero", "Is the money all there?", null, verdict,
     h("div.stack", h("i.accent", { style: `flex:${Math.min(owed, holdings) / whole}` }), h(`i.${holdings >= owed ? "good" : "bad"}`, { style: `flex:${Math.abs(holdings - owed) / whole}` })),
-    figures(["In the vault", btc(holdings, 2)], ["Owed", btc(owed, 2), "accent"], ["Fee reserve", btc(reserve, 3), "good"]));
+    figures(["In the vault", btc(holdings, 2)], ["Owed", btc(owed, 2), "accent"], ["Fee reserve", btc(reserve, reserve < 1e8 ? 5 : 2), "good"]));
 }
 
 function payments({ withdrawals: { recorded, saved, accepted, paid }, delay }, sample) {
@@ -58,7 +67,7 @@ function queue(samples) {
 
 function wait(samples) {
   const worst = Math.max(0, ...samples.map((sample) => sample.oldest_wait_blocks));
-  const aside = worst ? `at worst it missed ${plural(worst, "Basalt block")}` : "none missed a Basalt block";
+  const aside = worst ? `at worst, ${plural(worst, "Basalt block")} missed` : "none missed a Basalt block";
   return card("", "Wait of the oldest saved withdrawal", aside, chart(samples, [["pending", (sample) => sample.oldest_wait_seconds]], duration));
 }
 
@@ -103,7 +112,8 @@ function addresses(vault, samples, status, { params, speed }) {
       ["Coins", "number", ({ coins }) => count(coins)],
       ["Value", "number", ({ value }) => btc(value, value < 1e8 ? 8 : 2)],
       ["Deadline", "number", deadline],
-    ], vault.addresses.toReversed()));
+    ], vault.addresses.toReversed()),
+    figures(["Deposits credited", count(vault.deposits_credited)], ["Deposits confirming", count(Math.max(0, vault.deposits - vault.deposits_credited))], ["Payouts pending", count(vault.pending_payouts)]));
 }
 
 function recycle({ addresses }, samples) {
@@ -119,10 +129,10 @@ function recycle({ addresses }, samples) {
 }
 
 function newest(requests) {
-  return card("", "Latest withdrawals", null, !requests.length ? h("p.muted", "None has been recorded yet.") : table([
+  return card("", "Latest withdrawals", "the newest in each state", !requests.length ? h("p.muted", "None has been recorded yet.") : table([
     ["Number", "", ({ id, withdrawal }) => h("a", { href: `#/withdrawal/${id}` }, `#${count(withdrawal.seq)}`)],
     ["To", "wide", ({ withdrawal: { address, script } }) => h("code", short(address ?? script, 5))],
-    ["Amount", "number", ({ withdrawal }) => btc(withdrawal.amount)],
+    ["Amount", "number", ({ withdrawal }) => btc(withdrawal.amount, 8, 8)],
     ["State", "number", ({ state, depth }) => pill(state, state === "recorded" ? `Depth ${depth}` : STATES[state].split(" ")[0])],
-  ], requests.toReversed()));
+  ], requests));
 }
