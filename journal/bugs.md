@@ -14,3 +14,10 @@ a late deposit its proportional share of the fee and no more.
 **A node that had lost Basalt went on showing its books.** A replica stays ready through an outage of Basalt, so that Larkspur
 keeps recording, and the API took that readiness for its own: it would have handed out a deposit address that the baton had
 since left. Found by reading the replica while writing the runbook. What depends on Basalt now answers 503 until it is back.
+
+**The OpenAPI document was not valid, and two calls had no body in it.** The generator leaves out a response's required
+description, and does not read bodies from a handler's arguments. Found with `openapi-spec-validator`; our own test only followed
+references. It now checks both.
+
+**`wallet status NUMBER --wait` gave up on a node that was catching up.** It looked the number up once, outside the loop that
+waits. Found by rehearsing the runbook's emergency, where the node has 4,032 Basalt blocks to read.

@@ -146,7 +146,7 @@ pub struct Sample {
     pub withdrawals: Counts,
     /// How long the oldest unpaid withdrawal had waited since it reached depth 12.
     pub oldest_wait_seconds: f64,
-    /// How many Basalt blocks it had missed.
+    /// How many Basalt blocks it had missed. This can be one too many, if the producer was behind on Basalt.
     pub oldest_wait_blocks: u32,
     /// How many coins worth sweeping lay at retired addresses.
     pub coins_to_sweep: usize,

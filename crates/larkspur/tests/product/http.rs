@@ -125,12 +125,18 @@ async fn a_client_that_calls_too_often_is_told_to_wait_and_is_then_served_again(
 }
 
 #[tokio::test]
-async fn the_openapi_document_defines_every_schema_that_it_names() {
+async fn the_openapi_document_describes_every_body_and_defines_every_schema_that_it_names() {
     let document = document(&lone_node().await).await;
     let text = document.to_string();
     let named: Vec<_> =
         text.split("#/components/schemas/").skip(1).map(|rest| rest.split('"').next().unwrap()).collect();
 
+    for (path, methods) in document["paths"].as_object().unwrap() {
+        for (method, call) in methods.as_object().unwrap() {
+            assert_eq!(call["requestBody"].is_object(), method == "post", "{method} {path}");
+            assert!(call["responses"]["200"]["description"].is_string(), "{method} {path}");
+        }
+    }
     assert!(named.contains(&"SignedRequest") && named.contains(&"Error"));
     for name in named {
         assert!(document["components"]["schemas"][name].is_object(), "{name} is not defined");

@@ -47,7 +47,7 @@ pub(super) async fn raw_seals(
 /// Hand the node a block, as a peer would.
 ///
 /// Success means that the block is not invalid, not that it is on the best chain.
-#[utoipa::path(post, path = "/blocks", tag = "blocks", responses((status = OK, body = BlockRef)))]
+#[utoipa::path(post, path = "/blocks", tag = "blocks", request_body = Encoded, responses((status = OK, body = BlockRef)))]
 pub(super) async fn submit_block(
     State(app): State<App>,
     Extension(allowance): Extension<Allowance>,

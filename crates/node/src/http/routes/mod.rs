@@ -13,7 +13,7 @@ mod status;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use utoipa::OpenApi;
-use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -54,7 +54,7 @@ pub(super) fn all(testing: bool) -> Router<App> {
         .routes(routes!(blocks::raw_seals));
     let (router, mut document) =
         OpenApiRouter::with_openapi(Document::openapi()).nest("/v1", v1).split_for_parts();
-    describe_failures(&mut document);
+    describe_outcomes(&mut document);
 
     let router = router
         .route("/v1/openapi.json", get(async move || Json(document.clone())))
@@ -65,13 +65,15 @@ pub(super) fn all(testing: bool) -> Router<App> {
     if testing { router.route("/test/fault", post(faults::inject)) } else { router }
 }
 
-/// Any call can fail, and all fail alike.
-fn describe_failures(document: &mut openapi::OpenApi) {
+/// What is the same for every call: success needs no words of its own, and all fail alike.
+fn describe_outcomes(document: &mut openapi::OpenApi) {
     let body = Content::new(Some(Ref::from_schema_name("Error")));
     let failure = ResponseBuilder::new().description("Any failure").content("application/json", body).build();
-    for operation in
-        document.paths.paths.values_mut().flat_map(|path| [&mut path.get, &mut path.post]).flatten()
-    {
-        operation.responses.responses.insert("default".into(), failure.clone().into());
+    let operations = document.paths.paths.values_mut().flat_map(|path| [&mut path.get, &mut path.post]);
+    for responses in operations.flatten().map(|operation| &mut operation.responses.responses) {
+        if let Some(RefOr::T(success)) = responses.get_mut("200") {
+            success.description = "Success".into();
+        }
+        responses.insert("default".into(), failure.clone().into());
     }
 }

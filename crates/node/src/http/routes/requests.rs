@@ -60,7 +60,7 @@ pub(super) async fn request(
 /// Where up to 1,000 requests are.
 ///
 /// The answers come in the order asked, with null for a request that this node does not know.
-#[utoipa::path(post, path = "/requests/lookup", tag = "requests", responses((status = OK, body = Vec<Option<RequestStatus>>)))]
+#[utoipa::path(post, path = "/requests/lookup", tag = "requests", request_body = Lookup, responses((status = OK, body = Vec<Option<RequestStatus>>)))]
 pub(super) async fn lookup(
     State(app): State<App>,
     Extension(allowance): Extension<Allowance>,
