@@ -1,5 +1,7 @@
 //! A malformed, oversized, forged or flooding peer is dropped, and nothing else happens.
 
+use std::time::Instant;
+
 use api::PageQuery;
 use borsh::BorshSerialize;
 use chain::{Block, Request};
@@ -10,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use vault::{Key, Signature};
 
-use crate::network::{Network, eventually};
+use crate::network::{Network, PATIENCE, eventually};
 use crate::stranger::Stranger;
 
 const VICTIM: NodeId = NodeId::Device(0);
@@ -30,6 +32,17 @@ fn requests(salt: u64, requests: &[Request]) -> Vec<u8> {
 
 fn presence(proofs: &[(Key, Signature)]) -> Frame {
     Frame::Message(encode(DIRECT_PRESENCE, proofs).into())
+}
+
+/// Repeats `deed` until the node hangs up, with a word on the lane now and then so that it is not for silence.
+async fn keep_up(stranger: &mut Stranger, deed: impl AsyncFn(&Stranger, u64) -> bool) {
+    let began = Instant::now();
+    for count in 0.. {
+        if !deed(stranger, count).await || (count % 1000 == 0 && !stranger.send(presence(&[])).await) {
+            return;
+        }
+        assert!(began.elapsed() < PATIENCE, "the node puts up with the flood");
+    }
 }
 
 /// A network in which strangers misbehave one after another.
@@ -139,15 +152,11 @@ async fn a_peer_that_floods_with_harmless_messages_is_dropped() {
     let still_here = || Frame::Control(Control::StillHere);
     trial.convicts("control", Offence::Flooding, async |it| while it.send(still_here()).await {}).await;
 
-    let gossip = async |it: &mut Stranger| {
-        for salt in 0.. {
-            if !it.gossip(requests(salt, &[])).await || (salt % 20_000 == 0 && !it.send(presence(&[])).await)
-            {
-                break;
-            }
-        }
-    };
-    trial.convicts("gossip", Offence::Flooding, gossip).await;
+    let gossip = async |it: &Stranger, salt| it.gossip(requests(salt, &[])).await;
+    trial.convicts("gossip", Offence::Flooding, async |it| keep_up(it, gossip).await).await;
+
+    let resubscribe = async |it: &Stranger, _| it.resubscribe().await;
+    trial.convicts("subscriptions", Offence::Flooding, async |it| keep_up(it, resubscribe).await).await;
 
     trial.nothing_else_happened().await;
 }
@@ -167,7 +176,7 @@ async fn a_caller_that_says_nothing_or_speaks_no_protocol_is_let_go() {
     mute.until_hung_up_on().await;
     for mut socket in sockets {
         let mut answer = Vec::new();
-        drop(tokio::time::timeout(crate::network::PATIENCE, socket.read_to_end(&mut answer)).await.unwrap());
+        drop(tokio::time::timeout(PATIENCE, socket.read_to_end(&mut answer)).await.unwrap());
     }
 
     trial.nothing_else_happened().await;

@@ -1,6 +1,7 @@
 //! A small real network, and the proof that it still does its job.
 
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use api::{Standing, Status};
@@ -10,6 +11,7 @@ use lab::scenario::AccountId;
 use lab::{Cluster, Scenario};
 use serde_json::json;
 use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use vault::Sats;
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_larkspur");
@@ -17,9 +19,14 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
 
 const AMOUNT: Sats = Sats(100_000);
 
+/// A network with a flood in it keeps some four cores busy.
+static TURNS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4)));
+
 pub(crate) struct Network {
     pub(crate) cluster: Cluster,
     directory: TempDir,
+    _turn: SemaphorePermit<'static>,
 }
 
 /// Waits until `probe` yields something.
@@ -37,6 +44,7 @@ pub(crate) async fn eventually<T>(what: &str, mut probe: impl AsyncFnMut() -> Op
 impl Network {
     /// Three of four devices, and three producers. It returns once a block is sealed everywhere.
     pub(crate) async fn start() -> Self {
+        let _turn = TURNS.acquire().await.unwrap();
         // The event is never played. It is there so that the account is funded.
         let file = json!({
             "name": "one node",
@@ -55,7 +63,7 @@ impl Network {
             seed: 1,
             front_door: None,
         };
-        let network = Self { cluster: Cluster::start(&scenario, &options).await.unwrap(), directory };
+        let network = Self { cluster: Cluster::start(&scenario, &options).await.unwrap(), directory, _turn };
         network.all_see("a block is sealed", |status| status.sealed.height.0 > 0).await;
         network
     }

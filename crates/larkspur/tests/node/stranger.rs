@@ -5,18 +5,22 @@ use libp2p::gossipsub;
 use libp2p::swarm::SwarmEvent;
 use libp2p::{Stream, Swarm};
 use node::Identity;
-use node::network::{self, Behaviour, BehaviourEvent, Control, Frame, Lane, Opened, Purpose};
+use node::network::{
+    self, Behaviour, BehaviourEvent, Control, Frame, Gossip, GossipEvent, Lane, Opened, Purpose,
+};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use vault::SecretKey;
 
 use crate::network::PATIENCE;
 
+type Deed = Box<dyn FnOnce(&mut Gossip) + Send>;
+
 pub(crate) struct Stranger {
     pub(crate) identity: Identity,
     prompt: Stream,
     _bulk: Stream,
-    gossip: mpsc::Sender<Vec<u8>>,
+    gossip: mpsc::Sender<Deed>,
     /// Ends when the connection does.
     connection: JoinHandle<()>,
 }
@@ -33,8 +37,8 @@ impl Stranger {
                 SwarmEvent::Behaviour(BehaviourEvent::Lanes(Opened { lane, stream, .. })) => {
                     lanes[lane as usize] = Some(stream);
                 }
-                SwarmEvent::Behaviour(BehaviourEvent::Gossip(gossipsub::Event::Subscribed { .. })) => {
-                    subscribed = true;
+                SwarmEvent::Behaviour(BehaviourEvent::Gossip(GossipEvent::Inner(event))) => {
+                    subscribed |= matches!(*event, gossipsub::Event::Subscribed { .. });
                 }
                 SwarmEvent::ConnectionClosed { .. } | SwarmEvent::OutgoingConnectionError { .. } => {
                     return None;
@@ -42,13 +46,13 @@ impl Stranger {
                 _ => {}
             }
         }
-        let (gossip, to_publish) = mpsc::channel(1);
+        let (gossip, deeds) = mpsc::channel(1);
         let mut stranger = Self {
             identity: Identity::of(&secret),
             prompt: lanes[Lane::Prompt as usize].take()?,
             _bulk: lanes[Lane::Bulk as usize].take()?,
             gossip,
-            connection: tokio::spawn(drive(swarm, to_publish)),
+            connection: tokio::spawn(drive(swarm, deeds)),
         };
         stranger.send(Frame::Control(Control::Hello { port: 1, purpose: Purpose::Gossip })).await;
         Some(stranger)
@@ -68,7 +72,16 @@ impl Stranger {
 
     /// False once the node has hung up.
     pub(crate) async fn gossip(&self, bytes: Vec<u8>) -> bool {
-        self.gossip.send(bytes).await.is_ok()
+        self.gossip.send(Box::new(|gossip| drop(gossip.inner.publish(network::topic(), bytes)))).await.is_ok()
+    }
+
+    /// Leaves the topic and joins it again, which no replica gets to see. False once the node has hung up.
+    pub(crate) async fn resubscribe(&self) -> bool {
+        let deed = |gossip: &mut Gossip| {
+            gossip.inner.unsubscribe(&network::topic());
+            gossip.inner.subscribe(&network::topic()).ok();
+        };
+        self.gossip.send(Box::new(deed)).await.is_ok()
     }
 
     pub(crate) async fn until_hung_up_on(self) {
@@ -76,10 +89,10 @@ impl Stranger {
     }
 }
 
-async fn drive(mut swarm: Swarm<Behaviour>, mut to_publish: mpsc::Receiver<Vec<u8>>) {
+async fn drive(mut swarm: Swarm<Behaviour>, mut deeds: mpsc::Receiver<Deed>) {
     loop {
         tokio::select! {
-            Some(bytes) = to_publish.recv() => drop(swarm.behaviour_mut().gossip.publish(network::topic(), bytes)),
+            Some(deed) = deeds.recv() => deed(&mut swarm.behaviour_mut().gossip),
             event = swarm.select_next_some() => {
                 if matches!(event, SwarmEvent::ConnectionClosed { .. }) {
                     return;

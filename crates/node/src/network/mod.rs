@@ -7,6 +7,7 @@
 mod bars;
 mod book;
 mod frame;
+mod gossip;
 mod lanes;
 mod link;
 mod roster;
@@ -23,8 +24,9 @@ use tokio::sync::{mpsc, oneshot};
 use vault::SecretKey;
 
 pub use frame::{Control, Frame, Purpose};
+pub use gossip::{Gate, Gossip, GossipEvent, topic};
 pub use lanes::{Lane, Opened};
-pub use stack::{Behaviour, BehaviourEvent, multiaddr, swarm, topic};
+pub use stack::{Behaviour, BehaviourEvent, multiaddr, swarm};
 pub use traffic::Traffic;
 
 use crate::config::P2p;

@@ -25,7 +25,7 @@ use super::bars::Bars;
 use super::link::{Link, News, Notice, Outlets};
 use super::roster::{Roster, Step};
 use super::traffic::Counters;
-use super::{Behaviour, BehaviourEvent, Command, Frame, Lane, Opened, stack};
+use super::{Behaviour, BehaviourEvent, Command, Frame, GossipEvent, Lane, Opened, stack, topic};
 use crate::Identity;
 use crate::config::P2p;
 use crate::inbox::{Inbox, Input, Priority};
@@ -100,7 +100,7 @@ impl Switchboard {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Publish(bytes) => {
-                match self.swarm.behaviour_mut().gossip.publish(stack::topic(), &*bytes) {
+                match self.swarm.behaviour_mut().gossip.inner.publish(topic(), &*bytes) {
                     Ok(_) => self.outlets.counters.sent(bytes.len()),
                     Err(error) => debug!(%error, "could not publish"),
                 }
@@ -136,11 +136,14 @@ impl Switchboard {
     /// `None` if the event is about a peer that we do not know.
     fn on_swarm(&mut self, event: SwarmEvent<BehaviourEvent>) -> Option<()> {
         match event {
-            SwarmEvent::Behaviour(BehaviourEvent::Gossip(gossipsub::Event::Message {
-                propagation_source,
-                message_id,
-                message,
-            })) => self.on_gossip(propagation_source, message_id, message.data),
+            SwarmEvent::Behaviour(BehaviourEvent::Gossip(GossipEvent::Inner(event))) => {
+                if let gossipsub::Event::Message { propagation_source, message_id, message } = *event {
+                    self.on_gossip(propagation_source, message_id, message.data);
+                }
+            }
+            SwarmEvent::Behaviour(BehaviourEvent::Gossip(GossipEvent::Flood(peer))) => {
+                self.ban(Identity::from_libp2p(&peer)?, Offence::Flooding);
+            }
             SwarmEvent::Behaviour(BehaviourEvent::Lanes(Opened { peer, lane, stream })) => {
                 self.links.get_mut(&Identity::from_libp2p(&peer)?)?.open(lane, stream);
             }
@@ -274,7 +277,7 @@ impl Switchboard {
             Verdict::Ignore => MessageAcceptance::Ignore,
             Verdict::Reject => MessageAcceptance::Reject,
         };
-        self.swarm.behaviour_mut().gossip.report_message_validation_result(message, relay, acceptance);
+        self.swarm.behaviour_mut().gossip.inner.report_message_validation_result(message, relay, acceptance);
     }
 
     fn ban(&mut self, peer: Identity, offence: Offence) {
