@@ -21,3 +21,11 @@ references. It now checks both.
 
 **`wallet status NUMBER --wait` gave up on a node that was catching up.** It looked the number up once, outside the loop that
 waits. Found by rehearsing the runbook's emergency, where the node has 4,032 Basalt blocks to read.
+**A flipped bit could make a saved entry look absent.** The store put a checksum on each entry and checked both neighbours of
+every miss. Its test passed with 100 flips in a debug build, where redb verifies the whole file as it opens. With 5,000 flips in a
+release build, one read answered "absent" with no error. Every page is now checked under redb, and debug builds no longer hide the
+difference (`disk.md`).
+
+**A peer's first gossip could overtake the news that it had connected.** The two wait in different queues, which take turns. The
+replica ignored the message, and gossipsub then took every later copy for a duplicate. Found when two of the tests with hostile
+peers failed on a busy machine: a forger was not dropped. A queue that holds a new connection no longer gives way.

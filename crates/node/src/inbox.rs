@@ -74,7 +74,9 @@ impl Inbox {
         let (mut queues, _) =
             self.0.1.wait_timeout_while(self.lock(), patience, idle).unwrap_or_else(PoisonError::into_inner);
         let others_wait = queues.waiting[1..].iter().any(|queue| !queue.is_empty());
-        let prompt = !(queues.waiting[0].is_empty() || others_wait && queues.last_batch_was_prompt);
+        let gives_way =
+            others_wait && queues.last_batch_was_prompt && !queues.waiting[0].iter().any(is_arrival);
+        let prompt = !queues.waiting[0].is_empty() && !gives_way;
         queues.last_batch_was_prompt = prompt;
 
         let mut batch = Vec::new();
@@ -96,6 +98,11 @@ impl Inbox {
     }
 }
 
+/// The replica ignores a peer that it has not been told of, so nothing may overtake the news of a connection.
+fn is_arrival((input, _): &(Input, Option<Charge>)) -> bool {
+    matches!(input, Input::Event(Event::Connected(_)))
+}
+
 #[cfg(test)]
 mod tests {
     use replica::PeerId;
@@ -103,11 +110,11 @@ mod tests {
     use super::*;
 
     fn push(inbox: &Inbox, priority: Priority, mark: u8) {
-        inbox.push(priority, Input::Event(Event::Connected(PeerId([mark; 32]))), None);
+        inbox.push(priority, Input::Event(Event::Disconnected(PeerId([mark; 32]))), None);
     }
 
     fn marks(inbox: &Inbox) -> Vec<u8> {
-        let mark = |input| if let Input::Event(Event::Connected(peer)) = input { peer.0[0] } else { 0 };
+        let mark = |input| if let Input::Event(Event::Disconnected(peer)) = input { peer.0[0] } else { 0 };
         inbox.take(Duration::ZERO).unwrap().into_iter().map(mark).collect()
     }
 
@@ -121,5 +128,16 @@ mod tests {
         push(&inbox, Priority::Prompt, 3);
         assert_eq!(marks(&inbox), [1]);
         assert_eq!(marks(&inbox), [3]);
+    }
+
+    #[test]
+    fn gossip_never_overtakes_the_news_that_its_sender_has_connected() {
+        let inbox = Inbox::default();
+        push(&inbox, Priority::Prompt, 1);
+        assert_eq!(marks(&inbox), [1]);
+
+        inbox.push(Priority::Prompt, Input::Event(Event::Connected(PeerId([9; 32]))), None);
+        push(&inbox, Priority::Gossip, 2);
+        assert!(matches!(inbox.take(Duration::ZERO).unwrap()[..], [Input::Event(Event::Connected(_))]));
     }
 }
