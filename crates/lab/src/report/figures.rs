@@ -189,10 +189,12 @@ impl Recycle {
         }
     }
 
-    /// From the last Basalt block before it to the block of its last sweep, or else to `end`.
-    pub(super) fn span(&self, audit: &Audit, end: Millis) -> Option<(Millis, Millis)> {
+    /// From when its election was at depth 12, or from the last Basalt block before it took office if that is
+    /// later, to the block of its last sweep or else to the end of the run.
+    pub(super) fn span(&self, evidence: &Evidence, audit: &Audit) -> Option<(Millis, Millis)> {
         let mined = |blocks| Some(audit.timeline.mined(self.in_office_basalt_height.plus(blocks))?.0);
-        Some((mined(0)?, self.blocks_to_last_sweep.and_then(mined).unwrap_or(end)))
+        let elected = evidence.depth12.get(&evidence.genesis.params.closing_height(self.epoch)).copied();
+        Some((mined(0).max(elected)?, self.blocks_to_last_sweep.and_then(mined).unwrap_or(evidence.ended)))
     }
 }
 

@@ -47,8 +47,8 @@ fn summary(out: &mut String, report: &Report) -> fmt::Result {
     let class = if report.passed { "good" } else { "bad" };
     write!(out, "<p class='verdict {class}'>{}</p><div class='tiles'>", escape(&report.headline()))?;
     for (value, label) in [
-        (Some(figures.withdrawals_measured.to_string()), "withdrawals measured"),
-        (figures.wait_blocks.map(|wait| wait.p99.to_string()), "p99 wait, in blocks"),
+        (Some(figures.withdrawals_measured.to_string()), "withdrawals"),
+        (figures.wait_blocks.map(|wait| wait.p99.to_string()), "blocks, p99 wait"),
         (figures.share_in_first_block.map(|share| format!("{:.1}%", share * 100.0)), "in the first block"),
         (figures.signing_wait_ms.map(|wait| format!("{} ms", wait.p99)), "p99 signing wait"),
         (figures.vbytes_per_withdrawal.map(|size| format!("{size:.1} vB")), "a withdrawal"),
@@ -62,7 +62,7 @@ fn summary(out: &mut String, report: &Report) -> fmt::Result {
 fn plots(out: &mut String, report: &Report, evidence: &Evidence, audit: &Audit) -> fmt::Result {
     let hours = |time: Millis| chain_hours(evidence, time.since(evidence.genesis.start_ms));
     let recycles = report.figures.recycles.iter().filter_map(|recycle| {
-        let (from, to) = recycle.span(audit, evidence.ended)?;
+        let (from, to) = recycle.span(evidence, audit)?;
         Some((hours(from), hours(to), format!("{} coins move to {}", recycle.coins, recycle.epoch)))
     });
     let backdrop = Backdrop {

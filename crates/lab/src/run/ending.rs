@@ -52,8 +52,11 @@ impl Player {
             let now = self.mark();
             let waiting_for = match self.closing().await {
                 Ok(closing) => {
-                    countdown = now;
                     let patient = now.basalt < done_since.get_or_insert(now.basalt).plus(LOOSE_END_BLOCKS);
+                    // The work was done in time, so a recycle that begins during the extra wait gets its own two epochs.
+                    if patient {
+                        countdown = now;
+                    }
                     match self.loose_end(&closing).await.filter(|_| patient) {
                         Some(loose_end) => loose_end,
                         None => match self.freeze().await {

@@ -58,7 +58,7 @@ pub(super) struct View {
     pub(super) blocks: BlockTree,
     /// The last status of a node that was on the best chain.
     pub(super) latest: Option<Status>,
-    /// The greatest height of Basalt that a node has reported, and when it last grew.
+    /// Basalt's height, and when it last answered.
     pub(super) basalt_height: BasaltHeight,
     pub(super) basalt_seen: Instant,
     /// The addresses that were last seen to have coins that must move.
@@ -145,9 +145,6 @@ impl Network {
             view.shunned_until.remove(&node);
         }
         view.statuses.insert(node, status.clone());
-        if let Some(height) = status.basalt_height.filter(|&height| height > view.basalt_height) {
-            (view.basalt_height, view.basalt_seen) = (height, Instant::now());
-        }
         let sealed = view.latest.as_ref().map_or(Height::ZERO, |latest| latest.sealed.height);
         if sealed.since(status.sealed.height) <= SEAL_SLACK {
             let tip = status.tip.height;

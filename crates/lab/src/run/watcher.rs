@@ -3,7 +3,7 @@
 //! They are gathered as they appear, so that a run has its evidence even if no node is left to ask at the end.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use api::{BlockRef, MAX_PAGE, PageQuery, Status};
 use futures::StreamExt;
@@ -24,6 +24,7 @@ pub(super) fn spawn(network: &Arc<Network>, tasks: &mut JoinSet<()>) {
     for follower in 0..FOLLOWERS {
         tasks.spawn(follow(network.clone(), follower == 0));
     }
+    tasks.spawn(follow_basalt(network.clone()));
     let network = network.clone();
     tasks.spawn(async move {
         loop {
@@ -41,6 +42,17 @@ pub(super) async fn census(network: &Network) {
         }
     };
     futures::stream::iter(&network.endpoints).for_each_concurrent(64, ask).await;
+}
+
+/// Basalt is asked directly, since the run must know when a deadline has passed even if every node is dead.
+async fn follow_basalt(network: Arc<Network>) {
+    loop {
+        if let Ok(height) = network.basalt.rpc("getblockcount", serde_json::json!([])).await {
+            let mut view = network.view();
+            (view.basalt_height, view.basalt_seen) = (height, Instant::now());
+        }
+        sleep(LONG_POLL).await;
+    }
 }
 
 async fn follow(network: Arc<Network>, the_leader: bool) {
