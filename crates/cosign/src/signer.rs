@@ -24,12 +24,18 @@ use crate::view::View;
 const HOLD_FOR: Millis = Millis(1_000);
 /// How many proposals of one coordinator may be held or being signed. An honest one has about ten.
 const MAX_IN_HAND: usize = 32;
+/// Judging a proposal means building its transaction, which a hostile coordinator could ask for without end. Each
+/// one is charged this much time, and a coordinator may run this far into debt.
+const PRICE_OF_JUDGING: Millis = Millis(10);
+const MOST_DEBT: Millis = Millis(2_000);
 
 pub(crate) struct Signer {
     keys: Vec<SecretKey>,
     held: Vec<Held>,
     /// How many signing jobs are out for each coordinator.
     signing: BTreeMap<Key, usize>,
+    /// When each coordinator will be out of debt.
+    paid_up_at: BTreeMap<Key, Millis>,
 }
 
 struct Held {
@@ -42,7 +48,7 @@ struct Held {
 
 impl Signer {
     pub(crate) fn new(keys: Vec<SecretKey>) -> Self {
-        Self { keys, held: Vec::new(), signing: BTreeMap::new() }
+        Self { keys, held: Vec::new(), signing: BTreeMap::new(), paid_up_at: BTreeMap::new() }
     }
 
     pub(crate) fn keys(&self) -> impl Iterator<Item = Key> + '_ {
@@ -54,8 +60,12 @@ impl Signer {
         let arrival =
             Held { coordinator, proposal, patience: Timer::started(cx.now, HOLD_FOR), survey: None };
         if cx.chain.genesis().federation.index_of(&coordinator).is_none() {
-            self.refuse(cx, &arrival, Refusal::NotACoordinator);
-        } else if held + self.signing.get(&coordinator).unwrap_or(&0) < MAX_IN_HAND {
+            return self.refuse(cx, &arrival, Refusal::NotACoordinator);
+        }
+        let in_hand = held + self.signing.get(&coordinator).unwrap_or(&0);
+        let paid_up_at = self.paid_up_at.entry(coordinator).or_default();
+        if in_hand < MAX_IN_HAND && paid_up_at.since(cx.now) < MOST_DEBT {
+            *paid_up_at = cx.now.max(*paid_up_at) + PRICE_OF_JUDGING;
             self.held.push(arrival);
         } else {
             self.refuse(cx, &arrival, Refusal::Busy);

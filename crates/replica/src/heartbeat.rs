@@ -4,7 +4,7 @@ use chain::{Millis, Now};
 
 use crate::peer::Peer;
 use crate::wire::{Direct, Footing, Status};
-use crate::{Offence, PeerId, Replica, hostile};
+use crate::{Offence, PeerId, Replica};
 
 const PERIOD: Millis = Millis(1_000);
 
@@ -90,7 +90,6 @@ impl Replica {
             signer: self.presence.is_signer(),
             knows_keys: peer.keys.is_some(),
         };
-        let status = if self.hostile { hostile::boast(status) } else { status };
         self.outbox.send([to], &Direct::Status(status));
     }
 }

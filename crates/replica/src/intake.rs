@@ -11,6 +11,7 @@ impl Replica {
     /// Takes in one event. What comes of it is returned by the next [`flush`](Self::flush).
     pub fn handle(&mut self, event: Event, now: Now) {
         self.note_time(now);
+        self.eavesdrop(&event, now);
         match event {
             Event::Connected(peer) => {
                 self.forget(peer);
@@ -57,7 +58,6 @@ impl Replica {
         match Direct::decode(bytes)? {
             Direct::Status(status) => self.on_status(from, status, now)?,
             Direct::Presence(proofs) => self.on_presence(from, &proofs)?,
-            Direct::Fetch(_) if self.hostile => {}
             Direct::Fetch(fetch) => self.serve(from, &fetch),
             Direct::Batch(batch) => self.on_batch(from, batch, now)?,
             Direct::Block(block) => _ = self.on_block(from, block, Route::Direct, now)?,
@@ -65,6 +65,7 @@ impl Replica {
             Direct::Requests(requests) => self.on_offered_requests(from, requests)?,
             Direct::Sealing(message) => self.on_sealing(from, message)?,
             Direct::Cosign { from: key, message } => self.on_cosign(from, key, message, now),
+            Direct::Whisper(_) => {}
         }
         Ok(())
     }

@@ -114,7 +114,10 @@ impl Replica {
                 self.peers.entry(from).and_modify(|peer| peer.wanted = Some(block));
                 Ok(Verdict::Ignore)
             }
-            Err(error) if error.is_forgery() => Err(Offence::Forged),
+            Err(error) if error.is_forgery() => {
+                tracing::warn!(%from, %block, %error, "refused a seal");
+                Err(Offence::Forged)
+            }
             Err(_) => Ok(Verdict::Ignore),
         }
     }

@@ -10,6 +10,7 @@ use store::{SharedStore, StoreError};
 use vault::Key;
 
 use crate::download::Download;
+use crate::hostile::Hostile;
 use crate::miner::Miner;
 use crate::outbox::Outbox;
 use crate::peer::{Peer, PeerView};
@@ -37,7 +38,8 @@ pub struct Replica {
     pub(crate) genesis: Arc<Genesis>,
     store: SharedStore,
     pub(crate) run: u64,
-    pub(crate) hostile: bool,
+    /// Only in tests.
+    pub(crate) hostile: Option<Box<Hostile>>,
 
     pub(crate) chain: Chain,
     pub(crate) custody: Custody,
@@ -82,7 +84,7 @@ impl Replica {
         let sealed = (chain.sealed(), chain.last_seal_number());
         let mut replica = Self {
             run: entropy,
-            hostile: false,
+            hostile: None,
             seen: Seen { tip: chain.tip(), sealed, standing: Standing::CatchingUp },
             chain,
             custody: Custody::open(genesis.clone(), store.clone(), keys.clone()),
@@ -125,9 +127,6 @@ impl Replica {
         self.judge(now);
         self.mine(now);
         self.attest(now);
-        if self.hostile && self.chain.tip() != self.seen.tip {
-            self.attest_too_early();
-        }
         self.vote(now);
         if self.report_changes() || is_tick {
             self.tell_custody(cosign::Event::Tick, now);
@@ -145,7 +144,8 @@ impl Replica {
             self.sync()?;
         }
         self.store.health()?;
-        Ok(self.outbox.take())
+        let actions = self.outbox.take();
+        Ok(self.past_the_attacker(actions, now))
     }
 
     /// When, on the steady clock, [`flush`](Self::flush) is due even if nothing happens.

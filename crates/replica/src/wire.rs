@@ -56,6 +56,7 @@ pub(crate) enum Direct {
         from: Key,
         message: cosign::Message,
     },
+    Whisper(crate::hostile::Whisper),
 }
 
 /// A moment in one run of one node. Whoever repeats it has spoken after that moment.

@@ -1,7 +1,7 @@
 //! What goes wrong, drawn at random.
 //!
-//! Faults overlap freely, within the limits that the design states: one lost disk at a time, one hostile process,
-//! and no Basalt reorg as deep as a buried block.
+//! Faults overlap freely, within the limits that the design states: one lost disk at a time, or else one gang of
+//! hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,7 +45,7 @@ const KINDS: [(Kind, u32); 17] = [
     (Kind::Partition, 5),
     (Kind::Storm, 3),
     (Kind::Skew, 2),
-    (Kind::Compromise, 2),
+    (Kind::Compromise, 4),
     (Kind::Heckle, 2),
     (Kind::HideBasalt, 2),
     (Kind::BasaltReorg, 4),
@@ -60,7 +60,7 @@ const KINDS: [(Kind, u32); 17] = [
 enum Remedy {
     Start(Vec<HostId>),
     Resume(HostId),
-    Reinstall(HostId),
+    Reinstall(Vec<HostId>),
     Heal,
     Clear,
     SetClock(HostId),
@@ -76,8 +76,8 @@ pub(crate) struct Faults {
     next_at: Millis,
     remedies: Vec<(Millis, Remedy)>,
     backups: BTreeMap<HostId, Arc<MemoryStore>>,
-    /// The host that has lost its memory, or its honesty, and not yet recovered.
-    unsound: Option<HostId>,
+    /// The hosts that have lost their memory, or their honesty, and not yet recovered.
+    unsound: Vec<HostId>,
     pub(crate) count: usize,
 }
 
@@ -88,14 +88,14 @@ impl Faults {
         kinds.extend(deadline_in_reach.then_some((Kind::Outage, 6)));
         let mean_gap = Millis(dice.random_range(500..=3_000));
         let (remedies, backups) = (Vec::new(), BTreeMap::new());
-        Self { dice, kinds, mean_gap, next_at: mean_gap, remedies, backups, unsound: None, count: 0 }
+        Self { dice, kinds, mean_gap, next_at: mean_gap, remedies, backups, unsound: Vec::new(), count: 0 }
     }
 
     /// Causes and ends the faults that are due.
     pub(crate) fn act(&mut self, cluster: &mut Cluster, users: &Users) {
         let now = cluster.now();
         self.remedies.extract_if(.., |(at, _)| *at <= now).for_each(|(_, remedy)| apply(cluster, remedy));
-        self.unsound.take_if(|host| cluster.is_ready(*host) && !cluster.is_hostile(*host));
+        self.unsound.retain(|&host| !cluster.is_ready(host) || cluster.is_hostile(host));
         if now < self.next_at {
             return;
         }
@@ -191,16 +191,30 @@ impl Faults {
                 self.backups.insert(other, cluster.backup(other));
             }
         }
-        if self.unsound.is_some() {
+        if !self.unsound.is_empty() {
             return None;
         }
-        self.unsound = Some(host);
+        self.unsound = if kind == Kind::Compromise { self.gang(cluster) } else { vec![host] };
         match kind {
-            Kind::Compromise => cluster.compromise(host),
+            Kind::Compromise => self.unsound.iter().for_each(|&host| cluster.compromise(host)),
             Kind::OldDisk => cluster.swap_disk(host, self.backups.get(&host)?),
             _ => cluster.swap_disk(host, &MemoryStore::default()),
         }
-        Some(Remedy::Reinstall(host))
+        Some(Remedy::Reinstall(self.unsound.clone()))
+    }
+
+    /// A minority of the devices, often those that lead, with any number of producers: at times the whole committee.
+    fn gang(&mut self, cluster: &Cluster) -> Vec<HostId> {
+        let (dice, (devices, threshold, _)) = (&mut self.dice, cluster.blueprint().federation);
+        let count = dice.random_range(0..=devices - threshold);
+        let mut gang = if dice.random() {
+            cluster.devices().take(count).collect()
+        } else {
+            cluster.devices().choose_multiple(dice, count)
+        };
+        let share = dice.random_range(0.0..=1.0);
+        gang.extend(cluster.producers().filter(|_| dice.random_bool(share)));
+        gang
     }
 }
 
@@ -213,9 +227,9 @@ fn apply(cluster: &mut Cluster, remedy: Remedy) {
     match remedy {
         Remedy::Start(hosts) => hosts.into_iter().for_each(|host| cluster.start(host)),
         Remedy::Resume(host) => cluster.resume(host),
-        Remedy::Reinstall(host) => {
-            cluster.crash(host);
-            cluster.start(host);
+        Remedy::Reinstall(hosts) => {
+            let restart = crash(cluster, hosts);
+            apply(cluster, restart);
         }
         Remedy::Heal => cluster.heal(),
         Remedy::Clear => cluster.set_weather(Weather::FAIR),

@@ -286,7 +286,7 @@ impl Bench {
         }
     }
 
-    fn post(&mut self, from: Key, to: &[Key], message: &Message) {
+    pub(crate) fn post(&mut self, from: Key, to: &[Key], message: &Message) {
         self.inbox.extend(to.iter().map(|&to| (to, Event::Message { from, message: message.clone() })));
     }
 

@@ -2,8 +2,8 @@
 
 use chain::testing::{device, producer};
 use chain::{Millis, Params};
-use cosign::Refusal;
 use cosign::hostile::{Traitor, Trick, loot};
+use cosign::{Message, Refusal};
 use vault::{Key, Sats, SecretKey};
 
 use crate::bench::{Bench, COIN};
@@ -148,4 +148,21 @@ fn a_recipient_that_pins_every_payout_of_a_chain_gets_one_budget_and_not_one_eac
     assert_eq!(bench.paid(), bench.requested);
     let fees = 92 * COIN - bench.coins_at(0).iter().sum::<u64>();
     assert!((800_000..pin_budget.0).contains(&fees), "{fees}");
+}
+
+#[test]
+fn a_coordinator_cannot_keep_a_signer_building_transactions() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[50_000]);
+    let (proposal, judge) = (Message::Proposal(bench.proposals[0].clone()), device(7).key());
+    bench.mine(1);
+    bench.answers.clear();
+    (0..1_000).for_each(|_| bench.post(device(3).key(), &[judge], &proposal));
+    bench.run(Millis(50));
+    let judged = bench.answers.iter().filter(|(_, answer)| *answer != Err(Refusal::Busy));
+    assert_eq!(judged.count(), 200);
+
+    bench.answers.clear();
+    bench.save(&[50_000]);
+    assert!(bench.answers.contains(&(judge, Ok(()))), "other coordinators are still served");
 }

@@ -1,0 +1,73 @@
+//! Slowing the seals down: a hostile device votes only for its accomplices, and as leader it proposes as late as it
+//! can without losing the lead. A hostile member attests now and then.
+
+use chain::{Millis, SealNumber};
+use seal::{Message, Phase, Proposal, Vote};
+
+use super::Scene;
+use crate::Replica;
+
+/// Well inside the time that the others give a leader.
+const HOLD: Millis = Millis(250);
+
+/// Members attest one block in this many. If they attested none, a hostile committee would have no saved
+/// withdrawal to tamper with.
+const ATTEST_EVERY: u64 = 3;
+
+#[derive(Default)]
+pub(super) struct Ballots {
+    /// The last number and round in which the honest voter wanted to propose.
+    proposed: Option<(SealNumber, u32)>,
+    held: Option<(Millis, Proposal)>,
+}
+
+impl Ballots {
+    pub(super) fn censor(&mut self, scene: &Scene, message: Message) -> Option<Message> {
+        match &message {
+            Message::Attestation(it) => (it.block.height.0 % ATTEST_EVERY == 0).then_some(message),
+            Message::Vote(vote) => vote.statement.is_none().then_some(message),
+            Message::Lock(_) => None,
+            Message::Proposal(proposal) => {
+                let place = Some((proposal.candidate.statement.number, proposal.round));
+                if std::mem::replace(&mut self.proposed, place) != place {
+                    self.held = rig(scene, proposal).map(|rigged| (scene.now.steady + HOLD, rigged));
+                }
+                None
+            }
+        }
+    }
+
+    pub(super) fn step(&mut self, scene: &mut Scene) {
+        if let Some((_, proposal)) = self.held.take_if(|(until, _)| *until <= scene.now.steady) {
+            scene.tell_devices(Message::Proposal(proposal.clone().into()));
+            second(scene, &proposal);
+        }
+    }
+}
+
+/// Puts the accomplices next in line, both to lead and to coordinate.
+fn rig(scene: &Scene, proposal: &Proposal) -> Option<Proposal> {
+    let (mut candidate, gang) = (proposal.candidate.clone(), scene.hostile_devices());
+    if proposal.polka.is_none() {
+        candidate.statement.succession.sort_by_key(|device| !gang.contains(device));
+    }
+    let network = scene.node.chain.network();
+    Some(Proposal::sign(network, scene.device()?, proposal.round, candidate, proposal.polka.clone()))
+}
+
+/// Casts both votes for an accomplice's proposal, unread.
+pub(super) fn second(scene: &mut Scene, proposal: &Proposal) {
+    let (network, statement) = (scene.node.chain.network(), &proposal.candidate.statement);
+    for phase in [Phase::Prevote, Phase::Precommit] {
+        let Some(signer) = scene.device() else { return };
+        let vote =
+            Vote::sign(network, signer, (statement.number, proposal.round, phase), Some(statement.id()));
+        scene.tell_devices(Message::Vote(vote));
+    }
+}
+
+/// How many devices the federation can do without.
+pub(super) fn most_faulty(node: &Replica) -> usize {
+    let federation = &node.genesis.federation;
+    federation.devices().len() - federation.threshold()
+}
