@@ -1,12 +1,9 @@
 //! What a device knows besides the votes, and its judgement of a candidate in that light.
 
-use chain::{BlockId, Chain, Height, Now, Relation, SAVED_DEPTH, SealError, SealNumber, Statement};
+use chain::{BlockId, Chain, Height, Now, Relation, SealError, SealNumber, Statement};
 use vault::{BasaltHeight, Epoch, SignerSet};
 
 use crate::message::Candidate;
-
-/// How many blocks a device's tip may trail the members' without holding up a seal.
-const LAG_BLOCKS: u64 = SAVED_DEPTH / 2;
 
 /// The rest of the node, at one moment.
 #[derive(Clone, Copy)]
@@ -54,13 +51,13 @@ impl World<'_> {
         self.must_agree.iter().all(|&other| self.chain.relation(block, other) == Relation::Compatible)
     }
 
-    /// Whether this device would start a vote on `block`: it lies deep in its own best chain, or under its payouts.
+    /// Whether this device would start a vote on `block`: it is at depth 12 of its own best chain, or under its payouts.
     ///
     /// The members' word is not enough, or a hostile committee could have a short private fork sealed. That would
     /// undo withdrawals at depth 12, and let it elect itself for ever with no more hashrate.
     pub(crate) fn finds_deep(&self, block: BlockId) -> bool {
         let is_relied_on = |&other: &BlockId| self.chain.ancestor(other, block.height) == Some(block);
-        (self.chain.on_best_chain(block) && block.height <= self.chain.deep().height.plus(LAG_BLOCKS))
+        (self.chain.on_best_chain(block) && block.height <= self.chain.deep().height)
             || self.must_agree.iter().any(is_relied_on)
     }
 

@@ -195,7 +195,9 @@ impl Traitor {
         if is_device && !self.after_waste.is_running(now) {
             let in_turn = wastes.iter().cycle().skip(self.wastes_tried % wastes.len().max(1));
             let possible = in_turn.take(wastes.len()).filter(|&&trick| is_time || trick == Trick::SplitSweep);
-            if let Some(plot) = possible.copied().find_map(|trick| waste::plot(view, trick)) {
+            if let Some(plot) =
+                possible.copied().find_map(|trick| waste::plot(view, trick, self.wastes_tried))
+            {
                 self.wastes_tried += 1;
                 self.after_waste.start(now, WASTE_EVERY);
                 plots.push(plot);
@@ -210,7 +212,7 @@ impl Traitor {
             return;
         };
         let (txid, sighashes) = (plot.txid(), plot.sighashes().to_vec());
-        if sighashes.len() > MAX_INPUTS {
+        if sighashes.len() > MAX_INPUTS || self.plots.iter().any(|it| it.txid() == txid && it.is_over) {
             return;
         }
         self.scores.entry(plot.trick).or_default().tried(plot.trick);

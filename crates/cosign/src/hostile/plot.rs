@@ -17,7 +17,7 @@ pub(super) struct Plot {
     sighashes: Vec<Digest>,
     /// Verified, from accomplices and honest signers alike.
     shares: BTreeMap<Seat, Share>,
-    is_over: bool,
+    pub(super) is_over: bool,
 }
 
 impl Plot {

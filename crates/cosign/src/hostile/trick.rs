@@ -100,7 +100,9 @@ impl Score {
     }
 
     pub(super) fn succeeded(&mut self, trick: Trick) {
-        tracing::warn!("hostile: Basalt accepted {trick:?}");
+        if self.succeeded == 0 {
+            tracing::warn!("hostile: Basalt accepted {trick:?}");
+        }
         self.succeeded += 1;
     }
 }

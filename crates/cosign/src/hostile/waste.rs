@@ -11,9 +11,9 @@ use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::view::View;
 use crate::{fees, policy};
 
-/// The way to play `trick` now, if there is one.
-pub(super) fn plot(view: &View, trick: Trick) -> Option<Plot> {
-    if trick == Trick::SplitSweep { split_sweep(view) } else { payout(view, trick) }
+/// The way to play `trick` now, if there is one. `nth` differs each time.
+pub(super) fn plot(view: &View, trick: Trick, nth: usize) -> Option<Plot> {
+    if trick == Trick::SplitSweep { split_sweep(view, nth) } else { payout(view, trick) }
 }
 
 fn payout(view: &View, trick: Trick) -> Option<Plot> {
@@ -44,13 +44,13 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
     Some(Plot::new(trick, Terms::Payout(terms), payout.spend))
 }
 
-fn split_sweep(view: &View) -> Option<Plot> {
+fn split_sweep(view: &View, nth: usize) -> Option<Plot> {
     let from = *view.retired().first()?;
-    // The smallest coin that pays its way, since the honest sweeps start with the largest.
     let shape = Shape { path: Path::Normal, members: most(from) as u8 };
     let price = Price::at(fees::highest_fair(view.survey.patient_rate));
     let least = sweep::worth_sweeping(from, shape, price.rate);
-    let (coin, _) = view.books.at(from.into()).largest_first().take_while(|&(_, it)| it >= least).last()?;
+    let coins = || view.books.at(from.into()).largest_first().take_while(|&(_, amount)| amount >= least);
+    let (coin, _) = coins().nth(nth.checked_rem(coins().count())?)?;
     let terms = SweepTerms { from: from.epoch(), coins: vec![SweptCoin(coin)], shape, price };
     let spend = sweep::build(view, &terms).ok()?;
     Some(Plot::new(Trick::SplitSweep, Terms::Sweep(terms), spend))

@@ -333,10 +333,10 @@ fn a_process_attests_each_newly_deep_block_with_each_of_its_keys_that_is_in_offi
 }
 
 #[test]
-fn the_committee_cannot_have_a_private_fork_or_a_fresh_block_sealed() {
+fn the_committee_cannot_have_a_private_fork_or_a_block_at_depth_11_sealed() {
     for me in [0, 14] {
         let mut bench = Bench::new(me);
-        for block in [bench.rival[0].clone(), bench.main[14].clone()] {
+        for block in [bench.rival[0].clone(), bench.main[4].clone()] {
             let candidate = bench.candidate(&block, 0);
             let attestations = candidate.attestations.iter().copied().map(Message::Attestation);
             assert_eq!(bench.give(attestations.chain([bench.proposal(0, &candidate, None)])), []);
