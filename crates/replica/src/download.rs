@@ -1,20 +1,18 @@
 //! Catching up: asking peers for the blocks and seals that this node lacks, one batch at a time.
 //!
-//! The peers that are worth asking take turns, so no single one sets the pace. One that hangs or has nothing to
-//! show for its claim is left alone for a time that doubles, and meanwhile its claim holds nobody up.
+//! The peers that are worth asking take turns, and one keeps its turn while it delivers briskly. One that hangs or
+//! has nothing to show for its claim is left alone for a time that doubles, and its claim holds nobody up.
 
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use chain::{BlockError, BlockId, Millis, Now, Relation};
 
-use crate::peer::Peer;
-use crate::wire::{Batch, Direct, Fetch, Stamp};
+use crate::peer::{Peer, Question};
+use crate::wire::{Batch, Direct, Fetch};
 use crate::{Offence, PeerId, Replica};
 
-const TIMEOUT: Millis = Millis(2_000);
-
-/// A peer that outlasts the timeout may just be on a slow link. Its answer is still taken, this much later.
-const TOO_LATE: Millis = Millis(60_000);
+/// After this long the next peer is asked as well. The first answer is still taken whenever it comes.
+const TURN: Millis = Millis(400);
 
 /// How often the next peer is asked for a block that Basalt names and nobody has offered.
 const SEARCH_PERIOD: Millis = Millis(500);
@@ -22,10 +20,12 @@ const SEARCH_PERIOD: Millis = Millis(500);
 /// All times here are steady times.
 #[derive(Debug, Default)]
 pub(crate) struct Download {
-    /// The question that is open.
-    asking: Option<(PeerId, Stamp)>,
-    /// Whose turn it was last.
+    /// Who was asked last.
     turn: Option<PeerId>,
+    /// Until then, nobody else is.
+    turn_ends: Millis,
+    /// That peer sent a full batch within its turn.
+    keeps_turn: bool,
     /// The end of the last batch that brought new blocks.
     frontier: Option<BlockId>,
     search_at: Millis,
@@ -33,14 +33,13 @@ pub(crate) struct Download {
 }
 
 impl Download {
-    /// Stops waiting for a peer that is gone.
-    pub(crate) fn abandon(&mut self, peer: PeerId) {
-        self.asking.take_if(|(asked, _)| *asked == peer);
-    }
-
-    /// Stops waiting without blaming anyone: it was this node that was paused.
-    pub(crate) fn restart(&mut self) {
-        self.asking = None;
+    /// Ends the turn of a peer that has answered or is gone. False if its turn was already over.
+    pub(crate) fn end_turn(&mut self, peer: PeerId, now: Millis) -> bool {
+        let was_in_time = self.turn == Some(peer) && now < self.turn_ends;
+        if was_in_time {
+            self.turn_ends = now;
+        }
+        was_in_time
     }
 }
 
@@ -62,20 +61,19 @@ impl Replica {
         self.custody.preferred().filter(is_missing)
     }
 
-    /// Asks the next peer, unless a question is open.
+    /// Asks the next peer, unless it is still another's turn.
     pub(crate) fn fetch(&mut self, now: Now) {
-        if let Some((id, _)) = self.download.asking.take_if(|(_, stamp)| now.steady >= stamp.at + TIMEOUT) {
-            self.peers.entry(id).and_modify(|peer| peer.hung(now.steady));
-        }
-        if self.download.asking.is_some() {
+        if now.steady < self.download.turn_ends {
             return;
         }
         self.search(now);
         // Gossip has usually brought what was wanted by the time that its peer's turn comes.
         for peer in self.peers.values_mut() {
             peer.wanted.take_if(|block| self.chain.knows(*block));
+            peer.check_timeout(now.steady);
         }
-        let after = self.download.turn.map_or(Unbounded, Excluded);
+        let bound = if std::mem::take(&mut self.download.keeps_turn) { Included } else { Excluded };
+        let after = self.download.turn.map_or(Unbounded, bound);
         let mut in_turn = self.peers.range((after, Unbounded)).chain(&self.peers);
         let Some((&id, _)) = in_turn.find(|(_, peer)| peer.is_worth_asking(now.steady)) else { return };
         let stamp = self.stamp(now);
@@ -83,8 +81,8 @@ impl Replica {
         let cursors = [peer.cursor, self.download.frontier].into_iter().flatten();
         let locator = cursors.filter(|&block| self.chain.knows(block)).chain(self.chain.locator()).collect();
         let fetch = Fetch { stamp, locator, toward: peer.wanted.take(), seal: self.chain.last_seal_number() };
-        peer.asked = Some((stamp, fetch.toward));
-        (self.download.asking, self.download.turn) = (Some((id, stamp)), Some(id));
+        peer.asked = Some(Question { stamp, toward: fetch.toward, is_overdue: false });
+        (self.download.turn, self.download.turn_ends) = (Some(id), now.steady + TURN);
         self.outbox.send([id], &Direct::Fetch(fetch));
     }
 
@@ -101,11 +99,10 @@ impl Replica {
     }
 
     pub(crate) fn on_batch(&mut self, from: PeerId, batch: Batch, now: Now) -> Result<(), Offence> {
-        let answers = |(stamp, _): &mut (Stamp, _)| *stamp == batch.echo && now.steady < stamp.at + TOO_LATE;
-        let Some((_, toward)) = self.peers.get_mut(&from).and_then(|peer| peer.asked.take_if(answers)) else {
-            return Ok(());
-        };
-        self.download.abandon(from);
+        let question =
+            self.peers.get_mut(&from).and_then(|peer| peer.asked.take_if(|it| it.stamp == batch.echo));
+        let Some(Question { toward, .. }) = question else { return Ok(()) };
+        let was_in_time = self.download.end_turn(from, now.steady);
         let (is_full, last) = (batch.is_full(), batch.blocks.last().map(chain::Block::id));
         let brought_news = self.absorb(batch, now)?;
         let last = last.filter(|&block| self.chain.knows(block));
@@ -113,6 +110,7 @@ impl Replica {
             self.download.frontier = last.or(self.download.frontier);
             if is_full {
                 self.readiness.lag_proven(now.steady);
+                self.download.keeps_turn = was_in_time;
             }
         }
         self.match_claims();

@@ -14,19 +14,19 @@ impl Replica {
         self.eavesdrop(&event, now);
         match event {
             Event::Connected(peer) => {
-                self.forget(peer);
+                self.forget(peer, now);
                 self.peers.entry(peer).or_default();
                 self.prove_keys(peer);
             }
-            Event::Disconnected(peer) => self.forget(peer),
+            Event::Disconnected(peer) => self.forget(peer, now),
             Event::Gossip { from, id, bytes } => {
                 let outcome = self.on_gossip(from, &bytes, now);
                 self.outbox.push(Action::Verdict(id, outcome.unwrap_or(Verdict::Reject)));
-                self.punish(from, outcome.err());
+                self.punish(from, outcome.err(), now);
             }
             Event::Direct { from, bytes } => {
                 let outcome = self.on_direct(from, &bytes, now);
-                self.punish(from, outcome.err());
+                self.punish(from, outcome.err(), now);
             }
             Event::Basalt(reply) => {
                 let is_block = matches!(reply, cosign::basalt::Reply::Block(_));
@@ -84,15 +84,15 @@ impl Replica {
         self.peers.entry(peer).and_modify(|peer| peer.budget.charge(units));
     }
 
-    fn punish(&mut self, peer: PeerId, offence: Option<Offence>) {
+    fn punish(&mut self, peer: PeerId, offence: Option<Offence>, now: Now) {
         if let Some(offence) = offence {
-            self.forget(peer);
+            self.forget(peer, now);
             self.outbox.push(Action::Drop(peer, offence));
         }
     }
 
-    fn forget(&mut self, peer: PeerId) {
+    fn forget(&mut self, peer: PeerId, now: Now) {
         self.peers.remove(&peer);
-        self.download.abandon(peer);
+        self.download.end_turn(peer, now.steady);
     }
 }

@@ -10,6 +10,8 @@ use crate::budget::Budget;
 use crate::readiness::Witness;
 use crate::wire::{Footing, Stamp, Status};
 
+const TIMEOUT: Millis = Millis(2_000);
+
 /// How long a peer is left alone after its first download that came to nothing. It doubles with each further one.
 const FIRST_REST: Millis = Millis(250);
 const MOST_DOUBLINGS: u32 = 7;
@@ -52,10 +54,17 @@ pub(crate) struct Peer {
     pub(crate) wanted: Option<BlockId>,
     /// The last block of its last batch. On a long fork our own best chain says nothing of how far we have got.
     pub(crate) cursor: Option<BlockId>,
-    /// The fetch that it has yet to answer, and the block that it was for.
-    pub(crate) asked: Option<(Stamp, Option<BlockId>)>,
+    pub(crate) asked: Option<Question>,
     disappointments: u32,
     rests_until: Millis,
+}
+
+/// A fetch that a peer has yet to answer.
+#[derive(Debug)]
+pub(crate) struct Question {
+    pub(crate) stamp: Stamp,
+    pub(crate) toward: Option<BlockId>,
+    pub(crate) is_overdue: bool,
 }
 
 impl Peer {
@@ -76,7 +85,9 @@ impl Peer {
 
     /// Whether there is a reason to download from it now.
     pub(crate) fn is_worth_asking(&self, now: Millis) -> bool {
-        (self.ahead || self.wanted.is_some()) && now >= self.rests_until
+        let is_free =
+            now >= self.rests_until && self.asked.as_ref().is_none_or(|question| question.is_overdue);
+        is_free && (self.ahead || self.wanted.is_some())
     }
 
     /// A download from it brought something new.
@@ -90,10 +101,21 @@ impl Peer {
         self.disappointments = self.disappointments.saturating_add(1);
     }
 
-    /// It let a download time out, which cost us far more than an empty answer.
-    pub(crate) fn hung(&mut self, now: Millis) {
-        self.disappointments = self.disappointments.max(MOST_DOUBLINGS - 2);
-        self.disappointed(now);
+    /// Silence costs us far more than an empty answer, so it earns a longer rest.
+    pub(crate) fn check_timeout(&mut self, now: Millis) {
+        if let Some(question) =
+            self.asked.as_mut().filter(|it| !it.is_overdue && now >= it.stamp.at + TIMEOUT)
+        {
+            question.is_overdue = true;
+            self.disappointments = self.disappointments.max(MOST_DOUBLINGS - 2);
+            self.disappointed(now);
+        }
+    }
+
+    /// It was this node that stood still, so the peer starts afresh and is owed a status.
+    pub(crate) fn excuse(&mut self) {
+        (self.asked, self.status_sent) = (None, None);
+        (self.disappointments, self.rests_until) = (0, Millis::ZERO);
     }
 
     pub(crate) fn witness(&self) -> Witness {

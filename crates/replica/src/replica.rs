@@ -229,8 +229,7 @@ impl Replica {
     fn wake(&mut self, now: Now) {
         let tip_age = self.genesis.slot_at(now.wall).since(self.chain.tip_header().slot);
         self.readiness.wake(now.steady, tip_age > OLD_TIP_BLOCKS * self.genesis.params.block_seconds);
-        self.download.restart();
-        self.peers.values_mut().for_each(|peer| peer.status_sent = None);
+        self.peers.values_mut().for_each(Peer::excuse);
         (self.position, self.has_read_basalt) = (Position::Waking, false);
     }
 
