@@ -29,3 +29,10 @@ difference (`disk.md`).
 **A peer's first gossip could overtake the news that it had connected.** The two wait in different queues, which take turns. The
 replica ignored the message, and gossipsub then took every later copy for a duplicate. Found when two of the tests with hostile
 peers failed on a busy machine: a forger was not dropped. A queue that holds a new connection no longer gives way.
+
+**No node could read a Basalt block 0 of 100,000 coins.** It is 4.3 MB, and the `bitcoin` crate's stream decoder stops at 4 MB
+with "IO error". The nodes mined, never saw Basalt and sealed nothing. Found by the first scenario with a vault of that size. A
+block is in memory and bounded before it is decoded, so it is now decoded without that limit.
+
+**A scenario in which every node was dead never noticed the emergency deadline.** The lab took Basalt's height from the nodes'
+status. Found by a scenario that kills everything and restarts nothing. The lab now asks Basalt.

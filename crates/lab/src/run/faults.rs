@@ -67,6 +67,8 @@ impl Saboteur {
         match action {
             Action::Kill { .. } => {
                 remember(&mut self.killed, who, process);
+                // It is no longer paused, and a later `resume` of its rank must not mean it.
+                self.paused.values_mut().for_each(|meant| meant.retain(|&node| process != node.into()));
                 cluster.kill(process)?;
             }
             Action::Pause { .. } => {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Context;
-use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::consensus::deserialize;
+use bitcoin::hex::FromHex;
 use bitcoin::{Block, BlockHash};
 use futures::{StreamExt, TryStreamExt};
 use serde_json::json;
@@ -85,7 +86,8 @@ impl Player {
         for height in 0..=basalt.rpc::<u32>("getblockcount", json!([])).await? {
             let hash: BlockHash = basalt.rpc("getblockhash", json!([height])).await?;
             let hex: String = basalt.rpc("getblock", json!([hash, 0])).await?;
-            blocks.push(deserialize_hex(&hex).with_context(|| format!("block {height}"))?);
+            // Not `deserialize_hex`, which stops at 4 MB: block 0 can be larger.
+            blocks.push(deserialize(&Vec::from_hex(&hex)?).with_context(|| format!("block {height}"))?);
         }
         Ok(blocks)
     }

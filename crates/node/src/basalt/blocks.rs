@@ -56,11 +56,28 @@ fn decode(mut bytes: &[u8]) -> Result<BasaltBlock, encode::Error> {
     let header = Header::consensus_decode(&mut bytes)?;
     let mut transactions = Vec::new();
     for _ in 0..VarInt::consensus_decode(&mut bytes)?.0 {
-        transactions.push(BasaltTx::from(&Transaction::consensus_decode(&mut bytes)?));
+        // The usual decoder stops at 4 MB, and the block that founds a vault of 100,000 coins is larger.
+        let transaction = Transaction::consensus_decode_from_finite_reader(&mut bytes)?;
+        transactions.push(BasaltTx::from(&transaction));
     }
     let root = merkle_tree::calculate_root(transactions.iter().map(|tx| tx.txid.to_raw_hash()));
     if root != Some(header.merkle_root.to_raw_hash()) {
         return Err(encode::Error::ParseFailed("the transactions are not those of the header"));
     }
     Ok(BasaltBlock { hash: header.block_hash(), parent: header.prev_blockhash, transactions })
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Amount, ScriptBuf, TxOut, consensus};
+
+    use super::*;
+
+    #[test]
+    fn a_first_block_with_100_000_vault_coins_can_be_read() {
+        let coin = TxOut { value: Amount::ONE_BTC, script_pubkey: ScriptBuf::from_bytes(vec![0; 34]) };
+        let block = ::basalt::genesis_block(&vec![coin; 100_000]);
+
+        assert_eq!(decode(&consensus::serialize(&block)).unwrap().transactions[0].outputs.len(), 100_000);
+    }
 }
