@@ -28,6 +28,8 @@ mod replica;
 mod requests;
 mod serve;
 mod signing;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 pub use chain::OpenError;

@@ -63,7 +63,7 @@ impl Presence {
     }
 }
 
-fn digest(network: GenesisHash, id: PeerId) -> Digest {
+pub(crate) fn digest(network: GenesisHash, id: PeerId) -> Digest {
     Digest::of("presence", &(network, id))
 }
 

@@ -56,7 +56,7 @@ pub struct Replica {
     pub(crate) readiness: Readiness,
     position: Position,
     /// Custody has reached Basalt's tip since the node woke. An outage after that stops only custody.
-    has_read_basalt: bool,
+    pub(crate) has_read_basalt: bool,
     lacks_payout_block: bool,
     pub(crate) footing_told: Footing,
 
