@@ -198,7 +198,7 @@ fn a_node_that_reports_another_weight_is_caught() {
 fn a_coin_left_at_the_old_address_is_caught() {
     let mut run = Run::honest();
     Arc::make_mut(&mut run.evidence.genesis).params.epoch_blocks = 10;
-    let elected = committees::elections(&run.evidence.genesis, &run.evidence.larkspur);
+    let elected = committees::elections(&run.evidence);
     run.evidence.committees.values_mut().for_each(|list| list.push(committee(&elected[&Epoch(1)])));
     assert_eq!(run.broken(), ["nothing_stranded"]);
 }

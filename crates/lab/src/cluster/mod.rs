@@ -186,6 +186,7 @@ impl Cluster {
     pub fn stop(mut self) -> anyhow::Result<()> {
         // All stand still first, so that the last to go do not fill their logs with the loss of the first.
         self.services().try_for_each(|(_, service)| service.pause())?;
+        self.services().for_each(|(_, service)| service.kill());
         Ok(self.services().try_for_each(|(_, service)| service.retire())?)
     }
 

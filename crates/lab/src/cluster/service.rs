@@ -140,9 +140,8 @@ impl Service {
         if was_alive { self.start() } else { Ok(()) }
     }
 
-    /// Kills it and deletes all that is large. The keys, the settings and the log stay.
+    /// Deletes all that is large of a process that is dead. The keys, the settings and the log stay.
     pub(super) fn retire(&mut self) -> io::Result<()> {
-        self.kill();
         remove_dir(&self.dir.join(DATA_DIR)).and(remove_dir(&self.dir.join(SNAPSHOTS_DIR)))
     }
 
