@@ -68,7 +68,7 @@ function queue(samples) {
 function wait(samples) {
   const worst = Math.max(0, ...samples.map((sample) => sample.oldest_wait_blocks));
   const aside = worst ? `at worst, ${plural(worst, "Basalt block")} missed` : "none missed a Basalt block";
-  return card("", "Wait of the oldest saved withdrawal", aside, chart(samples, [["pending", (sample) => sample.oldest_wait_seconds]], duration));
+  return card("", "Longest wait since depth 12", aside, chart(samples, [["pending", (sample) => sample.oldest_wait_seconds]], duration));
 }
 
 function layers({ epoch, emergency, hears_all, devices, members, fewest_members }) {

@@ -92,7 +92,7 @@ impl View<'_> {
         (self.age(&deepened) > GRACE && !self.is_emergency()).then(|| Delay {
             cause: DelayCause::AwaitingSeal,
             message: format!(
-                "{} blocks at depth 12 are waiting for a seal, so too few signers are online or this node cannot reach them",
+                "the seal is {} blocks behind: too few signers may be online, or this node cannot reach them",
                 self.chain.deep().height.since(self.chain.sealed().height)
             ),
         })
