@@ -1,0 +1,150 @@
+"""What a run left behind: the two chains, and what clients sent and were told. No verdict of the run's is read."""
+
+import json
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+import basalt
+import formats
+from basalt import Block, Outpoint, Output, Reader, Transaction
+
+
+class Withdrawal(NamedTuple):
+    id: str
+    height: int
+    output: Output
+
+
+class Payout(NamedTuple):
+    """A spend of a true baton. Its payments should be the withdrawals from `start` on."""
+
+    tx: Transaction
+    start: int
+    payments: dict  # By output index.
+
+    @property
+    def end(self):
+        return self.start + len(self.payments)
+
+
+def lines(*paths):
+    """The records of the first file that exists. A last line that a crash cut short is left out."""
+    for path in paths:
+        if path.exists():
+            return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+    return None
+
+
+class Evidence:
+    """The fields are the files as read, and everything else is derived from them when first needed."""
+
+    def __init__(self, directory, halted=False):
+        at = Path(directory)
+        genesis = at / "genesis.json" if (at / "genesis.json").exists() else at / "cluster/genesis.json"
+        self.halted = halted
+        self.genesis = json.loads(genesis.read_text())
+        self.basalt = [Block.decode(bytes.fromhex(line)) for line in (at / "basalt-blocks.hex").read_text().split()]
+        self.larkspur = lines(at / "larkspur-blocks.jsonl")
+        self.withdrawals = lines(at / "withdrawals.jsonl")
+        self.committees = lines(at / "committees.jsonl")
+        self.acceptance = lines(at / "acceptance.jsonl", at / "cluster/basalt/acceptance.jsonl")
+        self.history = lines(at / "history.jsonl") or []
+        self.probe = lines(at / "probe.jsonl") or []
+        for name in ("larkspur", "withdrawals", "committees", "acceptance"):
+            if getattr(self, name) is None:
+                raise FileNotFoundError(f"{at} has no record of {name}")
+
+    def logged(self, event):
+        return [line for line in self.acceptance if line["event"] == event]
+
+    def recorded(self, kind):
+        return [line for line in self.history + self.probe if line["type"] == kind]
+
+    def larkspur_hash(self, height):
+        if not 0 <= height <= len(self.larkspur):
+            return None
+        return self.larkspur[height - 1]["hash"] if height else self.larkspur[0]["parent"]
+
+    @cached_property
+    def queue(self):
+        """The recorded order. Where a client's own record of a request exists, that says what is owed."""
+        by_event = {line["event"]: line["id"] for line in self.withdrawals if "event" in line}
+        asked = {line["id"]: line for line in self.withdrawals + self.recorded("request")}
+        return [
+            Withdrawal(id, block["height"], Output(asked[id]["sats"], bytes.fromhex(asked[id]["script"])))
+            for block in self.larkspur
+            for id in (block["ids"] if "ids" in block else [by_event[event] for event in block["withdrawals"]])
+        ]
+
+    @cached_property
+    def signer_sets(self):
+        """By the script of the address that each must have."""
+        return {each.script: each for each in formats.elect(self.genesis, self.larkspur)}
+
+    @cached_property
+    def replayed(self):
+        return basalt.replay(self.basalt)
+
+    @cached_property
+    def mined_at(self):
+        return {tx.txid: height for height, block in enumerate(self.basalt) for tx in block.transactions}
+
+    @cached_property
+    def accepted_ms(self):
+        return {line["txid"]: line["ms"] for line in reversed(self.logged("accepted"))}
+
+    @cached_property
+    def transactions(self):
+        """All that Basalt ever took, parents first: the mined ones, then those that were replaced, undone or left."""
+        known = {tx.txid: tx for block in self.basalt for tx in block.transactions}
+        for line in self.logged("accepted"):
+            if line["txid"] not in known:
+                known[line["txid"]] = Transaction.read(Reader(bytes.fromhex(line["tx"])))
+        return known
+
+    def coin(self, outpoint):
+        tx = self.transactions.get(outpoint.txid)
+        return tx.outputs[outpoint.vout] if tx and outpoint.vout < len(tx.outputs) else None
+
+    def owner(self, outpoint):
+        coin = self.coin(outpoint)
+        return self.signer_sets.get(coin.script) if coin else None
+
+    @cached_property
+    def vault_spends(self):
+        return [tx for tx in self.transactions.values() if any(self.owner(each.spends) for each in tx.inputs)]
+
+    @cached_property
+    def first_baton(self):
+        return Outpoint.parse(self.genesis["basalt"]["baton"])
+
+    @cached_property
+    def payouts(self):
+        """The whole tree of the baton's descent, by txid. Places are counted, not read from the marks."""
+        paid_before, payouts = {self.first_baton: 0}, {}
+        for tx in self.transactions.values():
+            start = paid_before.get(tx.inputs[0].spends)
+            if start is not None:
+                payouts[tx.txid] = Payout(tx, start, self.payments(tx, start))
+                paid_before[Outpoint(tx.txid, 0)] = payouts[tx.txid].end
+        return payouts
+
+    def payments(self, tx, start=0):
+        """The outputs that leave the vault. One to the vault is change, unless a withdrawal asked for just that."""
+        payments = {}
+        for vout, output in enumerate(tx.outputs):
+            due = self.queue[start + len(payments) : start + len(payments) + 1]
+            asked_for = vout > 1 and due and due[0].output == output
+            is_data = output.script[:1] == b"\x6a" and output.sats == 0
+            if asked_for or not (is_data or output.script in self.signer_sets):
+                payments[vout] = output
+        return payments
+
+    @cached_property
+    def mined_payouts(self):
+        return [payout for txid, payout in self.payouts.items() if txid in self.mined_at]
+
+    @cached_property
+    def baton(self):
+        return Outpoint(self.mined_payouts[-1].tx.txid, 0) if self.mined_payouts else self.first_baton

@@ -1,0 +1,115 @@
+"""What docs/formats.md and docs/api.md say: the election, a signer set's address, the mark, the memo, a request's id."""
+
+import struct
+from collections import Counter
+from typing import NamedTuple
+
+import taproot
+
+CHECKSIG, CHECKSIGADD, AT_LEAST, VERIFY, SWAP, IF, ADD, ENDIF, CHECKLOCKTIMEVERIFY, DROP = (
+    bytes([code]) for code in (0xAC, 0xBA, 0xA2, 0x69, 0x7C, 0x63, 0x93, 0x68, 0xB1, 0x75)
+)
+SAVED_DEPTH = 12
+
+
+def digest(tag, message):
+    return taproot.tagged("larkspur/" + tag, message)
+
+
+def push(data):
+    return bytes([len(data)]) + data
+
+
+def number(value):
+    if value <= 16:
+        return bytes([0x50 + value if value else 0])
+    return push(value.to_bytes(value.bit_length() // 8 + 1, "little"))
+
+
+class Leaf(NamedTuple):
+    script: bytes
+    hash: bytes
+    devices_needed: int
+    weight_needed: int
+    not_before: int
+
+
+class SignerSet:
+    """An epoch's signers, with the address that they must have. `members` are `(key, weight)`, heaviest first."""
+
+    def __init__(self, epoch, federation, members, deadline):
+        self.epoch, self.members, self.deadline = epoch, members, deadline
+        self.devices = [bytes.fromhex(key) for key in federation["devices"]]
+        total = sum(weight for _, weight in members)
+        self.normal = self._leaf(federation["threshold"], total // 2 + 1, 0)
+        self.emergency = self._leaf(federation["emergency_threshold"], total // 3 + 1, deadline)
+        # Whoever could sign for this key would know the logarithm of the unspendable point.
+        self.internal, _ = taproot.add(taproot.UNSPENDABLE, digest("vault-epoch", struct.pack("<Q", epoch)))
+        key, self.parity = taproot.output_key(self.internal, self.normal.hash, self.emergency.hash)
+        self.script = b"\x51\x20" + key
+
+    def _leaf(self, devices_needed, weight_needed, not_before):
+        script = number(not_before) + CHECKLOCKTIMEVERIFY + DROP if not_before else b""
+        for seat, key in enumerate(self.devices):
+            script += push(key) + (CHECKSIGADD if seat else CHECKSIG)
+        script += number(devices_needed) + AT_LEAST + VERIFY + number(0)
+        for key, weight in self.members:
+            script += SWAP + push(key) + CHECKSIG + IF + number(weight) + ADD + ENDIF
+        script += number(weight_needed) + AT_LEAST
+        return Leaf(script, taproot.leaf_hash(script), devices_needed, weight_needed, not_before)
+
+    def control_block(self, leaf):
+        other = self.emergency if leaf is self.normal else self.normal
+        return bytes([taproot.LEAF_VERSION | self.parity]) + self.internal + other.hash
+
+    def largest_input_vbytes(self):
+        seats = len(self.devices) + len(self.members)
+        signatures = self.normal.devices_needed + len(self.members)
+        return 41 + (1 + seats + 64 * signatures + 3 + len(self.normal.script) + 66) / 4
+
+
+def elect(genesis, blocks):
+    """The signer set of epoch 0 and of every election that has closed. `blocks` start at height 1."""
+    params, federation = genesis["params"], genesis["federation"]
+    length, delay = params["epoch_blocks"], params["emergency_delay_blocks"]
+
+    def ranked(tally):
+        seats = sorted(tally.items(), key=lambda seat: (-seat[1], seat[0]))[: params["committee_size"]]
+        return [(bytes.fromhex(key), weight) for key, weight in seats]
+
+    first = {member["key"]: member["weight"] for member in genesis["committee"]}
+    sets = [SignerSet(0, federation, ranked(first), genesis["basalt"]["height"] + delay)]
+    for epoch in range(1, len(blocks) // length + 1):
+        counted = blocks[(epoch - 1) * length : epoch * length]
+        tally = Counter(block["producer"] for block in counted)
+        sets.append(SignerSet(epoch, federation, ranked(tally), counted[-1]["basalt_height"] + delay))
+    return sets
+
+
+class Mark(NamedTuple):
+    """A payout's second output: how far the queue is paid, and the Larkspur block that it relies on."""
+
+    paid: int
+    height: int
+    hash: str
+
+    PREFIX = b"\x6a\x33LKB"
+
+    @staticmethod
+    def of(tx):
+        script = tx.outputs[1].script if len(tx.outputs) > 1 else b""
+        if len(script) != 53 or not script.startswith(Mark.PREFIX):
+            return None
+        return Mark(*struct.unpack("<QQ", script[5:21]), script[21:].hex())
+
+    def script(self):
+        return self.PREFIX + struct.pack("<QQ", self.paid, self.height) + bytes.fromhex(self.hash)
+
+
+def memo_account(script):
+    return script[6:].hex() if len(script) == 38 and script.startswith(b"\x6a\x24LKSD") else None
+
+
+def withdrawal_id(account, nonce, script, sats):
+    action = struct.pack("<BIB", 1, len(script) + 1, len(script)) + script + struct.pack("<Q", sats)
+    return digest("payment-id", account + struct.pack("<Q", nonce) + action)

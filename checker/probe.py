@@ -1,0 +1,278 @@
+#!/usr/bin/env python3
+"""A client that questions many nodes while they fail, and writes down every answer for check.py.
+
+It uses the public API alone, so the nodes can be anywhere. All times are from this machine's clock. It runs until
+--seconds have passed or it gets SIGINT or SIGTERM, and appends to DIR/probe.jsonl.
+"""
+
+import argparse
+import json
+import random
+import signal
+import threading
+import time
+from http.client import HTTPConnection, HTTPException
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from coincurve import PrivateKey
+
+from formats import digest, withdrawal_id
+
+TIMEOUT_S = 3
+# The first answer of a node that is coming back is the likeliest to be wrong, so one that is away is asked more often.
+POLL_S, POLL_WHILE_AWAY_S = 0.25, 0.02
+RESEND_S = 2
+
+
+def now_ms():
+    return time.time_ns() // 1_000_000
+
+
+class NoAnswer(Exception):
+    """The node is unreachable, or says to try again. Either is allowed at any time."""
+
+
+class Refused(Exception):
+    """The node says that the same call will never succeed."""
+
+
+class Server:
+    def __init__(self, name, url):
+        self.name, self.url = name, url
+        self.connection = HTTPConnection(urlsplit(url).netloc, timeout=TIMEOUT_S)
+
+    def call(self, path, body=None):
+        try:
+            data = None if body is None else json.dumps(body)
+            self.connection.request("GET" if body is None else "POST", path, data, {"Content-Type": "application/json"})
+            response = self.connection.getresponse()
+            answer = json.load(response)
+        except (OSError, HTTPException, ValueError) as error:
+            self.connection.close()
+            raise NoAnswer(type(error).__name__) from error
+        if response.status == 200:
+            return answer
+        raise (NoAnswer if answer.get("retryable") else Refused)(answer.get("code"))
+
+    def pages(self, path, start):
+        items = []
+        while start is not None:
+            try:
+                page = self.call(f"{path}?from={start}&limit=1000")
+            except NoAnswer as error:
+                if str(error) != "rate_limited":
+                    raise
+                time.sleep(1)
+                continue
+            items, start = items + page["items"], page["next"]
+        return items
+
+    def committees(self):
+        return [
+            {**each, "members": [[member["key"], member["weight"]] for member in each["members"]]}
+            for each in self.pages("/v1/committees", 0)
+        ]
+
+
+class Probe:
+    def __init__(self, record):
+        self.record, self.lock, self.stop = record, threading.Lock(), threading.Event()
+        self.saved = {}  # The id at each place that any node has called saved.
+        self.unsaved = {}  # The probe's own requests, by id, until then.
+        self.account = None
+        self.height = 0
+
+    def write(self, kind, **fields):
+        with self.lock:
+            self.record.write(json.dumps({"ms": now_ms(), "type": kind, **fields}) + "\n")
+
+    def watch(self, node):
+        questions = [self.ask_lookup, self.ask_status, self.ask_queue, self.ask_status] * 2
+        questions += [self.ask_account, self.ask_vault, self.ask_committees]
+        away = None
+        while not self.stop.wait(POLL_WHILE_AWAY_S if away else POLL_S):
+            sent_ms, question = now_ms(), random.choice(questions)
+            try:
+                kind, fields = question(node)
+            except NoAnswer as error:
+                away = {"sent_ms": sent_ms, "why": str(error)}
+                continue
+            except Refused as error:
+                kind, fields = "refusal", {"question": question.__name__, "code": str(error)}
+            self.write(kind, node=node.name, sent_ms=sent_ms, **fields)
+            # A status is given in any standing, so it does not show that the node is back.
+            if away and fields.get("standing", "ready") == "ready":
+                self.write("silence", node=node.name, **away)
+                away = None
+
+    def ask_status(self, node):
+        status = node.call("/v1/status")
+        self.height = max(self.height, status["tip"]["height"])
+        return "status", {
+            "standing": status["standing"],
+            "tip": status["tip"]["height"],
+            "sealed": [status["sealed"]["height"], status["sealed"]["hash"]],
+            "basalt_height": status["basalt_height"],
+            "stops_signing": [alarm["name"] for alarm in status["alarms"] if alarm["stops_signing"]],
+            **status["withdrawals"],
+        }
+
+    def ask_lookup(self, node):
+        """About the newest that are saved, which a stale node lacks first, and some from any time."""
+        with self.lock:
+            saved = list(self.saved.values())
+            ids = saved[-2:] + random.sample(saved, min(3, len(saved))) + list(self.unsaved)[:3]
+        answers = node.call("/v1/requests/lookup", ids)
+        return self.note([answer or {"id": id, "state": "not_found"} for id, answer in zip(ids, answers)])
+
+    def ask_queue(self, node):
+        saved = node.call("/v1/status")["withdrawals"]["saved"]
+        return self.note(node.call(f"/v1/withdrawals?from={max(0, saved - 2)}&limit=4")["items"])
+
+    def note(self, answers):
+        noted = []
+        for answer in answers:
+            about = {"id": answer["id"], "state": answer["state"], "height": answer.get("height")}
+            if withdrawal := answer.get("withdrawal"):
+                about["seq"] = withdrawal["seq"]
+                if payment := withdrawal["payment"]:
+                    about.update(output="{txid}:{vout}".format(**payment), basalt_height=payment["basalt_height"])
+                if answer["state"] in ("saved", "pending", "paid"):
+                    with self.lock:
+                        self.saved[about["seq"]] = about["id"]
+                        self.unsaved.pop(about["id"], None)
+            noted.append(about)
+        return "requests", {"requests": noted}
+
+    def ask_account(self, node):
+        if self.account is None:
+            return self.ask_status(node)
+        return "account", {"account": self.account, **node.call(f"/v1/accounts/{self.account}")["saved"]}
+
+    def ask_vault(self, node):
+        vault = node.call("/v1/vault")
+        return "vault", {field: vault[field] for field in ("baton", "deposits", "holdings", "owed")}
+
+    def ask_committees(self, node):
+        return "committees", {"committees": node.committees()}
+
+    def insist(self, nodes, path):
+        while not self.stop.wait(POLL_WHILE_AWAY_S):
+            try:
+                return random.choice(nodes).call(path)
+            except NoAnswer:
+                pass
+        raise SystemExit
+
+    def withdraw(self, nodes, secret, per_second, until_height):
+        """Each request goes to several nodes, and again to others until it is saved: it must still be paid once."""
+        account = secret.public_key_xonly.format()
+        genesis = bytes.fromhex(self.insist(nodes, "/v1/status")["genesis"])
+        fee = self.insist(nodes, "/v1/genesis")["params"]["withdrawal_fee"]
+        opening = self.insist(nodes, f"/v1/accounts/{account.hex()}")["saved"]
+        self.write("opening", account=account.hex(), **opening)
+        self.account, nonce, balance, resent = account.hex(), opening["nonce"], opening["balance"], time.monotonic()
+        while not self.stop.wait(1 / per_second):
+            script, sats = b"\0\x14" + random.randbytes(20), random.randrange(10_000, 20_000)
+            if self.height < until_height and balance >= sats + fee:
+                id = withdrawal_id(account, nonce, script, sats)
+                self.write("request", id=id.hex(), account=self.account, nonce=nonce, script=script.hex(), sats=sats)
+                request = {
+                    "account": self.account,
+                    "nonce": nonce,
+                    "action": {"withdraw": {"script": script.hex(), "amount": sats}},
+                    "signature": secret.sign_schnorr(digest("request", genesis + id)).hex(),
+                }
+                with self.lock:
+                    self.unsaved[id.hex()] = request
+                nonce, balance = nonce + 1, balance - sats - fee
+                for node in random.sample(nodes, min(2, len(nodes))):
+                    self.submit(node, [request])
+            if time.monotonic() > resent + RESEND_S:
+                with self.lock:
+                    requests, resent = list(self.unsaved.values())[:50], time.monotonic()
+                self.submit(random.choice(nodes), requests)
+
+    def submit(self, node, requests):
+        try:
+            outcomes = node.call("/v1/requests/batch", requests) if requests else []
+        except NoAnswer:
+            return
+        for request, outcome in zip(requests, outcomes):
+            if "refused" in outcome and not outcome["refused"]["retryable"]:
+                self.write("refusal", node=node.name, nonce=request["nonce"], code=outcome["refused"]["code"])
+
+
+def collect(out, nodes, basalt):
+    """Writes the files that `larkspur scenario` would have, but for Basalt's acceptance log, which is on its host."""
+
+    def write(name, lines):
+        (out / name).write_text("".join(f"{line if isinstance(line, str) else json.dumps(line)}\n" for line in lines))
+
+    def rpc(method, *params):
+        return basalt.call("/", {"jsonrpc": "2.0", "id": 0, "method": method, "params": params})["result"]
+
+    # Basalt first and Larkspur last, so that whatever one file refers to is in the next.
+    write("basalt-blocks.hex", [rpc("getblock", rpc("getblockhash", h), 0) for h in range(rpc("getblockcount") + 1)])
+    committees, ready = [], []
+    for node in nodes:
+        try:
+            committees += [{"node": node.name, **each} for each in node.committees()]
+            ready.append(node)
+        except NoAnswer as error:
+            print(f"{node.name} does not answer: {error}")
+    if not ready:
+        raise SystemExit("no node is ready, so there is no chain to collect")
+    write("committees.jsonl", committees)
+    write("genesis.json", [ready[0].call("/v1/genesis")])
+    blocks = ready[0].pages("/v1/blocks", 1)
+    for block in blocks:
+        block["produced_ms"] = block.pop("time_ms")
+        block["ids"] = [request["id"] for request in block.pop("requests") if request["kind"] == "withdraw"]
+    write("larkspur-blocks.jsonl", blocks)
+    queue = [(each["id"], each["withdrawal"]) for each in ready[0].pages("/v1/withdrawals", 0)]
+    write("withdrawals.jsonl", [{"id": id, "script": each["script"], "sats": each["amount"]} for id, each in queue])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("nodes", nargs="+", metavar="[NAME=]URL")
+    parser.add_argument("--out", required=True, type=Path, metavar="DIR")
+    parser.add_argument("--seconds", type=float, help="how long to run; with 0 it only collects")
+    parser.add_argument("--key", type=Path, help="the key file of a funded account that nobody else uses, to withdraw from")
+    parser.add_argument("--per-second", type=float, default=2, help="new withdrawals (default 2)")
+    parser.add_argument("--until-height", type=float, default=float("inf"), help="make none from this Larkspur height on")
+    parser.add_argument("--collect", metavar="BASALT_URL", help="at the end, also fetch both chains and the committees")
+    arguments = parser.parse_args()
+
+    def connect():
+        return [Server(each.split("=")[0], each.split("=")[-1]) for each in arguments.nodes]
+
+    arguments.out.mkdir(parents=True, exist_ok=True)
+    with open(arguments.out / "probe.jsonl", "a", buffering=1) as record:
+        probe = Probe(record)
+        for each in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(each, lambda *_: probe.stop.set())
+        threads = [threading.Thread(target=probe.watch, args=[node]) for node in connect()]
+        if arguments.key:
+            secret = PrivateKey(bytes.fromhex(arguments.key.read_text()))
+            load = [connect(), secret, arguments.per_second, arguments.until_height]
+            threads.append(threading.Thread(target=probe.withdraw, args=load))
+        # A thread that died would leave a record that is silent about its node, and looks clean.
+        crashes = []
+        threading.excepthook = lambda crash: crash.exc_type is SystemExit or (crashes.append(crash.exc_value), probe.stop.set())
+        for thread in threads:
+            thread.start()
+        probe.stop.wait(arguments.seconds)
+        probe.stop.set()
+        for thread in threads:
+            thread.join()
+    if crashes:
+        raise crashes[0]
+    if arguments.collect:
+        collect(arguments.out, connect(), Server("basalt", arguments.collect))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,200 @@
+"""Promise 6: what clients were told is true of the final chains, and is never taken back."""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from itertools import accumulate
+from typing import NamedTuple
+
+from basalt import Outpoint
+from formats import withdrawal_id
+
+FINAL = ("saved", "pending", "paid")
+# News takes time to travel, so no node can know at once what another has just said. These are how far behind the rest
+# of the network an answer may be: from a node that has just come back, and from any node that calls itself ready.
+RETURNING_MS = 2_000
+READY_MS = 10_000
+
+
+class Told(NamedTuple):
+    """One answer about one request. A field is None where the record does not have it."""
+
+    node: str
+    sent_ms: int
+    ms: int
+    id: str
+    state: str
+    seq: int
+    height: int
+    output: str
+    basalt_height: int
+
+
+def told(run):
+    def one(line, about, state):
+        details = (about.get(field) for field in ("seq", "height", "output", "basalt_height"))
+        return Told(line["node"], line.get("sent_ms"), line["ms"], about["id"], state, *details)
+
+    for line in run.history:
+        if line["type"] in ("saved", "paid", "lookup"):
+            yield one(line, line, line.get("state", line["type"]))
+    for line in run.recorded("requests"):
+        for about in line["requests"]:
+            yield one(line, about, about["state"])
+
+
+def answers_are_true(run):
+    places = {withdrawal.id: seq for seq, withdrawal in enumerate(run.queue)}
+    transfers = {line["id"] for line in run.recorded("filler")}
+    undone = {line["height"] for line in run.logged("disconnected")}
+    count = 0
+    for answer in told(run):
+        count += 1
+        if answer.state in FINAL and answer.id not in transfers:
+            yield from judge_final(run, answer, places.get(answer.id), undone)
+    yield from judge_requests(run, places)
+    yield from judge_statuses(run, undone)
+    yield from judge_balances(run)
+    return f"{count} about requests, {len(run.recorded('status'))} statuses, {len(run.recorded('account'))} balances"
+
+
+def judge_final(run, answer, seq, undone):
+    if seq is None:
+        yield "saved, then lost", str(answer)
+    elif answer.seq not in (None, seq) or answer.height not in (None, run.queue[seq].height):
+        yield "saved, then moved", f"{answer} is at place {seq} of block {run.queue[seq].height}"
+    elif answer.output:
+        txid, vout = Outpoint.parse(answer.output)
+        payout = run.payouts.get(txid)
+        if payout is None or vout not in payout.payments or payout.start + list(payout.payments).index(vout) != seq:
+            yield "not its payment", str(answer)
+        elif answer.state == "paid":
+            mined = run.mined_at.get(txid)
+            stands = mined is not None and answer.basalt_height in (None, mined)
+            was_undone = answer.basalt_height in undone or (answer.basalt_height is None and undone)
+            if not (stands or was_undone):
+                yield "paid, but not mined", str(answer)
+
+
+def judge_requests(run, places):
+    for line in run.recorded("request"):
+        asked = withdrawal_id(bytes.fromhex(line["account"]), line["nonce"], bytes.fromhex(line["script"]), line["sats"])
+        if asked.hex() != line["id"]:
+            yield "wrong id", str(line)
+    for line in run.withdrawals:
+        if "refused" in line and line["id"] in places:
+            yield "refused, then recorded", line["id"]
+        elif "refused" not in line and line["id"] not in places and not run.halted:
+            yield "neither refused nor recorded", line["id"]
+    # The probe asks only for what it can afford, so no node that has caught up can have a reason to refuse for good.
+    for line in run.recorded("refusal"):
+        yield "refused for no reason", str(line)
+
+
+def judge_statuses(run, undone):
+    heights = [withdrawal.height for withdrawal in run.queue]
+    mined = [run.mined_at[payout.tx.txid] for payout in run.mined_payouts]
+    paid = [0] + [payout.end for payout in run.mined_payouts]
+    for line in run.recorded("status"):
+        height, hash = line["sealed"]
+        if run.larkspur_hash(height) not in (hash, None):
+            yield "sealed, then undone", str(line)
+        elif line["saved"] != bisect_right(heights, height):
+            yield "wrong count of saved", str(line)
+        elif line["standing"] == "ready" and line["basalt_height"] not in undone:
+            if line["paid"] > paid[bisect_right(mined, line["basalt_height"])]:
+                yield "paid, but not mined", str(line)
+
+
+def judge_balances(run):
+    """The probe's account gets nothing, so its saved nonce says what must have left it."""
+    fee = run.genesis["params"]["withdrawal_fee"]
+    for opening in run.recorded("opening"):
+        own = [line for line in run.probe if line["type"] == "request" and line["account"] == opening["account"]]
+        spent = [0, *accumulate(line["sats"] + fee for line in own)]
+        for line in run.recorded("account"):
+            made = line["nonce"] - opening["nonce"]
+            if line["account"] == opening["account"] and made >= 0:
+                if made >= len(spent) or line["balance"] != opening["balance"] - spent[made]:
+                    yield "wrong balance", str(line)
+
+
+class Said:
+    """The longest run of saved withdrawals that had been confirmed by each moment."""
+
+    def __init__(self, claims):
+        claims = sorted(claims)
+        self.times = [ms for ms, _ in claims]
+        self.most = [0, *accumulate((count for _, count in claims), max)]
+
+    def before(self, ms):
+        return self.most[bisect_left(self.times, ms)]
+
+    def since(self, count):
+        return self.times[bisect_left(self.most, count) - 1]
+
+
+def bounds(run):
+    """Each answer as `(node, sent_ms, ms, at least, at most, the answer)`, of how many withdrawals it takes as saved."""
+    places = {withdrawal.id: seq for seq, withdrawal in enumerate(run.queue)}
+    for answer in told(run):
+        seq = places.get(answer.id)
+        if seq is not None:
+            least, most = (seq + 1, len(places)) if answer.state in FINAL else (0, seq)
+            yield answer.node, answer.sent_ms, answer.ms, least, most, answer
+    for line in run.recorded("status"):
+        if line["standing"] == "ready":
+            yield line["node"], line["sent_ms"], line["ms"], line["saved"], line["saved"], line
+
+
+def none_from_the_past(run):
+    answers = list(bounds(run))
+    claims, returns = defaultdict(list), defaultdict(list)
+    for node, _, ms, least, _, _ in answers:
+        claims[node].append((ms, least))
+    by_node = {node: Said(each) for node, each in claims.items()}
+    by_anyone = Said(claim for each in claims.values() for claim in each)
+    for line in run.recorded("fault"):
+        if line["do"] in ("restart", "resume"):
+            for node in line["processes"]:
+                returns[node].append(line["ms"])
+    for line in run.recorded("silence"):
+        returns[line["node"]].append(line["sent_ms"])
+
+    worst = judged = 0
+    for node, sent_ms, _, _, most, answer in answers:
+        # Without the time of the question, a stale answer cannot be told from a slow one.
+        if sent_ms is None:
+            continue
+        judged += 1
+        if most >= by_anyone.before(sent_ms):
+            continue
+        known_since = by_anyone.since(most + 1)
+        worst = max(worst, sent_ms - known_since)
+        if most < by_node[node].before(sent_ms):
+            yield "saved, then taken back", str(answer)
+        elif any(known_since + RETURNING_MS < ms <= sent_ms for ms in returns[node]):
+            yield "answered before catching up", f"{sent_ms - known_since} ms behind: {answer}"
+        elif sent_ms - known_since > READY_MS:
+            yield "ready, but far behind", f"{sent_ms - known_since} ms behind: {answer}"
+    return f"{judged} answers across {sum(map(len, returns.values()))} returns; the stalest was {worst} ms behind"
+
+
+def alarms(run):
+    """Faults that only cost time halt nobody. A Basalt reorg that undoes a credit halts everybody, at once and for good."""
+    last = {line["node"]: line for line in run.recorded("status")}
+    halts = [line for line in run.recorded("status") if line["standing"] == "halted" or line["stops_signing"]]
+    if not run.halted:
+        for node, line in {line["node"]: line for line in halts}.items():
+            yield "halted", f"{node}: {line['stops_signing']}"
+        return f"none on {len(last)} nodes"
+    if not halts:
+        yield "no alarm", "the probe saw none"
+        return "none"
+    for node, line in last.items():
+        if not line["stops_signing"]:
+            yield "no alarm", node
+    first = min(line["ms"] for line in halts)
+    for tx in run.vault_spends:
+        if run.accepted_ms.get(tx.txid, 0) > first + RETURNING_MS:
+            yield "signed after the alarm", tx.txid
+    return f"{sorted({name for line in halts for name in line['stops_signing']})} on {len(last)} nodes"

@@ -1,0 +1,68 @@
+"""Promise 4 and the balance sheet, from Basalt's own coins."""
+
+from basalt import Outpoint
+from formats import memo_account
+
+
+def basalt_is_valid(run):
+    _, wrong = run.replayed
+    yield from wrong
+    start = run.genesis["basalt"]
+    if run.basalt[start["height"]].hash != start["block"]:
+        yield "another chain", "it does not hold the block that Larkspur's genesis names"
+    if run.owner(run.first_baton) is None:
+        yield "another vault", "the first baton is not at the address that the first committee must have"
+    for height, block in enumerate(run.larkspur, start=1):
+        if block["height"] != height or block["parent"] != run.larkspur_hash(height - 1):
+            yield "not a chain", f"Larkspur's block {height}"
+    return f"{len(run.basalt)} blocks, {len(run.mined_at)} transactions"
+
+
+def nothing_stranded(run):
+    if run.halted:
+        return "nothing, since signing has stopped"
+    unspent, _ = run.replayed
+    home = run.owner(run.baton)
+    # The most that the policy lets a sweep bid.
+    rate = run.logged("market_rate")[-1]["sat_per_vb"] * 1.25 + 1
+    dust = 0
+    for outpoint, coin in unspent.items():
+        owner = run.signer_sets.get(coin.script)
+        if owner and owner is not home:
+            dust += 1
+            if coin.sats > rate * owner.largest_input_vbytes():
+                yield "left at an old address", f"{coin.sats} sat in {outpoint}, epoch {owner.epoch}"
+    # The newest set may have taken office as the run stopped. The one before it has had an epoch.
+    due = sorted({line["epoch"] for line in run.committees})[-2:-1]
+    if home is None or (due and home.epoch < due[0]):
+        yield "no handover", f"the baton {run.baton} has not followed the office"
+    return f"the baton is at epoch {home and home.epoch}, and {dust} coins of dust are elsewhere"
+
+
+def books_balance(run):
+    """After every block the vault holds the balances and the unpaid withdrawals, and at the end the nodes say the same."""
+    params, (unspent, _) = run.genesis["params"], run.replayed
+    # Basalt does not show when a withdrawal's fee was earned, so all are taken as earned from the start.
+    owed = sum(sats for _, sats in run.genesis["accounts"]) - params["withdrawal_fee"] * len(run.queue)
+    held = deposits = 0
+    for height, block in enumerate(run.basalt):
+        for tx in block.transactions:
+            held -= sum(run.coin(each.spends).sats for each in tx.inputs if run.owner(each.spends))
+            held += sum(output.sats for output in tx.outputs if output.script in run.signer_sets)
+            if tx.txid in run.payouts:
+                owed -= sum(output.sats for output in run.payouts[tx.txid].payments.values())
+            for output, memo in zip(tx.outputs, tx.outputs[1:]):
+                if output.script in run.signer_sets and memo_account(memo.script):
+                    owed += max(0, output.sats - params["deposit_fee"])
+                    deposits += 1
+        if held < owed and height >= run.genesis["basalt"]["height"] and not run.halted:
+            yield "holds less than it owes", f"{held} sat against {owed} at Basalt's height {height}"
+
+    compared = 0
+    for line in run.recorded("vault"):
+        payout = run.payouts.get(Outpoint.parse(line["baton"]).txid)
+        if payout and payout.end == len(run.queue) and line["deposits"] == deposits and not run.halted:
+            compared += 1
+            if line["owed"] != owed:
+                yield "a node's books differ", f"{line['node']} owes {line['owed']} sat, and the chains say {owed}"
+    return f"{held} sat held for {owed} owed, after {deposits} deposits; {compared} final statements of nodes agree"

@@ -1,0 +1,30 @@
+"""Promise 3: every node reports the committees that Larkspur's blocks elect, and the same ones in office."""
+
+from collections import defaultdict
+
+
+def one_committee(run):
+    elected = {each.epoch: each for each in run.signer_sets.values()}
+    reports = defaultdict(list)
+    for line in run.committees:
+        reports[line["node"], "at the end"].append(line)
+    for line in run.recorded("committees"):
+        reports[line["node"], line["ms"]] = line["committees"]
+
+    histories = {}
+    for (node, _), lines in reports.items():
+        histories[tuple(sorted((line["epoch"], line["in_office_basalt_height"]) for line in lines))] = node
+        for line in lines:
+            expected = elected.get(line["epoch"])
+            members = [(bytes.fromhex(key), weight) for key, weight in line["members"]]
+            if expected is None or members != expected.members:
+                yield "not the elected committee", f"{node}, epoch {line['epoch']}"
+            elif line["script"] != expected.script.hex() or line["deadline"] != expected.deadline:
+                yield "not the committee's address", f"{node}, epoch {line['epoch']}"
+    longest = max(histories, key=len, default=())
+    if not longest:
+        yield "no committee", "no node reported one"
+    for history, node in histories.items():
+        if history != longest[: len(history)]:
+            yield "split over who took office", f"{node} says {history}, and {histories[longest]} says {longest}"
+    return f"{len(longest)} committees in {len(reports)} reports from {len({node for node, _ in reports})} nodes"

@@ -1,0 +1,76 @@
+"""Promises 1 and 5: each withdrawal is paid once, in order and not too soon, whichever signed transactions are mined."""
+
+from bisect import bisect_right
+from collections import Counter
+
+from formats import SAVED_DEPTH, Mark
+
+# The final chain does not show the orphans that were once its tip, so it can understate how deep a block was.
+ORPHANS = 3
+
+
+def once_and_in_order(run):
+    """Compares all that left the vault with the queue. It needs neither the baton nor the marks to be right."""
+    paid = []
+    for tx in run.vault_spends:
+        if tx.txid in run.mined_at:
+            paid += run.payments(tx, len(paid)).values()
+    owed = [withdrawal.output for withdrawal in run.queue]
+    recorded = Counter(owed)
+    if run.halted:
+        owed = owed[: len(paid)]
+
+    for id, times in Counter(withdrawal.id for withdrawal in run.queue).items():
+        if times > 1:
+            yield "recorded twice", id
+    for output in Counter(paid) - recorded:
+        yield "paid twice" if output in recorded else "never asked for", f"{output.sats} sat to {output.script.hex()}"
+    for output in Counter(owed) - Counter(paid):
+        yield "never paid", f"{output.sats} sat to {output.script.hex()}"
+    if paid != owed and Counter(paid) == Counter(owed):
+        yield "out of order", f"from place {next(seq for seq, output in enumerate(paid) if output != owed[seq])}"
+    return f"{len(paid)} payments for {len(run.queue)} recorded withdrawals"
+
+
+def rivals_exclude_each_other(run):
+    """Anyone can keep a signed transaction and have it mined later, so every one of them must be harmless.
+
+    If each that pays anybody spends a true baton first and pays exactly the places after its parent's, then two that
+    pay one place are not ancestor and descendant. They lie on branches that spend the same baton, and cannot both be mined.
+    """
+    batons = {run.first_baton} | {(txid, 0) for txid in run.payouts}
+    for tx in run.vault_spends:
+        if tx.txid not in run.payouts:
+            if run.payments(tx):
+                yield "pays without the baton", tx.txid
+            if any(each.spends in batons for each in tx.inputs):
+                yield "swallows the baton", tx.txid
+    for txid, payout in run.payouts.items():
+        due, mark = run.queue[payout.start : payout.end], Mark.of(payout.tx)
+        if list(payout.payments.values()) != [withdrawal.output for withdrawal in due]:
+            yield "does not follow its parent", f"{txid} should pay the places from {payout.start}"
+        elif mark is None or mark.paid != payout.end:
+            yield "wrong mark", f"{txid} pays up to {payout.end} and says {mark}"
+        elif run.larkspur_hash(mark.height) != mark.hash:
+            yield "relies on a lost block", f"{txid}: {mark}"
+        elif due and due[-1].height > mark.height:
+            yield "pays beyond its block", f"{txid}: {mark}"
+    return f"{len(run.payouts)} signed payouts, {len(run.payouts) - len(run.mined_payouts)} of them never mined"
+
+
+def not_before_depth_12(run):
+    """An orphan can make one payout look a block or two early. It cannot do that to most, nor by many blocks."""
+    produced = [block["produced_ms"] for block in run.larkspur]
+    forks = [line["depth"] for line in run.recorded("fault") if line.get("chain") == "larkspur"]
+    depths = {}
+    for txid, payout in run.payouts.items():
+        if payout.payments and txid in run.accepted_ms and payout.end <= len(run.queue):
+            height = run.queue[payout.end - 1].height
+            depth = bisect_right(produced, run.accepted_ms[txid]) - height + 1
+            depths[height] = min(depth, depths.get(height, depth))
+    early = {height: depth for height, depth in depths.items() if depth < SAVED_DEPTH}
+    unexplained = SAVED_DEPTH - ORPHANS - max(forks, default=0)
+    for height, depth in early.items():
+        if depth < unexplained or len(early) > ORPHANS + sum(forks) + len(depths) // 10:
+            yield "paid too soon", f"block {height} was paid at depth {depth}"
+    return f"{len(depths)} blocks when first paid, {len(early)} of them under a tip that was later orphaned"
