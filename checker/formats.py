@@ -44,7 +44,7 @@ class SignerSet:
         self.normal = self._leaf(federation["threshold"], total // 2 + 1, 0)
         self.emergency = self._leaf(federation["emergency_threshold"], total // 3 + 1, deadline)
         # Whoever could sign for this key would know the logarithm of the unspendable point.
-        self.internal, _ = taproot.add(taproot.UNSPENDABLE, digest("vault-epoch", struct.pack("<Q", epoch)))
+        self.internal, _ = taproot.add(taproot.UNSPENDABLE, digest("vault-epoch", struct.pack("<I", epoch)))
         key, self.parity = taproot.output_key(self.internal, self.normal.hash, self.emergency.hash)
         self.script = b"\x51\x20" + key
 

@@ -256,7 +256,7 @@ def main():
             signal.signal(each, lambda *_: probe.stop.set())
         threads = [threading.Thread(target=probe.watch, args=[node]) for node in connect()]
         if arguments.key:
-            secret = PrivateKey(bytes.fromhex(arguments.key.read_text()))
+            secret = PrivateKey(bytes.fromhex(arguments.key.read_text().split("#")[0]))
             load = [connect(), secret, arguments.per_second, arguments.until_height]
             threads.append(threading.Thread(target=probe.withdraw, args=load))
         # A thread that died would leave a record that is silent about its node, and looks clean.
