@@ -50,7 +50,8 @@ class Evidence:
         self.committees = lines(at / "committees.jsonl")
         self.acceptance = lines(at / "acceptance.jsonl", at / "cluster/basalt/acceptance.jsonl")
         self.history = lines(at / "history.jsonl") or []
-        self.probe = lines(at / "probe.jsonl") or []
+        hostile = {node for line in self.history if line.get("do") == "compromise" for node in line["processes"]}
+        self.probe = [line for line in lines(at / "probe.jsonl") or [] if line.get("node") not in hostile]
         for name in ("larkspur", "withdrawals", "committees", "acceptance"):
             if getattr(self, name) is None:
                 raise FileNotFoundError(f"{at} has no record of {name}")

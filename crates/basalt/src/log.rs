@@ -40,7 +40,7 @@ pub enum Event {
         vsize: u64,
         /// Its fee, in satoshis.
         fee: Amount,
-        /// The transaction without its witnesses, in hex.
+        /// The whole transaction, in hex. For one that is never mined, this is the only record of who signed it.
         #[serde(with = "bitcoin::consensus::serde::With::<bitcoin::consensus::serde::Hex>")]
         tx: Transaction,
     },
@@ -67,8 +67,7 @@ pub enum Event {
 
 impl Event {
     pub(crate) fn accepted(entry: &Entry) -> Self {
-        let mut tx = Transaction::clone(&entry.tx);
-        tx.input.iter_mut().for_each(|input| input.witness = bitcoin::Witness::new());
+        let tx = Transaction::clone(&entry.tx);
         Self::Accepted { txid: entry.txid, vsize: entry.vbytes, fee: entry.fee, tx }
     }
 }

@@ -32,6 +32,8 @@ pub struct Evidence {
     pub asked: BTreeMap<usize, Asked>,
     /// The producer keys that were replaced, by the request that says so.
     pub replaced: BTreeMap<RequestId, Key>,
+    /// What outsiders withdrew from the bystander's account. They are in `asked` too, numbered after the last event.
+    pub guests: BTreeMap<usize, bitcoin::TxOut>,
     /// Every different committee that each honest node ever reported.
     pub committees: BTreeMap<NodeId, Vec<Committee>>,
     /// One node's books, if the run finished.
@@ -77,6 +79,7 @@ impl Evidence {
             larkspur: Vec::new(),
             depth12: BTreeMap::new(),
             asked: BTreeMap::new(),
+            guests: BTreeMap::new(),
             replaced: BTreeMap::new(),
             committees: BTreeMap::new(),
             books: None,

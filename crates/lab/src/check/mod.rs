@@ -115,9 +115,12 @@ impl Audit {
     /// Reads the chains.
     pub fn of(scenario: &Scenario, evidence: &Evidence) -> Self {
         let orders: Vec<_> = scenario.orders().collect();
-        let fates = orders.par_iter().map(|order| Fate {
-            event: order.event,
-            output: TxOut { value: order.sats.into(), script_pubkey: order.recipient.script() },
+        let outputs = orders.par_iter().map(|order| {
+            (order.event, TxOut { value: order.sats.into(), script_pubkey: order.recipient.script() })
+        });
+        let fates = outputs.chain(evidence.guests.clone()).map(|(event, output)| Fate {
+            event,
+            output,
             recorded: None,
             depth12: None,
             accepted: None,

@@ -44,6 +44,18 @@ impl Cluster {
         Ok(service.replace_disk(Some(name))?)
     }
 
+    /// Flips bits all over a dead node's store.
+    pub fn corrupt(&mut self, node: NodeId) -> anyhow::Result<()> {
+        let service = &mut self.host_mut(node)?.service;
+        ensure!(service.condition() == Condition::Dead, "{node} is not dead");
+        Ok(service.corrupt()?)
+    }
+
+    /// Makes a running node's writes to its store fail, until the process ends.
+    pub fn fill_disk(&mut self, node: NodeId) -> anyhow::Result<()> {
+        Ok(self.host_mut(node)?.service.fill_disk()?)
+    }
+
     /// Cuts the sides off from each other, in place of any earlier partition. A node on no side joins the first,
     /// and one on several joins the last of them.
     pub fn partition(&mut self, sides: Vec<Vec<NodeId>>) -> anyhow::Result<()> {

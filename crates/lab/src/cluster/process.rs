@@ -77,6 +77,22 @@ impl Process {
         self.signal(Signal::CONT).map(drop)
     }
 
+    /// From now on it cannot write to any file beyond the first `bytes`.
+    #[cfg(target_os = "linux")]
+    pub(super) fn limit_files(&mut self, bytes: u64) -> io::Result<()> {
+        use rustix::process::{Resource, Rlimit, prlimit};
+        if self.exit_status().is_none() {
+            let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
+            prlimit(Some(Pid::from_child(&self.child)), Resource::Fsize, limit)?;
+        }
+        Ok(())
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub(super) fn limit_files(&mut self, _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Whether it was there to be signalled. Once a child is reaped, its id may be another process's.
     pub(super) fn signal(&mut self, signal: Signal) -> io::Result<bool> {
         let alive = self.exit_status().is_none();

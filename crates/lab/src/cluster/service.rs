@@ -42,7 +42,9 @@ impl Service {
     /// It is not started yet. Its settings belong in [`CONFIG_FILE`] in `dir`.
     pub(super) fn new(group: Arc<Group>, binary: &Path, subcommand: &str, dir: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&dir)?;
-        let mut command = Command::new(binary);
+        // A write past the limit of `fill_disk` must fail as it does on a full disk, and not raise a signal.
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(binary);
         command.arg(subcommand).arg("--config").arg(dir.join(CONFIG_FILE)).env("NO_COLOR", "1");
         let (earlier_lives, this_life) = Default::default();
         Ok(Self { dir, command, process: None, earlier_lives, this_life, group })
@@ -138,6 +140,23 @@ impl Service {
             copy_dir(&self.snapshot_dir(name), &self.dir.join(DATA_DIR))?;
         }
         if was_alive { self.start() } else { Ok(()) }
+    }
+
+    /// The first page is spared, so that the file still looks like a store.
+    pub(super) fn corrupt(&self) -> io::Result<()> {
+        for file in fs::read_dir(self.dir.join(DATA_DIR).join("store"))? {
+            let path = file?.path();
+            let mut bytes = fs::read(&path)?;
+            bytes.iter_mut().skip(4_096).step_by(1_021).for_each(|byte| *byte ^= 0x10);
+            fs::write(path, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// A limit on the size of files is the full disk that needs no privileges. The log keeps room for last words.
+    pub(super) fn fill_disk(&mut self) -> io::Result<()> {
+        let limit = fs::metadata(self.dir.join(LOG_FILE))?.len() + 8_192;
+        self.process.as_mut().map_or(Ok(()), |process| process.limit_files(limit))
     }
 
     /// Deletes all that is large of a process that is dead. The keys, the settings and the log stay.

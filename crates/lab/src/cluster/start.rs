@@ -63,6 +63,7 @@ impl Cluster {
             hosts.push(Host::new(id, service, wiring, keyring, (&keys, shares))?);
         }
         genesis.start_ms = crate::now() + time_to_start(scenario, &genesis, hosts.len()).into();
+        node::keys::write(&dir.join("bystander.key"), &[keyring.bystander()])?;
         fs::write(dir.join(GENESIS_FILE), serde_json::to_vec(&genesis)?)?;
 
         let genesis = Arc::new(genesis);

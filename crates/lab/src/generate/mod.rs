@@ -1,5 +1,7 @@
 //! Scenarios drawn from a seed: the runs that the project is measured by.
 
+mod background;
+mod random_faults;
 mod traffic;
 
 use std::ops::Range;
@@ -9,6 +11,7 @@ use vault::Sats;
 use crate::scenario::{
     Action, BLOCK_SECONDS, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, FederationSize, Scenario, Who,
 };
+pub(crate) use background::Background;
 use traffic::{HOUR, Traffic};
 
 /// 15,000 withdrawals a day.
@@ -41,6 +44,9 @@ pub enum Preset {
     /// A healthy network at the usual load, with no recycle.
     #[display("quiet")]
     Quiet,
+    /// Peak load for two epochs, under faults of every kind that overlap.
+    #[display("random-faults")]
+    RandomFaults,
     /// The usual load and a burst across every boundary, for this many epochs.
     #[display("{_0} busy epochs")]
     Epochs(u32),
@@ -85,6 +91,7 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         Preset::TwoRecycles => busy_epochs(&mut traffic, scale, 2),
         Preset::Epochs(count) => busy_epochs(&mut traffic, scale, count),
         Preset::HardHour => hard_hour(&mut traffic, scale, &producers),
+        Preset::RandomFaults => random_faults(&mut traffic, scale, seed),
         Preset::Quiet => usual(&mut traffic, scale, 0.0..(2.0 * HOUR).min(epoch_seconds(scale) * 0.6)),
     };
     let mut scenario = Scenario {
@@ -96,10 +103,14 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         emergency_delay_blocks: DEFAULT_EMERGENCY_DELAY_BLOCKS,
         events: traffic.take_events(),
     };
-    let withdrawn: Sats = scenario.funding().accounts.values().sum();
-    let vault = MEAN_COIN.saturating_mul(scale.outputs as u64).max(withdrawn.saturating_mul(2));
-    scenario.vault_outputs = traffic.coins(scale.outputs, vault);
+    scenario.vault_outputs = vault_for(&scenario, scale.outputs, &mut traffic);
     Generated { scenario, measured: ChainTime(measured.start)..ChainTime(measured.end) }
+}
+
+/// Coins that cover a scenario's withdrawals twice over.
+fn vault_for(scenario: &Scenario, outputs: usize, traffic: &mut Traffic) -> Vec<Sats> {
+    let withdrawn: Sats = scenario.funding().accounts.values().sum();
+    traffic.coins(outputs, MEAN_COIN.saturating_mul(outputs as u64).max(withdrawn.saturating_mul(2)))
 }
 
 fn epoch_seconds(scale: Scale) -> f64 {
@@ -120,6 +131,16 @@ fn busy_epochs(traffic: &mut Traffic, scale: Scale, count: u32) -> Range<f64> {
         traffic.withdrawals(span, (PEAK_PER_HOUR - USUAL_PER_HOUR) * scale.load);
     }
     usual(traffic, scale, 0.0..f64::from(count) * epoch + burst * 2.0 / 3.0)
+}
+
+fn random_faults(traffic: &mut Traffic, scale: Scale, seed: u64) -> Range<f64> {
+    let span = 0.0..2.0 * epoch_seconds(scale);
+    for (at, action) in random_faults::draw(span.end, FederationSize::default().n, scale.keys, seed) {
+        traffic.event(at, action);
+    }
+    traffic.withdrawals(span.clone(), PEAK_PER_HOUR * scale.load);
+    traffic.deposits(span.clone(), DEPOSITS_PER_HOUR * scale.load);
+    span
 }
 
 fn hard_hour(traffic: &mut Traffic, scale: Scale, producers: &[f64]) -> Range<f64> {
@@ -151,7 +172,7 @@ mod tests {
     #[test]
     fn every_preset_is_a_valid_scenario_at_any_scale() {
         let tiny = Scale { outputs: 1, keys: 1, accounts: 1, epoch_blocks: 5, load: 1.0 };
-        for preset in [Preset::TwoRecycles, Preset::HardHour, Preset::Quiet] {
+        for preset in [Preset::TwoRecycles, Preset::HardHour, Preset::Quiet, Preset::RandomFaults] {
             for scale in [tiny, Scale::default(), Scale { load: 10.0, ..Scale::default() }] {
                 generate(preset, scale, 1).scenario.validate().unwrap();
             }

@@ -28,8 +28,10 @@ fn lines(path: &Path, lines: impl Iterator<Item = impl std::fmt::Display>) -> io
 fn larkspur_blocks(evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = Value> {
     let mut seqs = 0..;
     evidence.larkspur.iter().map(move |block| {
-        let count = block.requests.iter().filter(|request| request.kind == RequestKind::Withdraw).count();
-        let events: Vec<_> = seqs.by_ref().take(count).map(|seq| Some(audit.queued(seq)?.event)).collect();
+        let withdrawals = block.requests.iter().filter(|request| request.kind == RequestKind::Withdraw);
+        let ids: Vec<_> = withdrawals.map(|request| request.id).collect();
+        let events: Vec<_> =
+            seqs.by_ref().take(ids.len()).map(|seq| Some(audit.queued(seq)?.event)).collect();
         json!({
             "height": block.height,
             "hash": block.hash,
@@ -38,6 +40,7 @@ fn larkspur_blocks(evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = V
             "produced_ms": block.time_ms,
             "basalt_height": block.basalt_height,
             "withdrawals": events,
+            "ids": ids,
         })
     })
 }

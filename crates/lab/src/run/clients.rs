@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use api::{ErrorCode, Outcome, State};
-use chain::{Request, RequestId};
+use bitcoin::TxOut;
+use chain::{Request, RequestId, Seq};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use vault::{Sats, SecretKey};
@@ -49,6 +50,8 @@ struct Desk {
     due: BinaryHeap<Reverse<(Instant, usize, RequestId)>>,
     asked: BTreeMap<usize, Asked>,
     events: HashMap<RequestId, usize>,
+    /// The bystander's withdrawals, which some client outside the lab made.
+    guests: BTreeMap<Seq, (Asked, TxOut)>,
 }
 
 struct Errand {
@@ -90,7 +93,9 @@ impl Clients {
 
     /// A node has said that a withdrawal is saved.
     pub(super) fn told_saved(&self, endpoint: &Endpoint, status: &api::RequestStatus) {
-        let Some(api::WithdrawalStatus { seq, .. }) = status.withdrawal else { return };
+        let Some(api::WithdrawalStatus { seq, account, ref script, amount, .. }) = status.withdrawal else {
+            return;
+        };
         let mut desk = self.desk();
         let (id, event) = (status.id, desk.events.get(&status.id).copied());
         self.network.history.record(Entry::Saved {
@@ -101,6 +106,10 @@ impl Clients {
             height: status.height,
         });
         desk.open.remove(&id);
+        if event.is_none() && account == self.network.keyring.bystander().key() {
+            let asked = Asked { id, account, refused: None, told_saved: vec![seq] };
+            desk.guests.insert(seq, (asked, TxOut { value: amount.into(), script_pubkey: script.clone() }));
+        }
         if let Some(asked) = event.and_then(|event| desk.asked.get_mut(&event))
             && !asked.told_saved.contains(&seq)
         {
@@ -116,6 +125,11 @@ impl Clients {
     /// What was asked and answered, by event.
     pub(super) fn take_record(&self) -> BTreeMap<usize, Asked> {
         std::mem::take(&mut self.desk().asked)
+    }
+
+    /// What outsiders withdrew from the bystander's account, in the order in which it was saved.
+    pub(super) fn take_guests(&self) -> Vec<(Asked, TxOut)> {
+        std::mem::take(&mut self.desk().guests).into_values().collect()
     }
 
     async fn work(self) {

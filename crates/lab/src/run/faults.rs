@@ -55,10 +55,14 @@ impl Saboteur {
                     .set_share(producer, share)
                     .map(|()| vec![cluster.holder(producer).to_string()]);
             }
-            Action::Kill { who } | Action::Pause { who } | Action::Compromise { who } => (who, None),
+            Action::Kill { who }
+            | Action::Pause { who }
+            | Action::Compromise { who }
+            | Action::FillDisk { who }
+            | Action::SkewClock { who, .. } => (who, None),
             Action::Restart { who } => (who, of_rank(&mut self.killed, who).and_then(VecDeque::pop_front)),
             Action::Resume { who } => (who, of_rank(&mut self.paused, who).and_then(VecDeque::pop_front)),
-            Action::Wipe { who } | Action::StaleDisk { who, .. } => {
+            Action::Wipe { who } | Action::Corrupt { who } | Action::StaleDisk { who, .. } => {
                 (who, of_rank(&mut self.killed, who).and_then(|dead| dead.front().copied()))
             }
             _ => bail!("it is not done to a process"),
@@ -78,6 +82,9 @@ impl Saboteur {
             Action::Restart { .. } => cluster.restart(process)?,
             Action::Resume { .. } => cluster.resume(process)?,
             Action::Wipe { .. } => cluster.wipe(as_node(process)?)?,
+            Action::Corrupt { .. } => cluster.corrupt(as_node(process)?)?,
+            Action::FillDisk { .. } => cluster.fill_disk(as_node(process)?)?,
+            Action::SkewClock { millis, .. } => cluster.skew_clock(as_node(process)?, *millis)?,
             Action::StaleDisk { .. } => cluster.stale_disk(as_node(process)?, Snapshot(event))?,
             _ => {
                 network.view().hostile.insert(as_node(process)?);

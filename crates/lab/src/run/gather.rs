@@ -1,6 +1,6 @@
 //! Collecting the evidence at the end of a run, finished or not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -60,6 +60,11 @@ impl Player {
                 .for_each(|list| list.retain(|office| office.epoch <= closing.status.office));
         }
         let larkspur = view.blocks.final_chain(tip.as_ref().map(|status| status.tip.hash));
+        let (mut asked, mut guests) = (self.clients.take_record(), BTreeMap::new());
+        for (event, (request, output)) in (scenario.events.len()..).zip(self.clients.take_guests()) {
+            asked.insert(event, request);
+            guests.insert(event, output);
+        }
         Evidence {
             genesis: network.genesis.clone(),
             ended,
@@ -68,7 +73,8 @@ impl Player {
             acceptance_log: log,
             depth12: view.blocks.depth12_times(&larkspur),
             larkspur,
-            asked: self.clients.take_record(),
+            asked,
+            guests,
             replaced,
             committees,
             books,

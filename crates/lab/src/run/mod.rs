@@ -115,6 +115,8 @@ pub async fn run(
     interrupt: impl Future<Output = ()>,
 ) -> anyhow::Result<Report> {
     let history = History::create_in(&options.out)?;
+    let played = std::fs::File::create(options.out.join("scenario.json")).map(std::io::BufWriter::new);
+    played.and_then(|file| scenario.write(file)).context("writing scenario.json")?;
     let evidence = match play(&scenario, options, history, &progress, interrupt).await {
         Ok(evidence) => evidence,
         Err(error) => {

@@ -140,6 +140,12 @@ pub enum Action {
     Wipe { who: Who },
     /// Puts back a killed process's disk as it was at `from`.
     StaleDisk { who: Who, from: ChainTime },
+    /// Damages a killed node's store.
+    Corrupt { who: Who },
+    /// A running node's store can no longer be written, until its process ends.
+    FillDisk { who: Who },
+    /// A node's wall clock is `millis` real milliseconds ahead from now on, or behind if that is negative.
+    SkewClock { who: Who, millis: i64 },
     /// Splits the network. Nodes on no side join the first.
     Partition { sides: Vec<Vec<Who>> },
     /// Ends the partition.

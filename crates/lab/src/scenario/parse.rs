@@ -5,10 +5,12 @@ use std::path::Path;
 use serde::Deserialize;
 use vault::Sats;
 
+use super::who::Several;
 use super::{
     AccountId, Action, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
     FederationSize, Kind, Ledger, Recipient, Scenario, Who,
 };
+use crate::generate::Background;
 
 /// So that a file with a comment on every event does not bury the terminal.
 const MAX_IGNORED: usize = 5;
@@ -24,7 +26,7 @@ pub struct BadScenario {
 }
 
 impl BadScenario {
-    pub(super) fn at(place: impl ToString, problem: impl ToString) -> Self {
+    pub(crate) fn at(place: impl ToString, problem: impl ToString) -> Self {
         Self { place: place.to_string(), problem: problem.to_string() }
     }
 }
@@ -61,16 +63,26 @@ impl Scenario {
                 })?;
         reader.end().map_err(|error| BadScenario::at("after the scenario", error))?;
 
-        let scenario = Self {
+        let origins =
+            file.events.iter().enumerate().flat_map(|(index, entry)| entry.0.iter().map(move |_| index));
+        let origins: Vec<usize> = origins.collect();
+        let mut scenario = Self {
             name: file.name.unwrap_or_else(|| "unnamed".into()),
             vault_outputs: file.vault_outputs,
             producers: file.producers,
             federation: file.federation.unwrap_or_default(),
             epoch_blocks: file.epoch_blocks.unwrap_or(DEFAULT_EPOCH_BLOCKS),
             emergency_delay_blocks: file.emergency_delay_blocks.unwrap_or(DEFAULT_EMERGENCY_DELAY_BLOCKS),
-            events: file.events,
+            events: file.events.into_iter().flat_map(|entry| entry.0).collect(),
         };
-        scenario.validate()?;
+        // The file's own events are judged before the traffic comes between them, so that an error names its entry.
+        let traffic = file.traffic.map(|traffic| traffic.draw(&mut scenario)).transpose()?;
+        scenario.validate_entries(|index| origins.get(index).copied().unwrap_or(index))?;
+        if let Some(traffic) = traffic {
+            scenario.events.extend(traffic);
+            scenario.events.sort_by(|a, b| a.at.0.total_cmp(&b.at.0));
+            scenario.validate()?;
+        }
         Ok(Parsed { scenario, ignored })
     }
 }
@@ -79,12 +91,14 @@ impl Scenario {
 #[serde(expecting = "a scenario")]
 struct File {
     name: Option<String>,
+    #[serde(default)]
     vault_outputs: Vec<Sats>,
     producers: Vec<f64>,
     federation: Option<FederationSize>,
     epoch_blocks: Option<u32>,
     emergency_delay_blocks: Option<u32>,
-    events: Vec<Event>,
+    traffic: Option<Background>,
+    events: Vec<Entry>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -101,6 +115,9 @@ enum Verb {
     Resume,
     Wipe,
     StaleDisk,
+    Corrupt,
+    FillDisk,
+    SkewClock,
     Partition,
     Heal,
     Reorg,
@@ -124,7 +141,8 @@ struct Fields {
     producer: Option<usize>,
     share: Option<f64>,
     sat_per_vb: Option<f64>,
-    who: Option<Who>,
+    who: Option<Several>,
+    millis: Option<i64>,
     from: Option<ChainTime>,
     sides: Option<Vec<Vec<Who>>>,
     chain: Option<Ledger>,
@@ -133,9 +151,8 @@ struct Fields {
 
 impl Fields {
     /// The action, or the name of a field that it lacks.
-    fn action(self) -> Result<Action, &'static str> {
-        let (account, sats, who) =
-            (self.account.ok_or("account"), self.sats.ok_or("sats"), self.who.ok_or("who"));
+    fn action(&self, who: Option<Who>) -> Result<Action, &'static str> {
+        let (account, sats, who) = (self.account.ok_or("account"), self.sats.ok_or("sats"), who.ok_or("who"));
         Ok(match self.verb {
             Verb::Withdraw => Action::Withdraw {
                 account: account?,
@@ -157,7 +174,10 @@ impl Fields {
             Verb::Resume => Action::Resume { who: who? },
             Verb::Wipe => Action::Wipe { who: who? },
             Verb::StaleDisk => Action::StaleDisk { who: who?, from: self.from.ok_or("from")? },
-            Verb::Partition => Action::Partition { sides: self.sides.ok_or("sides")? },
+            Verb::Corrupt => Action::Corrupt { who: who? },
+            Verb::FillDisk => Action::FillDisk { who: who? },
+            Verb::SkewClock => Action::SkewClock { who: who?, millis: self.millis.ok_or("millis")? },
+            Verb::Partition => Action::Partition { sides: self.sides.clone().ok_or("sides")? },
             Verb::Heal => Action::Heal,
             Verb::Reorg => {
                 Action::Reorg { chain: self.chain.ok_or("chain")?, depth: self.depth.ok_or("depth")? }
@@ -168,9 +188,17 @@ impl Fields {
     }
 }
 
-impl<'de> Deserialize<'de> for Event {
+/// An entry of `events`: one event, or one for each process of a range.
+struct Entry(Vec<Event>);
+
+impl<'de> Deserialize<'de> for Entry {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let fields = Fields::deserialize(deserializer)?;
-        Ok(Self { at: fields.at, action: fields.action().map_err(serde::de::Error::missing_field)? })
+        let event = |who| Ok(Event { at: fields.at, action: fields.action(who)? });
+        let events = match &fields.who {
+            Some(Several(several)) => several.iter().copied().map(Some).map(event).collect(),
+            None => event(None).map(|event| vec![event]),
+        };
+        events.map(Self).map_err(serde::de::Error::missing_field)
     }
 }

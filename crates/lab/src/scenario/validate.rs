@@ -25,6 +25,11 @@ fn require(holds: bool, field: &'static str, problem: impl FnOnce() -> String) -
 impl Scenario {
     /// Checks everything that can be known before the run.
     pub fn validate(&self) -> Result<(), BadScenario> {
+        self.validate_entries(|index| index)
+    }
+
+    /// `entry` says where in the file each event came from.
+    pub(super) fn validate_entries(&self, entry: impl Fn(usize) -> usize) -> Result<(), BadScenario> {
         if let Some(index) = self.vault_outputs.iter().position(|&sats| sats == Sats::ZERO) {
             return Err(BadScenario::at(format!("vault_outputs[{index}]"), "a coin cannot be empty"));
         }
@@ -35,8 +40,9 @@ impl Scenario {
 
         let mut so_far = SoFar { unspoken_for: self.vault_outputs.iter().sum(), ..SoFar::default() };
         for (index, event) in self.events.iter().enumerate() {
-            self.validate_event(event, &mut so_far)
-                .map_err(|(field, problem)| BadScenario::at(format!("events[{index}].{field}"), problem))?;
+            self.validate_event(event, &mut so_far).map_err(|(field, problem)| {
+                BadScenario::at(format!("events[{}].{field}", entry(index)), problem)
+            })?;
         }
         Ok(())
     }
@@ -85,7 +91,9 @@ impl Scenario {
                 self.validate_who(*who, "who")
             }
             Action::Pause { who } | Action::Resume { who } => self.validate_who(*who, "who"),
-            Action::Wipe { who } => self.validate_node(*who, "who").and(so_far.require_killed(*who)),
+            Action::Wipe { who } | Action::Corrupt { who } => {
+                self.validate_node(*who, "who").and(so_far.require_killed(*who))
+            }
             Action::StaleDisk { who, from } => {
                 require(is_amount(from.0) && from <= at, "from", || format!("must be 0 to {}", at.0))?;
                 self.validate_node(*who, "who").and(so_far.require_killed(*who))
@@ -94,7 +102,9 @@ impl Scenario {
             Action::Reorg { depth, .. } => require((1..=MAX_REORG_DEPTH).contains(depth), "depth", || {
                 format!("must be 1 to {MAX_REORG_DEPTH}")
             }),
-            Action::Compromise { who } => self.validate_node(*who, "who"),
+            Action::Compromise { who } | Action::FillDisk { who } | Action::SkewClock { who, .. } => {
+                self.validate_node(*who, "who")
+            }
             Action::Heal | Action::Pin => Ok(()),
         }
     }

@@ -50,3 +50,26 @@ impl From<Who> for String {
         who.to_string()
     }
 }
+
+/// One process, or a range of them such as `device:0-14`, which includes both ends.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct Several(pub(super) Vec<Who>);
+
+impl TryFrom<String> for Several {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let Some((first, last)) = text.split_once('-') else { return Ok(Self(vec![text.parse()?])) };
+        let (role, first): (fn(usize) -> Who, _) = match first.parse()? {
+            Who::Device(first) => (Who::Device, first),
+            Who::Producer(first) => (Who::Producer, first),
+            Who::Member(first) => (Who::Member, first),
+            Who::Basalt => return Err("there is one Basalt".into()),
+        };
+        match last.parse::<u16>().map(usize::from) {
+            Ok(last) if first <= last => Ok(Self((first..=last).map(role).collect())),
+            _ => Err(format!("expected a range such as `device:0-14`, found `{text}`")),
+        }
+    }
+}

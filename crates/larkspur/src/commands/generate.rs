@@ -52,6 +52,8 @@ enum Kind {
     HardHour,
     /// A healthy network at the usual load, with no recycle.
     Quiet,
+    /// 2,500 an hour for two epochs, under overlapping faults of every kind.
+    RandomFaults,
 }
 
 impl Recipe {
@@ -60,6 +62,7 @@ impl Recipe {
             Kind::TwoRecycles => Preset::TwoRecycles,
             Kind::HardHour => Preset::HardHour,
             Kind::Quiet => Preset::Quiet,
+            Kind::RandomFaults => Preset::RandomFaults,
         };
         let &Self { outputs, keys, accounts, epoch_blocks, load, .. } = self;
         let scale = Scale { outputs: outputs as usize, keys: keys as usize, accounts, epoch_blocks, load };

@@ -1,0 +1,101 @@
+"""Plays fault scenarios with the probe beside the lab, and judges each with check.py. `scripts/faults` runs this."""
+
+import argparse
+import json
+import re
+import shutil
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from evidence import lines
+
+CHECKER = Path(__file__).parent
+SCENARIOS = CHECKER.parent / "scenarios"
+RANDOM = ["generate", "random-faults", "--outputs", "400", "--keys", "8", "--epoch-blocks", "120"]
+MUST_HALT = {"credit-undone"}
+# A fault that left no trace in its victim's log did not bite, or was not reported clearly.
+TRACES = {"corrupt": "set the store aside", "fill_disk": "the disk failed"}
+# The probe's last request must be recorded before the lab finds the queue empty.
+PROBE_STOPS_BLOCKS_EARLY = 20
+
+
+def play(binary, file, out, speed, seed):
+    """Returns the lab's exit code. Each producer key gets a process, so that a fault hits only the key it names."""
+    shutil.rmtree(out, ignore_errors=True)
+    out.mkdir(parents=True)
+    nodes = len(json.loads(file.read_text())["producers"])
+    flags = ["--out", out, "--nodes", str(nodes), "--speed", str(speed), "--seed", str(seed)]
+    with open(out / "lab.log", "w") as log:
+        lab = subprocess.Popen([binary, "scenario", file, *flags], stdout=log, stderr=log)
+    while not (out / "cluster/genesis.json").exists():
+        if lab.poll() is not None:
+            return lab.returncode
+        time.sleep(0.05)
+
+    urls = []
+    for config in sorted(out.glob("cluster/*-*/config.toml")):
+        address = re.search(r'\[api\]\nlisten = "(.*)"', config.read_text())[1]
+        urls.append(f"{config.parent.name.replace('-', ':')}=http://{address}")
+    last = json.loads((out / "scenario.json").read_text())["events"][-1]["at"] // 30 - PROBE_STOPS_BLOCKS_EARLY
+    load = ["--key", out / "cluster/bystander.key", "--until-height", str(last)]
+    probe = subprocess.Popen([sys.executable, CHECKER / "probe.py", "--out", out, *load, *urls])
+    lab.wait()
+    probe.terminate()
+    if probe.wait():
+        raise RuntimeError("the probe failed")
+    return lab.returncode
+
+
+def mishaps(out):
+    """What the checker cannot see: faults that were not done, and processes that ended for no good reason."""
+    logs = {log.parent.name.replace("-", ":"): log.read_text() for log in out.glob("cluster/*/log")}
+    yield from (f"{node} panicked" for node, log in logs.items() if "panicked" in log)
+    for line in lines(out / "history.jsonl"):
+        if line["type"] == "fault" and line["outcome"].startswith("skipped"):
+            yield f"{line['do']} was {line['outcome']}"
+        elif line["type"] == "fault" and line["do"] in TRACES:
+            yield from (f"{node} did not report {line['do']}" for node in line["processes"] if TRACES[line["do"]] not in logs[node])
+        elif line["type"] == "warning" and "ended by itself" in line["message"] and TRACES["fill_disk"] not in line["message"]:
+            yield line["message"]
+
+
+def trial(name, arguments):
+    started, out = time.monotonic(), arguments.out / name
+    file, seed = SCENARIOS / f"{name}.json", 1
+    if random := re.fullmatch(r"random-(\d+)", name):
+        file, seed = arguments.out / f"{name}.json", random[1]
+        subprocess.run([arguments.binary, *RANDOM, "--seed", seed, "--out", file], check=True, capture_output=True)
+
+    code, halts = play(arguments.binary, file, out, arguments.speed, seed), name in MUST_HALT
+    check = [sys.executable, CHECKER / "check.py", out, *["--halted"] * halts]
+    verdict = subprocess.run(check, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    (out / "check.log").write_text(verdict.stdout)
+    problems = [verdict.stdout] if verdict.returncode else list(mishaps(out))
+    if code != halts:
+        problems.append(f"the lab exited with {code}: see {out / 'lab.log'}")
+    report = f"{'FAILED' if problems else 'passed'} {name} in {time.monotonic() - started:.0f} s"
+    print("\n".join([report, *problems]), flush=True)
+    return not problems
+
+
+def main():
+    everything = [file.stem for file in sorted(SCENARIOS.glob("*.json"))] + ["random-1", "random-2", "random-3"]
+    parser = argparse.ArgumentParser(prog="scripts/faults", description=__doc__)
+    parser.add_argument("names", nargs="*", default=everything, help="files in scenarios/ without .json, or random-SEED")
+    parser.add_argument("--binary", type=Path, required=True, help="the larkspur binary")
+    parser.add_argument("--out", type=Path, default=Path("out/faults"), help="each run gets a directory here")
+    parser.add_argument("--jobs", type=int, default=1, help="clusters at once; each wants about three cores")
+    parser.add_argument("--speed", type=int, default=100)
+    arguments = parser.parse_args()
+    arguments.out.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        passed = list(pool.map(lambda name: trial(name, arguments), arguments.names))
+    print(f"{sum(passed)} of {len(passed)} passed")
+    return int(not all(passed))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

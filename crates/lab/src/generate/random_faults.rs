@@ -1,0 +1,108 @@
+//! Faults of every kind, dealt from a shuffled deck. They overlap and may take a quorum away, but each is undone,
+//! so a run must end with everything paid.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Who};
+
+/// Seconds of chain time from one fault to the next, and for which one lasts. About four hold at once.
+const GAP: Range<u32> = 30..200;
+const DURATION: Range<u32> = 60..900;
+/// The pools that are worth hitting.
+const POOLS: usize = 8;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Crash,
+    Wipe,
+    StaleDisk,
+    Corrupt,
+    FullDisk,
+    Pause,
+    Skew,
+    Partition,
+    BasaltCrash,
+    BasaltPause,
+    BasaltReorg,
+    LarkspurReorg,
+    Fees,
+    Pin,
+}
+
+/// Faults until `end`, and what undoes them. In the second half one device is hostile too.
+pub(super) fn draw(end: f64, devices: usize, keys: usize, seed: u64) -> Vec<(f64, Action)> {
+    use Kind::*;
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(1);
+    let nodes: Vec<Who> =
+        (0..devices).map(Who::Device).chain((0..keys.min(POOLS)).map(Who::Producer)).collect();
+    let mut events = vec![(end / 2.0, Action::Compromise { who: Who::Device(rng.random_range(0..devices)) })];
+    let (mut deck, mut busy_until, mut at) = (Vec::new(), BTreeMap::<Who, f64>::new(), 0.0);
+    while at < end {
+        let Some(kind) = deck.pop() else {
+            deck = vec![Crash, Crash, Wipe, StaleDisk, Corrupt, FullDisk, Pause, Pause, Skew, Partition];
+            deck.extend([BasaltCrash, BasaltPause, BasaltReorg, LarkspurReorg, Fees, Pin]);
+            deck.shuffle(&mut rng);
+            continue;
+        };
+        at += f64::from(rng.random_range(GAP));
+        let mut idle = nodes.clone();
+        idle.push(Who::Basalt);
+        idle.retain(|who| busy_until.get(who).is_none_or(|&until| until < at));
+        idle.retain(|&who| (who == Who::Basalt) == matches!(kind, BasaltCrash | BasaltPause | BasaltReorg));
+        idle.shuffle(&mut rng);
+        let Some(&who) = idle.first() else { continue };
+        let until = at + f64::from(rng.random_range(DURATION));
+        busy_until.insert(who, until);
+        let (doing, undoing) = actions(kind, who, at, &idle, &mut rng);
+        events.extend(doing.into_iter().map(|action| (at, action)));
+        events.extend(undoing.into_iter().map(|action| (until, action)));
+    }
+    events
+}
+
+fn actions(
+    kind: Kind,
+    who: Who,
+    at: f64,
+    shuffled: &[Who],
+    rng: &mut impl Rng,
+) -> (Vec<Action>, Vec<Action>) {
+    let (kill, restart) = (Action::Kill { who }, Action::Restart { who });
+    match kind {
+        Kind::Crash | Kind::BasaltCrash => (vec![kill], vec![restart]),
+        Kind::Wipe => (vec![kill, Action::Wipe { who }], vec![restart]),
+        Kind::StaleDisk => {
+            let from = ChainTime((at * rng.random::<f64>()).floor());
+            (vec![kill, Action::StaleDisk { who, from }], vec![restart])
+        }
+        Kind::Corrupt => (vec![kill, Action::Corrupt { who }], vec![restart]),
+        Kind::FullDisk => (vec![Action::FillDisk { who }], vec![kill, restart]),
+        Kind::Pause | Kind::BasaltPause => (vec![Action::Pause { who }], vec![Action::Resume { who }]),
+        Kind::Skew => {
+            let millis = rng.random_range(-5_000..=5_000);
+            (vec![Action::SkewClock { who, millis }], vec![Action::SkewClock { who, millis: 0 }])
+        }
+        Kind::Partition => {
+            let side = shuffled.iter().copied().take(rng.random_range(1..=12)).collect();
+            (vec![Action::Partition { sides: vec![Vec::new(), side] }], vec![Action::Heal])
+        }
+        // Six deep could undo a credit, which must stop the network for good.
+        Kind::BasaltReorg => {
+            (vec![Action::Reorg { chain: Ledger::Basalt, depth: rng.random_range(1..=5) }], vec![])
+        }
+        Kind::LarkspurReorg => {
+            (vec![Action::Reorg { chain: Ledger::Larkspur, depth: rng.random_range(1..=14) }], vec![])
+        }
+        Kind::Fees => (
+            vec![Action::Feerate { sat_per_vb: rng.random_range(1..=60).into() }],
+            vec![Action::Feerate { sat_per_vb: OPENING_MARKET_RATE }],
+        ),
+        Kind::Pin => (vec![Action::Pin], vec![]),
+    }
+}
