@@ -123,7 +123,7 @@ class Probe:
         with self.lock:
             saved = list(self.saved.values())
             ids = saved[-2:] + random.sample(saved, min(3, len(saved))) + list(self.unsaved)[:3]
-        answers = node.call("/v1/requests/lookup", ids)
+        answers = node.call("/v1/requests/lookup", {"ids": ids})
         return self.note([answer or {"id": id, "state": "not_found"} for id, answer in zip(ids, answers)])
 
     def ask_queue(self, node):

@@ -142,3 +142,14 @@ fn no_process_outlives_a_lab_that_is_interrupted_or_killed() {
         }
     }
 }
+
+#[test]
+fn the_independent_checker_passes_a_real_run_and_names_each_fault_planted_in_it() {
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let exit = Command::new(root.join(".venv/bin/python"))
+        .arg(root.join("checker/test_checker.py"))
+        .env("LARKSPUR_BINARY", env!("CARGO_BIN_EXE_larkspur"))
+        .output()
+        .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");
+    assert!(exit.status.success(), "{}", String::from_utf8_lossy(&exit.stderr));
+}

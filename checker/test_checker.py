@@ -1,0 +1,234 @@
+"""The checker must fail when a promise is broken, and say which. Each test plants one fault in a real run's output.
+
+The forgeries are signed with the cluster's own keys, so that the planted fault is the only thing wrong with them.
+LARKSPUR_BINARY names the binary that makes the run.
+"""
+
+import json
+import os
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+
+from coincurve import PrivateKey
+
+import campaign
+import taproot
+from basalt import Block, Input, Outpoint, Output, Transaction, hash256, merkle_root
+from check import judge
+from evidence import Evidence
+from formats import Mark
+from promises import CHECKS
+
+SCENARIO = {
+    "producers": [0.4, 0.35, 0.25],
+    "federation": {"n": 4, "m": 3},
+    "epoch_blocks": 100,
+    "traffic": {"until": 3600, "withdrawals_per_hour": 100, "vault_outputs": 10},
+    "events": [
+        {"at": 30, "do": "deposit", "account": 1, "sats": 1_000_000},
+        {"at": 900, "do": "kill", "who": "device:3"},
+        {"at": 900, "do": "wipe", "who": "device:3"},
+        {"at": 1500, "do": "restart", "who": "device:3"},
+    ],
+}
+ALICE, BOB = Output(50_000, b"\0\x14" + b"a" * 20), Output(60_000, b"\0\x14" + b"b" * 20)
+
+
+class PlantedFaults(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        scratch = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        (scratch / "in.json").write_text(json.dumps(SCENARIO))
+        cls.out = scratch / "out"
+        if campaign.play(os.environ["LARKSPUR_BINARY"], scratch / "in.json", cls.out, speed=150, seed=1):
+            raise AssertionError((cls.out / "lab.log").read_text())
+        files = cls.out.glob("cluster/*/signing.key")
+        secrets = (PrivateKey(bytes.fromhex(file.read_text().split("#")[0])) for file in files)
+        cls.secrets = {secret.public_key_xonly.format(): secret for secret in secrets}
+        cls.real = Evidence(cls.out)
+
+    def setUp(self):
+        """The real run, and then Alice and Bob are saved and wait for their payout."""
+        self.run_ = Evidence(self.out)
+        self.signers = self.real.owner(self.real.baton)
+        self.later_ms = self.real.history[-1]["ms"] + 60_000
+        blocks = self.run_.larkspur
+        for depth in range(12):
+            top, ids = blocks[-1], ["alice", "bob"] if depth == 0 else []
+            fresh = {"height": top["height"] + 1, "hash": f"{depth:064x}", "produced_ms": self.later_ms + depth}
+            blocks.append({**top, **fresh, "parent": top["hash"], "ids": ids})
+        self.saved_in = blocks[-12]
+        for id, output in ("alice", ALICE), ("bob", BOB):
+            self.run_.withdrawals.append({"id": id, "script": output.script.hex(), "sats": output.sats})
+
+    def signed(self, spends, outputs, devices=True, members=True, leaf=None, lock_time=0):
+        signers, leaf = self.signers, leaf or self.signers.normal
+        tx = Transaction(2, (Input(spends, b"", 0xFFFFFFFD),), tuple(outputs), lock_time)
+        digest = taproot.sighasher(tx, [self.real.coin(spends)])(0, leaf.hash)
+        seats = [(key, devices) for key in signers.devices] + [(key, members) for key, _ in signers.members]
+        signatures = [self.secrets[key].sign_schnorr(digest) if signs else b"" for key, signs in reversed(seats)]
+        witness = (*signatures, leaf.script, signers.control_block(leaf))
+        return replace(tx, inputs=(tx.inputs[0]._replace(witness=witness),))
+
+    def payout(self, *payments, fee=1_000, **signing):
+        left = self.real.coin(self.real.baton).sats - sum(each.sats for each in payments) - fee
+        mark = Mark(len(self.real.queue) + len(payments), self.saved_in["height"], self.saved_in["hash"])
+        outputs = [Output(left, self.signers.script), Output(0, mark.script()), *payments]
+        return self.signed(self.real.baton, outputs, **signing)
+
+    def mine(self, *transactions):
+        coinbase = Transaction(2, (Input(Outpoint("00" * 32, 0), os.urandom(8), 0),), (), 0)
+        transactions = (coinbase, *transactions)
+        header = bytes(4) + hash256(self.run_.basalt[-1].header) + merkle_root(transactions) + bytes(12)
+        self.run_.basalt.append(Block(header, transactions))
+
+    def accept(self, tx, ms):
+        self.run_.acceptance.append({"ms": ms, "event": "accepted", "txid": tx.txid, "tx": tx.encode().hex()})
+
+    def tell(self, node, after_ms, id, state, **details):
+        ms, about = self.later_ms + after_ms, {"id": id, "state": state, **details}
+        self.run_.probe.append({"type": "requests", "node": node, "sent_ms": ms, "ms": ms, "requests": [about]})
+
+    def assert_reasons(self, *expected):
+        found = [finding for check in CHECKS.values() for finding in judge(check, self.run_)[0]]
+        self.assertEqual({reason for reason, _ in found}, set(expected), found)
+
+    def assert_reasons_once_paid(self, *expected):
+        self.mine(self.payout(ALICE, BOB))
+        self.assert_reasons(*expected)
+
+    def test_the_real_run_passes_and_has_something_of_everything(self):
+        self.run_ = self.real
+        self.assert_reasons()
+        self.assertGreater(self.signers.epoch, 0)
+        self.assertGreater(len(self.real.payouts), len(self.real.mined_payouts))
+        self.assertTrue(any(line["type"] == "request" for line in self.real.probe))
+        self.assertTrue(self.real.recorded("silence"))
+
+    def test_a_forged_payout_with_nothing_wrong_passes(self):
+        self.assert_reasons_once_paid()
+
+    def test_a_double_payment(self):
+        self.mine(self.payout(ALICE, BOB, BOB))
+        self.assert_reasons("paid twice", "does not follow its parent")
+
+    def test_a_dropped_payment(self):
+        self.mine(self.payout(ALICE))
+        self.assert_reasons("never paid")
+
+    def test_a_swapped_pair(self):
+        self.mine(self.payout(BOB, ALICE))
+        self.assert_reasons("out of order", "does not follow its parent")
+
+    def test_a_payment_that_is_one_satoshi_short(self):
+        self.mine(self.payout(ALICE, BOB._replace(sats=BOB.sats - 1)))
+        self.assert_reasons("never asked for", "never paid", "does not follow its parent")
+
+    def test_a_spend_by_the_devices_alone(self):
+        self.mine(self.payout(ALICE, BOB, members=False))
+        self.assert_reasons("too little weight")
+
+    def test_a_spend_by_the_committee_alone(self):
+        self.mine(self.payout(ALICE, BOB, devices=False))
+        self.assert_reasons("too few devices")
+
+    def test_signatures_that_were_made_for_another_transaction(self):
+        self.mine(replace(self.payout(ALICE, BOB), inputs=self.payout(ALICE).inputs))
+        self.assert_reasons("too few devices", "too little weight")
+
+    def test_a_spend_by_the_key_path(self):
+        tx = self.payout(ALICE, BOB)
+        self.mine(replace(tx, inputs=(tx.inputs[0]._replace(witness=(bytes(64),)),)))
+        self.assert_reasons("not a leaf of the vault")
+
+    def test_the_emergency_leaf_without_its_lock_time(self):
+        self.mine(self.payout(ALICE, BOB, leaf=self.signers.emergency))
+        self.assert_reasons("before the deadline")
+
+    def test_the_emergency_leaf_mined_before_its_lock_time(self):
+        self.mine(self.payout(ALICE, BOB, leaf=self.signers.emergency, lock_time=self.signers.deadline))
+        self.assert_reasons("lock time")
+
+    def test_two_rivals_that_are_both_mined(self):
+        self.mine(self.payout(ALICE, BOB), self.payout(ALICE, BOB, fee=2_000))
+        self.assertIn("double spend", [reason for reason, _ in judge(CHECKS["basalt is valid"], self.run_)[0]])
+
+    def test_a_fee_bump_with_another_coin_even_if_it_is_never_mined(self):
+        unspent, _ = self.real.replayed
+        other = next(coin for coin in unspent if self.real.owner(coin) is self.signers and coin != self.real.baton)
+        change = Output(unspent[other].sats - ALICE.sats - 1_000, self.signers.script)
+        self.accept(self.signed(other, [change, ALICE]), self.later_ms + 100)
+        self.assert_reasons_once_paid("pays without the baton", "not a sweep")
+
+    def test_an_unmined_rival_that_skips_a_place(self):
+        self.accept(self.payout(BOB), self.later_ms + 100)
+        self.assert_reasons_once_paid("does not follow its parent")
+
+    def test_a_payout_signed_at_depth_6(self):
+        self.accept(self.payout(ALICE), self.later_ms + 5)
+        self.assert_reasons_once_paid("paid too soon")
+
+    def test_a_coin_left_at_an_old_address(self):
+        unspent, _ = self.real.replayed
+        coin = next(coin for coin in unspent if not self.real.owner(coin) and unspent[coin].sats > 10**6)
+        first = self.real.owner(self.real.first_baton)
+        self.mine(Transaction(2, (Input(coin, b"", 0),), (Output(10**6, first.script),), 0))
+        self.assert_reasons_once_paid("left at an old address")
+
+    def test_a_vault_that_owes_more_than_it_holds(self):
+        self.run_.genesis["accounts"].append(["someone", 10**12])
+        self.assert_reasons_once_paid("holds less than it owes")
+
+    def test_a_node_with_other_weights(self):
+        self.run_.committees[-1]["members"][0][1] += 1
+        self.assert_reasons_once_paid("not the elected committee")
+
+    def test_a_node_that_missed_a_change_of_office(self):
+        line = next(line for line in self.run_.committees if line["epoch"] == 1)
+        line["in_office_basalt_height"] += 1
+        self.assert_reasons_once_paid("split over who took office")
+
+    def test_a_saved_that_the_final_chain_lacks(self):
+        self.tell("device:0", 100, "carol", "saved")
+        self.assert_reasons_once_paid("saved, then lost")
+
+    def test_a_saved_at_another_place(self):
+        self.tell("device:0", 100, "alice", "saved", seq=len(self.real.queue) + 1)
+        self.assert_reasons_once_paid("saved, then moved")
+
+    def test_a_saved_that_the_same_node_takes_back(self):
+        self.tell("device:0", 100, "alice", "saved")
+        self.tell("device:0", 101, "alice", "recorded")
+        self.assert_reasons_once_paid("saved, then taken back")
+
+    def test_another_node_may_lag_for_a_moment(self):
+        self.tell("device:0", 100, "alice", "saved")
+        self.tell("device:1", 5_000, "alice", "recorded")
+        self.assert_reasons_once_paid()
+
+    def test_but_not_if_it_has_only_just_come_back(self):
+        self.tell("device:0", 100, "alice", "saved")
+        self.run_.probe.append({"type": "silence", "node": "device:1", "sent_ms": self.later_ms + 4_900})
+        self.tell("device:1", 5_000, "alice", "not_found")
+        self.assert_reasons_once_paid("answered before catching up")
+
+    def test_nor_for_long(self):
+        self.tell("device:0", 100, "alice", "saved")
+        self.tell("device:1", 20_000, "alice", "recorded")
+        self.assert_reasons_once_paid("ready, but far behind")
+
+    def test_a_paid_that_names_a_payout_which_was_replaced(self):
+        replaced = self.payout(ALICE)
+        self.accept(replaced, self.later_ms + 100)
+        self.tell("device:0", 200, "alice", "paid", output=f"{replaced.txid}:2", basalt_height=len(self.real.basalt))
+        self.assert_reasons_once_paid("paid, but not mined")
+
+    def test_a_run_that_had_to_halt_and_did_not(self):
+        self.run_.halted = True
+        self.assert_reasons_once_paid("no alarm")
+
+
+if __name__ == "__main__":
+    unittest.main()
