@@ -33,7 +33,10 @@ fn every_event_survives_being_written_and_read_again() {
         {"at": 17, "do": "kill", "who": "member:0"},
         {"at": 17, "do": "wipe", "who": "member:0"},
         {"at": 17, "do": "stale_disk", "who": "member:0", "from": 3},
+        {"at": 17, "do": "corrupt", "who": "member:0"},
         {"at": 18, "do": "restart", "who": "member:0"},
+        {"at": 18, "do": "fill_disk", "who": "device:1"},
+        {"at": 18, "do": "skew_clock", "who": "device:2", "millis": -500},
         {"at": 19, "do": "pause", "who": "basalt"},
         {"at": 19, "do": "resume", "who": "basalt"},
         {"at": 20, "do": "partition", "sides": [[], ["device:3", "producer:1"]]},
@@ -123,4 +126,24 @@ fn a_recipient_gets_the_kind_of_script_it_asked_for() {
     assert!(script(Kind::P2sh).is_p2sh());
     assert!(script(Kind::P2wsh).is_p2wsh());
     assert_ne!(script(Kind::P2tr), Recipient { to: 4, kind: Kind::P2tr }.script());
+}
+
+#[test]
+fn a_range_is_an_event_for_each_process_and_errors_still_name_the_entry() {
+    let kill = json!({"at": 20, "do": "kill", "who": "device:1-3"});
+    let events = parse(&file(json!([kill]))).unwrap().scenario.events;
+    let actions: Vec<_> = events.into_iter().map(|event| event.action).collect();
+    assert_eq!(actions, [1, 2, 3].map(|number| Action::Kill { who: Who::Device(number) }));
+
+    let one_is_alive = json!({"at": 20, "do": "corrupt", "who": "device:0-3"});
+    assert_eq!(parse(&file(json!([kill, one_is_alive]))).unwrap_err().place, "events[1].who");
+}
+
+#[test]
+fn the_scenarios_that_we_ship_are_valid_and_bring_their_peak_load() {
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap() {
+        let Parsed { scenario, ignored } = Scenario::read(&entry.unwrap().path()).unwrap();
+        assert!(ignored.is_empty(), "{ignored:?}");
+        assert!(scenario.orders().count() > 2_500, "{}", scenario.name);
+    }
 }
