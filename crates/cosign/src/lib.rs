@@ -32,6 +32,7 @@ mod spend;
 mod status;
 mod surveyor;
 mod sweep;
+pub mod testing;
 mod timer;
 mod view;
 

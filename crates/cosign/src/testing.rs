@@ -1,0 +1,171 @@
+//! The signing policy and the books without a network around them, for the model and the fuzzers.
+//! Misuse panics, as a test should.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
+use chain::{BlockId, Chain, Genesis, Height, Now, Seq};
+use vault::{BasaltHeight, Digest, FeeRate, Sats};
+
+use crate::basalt::{BasaltBlock, BasaltTx, Fetched, Load, PendingPayout, Reply, Request, Survey};
+use crate::baton::Mark;
+use crate::payout::Payout;
+use crate::view::View;
+use crate::{Action, Books, Custody, Event, Message, Proposal, Refusal, Terms, World, policy, sweep};
+
+/// What [`ScriptedBasalt`] always estimates.
+pub const MARKET_RATE: FeeRate = FeeRate::from_sat_per_vb(5);
+
+/// A Basalt that checks nothing and mines what it is told to.
+#[derive(Clone, Debug)]
+pub struct ScriptedBasalt {
+    /// The best chain, from height 0.
+    pub blocks: Vec<Arc<BasaltBlock>>,
+    /// The mempool.
+    pub pending: Vec<PendingPayout>,
+}
+
+impl ScriptedBasalt {
+    /// Pays `coins` to the first vault, and names the first of them in `genesis` as the baton.
+    pub fn found(genesis: &mut Genesis, coins: &[Sats]) -> Self {
+        let vault = genesis.first_vault().expect("the committee is sound");
+        let grant = transaction(Vec::new(), coins.iter().map(|&amount| vault.output(amount)).collect());
+        genesis.basalt.baton = OutPoint::new(grant.txid, 0);
+        let mut basalt = Self { blocks: Vec::new(), pending: Vec::new() };
+        genesis.basalt.block = basalt.mine(vec![grant]).hash;
+        basalt
+    }
+
+    /// Adds a block.
+    pub fn mine(&mut self, transactions: Vec<BasaltTx>) -> Arc<BasaltBlock> {
+        let parent = self.tip();
+        let ids: Vec<_> = transactions.iter().map(|tx| tx.txid.to_byte_array()).collect();
+        let hash = BlockHash::from_byte_array(Digest::of("test block", &(parent.to_byte_array(), ids)).0);
+        let block = Arc::new(BasaltBlock { hash, parent, transactions });
+        self.blocks.push(block.clone());
+        block
+    }
+
+    /// Adds empty blocks.
+    pub fn idle(&mut self, blocks: u32) {
+        (0..blocks).for_each(|_| drop(self.mine(Vec::new())));
+    }
+
+    /// The answer to `request`, unless Basalt would wait for a new block first.
+    pub fn serve(&self, request: &Request) -> Option<Reply> {
+        Some(match request {
+            Request::Block { height, parent } => Reply::Block(match self.blocks.get(height.0 as usize) {
+                Some(block) => {
+                    Fetched::Block { block: block.clone(), tip: BasaltHeight(self.blocks.len() as u32 - 1) }
+                }
+                None if parent.is_some() => return None,
+                None => Fetched::NoneYet { tip: self.tip() },
+            }),
+            Request::Survey { .. } => Reply::Survey(Some(Survey {
+                urgent_rate: MARKET_RATE,
+                patient_rate: MARKET_RATE,
+                payouts: self.pending.clone(),
+                sweeps: Vec::new(),
+            })),
+            Request::Broadcast(tx) => Reply::Broadcast { txid: tx.compute_txid(), outcome: Ok(()) },
+        })
+    }
+
+    /// Lets a newly opened `custody` read all of it.
+    pub fn show(&self, custody: &mut Custody, chain: &Chain) {
+        let mut events = vec![Event::Tick];
+        while let Some(event) = events.pop() {
+            for action in tell(custody, chain, None, event) {
+                if let Action::Basalt(request) = action {
+                    events.extend(self.serve(&request).map(Event::Basalt));
+                }
+            }
+        }
+    }
+
+    fn tip(&self) -> BlockHash {
+        self.blocks.last().map_or(BlockHash::all_zeros(), |block| block.hash)
+    }
+}
+
+/// An unsigned transaction with an id of its own.
+pub fn transaction(inputs: Vec<OutPoint>, outputs: Vec<TxOut>) -> BasaltTx {
+    let contents = (
+        bitcoin::consensus::serialize(&outputs),
+        Vec::from_iter(inputs.iter().map(bitcoin::consensus::serialize)),
+    );
+    let txid = Txid::from_byte_array(Digest::of("test transaction", &contents).0);
+    BasaltTx { txid, time_locked: false, inputs, outputs }
+}
+
+/// The mark of a payout that claims to have paid up to `paid`, on the word of a block that does not exist.
+pub fn mark(paid: Seq) -> TxOut {
+    Mark { paid, relies_on: BlockId { height: Height::ZERO, hash: chain::BlockHash([0; 32]) } }.output()
+}
+
+/// What some terms come to, whether or not anyone should sign it.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    /// What a coordinator would send.
+    pub proposal: Proposal,
+    /// What a signer would sign.
+    pub tx: Transaction,
+    /// Its size once signed, and its fee.
+    pub load: Load,
+}
+
+impl Draft {
+    /// The payout as a survey would find it.
+    pub fn pending(&self) -> PendingPayout {
+        PendingPayout { tx: Arc::new((&self.tx).into()), own: self.load, with_descendants: self.load }
+    }
+}
+
+/// Builds `terms` as a coordinator with no scruples would.
+pub fn draft(custody: &Custody, chain: &Chain, terms: Terms) -> Result<Draft, Refusal> {
+    let view = view(custody, chain)?;
+    let spend = match &terms {
+        Terms::Payout(terms) => Payout::build(&view, terms)?.spend,
+        Terms::Sweep(terms) => sweep::build(&view, terms)?,
+    };
+    let (basalt_block, basalt_height) = (view.books.block(), view.books.height());
+    Ok(Draft {
+        proposal: Proposal { txid: spend.txid, basalt_block, basalt_height, terms },
+        load: Load { count: 1, size: spend.size, fee: spend.fee },
+        tx: spend.tx,
+    })
+}
+
+/// The transaction that the policy approves for `proposal`. Nothing is signed or remembered.
+pub fn judge(
+    custody: &Custody,
+    chain: &Chain,
+    lock: Option<BlockId>,
+    proposal: &Proposal,
+) -> Result<Transaction, Refusal> {
+    Ok(policy::judge(&view(custody, chain)?, lock, proposal)?.into_spend().tx)
+}
+
+/// Sends `proposal` as the first device, and says whether `custody` set about signing it.
+pub fn propose(custody: &mut Custody, chain: &Chain, lock: Option<BlockId>, proposal: Proposal) -> bool {
+    let from = *custody.genesis.federation.devices().first().expect("a federation has devices");
+    let event = Event::Message { from, message: Message::Proposal(proposal) };
+    tell(custody, chain, lock, event).iter().any(|action| matches!(action, Action::Work(_)))
+}
+
+/// Hands over one event while time stands still and nobody else is heard from.
+pub fn tell(custody: &mut Custody, chain: &Chain, lock: Option<BlockId>, event: Event) -> Vec<Action> {
+    custody.handle(event, &World { chain, now: Now::default(), ready: true, lock, live: &BTreeSet::new() })
+}
+
+/// Takes the newest block out of the books, as a reorg does.
+pub fn take_back(books: &mut Books) -> bool {
+    books.take_back()
+}
+
+fn view<'a>(custody: &'a Custody, chain: &'a Chain) -> Result<View<'a>, Refusal> {
+    let (books, survey) = custody.follower.books().zip(custody.mempool.survey()).ok_or(Refusal::NotReady)?;
+    Ok(View::new(&custody.genesis, chain, books, survey))
+}
