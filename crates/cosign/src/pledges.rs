@@ -8,8 +8,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BlockId, Chain, Relation};
 use store::{SharedStore, Table};
+use vault::Epoch;
 
 use crate::baton::Baton;
+use crate::view::vault_at;
 
 const PLEDGES: Table<(), Vec<Pledge>> = Table::new("pledges");
 
@@ -19,6 +21,8 @@ pub(crate) struct Pledge {
     pub(crate) block: BlockId,
     /// The number of the baton that the payout makes.
     pub(crate) baton: u64,
+    /// The address that the payout spends from.
+    pub(crate) from: Epoch,
 }
 
 pub(crate) struct Pledges {
@@ -38,6 +42,7 @@ impl Pledges {
             let same_fork = chain.relation(earlier.block, pledge.block) == Relation::Compatible;
             if same_fork {
                 pledge.baton = pledge.baton.max(earlier.baton);
+                pledge.from = pledge.from.max(earlier.from);
                 pledge.block = std::cmp::max_by_key(pledge.block, earlier.block, |block| block.height);
             }
             !same_fork
@@ -47,10 +52,15 @@ impl Pledges {
     }
 
     /// Forgets the pledges that Basalt or a seal has decided.
+    ///
+    /// The baton's number alone would not do. A handover can beat the parent of a pledged payout, and the new set has
+    /// no emergency in which to make the next baton, so the pledge would hold up seals until its deadline.
     pub(crate) fn release(&mut self, buried: &Baton, chain: &Chain) {
         let (before, sealed) = (self.open.len(), chain.sealed());
+        let home = vault_at(chain, buried.address);
         self.open.retain(|pledge| {
             pledge.baton > buried.number
+                && home.is_none_or(|home| home.epoch() <= pledge.from)
                 && pledge.block.height > sealed.height
                 && chain.relation(pledge.block, sealed) != Relation::Conflicting
         });

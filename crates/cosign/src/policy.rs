@@ -74,7 +74,11 @@ fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Resu
     require(payout.is_progress(view), Refusal::NothingNew)?;
     judge_payout_fee(view, &payout)?;
 
-    let pledge = (!is_sealed).then_some(Pledge { block: relies_on, baton: parent.number + 1 });
+    let pledge = (!is_sealed).then_some(Pledge {
+        block: relies_on,
+        baton: parent.number + 1,
+        from: payout.spend.vault.epoch(),
+    });
     Ok(Approved { spend: payout.spend, pledge })
 }
 

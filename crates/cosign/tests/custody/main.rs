@@ -8,5 +8,6 @@ mod deposits;
 mod emergency;
 mod hostile;
 mod paying;
+mod pledging;
 mod recycling;
 mod refusing;
