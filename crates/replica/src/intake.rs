@@ -46,6 +46,7 @@ impl Replica {
         match Gossip::decode(bytes)? {
             Gossip::Block(block) => self.on_block(from, block, Route::Gossip, now),
             Gossip::Seal(seal) => self.on_seal(from, seal, Route::Gossip, now),
+            Gossip::Polka { lock, .. } => self.on_polka(from, &lock, now),
             Gossip::Requests { requests, .. } => self.on_gossiped_requests(from, requests),
         }
     }

@@ -21,6 +21,7 @@ mod intake;
 mod miner;
 mod outbox;
 mod peer;
+mod polka;
 mod presence;
 mod readiness;
 mod relay;

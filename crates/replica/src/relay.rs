@@ -162,7 +162,8 @@ impl Replica {
     pub(crate) fn heed_basalt(&mut self, now: Now) {
         let update = self.chain.retry(now, self.custody.peg());
         self.moved(update);
-        let update = self.chain.prefer(self.custody.preferred());
+        let preferred = self.polkas.favourite.or_paid(self.custody.preferred(), &self.chain);
+        let update = self.chain.prefer(preferred);
         self.moved(update);
         // A block that is unknown gets fetched, and one that conflicts raises custody's alarm.
         if let Some(block) = self.custody.settled().filter(|block| block.height > self.chain.sealed().height)

@@ -14,6 +14,7 @@ use crate::hostile::Hostile;
 use crate::miner::Miner;
 use crate::outbox::Outbox;
 use crate::peer::{Peer, PeerView};
+use crate::polka::Polkas;
 use crate::presence::Presence;
 use crate::readiness::{PAUSE, Position, Readiness};
 use crate::requests::Offers;
@@ -45,6 +46,7 @@ pub struct Replica {
     pub(crate) custody: Custody,
     pub(crate) attester: Attester,
     pub(crate) voter: Option<Voter>,
+    pub(crate) polkas: Polkas,
     pub(crate) miner: Miner,
 
     pub(crate) peers: BTreeMap<PeerId, Peer>,
@@ -90,6 +92,7 @@ impl Replica {
             custody: Custody::open(genesis.clone(), store.clone(), keys.clone()),
             attester: Attester::new(keys.clone()),
             voter: device.and_then(|(_, key)| Voter::open(genesis.clone(), store.clone(), key.clone())),
+            polkas: Polkas::default(),
             miner: Miner::new(genesis.clone(), rigs, now.wall),
             peers: BTreeMap::new(),
             readiness: Readiness::new(&genesis.federation, device.is_some()),
@@ -128,6 +131,7 @@ impl Replica {
         self.mine(now);
         self.attest(now);
         self.vote(now);
+        self.announce_polka(now);
         if self.report_changes() || is_tick {
             self.tell_custody(cosign::Event::Tick, now);
         }
@@ -188,6 +192,11 @@ impl Replica {
     /// Where the devices' agreement stands, if this node is one of them.
     pub fn ballot(&self) -> Option<seal::Status> {
         self.voter.as_ref()?.status()
+    }
+
+    /// The block that this device has precommitted, while that seal is undecided.
+    pub fn lock(&self) -> Option<BlockId> {
+        self.voter.as_ref()?.lock()
     }
 
     /// This node's keys, and those of the ready signers that it has heard lately. Only a device hears members.

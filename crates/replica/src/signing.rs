@@ -71,7 +71,7 @@ impl Replica {
                 chain: &self.chain,
                 now,
                 ready: self.is_ready(),
-                lock: self.voter.as_ref().and_then(seal::Voter::lock),
+                lock: self.lock(),
                 live: self.presence.live(),
             };
             for action in self.custody.handle(event, &world) {

@@ -1,5 +1,7 @@
 //! The messages between nodes, and their decoding.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Block, BlockId, GenesisHash, Millis, Request, Seal, SealNumber, codec};
 use vault::{Key, Signature};
@@ -34,6 +36,11 @@ pub(crate) enum Gossip {
         salt: Stamp,
         #[borsh(deserialize_with = "codec::bounded::<MAX_REQUESTS, _, _>")]
         requests: Vec<Request>,
+    },
+    /// A seal that the devices began and have not finished.
+    Polka {
+        salt: Stamp,
+        lock: Arc<seal::Lock>,
     },
 }
 

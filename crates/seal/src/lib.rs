@@ -15,6 +15,7 @@
 mod attester;
 mod ballot;
 mod engine;
+mod favourite;
 mod inbox;
 mod leadership;
 mod message;
@@ -26,6 +27,7 @@ mod voter;
 mod world;
 
 pub use attester::Attester;
+pub use favourite::Favourite;
 pub use message::{Candidate, Forged, Lock, MAX_MESSAGE_BYTES, Message, Phase, Polka, Proposal, Vote};
 pub use voter::{Action, Status, Voter};
 pub use world::World;

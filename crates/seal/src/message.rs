@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{
     Attestation, GenesisHash, MAX_ATTESTATIONS, SealNumber, Statement, StatementId, codec, precommit_digest,
 };
-use vault::{Digest, MAX_DEVICES, SecretKey, Signature};
+use vault::{Digest, Federation, MAX_DEVICES, SecretKey, Signature};
 
-use crate::roster::Roster;
+use crate::roster::{self, Roster};
 
 /// No sound [`Message`] is longer, even with the largest federation and two full committees.
 pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
@@ -118,13 +118,20 @@ pub struct Polka {
 }
 
 impl Polka {
-    fn verify(&self, statement: &Statement, roster: &Roster) -> Result<(), Forged> {
-        if self.prevotes.len() != roster.quorum() || !self.prevotes.is_sorted_by(|a, b| a.0 < b.0) {
+    fn verify(
+        &self,
+        statement: &Statement,
+        network: GenesisHash,
+        federation: &Federation,
+    ) -> Result<(), Forged> {
+        if self.prevotes.len() != federation.threshold() || !self.prevotes.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(Forged::Polka);
         }
         let id = Some(statement.id());
-        let digest = vote_digest(roster.network(), statement.number, self.round, Phase::Prevote, id);
-        self.prevotes.iter().try_for_each(|(device, signature)| roster.verify(*device, &digest, signature))
+        let digest = vote_digest(network, statement.number, self.round, Phase::Prevote, id);
+        self.prevotes
+            .iter()
+            .try_for_each(|(device, signature)| roster::verify(federation, *device, &digest, signature))
     }
 }
 
@@ -138,8 +145,8 @@ pub struct Lock {
 }
 
 impl Lock {
-    pub(crate) fn verify(&self, roster: &Roster) -> Result<(), Forged> {
-        self.polka.verify(&self.candidate.statement, roster)
+    pub(crate) fn verify(&self, network: GenesisHash, federation: &Federation) -> Result<(), Forged> {
+        self.polka.verify(&self.candidate.statement, network, federation)
     }
 }
 
@@ -179,7 +186,7 @@ impl Proposal {
         roster.verify(self.device, &self.digest(roster.network()), &self.signature)?;
         match &self.polka {
             Some(polka) if polka.round >= self.round => Err(Forged::Polka),
-            Some(polka) => polka.verify(&self.candidate.statement, roster),
+            Some(polka) => polka.verify(&self.candidate.statement, roster.network(), roster.federation()),
             None => Ok(()),
         }
     }

@@ -29,6 +29,10 @@ impl Roster {
         self.network
     }
 
+    pub(crate) fn federation(&self) -> &Federation {
+        &self.federation
+    }
+
     pub(crate) fn me(&self) -> u8 {
         self.me
     }
@@ -57,7 +61,16 @@ impl Roster {
     }
 
     pub(crate) fn verify(&self, device: u8, digest: &Digest, signature: &Signature) -> Result<(), Forged> {
-        let key = self.federation.devices().get(usize::from(device)).ok_or(Forged::NoSuchDevice)?;
-        key.verify(digest, signature).then_some(()).ok_or(Forged::Signature)
+        verify(&self.federation, device, digest, signature)
     }
+}
+
+pub(crate) fn verify(
+    federation: &Federation,
+    device: u8,
+    digest: &Digest,
+    signature: &Signature,
+) -> Result<(), Forged> {
+    let key = federation.devices().get(usize::from(device)).ok_or(Forged::NoSuchDevice)?;
+    key.verify(digest, signature).then_some(()).ok_or(Forged::Signature)
 }

@@ -89,9 +89,25 @@ impl Voter {
 
     /// The block that this device last precommitted, while that seal is undecided. It may yet be sealed, so the
     /// device must sign no payout that conflicts with it.
+    ///
+    /// A later polka takes its place. That could not have formed for another statement if ours had a commit, and
+    /// devices that are locked on rival blocks would otherwise never agree on a payout.
     pub fn lock(&self) -> Option<BlockId> {
         let record = self.saved.as_ref().or(self.ballot.as_ref().map(Ballot::record))?;
-        Some(record.lock.as_ref()?.candidate.statement.block)
+        let own = record.lock.as_ref()?;
+        Some(
+            self.newest_polka()
+                .filter(|newest| newest.polka.round > own.polka.round)
+                .unwrap_or(own)
+                .candidate
+                .statement
+                .block,
+        )
+    }
+
+    /// The newest polka that this device knows for the undecided seal.
+    pub fn newest_polka(&self) -> Option<&Arc<Lock>> {
+        self.ballot.as_ref()?.newest_polka()
     }
 
     /// Where the agreement stood after the last step.
@@ -156,7 +172,7 @@ impl Voter {
             && ballot.number() == statement.number
             && ballot.wants_polka(&lock.polka)
         {
-            lock.verify(&self.roster)?;
+            lock.verify(self.roster.network(), self.roster.federation())?;
             if chain.check_statement(statement, attestations).is_ok() {
                 ballot.add_lock(lock);
             }

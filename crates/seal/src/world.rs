@@ -47,7 +47,8 @@ pub(crate) enum Verdict {
 }
 
 impl World<'_> {
-    pub(crate) fn allows(&self, block: BlockId) -> bool {
+    /// Whether the guard lets the device propose or vote for `block`.
+    pub fn allows(&self, block: BlockId) -> bool {
         self.must_agree.iter().all(|&other| self.chain.relation(block, other) == Relation::Compatible)
     }
 

@@ -79,7 +79,7 @@ impl Blueprint {
     }
 
     /// The rig that nobody runs, and its owner. It is strong enough to mine a fork in no time.
-    pub(crate) fn spare_rig(&self) -> (RigId, SecretKey) {
+    pub fn spare_rig(&self) -> (RigId, SecretKey) {
         (RigId(self.producers.len() as u32), SecretKey::from_seed(b"spare rig"))
     }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use chain::testing::{Network, device, producer};
 use chain::{Attestation, Block, BlockId, Chain, Height, Millis, Now, Seal, SealNumber, StatementId};
-use seal::{Action, Attester, Candidate, Forged, Lock, Message, Phase, Polka, Proposal, Vote, Voter, World};
+use seal::{
+    Action, Attester, Candidate, Favourite, Forged, Lock, Message, Phase, Polka, Proposal, Vote, Voter, World,
+};
 use store::{MemoryStore, Store};
 use vault::{BasaltHeight, Signature};
 
@@ -242,6 +244,39 @@ fn a_restarted_device_keeps_its_lock_until_it_is_shown_a_later_polka() {
     bench.give(bench.votes(1, Phase::Precommit, None));
     let again = bench.proposal(2, &other, Some(bench.polka(1, &other)));
     assert_eq!(bench.answer([again]), [(2, Phase::Prevote, Some(other.statement.id()))]);
+}
+
+#[test]
+fn a_later_polka_takes_the_place_of_the_lock_that_payouts_must_respect() {
+    let mut bench = Bench::new(14);
+    bench.lock_on(&bench.candidate(&bench.main[0], 0));
+
+    let candidate = bench.candidate(&bench.rival[0], 1);
+    bench.give([Message::Lock(Lock { polka: bench.polka(1, &candidate), candidate }.into())]);
+
+    assert_eq!(bench.voter.lock(), Some(bench.rival[0].header.id()));
+}
+
+#[test]
+fn fork_choice_is_offered_the_newest_attested_polka_unless_basalt_has_paid_a_rival() {
+    let bench = Bench::new(14);
+    let lock = |round, candidate: Candidate| Lock { polka: bench.polka(round, &candidate), candidate };
+    let [main, rival] = [&bench.main[0], &bench.rival[1]].map(|block| bench.candidate(block, 0));
+    let (chain, mut favourite) = (&bench.chain, Favourite::default());
+
+    assert_eq!(favourite.hear(&lock(1, rival.clone()), chain), Ok(true));
+    assert_eq!(favourite.hear(&lock(0, main.clone()), chain), Ok(false));
+    assert_eq!(
+        favourite.hear(&lock(2, Candidate { attestations: vec![], ..main.clone() }), chain),
+        Ok(false)
+    );
+    let forged = Lock { polka: bench.polka(2, &rival), candidate: main.clone() };
+    assert_eq!(favourite.hear(&forged, chain), Err(Forged::Signature));
+
+    assert_eq!(favourite.or_paid(Some(bench.rival[0].id()), chain), Some(rival.statement.block));
+    for paid in [main.statement.block, bench.rival[2].id()] {
+        assert_eq!(favourite.or_paid(Some(paid), chain), Some(paid));
+    }
 }
 
 #[test]

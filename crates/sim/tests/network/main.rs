@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod catching_up;
+mod locks;
 mod mining;
 mod outages;
 mod seeds;

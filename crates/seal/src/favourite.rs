@@ -1,0 +1,46 @@
+//! The block that the devices may have sealed, as every node's fork choice should know it.
+//!
+//! A device that is locked on a block signs no emergency payout for a rival. If the seal then cannot be finished, and
+//! producers have gone over to a rival, nothing could be paid on either fork ever again. So a polka that stays
+//! undecided is gossiped, and all nodes build on its block until a seal or Basalt decides otherwise.
+
+use chain::{BlockId, Chain, Relation, SealNumber};
+
+use crate::message::{Candidate, Forged, Lock};
+use crate::world::next_number;
+
+/// The newest polka that a node has heard of. Nothing but progress rests on it, so it needs no disk.
+#[derive(Debug, Default)]
+pub struct Favourite(Option<(SealNumber, u32, BlockId)>);
+
+impl Favourite {
+    /// Says whether `lock` is now the favourite. Members must have attested it, so devices alone steer nothing.
+    pub fn hear(&mut self, lock: &Lock, chain: &Chain) -> Result<bool, Forged> {
+        let Lock { candidate: Candidate { statement, attestations }, polka } = lock;
+        let is_overridden = self.current(chain).is_some_and(|(round, _)| round > polka.round);
+        if statement.number != next_number(chain) || is_overridden {
+            return Ok(false);
+        }
+        lock.verify(chain.network(), &chain.genesis().federation)?;
+        let is_sound = chain.check_statement(statement, attestations).is_ok();
+        if is_sound {
+            self.0 = Some((statement.number, polka.round, statement.block));
+        }
+        Ok(is_sound)
+    }
+
+    /// The block for fork choice to prefer. `paid` is the one that the mined baton relies on, and it comes first.
+    pub fn or_paid(&self, paid: Option<BlockId>, chain: &Chain) -> Option<BlockId> {
+        let extends_paid = |&block: &BlockId| {
+            paid.is_none_or(|paid| {
+                paid.height < block.height && chain.relation(paid, block) == Relation::Compatible
+            })
+        };
+        self.current(chain).map(|(_, block)| block).filter(extends_paid).or(paid)
+    }
+
+    fn current(&self, chain: &Chain) -> Option<(u32, BlockId)> {
+        let (number, round, block) = self.0?;
+        (number == next_number(chain) && chain.knows(block)).then_some((round, block))
+    }
+}
