@@ -1,0 +1,184 @@
+//! Asks the real code what a device would do, by rebuilding the device from its disk.
+
+use std::sync::Arc;
+
+use chain::testing::device;
+use chain::{Chain, Now};
+use cosign::testing::{self, MARKET_RATE};
+use cosign::{Custody, Event, PayoutTerms, Price, Refusal, Shape, Terms};
+use seal::Favourite;
+use store::{MemoryStore, Store};
+use vault::{BasaltHeight, Path, Sats};
+
+use crate::memo::Memo;
+use crate::stage::{Stage, epoch};
+use crate::story::{Basalt, Block, Clock, Disk, Lineage, Motion, Payout, Set};
+use crate::{Bounds, Rule};
+
+/// Where custody keeps its pledges.
+const PLEDGES: &str = "pledges";
+
+/// All that a device sees.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Sight {
+    pub(crate) disk: Disk,
+    pub(crate) basalt: Basalt,
+    pub(crate) heaviest: Block,
+    /// A polka that it has heard gossip of.
+    pub(crate) polka: Option<Motion>,
+}
+
+impl Sight {
+    pub(crate) fn of(disk: &Disk, basalt: &Basalt) -> Self {
+        Self { disk: disk.clone(), basalt: basalt.clone(), heaviest: Block::A2, polka: None }
+    }
+
+    /// That of a device which has had no news from Basalt, and so has the fewest reasons to refuse a vote.
+    pub(crate) fn blind(disk: &Disk) -> Self {
+        Self::of(disk, &Basalt::default())
+    }
+}
+
+/// What a coordinator asks of a device.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Ask {
+    pub(crate) parent: Lineage,
+    pub(crate) relies_on: Block,
+    /// What the device's voter says that it is locked on.
+    pub(crate) lock: Option<Block>,
+}
+
+/// What a device makes of what it sees.
+pub(crate) struct Reading {
+    pub(crate) disk: Disk,
+    /// The fork that it would mine on.
+    pub(crate) best: Block,
+    /// The motions that it could vote for, if its lock allowed.
+    pub(crate) votes: Vec<Motion>,
+}
+
+pub(crate) struct Rules {
+    pub(crate) stage: Stage,
+    without: Option<Rule>,
+    readings: Memo<Sight, Arc<Reading>>,
+    signatures: Memo<(Sight, Ask), Option<(Disk, Payout)>>,
+}
+
+struct Node {
+    store: Arc<MemoryStore>,
+    chain: Chain,
+    custody: Custody,
+}
+
+impl Rules {
+    pub(crate) fn new(bounds: &Bounds) -> Self {
+        let stage = Stage::new(bounds.federation);
+        Self { stage, without: bounds.without, readings: Memo::default(), signatures: Memo::default() }
+    }
+
+    pub(crate) fn read(&self, sight: Sight) -> Arc<Reading> {
+        self.readings.ask(sight, |sight| {
+            let node = self.rebuild(sight, &[]);
+            let motions = Block::ALL.into_iter().flat_map(|block| sight.disk.motions(block));
+            Arc::new(Reading {
+                disk: self.disk_of(&node, sight),
+                best: self.stage.newest(&node.chain, node.chain.tip()).expect("it has blocks"),
+                votes: motions.filter(|&motion| self.votes_for(&node, motion)).collect(),
+            })
+        })
+    }
+
+    /// The device's disk after it has heard of a seal, unless it refuses that.
+    pub(crate) fn learn(&self, disk: &Disk, seal: Motion) -> Option<Disk> {
+        let mut disk = disk.clone();
+        let unpledged = Disk { pledges: None, ..disk.clone() };
+        self.read(Sight::blind(&unpledged)).votes.contains(&seal).then(|| {
+            disk.seals.push(seal);
+            self.read(Sight::blind(&disk)).disk.clone()
+        })
+    }
+
+    /// The payout that the device signs, and its disk afterwards.
+    pub(crate) fn sign(&self, sight: Sight, ask: Ask) -> Option<(Disk, Payout)> {
+        self.signatures.ask((sight, ask), |(sight, ask)| {
+            let mut node = self.rebuild(sight, &ask.parent);
+            let (payout, terms) = self.terms(sight, ask);
+            let draft = testing::draft(&node.custody, &node.chain, Terms::Payout(terms)).ok()?;
+            let lock = ask.lock.filter(|_| self.without != Some(Rule::Lock)).map(|lock| self.stage.id(lock));
+            let is_overridden = self.without == Some(Rule::ParentsChain)
+                && testing::judge(&node.custody, &node.chain, lock, &draft.proposal)
+                    == Err(Refusal::OffParentsChain);
+            let signs = testing::propose(&mut node.custody, &node.chain, lock, draft.proposal.clone());
+            (signs || is_overridden).then(|| {
+                let first =
+                    self.stage.payouts.ask([&ask.parent[..], &[payout]].concat(), |_| draft.clone().into());
+                assert_eq!(first.tx, draft.tx, "the same terms make the same transaction on every device");
+                (self.disk_of(&node, sight), payout)
+            })
+        })
+    }
+
+    /// Of the two leaves it picks the one that needs fewer devices, whenever that is open.
+    fn terms(&self, sight: &Sight, ask: &Ask) -> (Payout, PayoutTerms) {
+        let from = ask.parent.last().map_or(Set::First, |parent| parent.to);
+        let by_emergency = sight.basalt.clock >= if from == Set::First { Clock::Late } else { Clock::Later };
+        let payout = Payout { relies_on: ask.relies_on, to: sight.disk.office(), by_emergency };
+        let path = if by_emergency { Path::Emergency } else { Path::Normal };
+        let terms = PayoutTerms {
+            parent: self.stage.outpoint(&ask.parent),
+            relies_on: self.stage.id(ask.relies_on),
+            to: epoch(payout.to),
+            shape: Shape { path, members: if by_emergency || from == Set::First { 1 } else { 2 } },
+            price: Price { rate: MARKET_RATE, evicts: Sats::ZERO },
+        };
+        (payout, terms)
+    }
+
+    fn votes_for(&self, Node { chain, custody, .. }: &Node, motion: Motion) -> bool {
+        let (seal, must_agree) = (self.stage.seal(motion), &custody.must_agree(chain));
+        let world = seal::World {
+            chain,
+            now: Now::default(),
+            ready: true,
+            must_agree,
+            basalt_height: BasaltHeight::ZERO,
+        };
+        custody.alarm().is_none()
+            && world.allows(seal.block())
+            && chain.check_statement(&seal.statement, &seal.attestations).is_ok()
+    }
+
+    /// Follows the order of `Replica::heed_basalt`.
+    fn rebuild(&self, sight: &Sight, pending: &[Payout]) -> Node {
+        let (stage, store) = (&self.stage, self.stage.disk(sight.heaviest));
+        let mut chain = stage.network.open(store.clone());
+        for &seal in &sight.disk.seals {
+            chain.add_seal(stage.seal(seal)).expect("it has passed the checks before");
+        }
+        if let Some(block) = sight.disk.sealed {
+            chain.settle(stage.id(block)).expect("it agrees with the seals");
+        }
+        store.put(PLEDGES, Vec::new(), sight.disk.pledges.clone());
+        let mut custody = Custody::open(stage.network.genesis.clone(), store.clone(), vec![device(0)]);
+        stage.basalt(&sight.basalt, pending).show(&mut custody, &chain);
+
+        let mut favourite = Favourite::default();
+        if let Some(polka) = sight.polka.filter(|_| self.without != Some(Rule::FollowLock)) {
+            favourite.hear(&stage.lock(polka), &chain).expect("the polka is genuine");
+        }
+        chain.prefer(favourite.or_paid(custody.preferred(), &chain));
+        _ = custody.settled().map(|block| chain.settle(block));
+        testing::tell(&mut custody, &chain, None, Event::Tick);
+        Node { store, chain, custody }
+    }
+
+    fn disk_of(&self, node: &Node, sight: &Sight) -> Disk {
+        let is_empty_list = |bytes: &Vec<u8>| bytes.iter().all(|&byte| byte == 0);
+        let pledges = node.store.get(PLEDGES, &[]).filter(|bytes| !is_empty_list(bytes));
+        Disk {
+            seals: sight.disk.seals.clone(),
+            sealed: self.stage.newest(&node.chain, node.chain.sealed()),
+            pledges: pledges.filter(|_| self.without != Some(Rule::Pledge)),
+        }
+    }
+}

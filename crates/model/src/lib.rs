@@ -1,0 +1,66 @@
+//! Every interleaving of the baton, the seal, taking office and the emergency, in a small federation.
+//!
+//! The simulation samples long histories of the whole system. This checks all short histories of the part where two
+//! authorities meet: the devices' seal, and Basalt as the judge after the deadline.
+//!
+//! **Real.** To decide anything, a device is rebuilt as a real [`chain::Chain`] and [`cosign::Custody`], with real
+//! blocks, seals and transactions. So these are the production rules: the checks on a statement and a seal, taking
+//! office, fork choice, settling, the guard on votes, the books and the baton, building a payout, the signing policy,
+//! and making and releasing pledges.
+//!
+//! **Abstract.**
+//! - Larkspur is the fixed tree of [`Block`]. At any step any device may find any fork the heaviest, and 12 deep.
+//! - Members attest and sign whatever they are asked to, so all safety here rests on the devices.
+//! - Tendermint is cut down to polkas, locks and commits. All prevotes of one polka are cast at one moment.
+//! - Basalt is the chain of mined payouts. It has no scripts, fees, deposits or sweeps, and a buried block stays.
+//! - A liar signs and votes for anything, which covers a lost disk. A device that is away just takes no steps.
+//! - Coordinators are the adversary. They ask anyone for anything, and may hold a signed payout back for any time.
+//!
+//! | To learn about | Read |
+//! |---|---|
+//! | the blocks and the state | `story.rs` |
+//! | how the real code is asked | `device.rs`, `stage.rs` |
+//! | what can happen | `steps.rs` |
+//! | what must hold | `properties.rs`, `calm.rs` |
+
+mod calm;
+mod device;
+mod memo;
+mod properties;
+mod stage;
+mod steps;
+mod story;
+
+pub use device::Ask;
+pub use properties::Findings;
+pub use steps::{Protocol, Step};
+pub use story::{Basalt, Block, Clock, Motion, Payout, Set, State};
+
+/// How much is explored.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    /// How many devices there are, how many a seal needs, and how many an emergency payout.
+    pub federation: (usize, usize, usize),
+    /// How many of them sign and vote for anything.
+    pub liars: usize,
+    /// How many different payouts are ever signed by anyone.
+    pub payouts: usize,
+    /// How many polkas ever form.
+    pub polkas: u8,
+    /// A rule to do without, to see what breaks.
+    pub without: Option<Rule>,
+}
+
+/// A rule that can be taken out. The production code has no such switch: the model withholds the rule's input, or
+/// overrides its refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A device votes for no rival of a block that it has signed an emergency payout for.
+    Pledge,
+    /// A device signs no emergency payout for a rival of the block that it is locked on.
+    Lock,
+    /// A payout relies on a block that extends its parent's.
+    ParentsChain,
+    /// Producers build on a block that devices are locked on.
+    FollowLock,
+}
