@@ -1,0 +1,112 @@
+//! A node's Basalt client, against a server that answers with the input.
+//!
+//! Oracle: every request gets its own kind of reply, and custody can digest it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+
+use axum::body::Bytes;
+use axum::http::{Method, Uri};
+use bitcoin::OutPoint;
+use chain::Chain;
+use chain::testing::{Network, Setup, device, federation};
+use cosign::basalt::{Fetched, Reply, Request};
+use cosign::testing::{ScriptedBasalt, tell};
+use cosign::{Custody, Event};
+use node::basalt::Client;
+use store::MemoryStore;
+use tokio::net::TcpListener;
+use vault::{BasaltHeight, Sats};
+
+use crate::Outcome;
+use crate::basalt_rpc::STAGE;
+use crate::http::{CLIENT, RUNTIME};
+
+/// Stands between two answers in an input.
+const SEPARATOR: &str = "\n~\n";
+
+/// What the server says next. When it runs out while seeds are made, the real Basalt is asked and recorded.
+#[derive(Default)]
+struct Script {
+    answers: VecDeque<Vec<u8>>,
+    recording: Option<Vec<Vec<u8>>>,
+}
+
+static SCRIPT: LazyLock<Mutex<Script>> = LazyLock::new(Mutex::default);
+
+static IMPOSTOR: LazyLock<Client> = LazyLock::new(|| {
+    let listener = RUNTIME.block_on(TcpListener::bind("127.0.0.1:0")).expect("a port is free");
+    let url = format!("http://{}", listener.local_addr().expect("the port is bound"));
+    RUNTIME.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    Client::new(&url).expect("the URL is sound")
+});
+
+thread_local! {
+    static NODE: (Chain, ScriptedBasalt) = {
+        let mut genesis = Setup { federation: federation(2, 2, 1), ..Setup::default() }.genesis();
+        let basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
+        (Network::with(genesis).chain(), basalt)
+    };
+}
+
+fn script() -> MutexGuard<'static, Script> {
+    SCRIPT.lock().expect("nothing has panicked")
+}
+
+async fn answer(method: Method, path: Uri, body: Bytes) -> Vec<u8> {
+    if script().recording.is_none() {
+        return script().answers.pop_front().unwrap_or_default();
+    }
+    let real = CLIENT.request(method, format!("http://{}{path}", STAGE.address)).body(body).send().await;
+    let answer = real.expect("Basalt is up").bytes().await.expect("Basalt answers").to_vec();
+    script().recording.get_or_insert_default().push(answer.clone());
+    answer
+}
+
+fn requests() -> [Request; 4] {
+    let coin = |vout| OutPoint::new(STAGE.genesis.txdata[0].compute_txid(), vout);
+    [
+        Request::Block { height: BasaltHeight(2), parent: None },
+        Request::Block { height: BasaltHeight(9), parent: Some(STAGE.genesis.block_hash()) },
+        Request::Survey { baton: coin(1), coins: vec![coin(2), coin(3)] },
+        Request::Broadcast(Arc::new(STAGE.spends[0].clone())),
+    ]
+}
+
+pub(crate) fn seeds() -> Vec<Vec<u8>> {
+    let record = |(number, request): (u8, Request)| {
+        script().recording = Some(Vec::new());
+        RUNTIME.block_on(LazyLock::force(&IMPOSTOR).serve(request));
+        [vec![number], script().recording.take().unwrap_or_default().join(SEPARATOR.as_bytes())].concat()
+    };
+    (0..).zip(requests()).map(record).collect()
+}
+
+pub(crate) fn run(input: &[u8]) -> Outcome {
+    let Some((&number, mut rest)) = input.split_first() else { return Outcome::Refused };
+    let mut answers = VecDeque::new();
+    while let Some(end) = rest.windows(SEPARATOR.len()).position(|window| window == SEPARATOR.as_bytes()) {
+        answers.push_back(rest[..end].to_vec());
+        rest = &rest[end + SEPARATOR.len()..];
+    }
+    answers.push_back(rest.to_vec());
+    script().answers = answers;
+
+    let request = requests()[usize::from(number) % 4].clone();
+    let reply = RUNTIME.block_on(LazyLock::force(&IMPOSTOR).serve(request.clone()));
+    let taken = match (&request, &reply) {
+        (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Unreachable),
+        (Request::Survey { .. }, Reply::Survey(survey)) => survey.is_some(),
+        (Request::Broadcast(_), Reply::Broadcast { outcome, .. }) => outcome.is_ok(),
+        _ => unreachable!("{reply:?} does not answer {request:?}"),
+    };
+    if taken {
+        NODE.with(|(chain, basalt)| {
+            let mut custody = Custody::open(chain.genesis().clone(), MemoryStore::shared(), vec![device(0)]);
+            basalt.show(&mut custody, chain);
+            tell(&mut custody, chain, None, Event::Basalt(reply));
+            _ = (custody.pending(), custody.addresses(chain), custody.delay(chain, chain::Now::default()));
+        });
+    }
+    Outcome::taken_if(taken)
+}

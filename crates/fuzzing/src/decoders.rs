@@ -1,0 +1,63 @@
+//! Every binary format, and the frames that carry them, with nothing behind them to slow the fuzzer down.
+//!
+//! Oracle: a value has one encoding only, since ids and signatures are taken over it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{Attestation, Block, Request, Seal};
+use futures::executor::block_on;
+use node::network::{Control, Frame, Purpose};
+
+use crate::{Outcome, encode, replica};
+
+const FORMATS: [fn(&[u8]) -> bool; 9] = [
+    decodes::<Block>,
+    decodes::<Seal>,
+    decodes::<Request>,
+    decodes::<Attestation>,
+    decodes::<seal::Message>,
+    decodes::<(vault::Key, cosign::Message)>,
+    decodes::<vault::SignerSet>,
+    decodes::<Control>,
+    holds_frames,
+];
+
+pub(crate) fn seeds() -> Vec<Vec<u8>> {
+    let network = chain::testing::Network::default();
+    let address = node::keys::peer_address(&chain::testing::device(0), ([127, 0, 0, 1], 7700).into());
+    let controls = [
+        Control::Hello { port: 7700, purpose: Purpose::Federation },
+        Control::Welcome { addresses: vec![address], full: false },
+    ];
+    let mut bodies: Vec<_> = replica::messages().map(|message| message[1..].to_vec()).collect();
+    bodies.push(encode(&network.withdrawal(0, 0, vault::Sats(50_000))));
+    bodies.push(encode(network.chain().office().vault.signers()));
+    bodies.extend(controls.iter().map(encode));
+    let frames = controls.map(Frame::Control).into_iter().chain([Frame::Message([7; 40].into())]);
+    bodies.push(frames.flat_map(|frame| written(&frame)).collect());
+
+    let tagged = |body: Vec<u8>| (0..FORMATS.len() as u8).map(move |format| [&[format][..], &body].concat());
+    bodies.into_iter().flat_map(tagged).filter(|seed| run(seed) == Outcome::Taken).collect()
+}
+
+pub(crate) fn run(input: &[u8]) -> Outcome {
+    let Some((&format, body)) = input.split_first() else { return Outcome::Refused };
+    Outcome::taken_if(FORMATS[usize::from(format) % FORMATS.len()](body))
+}
+
+fn decodes<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> bool {
+    borsh::from_slice::<T>(bytes).inspect(|value| assert_eq!(encode(value), bytes)).is_ok()
+}
+
+fn holds_frames(bytes: &[u8]) -> bool {
+    let mut unread = bytes;
+    let frames = std::iter::from_fn(|| block_on(Frame::read(&mut unread)).ok());
+    let again: Vec<u8> = frames.flat_map(|frame| written(&frame)).collect();
+    assert!(bytes.starts_with(&again));
+    !again.is_empty()
+}
+
+fn written(frame: &Frame) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    block_on(frame.write(&mut bytes)).expect("a frame that was read can be written");
+    bytes
+}

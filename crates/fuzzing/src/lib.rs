@@ -1,0 +1,65 @@
+//! Fuzz targets for all that reads what a stranger wrote. `scripts/fuzz` runs them under libFuzzer, and this
+//! crate's test runs each for a moment.
+//!
+//! A target panics when the code under it does, or when its oracle fails. Seeds are made by running the real
+//! code, so they follow every change of format.
+
+mod api;
+mod basalt_client;
+mod basalt_rpc;
+mod books;
+mod decoders;
+mod files;
+mod http;
+mod mempool;
+mod mend;
+mod policy;
+mod replica;
+
+/// One thing to fuzz.
+pub struct Target {
+    /// The name of its module.
+    pub name: &'static str,
+    /// Inputs to start from.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+    /// Tries one input.
+    pub run: fn(&[u8]) -> Outcome,
+}
+
+/// How far an input got. A target whose seeds and their mutants are all turned away tests nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It was refused.
+    Refused,
+    /// It was acted on.
+    Taken,
+}
+
+impl Outcome {
+    fn taken_if(taken: bool) -> Self {
+        if taken { Self::Taken } else { Self::Refused }
+    }
+}
+
+macro_rules! target {
+    ($name:ident) => {
+        Target { name: stringify!($name), seeds: $name::seeds, run: $name::run }
+    };
+}
+
+/// Every target.
+pub const TARGETS: &[Target] = &[
+    target!(replica),
+    target!(policy),
+    target!(books),
+    target!(mempool),
+    target!(api),
+    target!(basalt_rpc),
+    target!(basalt_client),
+    target!(decoders),
+    target!(files),
+];
+
+fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("the value has an encoding")
+}

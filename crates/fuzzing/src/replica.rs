@@ -1,0 +1,213 @@
+//! Gossip and direct messages, fed to a live device.
+//!
+//! An honest network is run once, from its start through a download, a seal and a payout, and all that the first
+//! device hears is kept. An input replays that up to some moment, and then speaks as any of the peers.
+//!
+//! Oracle: the device keeps running, and gives each gossip message exactly one verdict.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::testing::{Network, Setup, account, device, federation, producer};
+use chain::{Millis, Now, Request, SAVED_DEPTH, Seq};
+use cosign::testing::ScriptedBasalt;
+use replica::{Action, Bytes, Config, Event, GossipId, PeerId, Replica};
+use store::{MemoryStore, Store};
+use vault::Sats;
+
+use crate::{Outcome, encode, mend};
+
+/// Three devices and a member.
+const HOSTS: u8 = 4;
+const TICK: Millis = Millis(250);
+const MOST_MESSAGES: usize = 8;
+/// How much of the honest story goes on after the input, so that what it planted gets used.
+const SEQUEL: usize = 8;
+
+static STORY: LazyLock<Story> = LazyLock::new(Story::record);
+
+/// One message, and how it comes.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Line {
+    after_ms: u16,
+    from: u8,
+    gossip: bool,
+    mend: bool,
+    bytes: Vec<u8>,
+}
+
+struct Story {
+    network: Network,
+    basalt: ScriptedBasalt,
+    /// What every host starts with: all but the last block that the first withdrawal needs to be 12 deep.
+    disk: Arc<MemoryStore>,
+    start: Now,
+    heard: Vec<Line>,
+}
+
+struct Host {
+    replica: Replica,
+    now: Now,
+}
+
+pub(crate) fn seeds() -> Vec<Vec<u8>> {
+    let seed = |(moment, line): (u8, &Line)| encode(&(moment, Line { mend: true, ..line.clone() }));
+    (0..=u8::MAX).zip(&STORY.heard).map(seed).collect()
+}
+
+pub(crate) fn run(input: &[u8]) -> Outcome {
+    let Some((&moment, mut rest)) = input.split_first() else { return Outcome::Refused };
+    let lines: Vec<_> =
+        std::iter::from_fn(|| Line::deserialize(&mut rest).ok()).take(MOST_MESSAGES).collect();
+    if lines.is_empty() {
+        return Outcome::Refused;
+    }
+    let (past, future) = STORY.heard.split_at(usize::from(moment) % STORY.heard.len());
+    let mut host = STORY.start(0);
+    past.iter().for_each(|line| drop(host.hear(&STORY, line)));
+    let actions: Vec<_> = lines.iter().flat_map(|line| host.hear(&STORY, line)).collect();
+    future.iter().skip(1).take(SEQUEL).for_each(|line| drop(host.hear(&STORY, line)));
+    Outcome::taken_if(!actions.iter().any(|action| matches!(action, Action::Drop(..))))
+}
+
+impl Story {
+    fn record() -> Self {
+        let setup = Setup { weights: vec![1], federation: federation(3, 3, 2), ..Setup::default() };
+        let mut genesis = setup.genesis();
+        let basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
+        let (network, disk) = (Network::with(genesis), MemoryStore::shared());
+        let mut chain = network.open(disk.clone());
+        chain.submit(network.withdrawal(0, 0, Sats(50_000))).expect("the account is funded");
+        network.grow(&mut chain, (1..SAVED_DEPTH).map(|_| 0));
+        disk.sync().expect("the disk is sound");
+
+        let requests = [
+            network.withdrawal(1, 0, Sats(60_000)),
+            Request::transfer(network.id(), &account(2), 0, account(3).key(), Sats(1)),
+            Request::advertise(network.id(), &account(3), 0, None),
+        ];
+        let disk = disk.after_crash();
+        requests.into_iter().for_each(|request| _ = chain.submit(request));
+        let mut blocks = network.grow(&mut chain, [0, 0]).into_iter();
+        let start = network.time_of(chain.tip_header().slot);
+        let mut story = Self { network, basalt, disk, start, heard: Vec::new() };
+
+        // The first block has to be downloaded, and the second is gossiped.
+        let mut hosts: Vec<_> = (0..HOSTS).map(|number| story.start(number)).collect();
+        let mut ahead = story.open(HOSTS - 1);
+        _ = blocks.next().map(|block| ahead.replica.submit_block(block, start));
+        _ = ahead.replica.flush(start);
+        hosts[usize::from(HOSTS - 1)] = ahead.connected(HOSTS - 1);
+        story.converse(&mut hosts, |host| host.custody().pending().iter().any(|payout| payout.end > Seq(0)));
+        let Host { replica, now } = &mut hosts[1];
+        _ = blocks.next().map(|block| replica.submit_block(block, *now));
+        _ = replica.submit(story.network.withdrawal(0, 1, Sats(70_000)));
+        story.converse(&mut hosts, |host| host.chain().last_seal_number().0 > 1);
+        story
+    }
+
+    /// Lets the hosts talk until the first has got somewhere.
+    fn converse(&mut self, hosts: &mut [Host], is_done: impl Fn(&Replica) -> bool) {
+        let mut heard_at = hosts[0].now.steady;
+        while !is_done(&hosts[0].replica) {
+            assert!(self.heard.len() <= u8::MAX.into(), "the honest network gets there soon");
+            let mut actions = VecDeque::new();
+            for (from, host) in (0..).zip(&mut *hosts) {
+                host.now = host.now + TICK;
+                actions.extend(host.flush(self).into_iter().map(|action| (from, action)));
+            }
+            while let Some((from, action)) = actions.pop_front() {
+                let (to, bytes, gossip) = match action {
+                    Action::Publish(bytes) => (others(from).collect(), bytes, true),
+                    Action::Send { to, bytes, .. } => (to, bytes, false),
+                    _ => continue,
+                };
+                let line = Line { after_ms: 0, from, gossip, mend: false, bytes: bytes.to_vec() };
+                for PeerId([to, ..]) in to {
+                    let host = &mut hosts[usize::from(to)];
+                    actions.extend(host.hear(self, &line).into_iter().map(|action| (to, action)));
+                    if to == 0 {
+                        let since = std::mem::replace(&mut heard_at, host.now.steady);
+                        self.heard
+                            .push(Line { after_ms: host.now.steady.since(since).0 as u16, ..line.clone() });
+                    }
+                }
+            }
+        }
+    }
+
+    fn start(&self, number: u8) -> Host {
+        self.open(number).connected(number)
+    }
+
+    fn open(&self, number: u8) -> Host {
+        let key = if number < HOSTS - 1 { device(number.into()) } else { producer(0) };
+        let genesis = self.network.genesis.clone();
+        let config = Config { genesis, id: peer(number), keys: vec![key], rigs: Vec::new(), entropy: 1 };
+        let replica = Replica::open(config, self.disk.after_crash(), self.start).expect("the disk is sound");
+        let mut host = Host { replica, now: self.start };
+        host.flush(self);
+        host
+    }
+}
+
+impl Host {
+    fn connected(mut self, number: u8) -> Self {
+        others(number).for_each(|peer| self.replica.handle(Event::Connected(peer), self.now));
+        self
+    }
+
+    fn hear(&mut self, story: &Story, line: &Line) -> Vec<Action> {
+        if line.after_ms > 0 {
+            self.now = self.now + Millis(line.after_ms.into());
+            self.flush(story);
+        }
+        let from = peer(line.from % HOSTS);
+        let bytes: Bytes =
+            if line.mend { mend::message(story.network.id(), &line.bytes) } else { line.bytes.clone() }
+                .into();
+        let event = if line.gossip {
+            Event::Gossip { from, id: GossipId(0), bytes }
+        } else {
+            Event::Direct { from, bytes }
+        };
+        self.replica.handle(event, self.now);
+        let actions = self.flush(story);
+        let verdicts = actions.iter().filter(|action| matches!(action, Action::Verdict(..))).count();
+        assert_eq!(verdicts, usize::from(line.gossip));
+        actions
+    }
+
+    /// Steps the replica until it wants nothing more of Basalt or of other threads.
+    fn flush(&mut self, story: &Story) -> Vec<Action> {
+        let mut outward = Vec::new();
+        loop {
+            let mut events = Vec::new();
+            for action in self.replica.flush(self.now).expect("no message can spoil the store") {
+                match action {
+                    Action::Basalt(request) => events.extend(story.basalt.serve(&request).map(Event::Basalt)),
+                    Action::Work(job) => events.push(Event::Done(job.run())),
+                    action => outward.push(action),
+                }
+            }
+            if events.is_empty() {
+                return outward;
+            }
+            events.into_iter().for_each(|event| self.replica.handle(event, self.now));
+        }
+    }
+}
+
+fn peer(number: u8) -> PeerId {
+    PeerId([number; 32])
+}
+
+fn others(number: u8) -> impl Iterator<Item = PeerId> {
+    (0..HOSTS).filter(move |&other| other != number).map(peer)
+}
+
+/// The honest messages themselves, as seeds for other targets.
+pub(crate) fn messages() -> impl Iterator<Item = &'static [u8]> {
+    STORY.heard.iter().map(|line| &line.bytes[..])
+}
