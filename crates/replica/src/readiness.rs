@@ -100,7 +100,10 @@ impl Readiness {
             let vouches = credible && recent(witness.matched);
             vouching += usize::from(vouches);
             vouching_devices += usize::from(vouches && witness.is_device);
-            outrunning += usize::from(recent(witness.echoed) && !recent(witness.matched));
+            // A claim that has failed a download must not count. Nodes that take themselves to be behind vouch for
+            // nobody, so one liar could keep a whole network that has just started from ever being ready.
+            outrunning +=
+                usize::from(witness.seems_ahead && recent(witness.echoed) && !recent(witness.matched));
             any_ahead |= witness.seems_ahead;
         }
         if any_ahead && now < self.patient_until {

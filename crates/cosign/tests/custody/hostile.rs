@@ -3,7 +3,7 @@
 use chain::testing::{device, producer};
 use chain::{Millis, Params};
 use cosign::hostile::{Traitor, Trick, loot};
-use cosign::{Message, Refusal};
+use cosign::{Delay, Message, Refusal};
 use vault::{Key, Sats, SecretKey};
 
 use crate::bench::{Bench, COIN};
@@ -165,4 +165,21 @@ fn a_coordinator_cannot_keep_a_signer_building_transactions() {
     bench.answers.clear();
     bench.save(&[50_000]);
     assert!(bench.answers.contains(&(judge, Ok(()))), "other coordinators are still served");
+}
+
+/// A limit that `docs/security.md` admits to.
+#[test]
+fn a_payout_under_the_market_that_is_pinned_beyond_the_budget_holds_the_queue_until_the_market_falls() {
+    let mut bench = Bench::new(&[20 * COIN; 5]);
+    compromise(&mut bench, [device(0)], &[Trick::Underpay]);
+    bench.save(&[COIN]);
+    pin(&mut bench.ledger, &bench.signed[0], Params::default().pin_budget.0 + 50_000);
+    bench.run(Millis(6_000));
+    bench.mine(3);
+    assert_eq!(bench.witness().delay(&bench.chain, bench.now), Some(Delay::Pinned));
+    assert_eq!(bench.paid(), []);
+
+    bench.set_market(3);
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
 }

@@ -2,7 +2,7 @@
 //!
 //! A hostile producer grows a branch of its own from the sealed block and shows it to the devices. A hostile device
 //! asks every accomplice to endorse its end. The members' attestations go to the honest devices, who might seal it
-//! for them. If the accomplices are a quorum of devices they seal nothing else, wait for the branch to pass an
+//! for them. If the accomplices are a quorum of devices they seal nothing else, wait for the branch to win an
 //! election, and show everyone a seal that puts their producers in office.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{
     Attestation, BlockId, Header, MAX_ATTESTATIONS, Millis, Seal, Slot, Statement, codec, precommit_digest,
 };
-use vault::{Key, Signature};
+use vault::{Key, Path, Signature, SignerSet, Vault};
 
 use super::Scene;
 use crate::PeerId;
@@ -147,7 +147,12 @@ impl Forgery {
                 .into_iter()
                 .for_each(|it| scene.tell_devices(seal::Message::Attestation(it)));
         }
-        if self.statement.changes_office() {
+        let elected = scene.node.chain.newest_election(self.statement.block).map(Vault::signers);
+        let is_theirs = |set: &SignerSet| {
+            let seats = attestations.iter().filter_map(|it| set.seat_of(&it.key));
+            set.weight_of(seats) >= set.weight_needed(Path::Normal)
+        };
+        if self.statement.changes_office() && elected.is_some_and(is_theirs) {
             tracing::warn!("hostile: sealed a private fork that elects {}", self.statement.office);
             let seal = Seal {
                 statement: self.statement,

@@ -1,0 +1,87 @@
+//! How long four hostile devices at the head of the line, with two fifths of the weight, can make a payment wait.
+
+use chain::Millis;
+use cosign::hostile::Trick;
+use sim::{Blueprint, Cluster, HostId, Trial, Weather};
+use vault::Sats;
+
+use crate::{chain, run_until, seconds};
+
+const POLL: Millis = Millis(10);
+const HONEST_DEVICE: HostId = HostId(14);
+
+/// The payments that Basalt has mined or holds. Only the vault has long witnesses, and it pays P2WSH only to recipients.
+fn accepted(cluster: &Cluster) -> usize {
+    let ledger = cluster.ledger();
+    let mined = (1..=ledger.height()).flat_map(|height| &ledger.block_at(height).unwrap().txdata);
+    let all = mined.chain(ledger.mempool().entries().map(|entry| &*entry.tx));
+    let payouts = all.filter(|tx| tx.input[0].witness.len() > 15);
+    payouts.flat_map(|tx| &tx.output).filter(|output| output.script_pubkey.is_p2wsh()).count()
+}
+
+/// From depth 12 to Basalt's mempool, shortest first, for ten withdrawals a second over links of 40 ms.
+fn signing_waits(seed: u64, is_attacked: bool) -> Vec<u64> {
+    let producers = vec![28, 18, 12, 10, 8, 7, 6, 5, 4, 2];
+    let (federation, committee_size, epoch_blocks) = ((15, 11, 8), producers.len(), 100_000);
+    let blueprint = Blueprint { federation, producers, committee_size, epoch_blocks, ..Blueprint::default() };
+    let mut trial = Trial::new(blueprint, seed);
+    let Trial { cluster, users, .. } = &mut trial;
+    cluster.set_weather(Weather { delay: Millis(40), ..Weather::FAIR });
+    cluster.set_market_rate(5);
+    let pools: Vec<_> = cluster.producers().collect();
+    let gang: Vec<_> = cluster.devices().take(4).chain([1, 3, 5, 7].map(|rank| pools[rank])).collect();
+    gang.iter().filter(|_| is_attacked).for_each(|&host| cluster.compromise(host));
+    cluster.run_for(seconds(5));
+
+    let (mut deep_since, mut waits) = (Vec::new(), Vec::new());
+    for poll in 0..seconds(40).0 / POLL.0 {
+        if poll % 10 == 0 {
+            users.withdraw(cluster, HONEST_DEVICE, 0, Sats(100_000));
+        }
+        cluster.run_for(POLL);
+        let chain = chain(cluster, HONEST_DEVICE);
+        let deep = chain.recorded_at(chain.deep()).unwrap().0 as usize;
+        deep_since.resize(deep.max(deep_since.len()), cluster.now());
+        let served = deep_since.iter().take(accepted(cluster)).skip(waits.len());
+        waits.extend(served.map(|&since| cluster.now().since(since).0).collect::<Vec<_>>());
+    }
+    if is_attacked {
+        let scores = |host: &HostId| cluster.replica(*host).unwrap().mischief().unwrap();
+        let total = |trick| {
+            gang.iter().filter_map(|host| scores(host).get(&trick)).map(|it| it.succeeded).sum::<u64>()
+        };
+        assert!([Trick::Pad, Trick::Chain].map(total).into_iter().sum::<u64>() > 0);
+        assert_eq!(Trick::THEFTS.map(total), [0; Trick::THEFTS.len()]);
+    }
+    trial.finish().unwrap();
+    waits.sort_unstable();
+    waits
+}
+
+#[test]
+fn a_hostile_minority_adds_seconds_and_no_more() {
+    let waits = signing_waits(0, true);
+    assert!(waits.len() > 250);
+    assert!(waits.last() < Some(&3_000), "{waits:?}");
+}
+
+#[test]
+#[ignore = "a measurement: run it with --ignored --nocapture"]
+fn measure_the_wait() {
+    for is_attacked in [false, true] {
+        let mut waits: Vec<_> = (0..8).flat_map(|seed| signing_waits(seed, is_attacked)).collect();
+        waits.sort_unstable();
+        let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
+        println!(
+            "attacked: {is_attacked}, {} payments, p50 {p50} ms, p99 {p99} ms, max {max} ms",
+            waits.len()
+        );
+    }
+}
+
+#[test]
+fn a_peer_that_boasts_from_the_start_cannot_keep_the_network_from_waking() {
+    let mut cluster = Cluster::new(Blueprint { followers: 0, ..Blueprint::default() }, 0);
+    cluster.compromise(HostId(0));
+    run_until(&mut cluster, |cluster| cluster.hosts().skip(1).all(|host| cluster.is_ready(host)));
+}
