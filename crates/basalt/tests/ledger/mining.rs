@@ -65,6 +65,7 @@ fn a_full_block_is_a_valid_bitcoin_block_whose_coinbase_collects_the_fees() {
     // Sizes are rounded up one by one, and 300 vB are set aside for the header and the coinbase.
     let room_left = 1_000_000 - 300 - block.txdata[1..].iter().map(|tx| tx.vsize() as u64).sum::<u64>();
     assert!(world.ledger.mempool().entries().map(|entry| entry.vbytes).min().unwrap() > room_left);
+    assert!(room_left < 200, "small transactions are left over, so the block must be full: {room_left}");
     assert!(block.check_merkle_root() && block.check_witness_commitment());
     block.header.validate_pow(block.header.target()).unwrap();
     assert_eq!(block.bip34_block_height(), Ok(21));

@@ -152,6 +152,7 @@ fn devices_that_all_came_back_with_old_disks_do_not_decide_an_old_number_again()
     network.kill(0..15);
     network.run_for(1_000);
     let attestations = std::mem::take(&mut network.sent);
+    assert!(!attestations.is_empty(), "with nothing to seal, the devices' silence would prove nothing");
 
     // The devices get the members' attestations, but not the seal that they have forgotten.
     for (device, disk) in old_disks.into_iter().enumerate() {
