@@ -195,6 +195,8 @@ fn a_peer_that_does_not_answer_is_passed_over_and_then_left_alone() {
 #[test]
 fn a_device_has_its_vote_on_disk_before_the_vote_leaves() {
     let mut bench = Bench::new(vec![device(0)]);
+    // The clock stands still from here, so no routine sync can cover for a missing one.
+    bench.replica.sync().unwrap();
     let blocks = bench.grow(12);
     bench.feed(blocks);
     for index in 1..=5 {

@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 use vault::{Epoch, Sats, Vault};
 
 use crate::blueprint::ACCOUNTS;
+use crate::cluster::Signed;
 use crate::faults::Faults;
 use crate::{Blueprint, Checker, Cluster, Dice, HostId, Users, Violation};
 
@@ -108,7 +109,7 @@ impl Trial {
         }
         self.cluster.hosts().try_for_each(|host| self.checker.ask(&mut self.cluster, host))?;
         self.checker.audit(&self.cluster, &self.users)?;
-        let is_emergency = |tx: &&std::sync::Arc<bitcoin::Transaction>| tx.lock_time.to_consensus_u32() > 0;
+        let is_emergency = |signed: &&Signed| signed.tx.lock_time.to_consensus_u32() > 0;
         Ok(Summary {
             withdrawals: self.users.withdrawals.len(),
             deposits: self.users.deposits.len(),
@@ -153,7 +154,7 @@ impl Trial {
     }
 
     fn beat(&mut self) -> Result<(), Violation> {
-        self.cluster.run_for(BEAT);
+        self.checker.watch(&mut self.cluster, BEAT)?;
         let host = self.any_host();
         if self.cluster.now().0.is_multiple_of(RESEND_PERIOD.0) {
             let unsaved = self.users.withdrawals.iter().filter(|it| !self.checker.is_saved(it.request.id()));

@@ -4,6 +4,7 @@
 //! deposits are worked out again from the design.
 
 mod books;
+mod freshness;
 mod payments;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,8 @@ use crate::{Cluster, HostId, Users};
 pub enum Violation {
     #[error("{host} calls {theirs} final, and clients were told that {told} is")]
     SavedTakenBack { host: HostId, theirs: BlockId, told: BlockId },
+    #[error("{0} says that it is ready, and has been behind the others for seconds")]
+    Stale(HostId),
     #[error("request {0} is recorded twice")]
     RecordedTwice(RequestId),
     #[error("{0} shows another committee for {1} than clients were shown")]
@@ -35,6 +38,8 @@ pub enum Violation {
     PaidTwice(Txid),
     #[error("transaction {0} does not pay the next saved withdrawals in order")]
     OutOfOrder(Txid),
+    #[error("transaction {0} was signed before any node had saved all that it pays")]
+    PaidUnsaved(Txid),
     #[error("deposit {0} was credited while its coin was at a retired address")]
     CreditedTooSoon(OutPoint),
     #[error("deposit {0} was not credited once, or not in full")]
@@ -60,6 +65,7 @@ pub struct Checker {
     queue: Vec<RequestId>,
     saved: BTreeSet<RequestId>,
     offices: BTreeMap<Epoch, Vault>,
+    history: freshness::History,
 }
 
 impl Checker {

@@ -5,12 +5,12 @@
 //! and no path pays anyone twice.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, TxOut, absolute};
 use chain::RequestId;
 
 use super::{Checker, Violation, mined};
+use crate::cluster::Signed;
 use crate::{Cluster, Users};
 
 /// How many payments Basalt has mined to the users' recipients.
@@ -22,7 +22,7 @@ pub(super) fn count_mined(cluster: &Cluster, users: &Users) -> usize {
 impl Checker {
     pub(super) fn check_payments(
         &self,
-        signed: &[Arc<Transaction>],
+        signed: &[Signed],
         cluster: &Cluster,
         users: &Users,
     ) -> Result<(), Violation> {
@@ -30,7 +30,7 @@ impl Checker {
             users.withdrawals.iter().map(|it| (&it.payment, it.request.id())).collect();
         // For each baton, all that is paid on the way to it.
         let mut paths = BTreeMap::from([(cluster.genesis().basalt.baton, Vec::new())]);
-        for tx in signed {
+        for Signed { tx, saved } in signed {
             let txid = tx.compute_txid();
             let payments =
                 self.leaving(tx).map(|output| asked.get(output).copied().ok_or(Violation::Theft(txid)));
@@ -49,9 +49,13 @@ impl Checker {
                 return Err(Violation::PaidTwice(txid));
             }
             // An emergency payout is signed without a seal. Its chain counts only if Basalt keeps it.
-            let binds = tx.lock_time == absolute::LockTime::ZERO || cluster.ledger().locate(&txid).is_some();
+            let is_normal = tx.lock_time == absolute::LockTime::ZERO;
+            let binds = is_normal || cluster.ledger().locate(&txid).is_some();
             if binds && !self.queue.starts_with(&path) {
                 return Err(Violation::OutOfOrder(txid));
+            }
+            if is_normal && path.len() as u64 > saved.0 {
+                return Err(Violation::PaidUnsaved(txid));
             }
             paths.insert(OutPoint::new(txid, 0), path);
         }
@@ -81,10 +85,11 @@ mod tests {
         trial.work_for(Millis(8_000)).unwrap();
         trial.finish().unwrap();
         let mut signed = trial.cluster.signed().to_vec();
-        let mut planted = Transaction::clone(signed.iter().find(|tx| tx.output.len() >= 4).unwrap());
+        let real = signed.iter().find(|it| it.tx.output.len() >= 4).unwrap().clone();
+        let mut planted = Transaction::clone(&real.tx);
         plant(&mut planted);
         let txid = planted.compute_txid();
-        signed.push(planted.into());
+        signed.push(Signed { tx: planted.into(), ..real });
         (trial.checker.check_payments(&signed, &trial.cluster, &trial.users), txid)
     }
 

@@ -216,7 +216,12 @@ impl Cluster {
             Report::Standing(Standing::Halted(reason)) => self.incidents.push(Incident::Halted(host, reason)),
             Report::Standing(standing) => tracing::info!(?standing),
             Report::Tip { .. } => tracing::trace!(?report),
-            Report::Mined(_) | Report::Sealed { .. } => tracing::debug!(?report),
+            Report::Mined(_) => tracing::debug!(?report),
+            Report::Sealed { block, .. } => {
+                tracing::debug!(?report);
+                let saved = self.replica(host).and_then(|replica| replica.chain().recorded_at(block));
+                self.saved = self.saved.max(saved.unwrap_or_default());
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use bitcoin::Transaction;
-use chain::{Genesis, Millis};
+use chain::{Genesis, Millis, Seq};
 use rand::{Rng, SeedableRng};
 use replica::{Action, Event, Offence};
 
@@ -35,10 +35,19 @@ pub struct Cluster {
     hosts: Vec<Host>,
     network: Network,
     basalt: Basalt,
-    /// Every fully signed transaction that a host tried to broadcast, whether or not it reached Basalt.
-    signed: Vec<Arc<Transaction>>,
+    signed: Vec<Signed>,
+    /// The most withdrawals that any host has had under a seal.
+    saved: Seq,
     incidents: Vec<Incident>,
     fingerprint: DefaultHasher,
+}
+
+/// A fully signed transaction that a host tried to broadcast, whether or not it reached Basalt.
+#[derive(Clone)]
+pub(crate) struct Signed {
+    pub(crate) tx: Arc<Transaction>,
+    /// How many withdrawals were saved by then.
+    pub(crate) saved: Seq,
 }
 
 /// What an operator would have been woken for.
@@ -78,6 +87,7 @@ impl Cluster {
             network: Network::default(),
             basalt: Basalt::new(ledger),
             signed: Vec::new(),
+            saved: Seq::ZERO,
             incidents: Vec::new(),
             fingerprint: DefaultHasher::new(),
         };
@@ -107,7 +117,7 @@ impl Cluster {
         self.fingerprint.finish()
     }
 
-    pub(crate) fn signed(&self) -> &[Arc<Transaction>] {
+    pub(crate) fn signed(&self) -> &[Signed] {
         &self.signed
     }
 
@@ -178,7 +188,7 @@ impl Cluster {
             Action::JoinFederation(joins) => self.network.join_federation(host, joins),
             Action::Basalt(request) => {
                 if let cosign::basalt::Request::Broadcast(tx) = &request {
-                    self.signed.push(tx.clone());
+                    self.signed.push(Signed { tx: tx.clone(), saved: self.saved });
                 }
                 let delay = self.basalt_delay();
                 self.plan(delay, Happening::AskBasalt(caller, request));
