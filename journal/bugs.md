@@ -36,3 +36,7 @@ block is in memory and bounded before it is decoded, so it is now decoded withou
 
 **A scenario in which every node was dead never noticed the emergency deadline.** The lab took Basalt's height from the nodes'
 status. Found by a scenario that kills everything and restarts nothing. The lab now asks Basalt.
+
+**An emergency payout in the mempool was reported as "waiting for signatures".** The API counted pending payments only up to the
+sealed block, which an emergency leaves behind. Seen in the runbook's rehearsal. A pending baton now counts by the same rule as a
+mined one: in full, if the block that it relies on is on this node's chain.

@@ -86,6 +86,11 @@ impl Custody {
         pending_after(survey, mined).into_iter().map(record).collect()
     }
 
+    /// The baton that the last of those payouts makes.
+    pub fn pending_baton(&self) -> Option<Baton> {
+        pending_after(self.mempool.survey()?, self.baton()?).pop().map(|(_, baton)| baton)
+    }
+
     /// The rate that it takes to get into Basalt's next block.
     pub fn market_rate(&self) -> Option<FeeRate> {
         self.mempool.survey().map(|survey| survey.urgent_rate)

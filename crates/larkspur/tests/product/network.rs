@@ -15,6 +15,8 @@ use tempfile::TempDir;
 pub(crate) const NODES: [&str; 7] =
     ["device-1", "device-2", "device-3", "device-4", "producer-1", "producer-2", "producer-3"];
 pub(crate) const RECIPIENT: &str = "bcrt1qzyg3zyg3zyg3zyg3zyg3zyg3zyg3zyg3lgth6c";
+/// Outlasts any test that does not mine its way there.
+pub(crate) const EMERGENCY_DELAY: u32 = 500;
 const CREDENTIAL: &str = "open sesame";
 
 /// Only a test that is going to fail waits this long.
@@ -108,6 +110,7 @@ impl Network {
             plan.replace("speed = 1 ", "speed = 200 ").replace("epoch_blocks = 2880", "epoch_blocks = 100");
         plan = plan
             .replace("<account>", self.run(&["wallet", "new"]).await.unwrap()["account"].as_str().unwrap());
+        plan = plan.replace("delay_blocks = 4032", &format!("delay_blocks = {EMERGENCY_DELAY}"));
         let mut keys = BTreeMap::new();
         for name in NODES.into_iter().chain(["rig-1", "rig-2", "rig-3"]) {
             keys.insert(name, self.keygen(&format!("{name}.key"), "key").await);

@@ -3,7 +3,7 @@
 use api::{DelayCause, ErrorCode, RequestStatus, Standing, State};
 use serde_json::{Value, from_value, json};
 
-use crate::network::{Network, Process, RECIPIENT, repository, until};
+use crate::network::{EMERGENCY_DELAY, Network, Process, RECIPIENT, repository, until};
 
 #[tokio::test]
 async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
@@ -72,6 +72,21 @@ async fn a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_
             status.standing == Standing::Ready && status.delay.is_none()
         })
         .await;
+}
+
+#[tokio::test]
+async fn in_an_emergency_a_withdrawal_is_shown_as_pending_though_it_is_not_saved() {
+    let mut network = Network::running().await;
+    network.kill("device-3");
+    network.kill("device-4");
+    network.basalt().pause().await.unwrap();
+    // The first address may have been succeeded by now, but no later one has a deadline beyond this.
+    network.basalt().mine(EMERGENCY_DELAY).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
+
+    let status = network.until("device-1", "it is accepted", |status| status.withdrawals.accepted == 1).await;
+    assert_eq!((status.withdrawals.saved, status.alarms[0].name.as_str()), (0, "emergency"));
+    assert_eq!(network.run(&["wallet", "status", "0"]).await.unwrap()["state"], "pending");
 }
 
 #[tokio::test]

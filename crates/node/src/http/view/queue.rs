@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use api::{Counts, Delay, DelayCause, Payment, RequestStatus, State, WithdrawalStatus};
 use chain::{RequestId, SAVED_DEPTH, Seq, Withdrawal};
-use cosign::PayoutRecord;
+use cosign::{Baton, PayoutRecord};
 
 use super::View;
 
@@ -26,10 +26,11 @@ impl View<'_> {
     pub(in crate::http) fn counts(&self) -> Counts {
         let recorded = self.chain.tip_header().withdrawals.0;
         let saved = self.chain.recorded_at(self.chain.sealed()).unwrap_or_default().0;
-        let paid = self.custody.baton().map_or(0, |baton| {
+        let agreed = |baton: Baton| {
             if self.chain.on_best_chain(baton.relies_on) { baton.paid.0 } else { baton.paid.0.min(saved) }
-        });
-        let pending = self.custody.pending().last().map_or(0, |payout| payout.end.0.min(saved));
+        };
+        let paid = self.custody.baton().copied().map_or(0, agreed);
+        let pending = self.custody.pending_baton().map_or(0, agreed);
         Counts { recorded, saved, accepted: pending.max(paid), paid }
     }
 
