@@ -16,7 +16,9 @@ const STANDINGS = {
   unreachable: ["bad", "No answer"],
 };
 
-const [page, notices, standing, search] = ["page", "notices", "standing", "search"].map((id) => document.getElementById(id));
+const [page, notices, standing, search] = ["page", "notices", "standing", "search"].map((id) =>
+  document.getElementById(id),
+);
 let genesis;
 let samples = [];
 let shownAt;
@@ -47,24 +49,38 @@ async function load() {
     return { status, content: await (id ? withdrawal(context, id) : overview(context)) };
   } catch (error) {
     const answered = status && error.what_to_do;
-    return { status: { ...status, standing: answered ? "catching_up" : "unreachable", reason: answered ? error.message : "this node does not answer" } };
+    return {
+      status: {
+        ...status,
+        standing: answered ? "catching_up" : "unreachable",
+        reason: answered ? error.message : "this node does not answer",
+      },
+    };
   }
 }
 
 function show({ status, content }) {
   const [tone, word] = STANDINGS[status.standing];
-  render(standing, pill(`${tone}.dot`, word), status.tip && [
-    h("span.network", status.network),
-    h("span", "block ", h("b", count(status.tip.height))),
-    h("span", "sealed ", h("b", count(status.sealed.height))),
-    h("span", "Basalt ", h("b", status.basalt_height === null ? "?" : count(status.basalt_height))),
-    h("span.wide", plural(status.peers, "peer")),
-  ]);
+  render(
+    standing,
+    pill(`${tone}.dot`, word),
+    status.tip && [
+      h("span.network", status.network),
+      h("span", "block ", h("b", count(status.tip.height))),
+      h("span", "sealed ", h("b", count(status.sealed.height))),
+      h("span", "Basalt ", h("b", status.basalt_height === null ? "?" : count(status.basalt_height))),
+      h("span.wide", plural(status.peers, "peer")),
+    ],
+  );
 
   const age = shownAt && ` What you see is ${duration((Date.now() - shownAt) / 1000)} old.`;
-  render(notices,
+  render(
+    notices,
     !content && h(`p.notice.${tone}`, h("b", `${word}. `), sentence(status.reason), age),
-    (status.alarms ?? []).map((alarm) => h(`p.notice.${alarm.stops_signing ? "bad" : "warn"}`, h("b", "Alarm. "), sentence(alarm.message))));
+    (status.alarms ?? []).map((alarm) =>
+      h(`p.notice.${alarm.stops_signing ? "bad" : "warn"}`, h("b", "Alarm. "), sentence(alarm.message)),
+    ),
+  );
 
   page.classList.toggle("stale", !content);
   if (content) {

@@ -17,15 +17,30 @@ export function chart(samples, layers, label) {
   });
   const offices = samples.filter((sample, index) => index > 0 && sample.office !== samples[index - 1].office);
 
-  return h("div.chart",
-    h("div.y", [top, top / 2, 0].map((value) => h("span", label(value)))),
-    h("div.plot",
-      h("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": true },
+  return h(
+    "div.chart",
+    h(
+      "div.y",
+      [top, top / 2, 0].map((value) => h("span", label(value))),
+    ),
+    h(
+      "div.plot",
+      h(
+        "svg",
+        { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": true },
         [0, 50, 100].map((level) => h("line", { x1: 0, x2: 100, y1: level, y2: level })),
-        areas),
+        areas,
+      ),
       offices.map((sample) =>
-        h(`span.mark.${x(sample) > 85 ? "late" : ""}`, { style: `left:${x(sample)}%` }, offices.length <= 5 && h("b", `epoch ${sample.office}`)))),
-    h("div.x", h("span", `${duration((end - start) / 1000)} ago`), h("span", "now")));
+        h(
+          `span.mark.${x(sample) > 85 ? "late" : ""}`,
+          { style: `left:${x(sample)}%` },
+          offices.length <= 5 && h("b", `epoch ${sample.office}`),
+        ),
+      ),
+    ),
+    h("div.x", h("span", `${duration((end - start) / 1000)} ago`), h("span", "now")),
+  );
 }
 
 // The least even, round number that is not below `value`, so that the middle line has a whole label too.

@@ -5,7 +5,9 @@ const SVG = new Set(["svg", "path", "line"]);
 /** `h("a.link", {href}, ...children)`. The attributes may be left out; empty children are skipped. */
 export function h(selector, ...rest) {
   const [tag, ...classes] = selector.split(".").filter(Boolean);
-  const element = SVG.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  const element = SVG.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
   element.classList.add(...classes);
   const attributes = rest[0]?.constructor === Object ? rest.shift() : {};
   for (const [name, value] of Object.entries(attributes)) set(element, name, value);
@@ -50,10 +52,29 @@ export const meter = (fraction) => h("div.meter", h("i", { style: `width:${100 *
 
 /** Labelled figures, side by side. Each is `[label, value, tone]`. */
 export const figures = (...items) =>
-  h("dl.figures", items.map(([label, value, tone]) => h("div", h("dt", tone && h(`i.swatch.${tone}`), label), h("dd", value))));
+  h(
+    "dl.figures",
+    items.map(([label, value, tone]) => h("div", h("dt", tone && h(`i.swatch.${tone}`), label), h("dd", value))),
+  );
 
 /** Each column is `[heading, classes, cell]`, where `cell` makes a row's content. */
 export const table = (columns, rows) =>
-  h("table",
-    h("thead", h("tr", columns.map(([heading, classes]) => h(`th.${classes}`, heading)))),
-    h("tbody", rows.map((row) => h("tr", columns.map(([, classes, cell]) => h(`td.${classes}`, cell(row)))))));
+  h(
+    "table",
+    h(
+      "thead",
+      h(
+        "tr",
+        columns.map(([heading, classes]) => h(`th.${classes}`, heading)),
+      ),
+    ),
+    h(
+      "tbody",
+      rows.map((row) =>
+        h(
+          "tr",
+          columns.map(([, classes, cell]) => h(`td.${classes}`, cell(row))),
+        ),
+      ),
+    ),
+  );

@@ -18,8 +18,15 @@ export function duration(seconds) {
   return `${Math.round(seconds / 86400)} days`;
 }
 
-export const short = (text, ends = 6) => (text.length > 2 * ends + 3 ? `${text.slice(0, ends + 2)}…${text.slice(-ends)}` : text);
+export const short = (text, ends = 6) =>
+  text.length > 2 * ends + 3 ? `${text.slice(0, ends + 2)}…${text.slice(-ends)}` : text;
 
 export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
-export const STATES = { submitted: "Submitted", recorded: "Recorded", saved: "Saved", pending: "Pending on Basalt", paid: "Paid" };
+export const STATES = {
+  submitted: "Submitted",
+  recorded: "Recorded",
+  saved: "Saved",
+  pending: "Pending on Basalt",
+  paid: "Paid",
+};

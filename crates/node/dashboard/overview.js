@@ -9,7 +9,13 @@ const LEADERS = 6;
 const ROLES = { current: ["good", "Current"], incoming: ["accent", "Incoming"], retired: ["plain", "Retired"] };
 
 export async function overview({ get, history, status, genesis }) {
-  const [samples, vault, signers, election, latest] = await Promise.all([history(), get("vault"), get("signers"), get("election"), newestByState(get, status)]);
+  const [samples, vault, signers, election, latest] = await Promise.all([
+    history(),
+    get("vault"),
+    get("signers"),
+    get("election"),
+    newestByState(get, status),
+  ]);
   return [
     money(vault),
     payments(status, samples.at(-1)),
@@ -33,16 +39,37 @@ async function newestByState(get, { withdrawals: { recorded, saved, paid } }) {
   return numbers.map((seq) => bySeq.get(seq)).filter(Boolean);
 }
 
-const answer = (tone, headline, detail) => [h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), headline), h("p.detail", detail)];
+const answer = (tone, headline, detail) => [
+  h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), headline),
+  h("p.detail", detail),
+];
 
 function money({ holdings, owed, reserve }) {
   const whole = Math.max(holdings, owed, 1);
-  const verdict = holdings >= owed
-    ? answer("good", "Yes, all of it", `The vault holds ${(owed ? (100 * holdings) / owed : 100).toFixed(2)}% of what Larkspur owes.`)
-    : answer("bad", "No", `The vault holds ${btc(owed - holdings)} less than Larkspur owes.`);
-  return card("hero", "Is the money all there?", null, verdict,
-    h("div.stack", h("i.accent", { style: `flex:${Math.min(owed, holdings) / whole}` }), h(`i.${holdings >= owed ? "good" : "bad"}`, { style: `flex:${Math.abs(holdings - owed) / whole}` })),
-    figures(["In the vault", btc(holdings, 2)], ["Owed", btc(owed, 2), "accent"], ["Fee reserve", btc(reserve, reserve < 1e8 ? 5 : 2), "good"]));
+  const verdict =
+    holdings >= owed
+      ? answer(
+          "good",
+          "Yes, all of it",
+          `The vault holds ${(owed ? (100 * holdings) / owed : 100).toFixed(2)}% of what Larkspur owes.`,
+        )
+      : answer("bad", "No", `The vault holds ${btc(owed - holdings)} less than Larkspur owes.`);
+  return card(
+    "hero",
+    "Is the money all there?",
+    null,
+    verdict,
+    h(
+      "div.stack",
+      h("i.accent", { style: `flex:${Math.min(owed, holdings) / whole}` }),
+      h(`i.${holdings >= owed ? "good" : "bad"}`, { style: `flex:${Math.abs(holdings - owed) / whole}` }),
+    ),
+    figures(
+      ["In the vault", btc(holdings, 2)],
+      ["Owed", btc(owed, 2), "accent"],
+      ["Fee reserve", btc(reserve, reserve < 1e8 ? 5 : 2), "good"],
+    ),
+  );
 }
 
 function payments({ withdrawals: { recorded, saved, accepted, paid }, delay }, sample) {
@@ -51,88 +78,197 @@ function payments({ withdrawals: { recorded, saved, accepted, paid }, delay }, s
     ["Saved", saved - accepted, "saved"],
     ["Pending", accepted - paid, "pending"],
   ].map(([label, number, tone]) => [label, Math.max(0, number), tone]);
-  const oldest = sample?.oldest_wait_seconds ? `The oldest saved withdrawal has waited ${duration(sample.oldest_wait_seconds)}.` : "No saved withdrawal is kept waiting.";
-  const verdict = delay ? answer("warn", "No, they are late", `${sentence(delay.message)} Nothing is lost.`) : answer("good", "Yes, in order", oldest);
-  return card("hero", "Are payments flowing?", null, verdict,
-    h("div.stack", stages.map(([, number, tone]) => number > 0 && h(`i.${tone}`, { style: `flex:${number}` }))),
-    figures(...stages.map(([label, number, tone]) => [label, count(number), tone]), ["Paid so far", count(paid)]));
+  // A sample from before the last payout speaks of a withdrawal that has since been paid.
+  const waited = sample?.withdrawals.paid === paid && sample.oldest_wait_seconds;
+  const oldest = waited
+    ? `The oldest in the queue has waited ${duration(waited)} for Basalt.`
+    : "Nothing holds the queue up.";
+  const verdict = delay
+    ? answer("warn", "No, they are late", `${sentence(delay.message)} Nothing is lost.`)
+    : answer("good", "Yes, in order", oldest);
+  return card(
+    "hero",
+    "Are payments flowing?",
+    null,
+    verdict,
+    h(
+      "div.stack",
+      stages.map(([, number, tone]) => number > 0 && h(`i.${tone}`, { style: `flex:${number}` })),
+    ),
+    figures(...stages.map(([label, number, tone]) => [label, count(number), tone]), ["Paid so far", count(paid)]),
+  );
 }
 
 function queue(samples) {
-  const beyondPaid = (state) => ({ withdrawals }) => Math.max(0, withdrawals[state] - withdrawals.paid);
+  const beyondPaid =
+    (state) =>
+    ({ withdrawals }) =>
+      Math.max(0, withdrawals[state] - withdrawals.paid);
   const legend = ["recorded", "saved", "pending"].map((tone) => h("span", h(`i.swatch.${tone}`), tone));
-  const layers = [["recorded", beyondPaid("recorded")], ["saved", beyondPaid("saved")], ["pending", beyondPaid("accepted")]];
+  const layers = [
+    ["recorded", beyondPaid("recorded")],
+    ["saved", beyondPaid("saved")],
+    ["pending", beyondPaid("accepted")],
+  ];
   return card("", "Withdrawals in the queue", legend, chart(samples, layers, count));
 }
 
 function wait(samples) {
   const worst = Math.max(0, ...samples.map((sample) => sample.oldest_wait_blocks));
   const aside = worst ? `at worst, ${plural(worst, "Basalt block")} missed` : "none missed a Basalt block";
-  return card("", "Longest wait since depth 12", aside, chart(samples, [["pending", (sample) => sample.oldest_wait_seconds]], duration));
+  return card(
+    "",
+    "Longest wait since depth 12",
+    aside,
+    chart(samples, [["pending", (sample) => sample.oldest_wait_seconds]], duration),
+  );
 }
 
 function layers({ epoch, emergency, hears_all, devices, members, fewest_members }) {
   const needed = (layer) => (emergency ? layer.needed_in_emergency : layer.needed);
   const layer = (name, { signers, live, total }, least, text) => {
-    const [tone, word] = live >= least ? ["good", "Quorum"] : hears_all ? ["bad", "Below quorum"] : ["plain", "Not heard here"];
-    const seats = signers.toSorted((a, b) => b.live - a.live).map(({ key, weight, live }) =>
-      h(`i.${live ? tone : "off"}`, { style: `width:${(100 * weight) / total}%`, title: `${short(key)}: weight ${weight}, ${live ? "online" : "not heard"}` }));
-    return h("div.layer",
+    const [tone, word] =
+      live >= least ? ["good", "Quorum"] : hears_all ? ["bad", "Below quorum"] : ["plain", "Not heard here"];
+    const seats = signers
+      .toSorted((a, b) => b.live - a.live)
+      .map(({ key, weight, live }) =>
+        h(`i.${live ? tone : "off"}`, {
+          style: `width:${(100 * weight) / total}%`,
+          title: `${short(key)}: weight ${weight}, ${live ? "online" : "not heard"}`,
+        }),
+      );
+    return h(
+      "div.layer",
       h("div.row", h("h3", name), h("span.muted", text), pill(tone, word)),
-      h("div.seats", seats, h("b.threshold", { style: `left:${(100 * least) / total}%`, title: "threshold" })));
+      h("div.seats", seats, h("b.threshold", { style: `left:${(100 * least) / total}%`, title: "threshold" })),
+    );
   };
   const online = members.signers.filter((signer) => signer.live).length;
-  return card("", "Who can sign", emergency ? pill("warn", "Emergency thresholds") : `epoch ${epoch} is in office`,
-    layer("Federation", devices, needed(devices), `${devices.live} of ${devices.total} devices online, needs ${needed(devices)}`),
-    layer("Committee", members, needed(members), `${percent(members.live, members.total)} of the weight online, needs over ${emergency ? "33%" : "50%"}`),
-    figures(["Members online", `${online} of ${members.signers.length}`], ["Fewest for a majority", plural(fewest_members, "member")], ["Heaviest member", percent(members.signers[0].weight, members.total)]));
+  return card(
+    "",
+    "Who can sign",
+    emergency ? pill("warn", "Emergency thresholds") : `epoch ${epoch} is in office`,
+    layer(
+      "Federation",
+      devices,
+      needed(devices),
+      `${devices.live} of ${devices.total} devices online, needs ${needed(devices)}`,
+    ),
+    layer(
+      "Committee",
+      members,
+      needed(members),
+      `${percent(members.live, members.total)} of the weight online, needs over ${emergency ? "33%" : "50%"}`,
+    ),
+    figures(
+      ["Members online", `${online} of ${members.signers.length}`],
+      ["Fewest for a majority", plural(fewest_members, "member")],
+      ["Heaviest member", percent(members.signers[0].weight, members.total)],
+    ),
+  );
 }
 
 function race({ epoch, blocks_counted, epoch_blocks, seats, leaders }, signers, { params, speed }) {
   const sitting = new Set(signers.members.signers.map((signer) => signer.key));
   const left = ((epoch_blocks - blocks_counted) * params.block_seconds) / speed;
   const newcomers = leaders.slice(0, seats).filter(({ key }) => !sitting.has(key)).length;
-  return card("", `Election for epoch ${epoch}`, `closes in about ${duration(left)}`,
+  return card(
+    "",
+    `Election for epoch ${epoch}`,
+    `closes in about ${duration(Math.ceil(left))}`,
     meter(blocks_counted / epoch_blocks),
-    h("p.caption", h("span", `${count(blocks_counted)} of ${count(epoch_blocks)} blocks counted; not final`), h("span", `${plural(newcomers, "newcomer")} so far`)),
-    h("ol.leaders", leaders.slice(0, LEADERS).map(({ key, weight }) =>
-      h("li", h("code", { title: key }, short(key, 4)), meter(weight / leaders[0].weight), h("span", percent(weight, blocks_counted))))));
+    h(
+      "p.caption",
+      h("span", `${count(blocks_counted)} of ${count(epoch_blocks)} blocks counted; not final`),
+      h("span", `${plural(newcomers, "newcomer")} so far`),
+    ),
+    h(
+      "ol.leaders",
+      leaders
+        .slice(0, LEADERS)
+        .map(({ key, weight }) =>
+          h(
+            "li",
+            h("code", { title: key }, short(key, 4)),
+            meter(weight / leaders[0].weight),
+            h("span", percent(weight, blocks_counted)),
+          ),
+        ),
+    ),
+  );
 }
 
 function addresses(vault, samples, status, { params, speed }) {
   const deadline = (address) => {
     const blocks = address.deadline - status.basalt_height;
-    return h("span", { title: `Basalt height ${address.deadline}` }, blocks > 0 ? `in ${duration((blocks * params.basalt_block_seconds) / speed)}` : "passed");
+    return h(
+      "span",
+      { title: `Basalt height ${address.deadline}` },
+      blocks > 0 ? `in ${duration((blocks * params.basalt_block_seconds) / speed)}` : "passed",
+    );
   };
-  return card("", "Vault addresses", `${plural(vault.addresses.reduce((sum, { coins }) => sum + coins, 0), "coin")} in all`,
+  return card(
+    "",
+    "Vault addresses",
+    `${plural(
+      vault.addresses.reduce((sum, { coins }) => sum + coins, 0),
+      "coin",
+    )} in all`,
     recycle(vault, samples),
-    table([
-      ["Epoch", "", ({ epoch, role }) => [h("b.epoch", epoch), pill(...ROLES[role])]],
-      ["Address", "wide", ({ address }) => h("code", { title: address }, short(address, 5))],
-      ["Coins", "number", ({ coins }) => count(coins)],
-      ["Value", "number", ({ value }) => btc(value, value < 1e8 ? 8 : 2)],
-      ["Deadline", "number", deadline],
-    ], vault.addresses.toReversed()),
-    figures(["Deposits credited", count(vault.deposits_credited)], ["Deposits confirming", count(Math.max(0, vault.deposits - vault.deposits_credited))], ["Payouts pending", count(vault.pending_payouts)]));
+    table(
+      [
+        ["Epoch", "", ({ epoch, role }) => [h("b.epoch", epoch), pill(...ROLES[role])]],
+        ["Address", "wide", ({ address }) => h("code", { title: address }, short(address, 5))],
+        ["Coins", "number", ({ coins }) => count(coins)],
+        ["Value", "number", ({ value }) => btc(value, value < 1e8 ? 8 : 2)],
+        ["Deadline", "number", deadline],
+      ],
+      vault.addresses.toReversed(),
+    ),
+    figures(
+      ["Deposits credited", count(vault.deposits_credited)],
+      ["Deposits confirming", count(Math.max(0, vault.deposits - vault.deposits_credited))],
+      ["Payouts pending", count(vault.pending_payouts)],
+    ),
+  );
 }
 
 function recycle({ addresses }, samples) {
   const retired = addresses.filter(({ role }) => role === "retired");
   const left = retired.reduce((sum, address) => sum + address.coins_worth_sweeping, 0);
   const incoming = addresses.find(({ role }) => role === "incoming");
-  const box = (title, text, fraction) => h("div.recycle", h("div.row", h("h3", title), h("span.muted", text)), fraction !== undefined && meter(fraction));
+  const box = (title, text, fraction) =>
+    h("div.recycle", h("div.row", h("h3", title), h("span.muted", text)), fraction !== undefined && meter(fraction));
   if (incoming) return box("Handing over", `the baton is on its way to epoch ${incoming.epoch}`, 0);
-  if (!left) return box("No recycle under way", retired.length ? "only dust is left at old addresses" : "every coin is at the current address");
+  if (!left)
+    return box(
+      "No recycle under way",
+      retired.length ? "only dust is left at old addresses" : "every coin is at the current address",
+    );
   const run = samples.slice(samples.findLastIndex((sample) => !sample.coins_to_sweep) + 1);
   const most = Math.max(left, ...run.map((sample) => sample.coins_to_sweep));
   return box("Recycling", `${count(most - left)} of ${plural(most, "coin")} swept`, 1 - left / most);
 }
 
 function newest(requests) {
-  return card("", "Latest withdrawals", "the newest in each state", !requests.length ? h("p.muted", "None has been recorded yet.") : table([
-    ["Number", "", ({ id, withdrawal }) => h("a", { href: `#/withdrawal/${id}` }, `#${count(withdrawal.seq)}`)],
-    ["To", "wide", ({ withdrawal: { address, script } }) => h("code", short(address ?? script, 5))],
-    ["Amount", "number", ({ withdrawal }) => btc(withdrawal.amount, 8, 8)],
-    ["State", "number", ({ state, depth }) => pill(state, state === "recorded" ? `Depth ${depth}` : STATES[state].split(" ")[0])],
-  ], requests));
+  return card(
+    "",
+    "Latest withdrawals",
+    "the newest in each state",
+    !requests.length
+      ? h("p.muted", "None has been recorded yet.")
+      : table(
+          [
+            ["Number", "", ({ id, withdrawal }) => h("a", { href: `#/withdrawal/${id}` }, `#${count(withdrawal.seq)}`)],
+            ["To", "wide", ({ withdrawal: { address, script } }) => h("code", short(address ?? script, 5))],
+            ["Amount", "number", ({ withdrawal }) => btc(withdrawal.amount, 8, 8)],
+            [
+              "State",
+              "number",
+              ({ state, depth }) => pill(state, state === "recorded" ? `Depth ${depth}` : STATES[state].split(" ")[0]),
+            ],
+          ],
+          requests,
+        ),
+  );
 }

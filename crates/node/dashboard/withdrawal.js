@@ -12,7 +12,8 @@ export async function withdrawal({ get, genesis }, id) {
     return [back, progress(request), details(request, genesis)];
   } catch (error) {
     if (error.retryable !== false) throw error;
-    const advice = error.code === "not_found" ? error.what_to_do : "An id is 64 hex digits; a number is a place in the queue.";
+    const advice =
+      error.code === "not_found" ? error.what_to_do : "An id is 64 hex digits; a number is a place in the queue.";
     return [back, card("hero.full", "Withdrawal", null, h("p.answer", "Not found"), h("p.detail", advice))];
   }
 }
@@ -24,11 +25,24 @@ function progress(request) {
   const reached = steps.indexOf(state);
   const done = reached === steps.length - 1;
   const tone = done ? "good" : withdrawal?.delay ? "warn" : "moving";
-  return card("hero.full", withdrawal ? `Withdrawal #${count(withdrawal.seq)} · ${btc(withdrawal.amount)}` : "Request", null,
+  return card(
+    "hero.full",
+    withdrawal ? `Withdrawal #${count(withdrawal.seq)} · ${btc(withdrawal.amount)}` : "Request",
+    null,
     h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), STATES[state]),
     h("p.detail", outlook(request)),
-    h("ol.steps", steps.map((step, index) =>
-      h(`li.${index <= reached ? "reached" : ""}`, meter(filled(request, step, index <= reached)), h("b", STATES[step]), h("span.muted", note(request, step, index <= reached))))));
+    h(
+      "ol.steps",
+      steps.map((step, index) =>
+        h(
+          `li.${index <= reached ? "reached" : ""}`,
+          meter(filled(request, step, index <= reached)),
+          h("b", STATES[step]),
+          h("span.muted", note(request, step, index <= reached)),
+        ),
+      ),
+    ),
+  );
 }
 
 const filled = ({ depth }, step, reached) => (reached ? 1 : step === "saved" ? Math.min(depth / SAVED_DEPTH, 0.95) : 0);
@@ -41,12 +55,19 @@ function outlook({ state, withdrawal }) {
   return `Expected in about ${duration(withdrawal.expected_seconds)}, with ${plural(withdrawal.ahead, "withdrawal")} ahead of it.`;
 }
 
-function note({ height, depth, withdrawal }, step, reached) {
+function note({ state, height, depth, withdrawal }, step, reached) {
   const payment = withdrawal?.payment;
   return {
     submitted: "signed and checked",
     recorded: reached ? `in block ${count(height)}` : "in a Larkspur block",
-    saved: reached ? "sealed; it cannot be undone" : depth < SAVED_DEPTH ? `depth ${depth} of ${SAVED_DEPTH}` : "waiting for the seal",
+    saved:
+      state === "saved"
+        ? "sealed; it cannot be undone"
+        : reached
+          ? `at depth ${count(depth)}`
+          : depth < SAVED_DEPTH
+            ? `depth ${depth} of ${SAVED_DEPTH}`
+            : "waiting for the seal",
     pending: reached ? "signed by both layers" : "both layers sign",
     paid: reached && payment ? plural(payment.confirmations, "confirmation") : "mined on Basalt",
   }[step];
@@ -60,9 +81,23 @@ function details({ id, state, withdrawal }, { params }) {
     withdrawal && ["Amount", `${btc(withdrawal.amount)} (${count(withdrawal.amount)} sat)`],
     withdrawal && ["Fee", `${count(params.withdrawal_fee)} sat, paid by the account`],
     withdrawal && ["Account", h("code", withdrawal.account)],
-    payment && ["Basalt transaction", [h("code", payment.txid), state === "pending" && h("div.muted", "A longer payout may replace it before it is mined.")]],
+    payment && [
+      "Basalt transaction",
+      [
+        h("code", payment.txid),
+        state === "pending" && h("div.muted", "A longer payout may replace it before it is mined."),
+      ],
+    ],
     payment && ["Output", String(payment.vout)],
     state === "paid" && payment && ["Basalt block", count(payment.basalt_height)],
   ];
-  return card("full", "Details", null, h("dl.details", rows.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)])));
+  return card(
+    "full",
+    "Details",
+    null,
+    h(
+      "dl.details",
+      rows.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]),
+    ),
+  );
 }

@@ -38,7 +38,8 @@ async fn it_says_that_all_is_well_then_that_payments_are_late_then_that_its_node
     let paid = network.run(&["wallet", "withdraw", "1.5btc", RECIPIENT, "--wait"]).await.unwrap();
     let txid = paid["withdrawal"]["payment"]["txid"].as_str().unwrap();
 
-    shows(&network, "/", &["Yes, all of it", "Yes, in order", "4 of 4 devices online", "1.50 BTC"]).await;
+    shows(&network, "/", &["Yes, all of it", "Yes, in order", "4 of 4 devices online", "1.50000000 BTC"])
+        .await;
     shows(&network, "/#/withdrawal/0", &["The recipient got exactly 1.50 BTC", RECIPIENT, txid]).await;
     shows(&network, "/#/withdrawal/7", &["Not found"]).await;
 
