@@ -104,7 +104,8 @@ impl Genesis {
     pub fn check(&self) -> Result<(), GenesisError> {
         let (params, any) = (&self.params, u64::from(u32::MAX));
         for (name, value, most) in [
-            ("speed", self.speed.into(), any),
+            // Each rig draws a ticket for every second of chain time, and must keep up.
+            ("speed", self.speed.into(), 10_000),
             ("block_seconds", params.block_seconds, any),
             ("basalt_block_seconds", params.basalt_block_seconds, any),
             // The vault's script adds weights up in signed 32 bits.
