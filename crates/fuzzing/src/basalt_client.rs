@@ -63,12 +63,14 @@ async fn answer(method: Method, path: Uri, body: Bytes) -> Vec<u8> {
     answer
 }
 
-fn requests() -> [Request; 4] {
+fn requests() -> [Request; 5] {
     let coin = |vout| OutPoint::new(STAGE.genesis.txdata[0].compute_txid(), vout);
     [
         Request::Block { height: BasaltHeight(2), parent: None },
         Request::Block { height: BasaltHeight(9), parent: Some(STAGE.genesis.block_hash()) },
-        Request::Survey { baton: coin(1), coins: vec![coin(2), coin(3)] },
+        // Payouts and sweeps are asked about at once, so together their answers would have no order.
+        Request::Survey { baton: coin(1), coins: vec![coin(3)] },
+        Request::Survey { baton: coin(3), coins: vec![coin(1), coin(2)] },
         Request::Broadcast(Arc::new(STAGE.spends[0].clone())),
     ]
 }
@@ -92,7 +94,7 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     answers.push_back(rest.to_vec());
     script().answers = answers;
 
-    let request = requests()[usize::from(number) % 4].clone();
+    let request = requests()[usize::from(number) % 5].clone();
     let reply = RUNTIME.block_on(LazyLock::force(&IMPOSTOR).serve(request.clone()));
     let taken = match (&request, &reply) {
         (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Unreachable),

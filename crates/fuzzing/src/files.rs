@@ -1,12 +1,13 @@
-//! Genesis files, scenarios and configurations, and the addresses that people type.
+//! Text: genesis files, scenarios, configurations, the addresses that people type, and the API's bodies, which go
+//! by far faster here than through a socket.
 //!
 //! Oracle: a genesis file that passes its check can start a node and make a block, and a scenario survives being
 //! written out again.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use chain::testing::{Setup, federation, producer, recipient};
-use chain::{Genesis, Hashrate, Millis, Now, RigId};
+use chain::testing::{Network, Setup, federation, producer, recipient};
+use chain::{Body, Genesis, GenesisHash, Hashrate, Millis, Now, Request, RigId};
 use lab::scenario::Scenario;
 use node::PeerAddress;
 use replica::{Config, PeerId, Replica, Rig};
@@ -14,6 +15,8 @@ use serde_json::json;
 use store::MemoryStore;
 
 use crate::Outcome;
+
+static NETWORK: LazyLock<GenesisHash> = LazyLock::new(|| Network::default().id());
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let setup =
@@ -41,9 +44,22 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         producer(0).key()
     );
     let address = api::address_of(&recipient(0)).expect("the script has an address");
-    [json!(setup.genesis()).to_string(), scenario.to_string(), config, peer.to_string(), address]
+    let network = Network::default();
+    let request = network.withdrawal(0, 0, vault::Sats(50_000));
+    let documents = [
+        json!(setup.genesis()),
+        scenario,
+        json!([request, Request::advertise(network.id(), &producer(8), 0, Some(&producer(0)))]),
+        json!(api::Encoded::of(&network.block(&network.genesis.header(), 0, Body::default()))),
+        json!({"ids": [request.id()]}),
+        json!({"do": "steer", "rig": 0, "hashrate": 1, "target": request.account}),
+    ];
+    documents
+        .iter()
+        .map(ToString::to_string)
+        .chain([config, peer.to_string(), address])
         .map(Vec::from)
-        .into()
+        .collect()
 }
 
 pub(crate) fn run(input: &[u8]) -> Outcome {
@@ -54,6 +70,11 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
         toml::from_str::<node::Config>(text).is_ok(),
         text.parse::<PeerAddress>().is_ok(),
         api::script_of(text).is_ok(),
+        serde_json::from_str(text)
+            .is_ok_and(|batch: Vec<Request>| batch.into_iter().all(|it| it.check(*NETWORK).is_ok())),
+        serde_json::from_str(text).is_ok_and(|it: api::Encoded| it.decode::<chain::Block>().is_ok()),
+        serde_json::from_str::<api::Lookup>(text).is_ok(),
+        serde_json::from_str::<api::Fault>(text).is_ok(),
     ];
     Outcome::taken_if(readings.contains(&true))
 }

@@ -16,7 +16,7 @@ static SECRETS: LazyLock<Vec<SecretKey>> =
     LazyLock::new(|| (0..4).flat_map(|index| [account(index), producer(index), device(index)]).collect());
 
 /// The stamp that opens a batch or an announcement.
-type Stamp = [u8; 16];
+pub(crate) type Stamp = [u8; 16];
 
 /// Mends whatever follows the message's tag. The tags are the replica's own business, so each shape is tried.
 pub(crate) fn message(network: GenesisHash, bytes: &[u8]) -> Vec<u8> {

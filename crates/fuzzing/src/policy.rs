@@ -1,7 +1,8 @@
 //! The signing policy, asked about mutations of honest proposals.
 //!
-//! The proposal is given the right transaction id, so that only the terms decide. The oracle reads the approved
-//! transaction against the scene's own notes: it pays the next final withdrawals, in order, and else only the vault.
+//! The proposal is given the right transaction id, so that only the terms decide.
+//!
+//! Oracle: by the scene's own notes, what is approved pays the next final withdrawals, in order, and else only the vault.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,6 +50,7 @@ struct Scene {
     batons: Vec<(OutPoint, usize)>,
     /// What the vault has ever been paid, mined or pending, less what is spent and mined.
     coins: BTreeMap<OutPoint, TxOut>,
+    spent: Vec<OutPoint>,
 }
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
@@ -62,7 +64,7 @@ pub(crate) fn run(mut input: &[u8]) -> Outcome {
     let Ok((number, terms)) = <(u8, Terms)>::deserialize(&mut input) else { return Outcome::Refused };
     SCENES.with(|scenes| {
         let (scene, custody) = &scenes[usize::from(number) % scenes.len()];
-        let approved = scene.approved(custody, terms);
+        let approved = scene.approved(custody, scene.aim(terms));
         Outcome::taken_if(approved.inspect(|draft| scene.audit(draft)).is_some())
     })
 }
@@ -78,8 +80,16 @@ impl Scene {
         let (batons, coins) =
             (vec![(genesis.basalt.baton, 0)], outputs(&basalt.blocks[0].transactions[0]).collect());
         let network = Network::with(genesis);
-        let mut scene =
-            Self { chain: network.chain(), network, basalt, queue: Vec::new(), sealed: 0, batons, coins };
+        let mut scene = Self {
+            chain: network.chain(),
+            network,
+            basalt,
+            queue: Vec::new(),
+            sealed: 0,
+            batons,
+            coins,
+            spent: Vec::new(),
+        };
         PLOT[..steps].iter().for_each(|step| step(&mut scene));
         let signer = scene.signer();
         (scene, signer)
@@ -118,7 +128,8 @@ impl Scene {
 
     fn mine(&mut self, blocks: u32) {
         let mined: Vec<_> = self.basalt.pending.drain(..).map(|payout| BasaltTx::clone(&payout.tx)).collect();
-        self.coins.retain(|coin, _| mined.iter().all(|tx| !tx.inputs.contains(coin)));
+        self.spent.extend(mined.iter().flat_map(|tx| &tx.inputs));
+        self.coins.retain(|coin, _| !self.spent.contains(coin));
         self.batons.drain(..mined.len());
         self.basalt.mine(mined);
         self.basalt.idle(blocks - 1);
@@ -138,6 +149,25 @@ impl Scene {
             all.push(Terms::Sweep(SweepTerms { from: Epoch::ZERO, coins: coins.clone(), shape, price }));
         }
         all
+    }
+
+    /// No mutation can guess a hash, so a block is named by its height, and an unknown coin stands for a known one.
+    fn aim(&self, mut terms: Terms) -> Terms {
+        let batons = self.batons.iter().map(|(baton, _)| baton);
+        let known: Vec<_> = batons.chain(self.coins.keys()).chain(&self.spent).collect();
+        let aim = |coin: &mut OutPoint| {
+            if !known.contains(&&*coin) {
+                *coin = known.get(coin.vout as usize).map_or(*coin, |known| **known);
+            }
+        };
+        match &mut terms {
+            Terms::Payout(PayoutTerms { parent, relies_on, .. }) => {
+                aim(parent);
+                *relies_on = self.chain.id_at(relies_on.height).unwrap_or(*relies_on);
+            }
+            Terms::Sweep(sweep) => sweep.coins.iter_mut().for_each(|coin| aim(&mut coin.0)),
+        }
+        terms
     }
 
     fn approved(&self, signer: &Custody, terms: Terms) -> Option<Draft> {

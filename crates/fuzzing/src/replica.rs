@@ -1,7 +1,7 @@
 //! Gossip and direct messages, fed to a live device.
 //!
-//! An honest network is run once, from its start through a download, a seal and a payout, and all that the first
-//! device hears is kept. An input replays that up to some moment, and then speaks as any of the peers.
+//! An honest network is run once, from its start through a download, a seal and a payout to a seal that stalls, and
+//! all that the first device hears is kept. An input replays that up to some moment, and then speaks as any peer.
 //!
 //! Oracle: the device keeps running, and gives each gossip message exactly one verdict.
 
@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{Network, Setup, account, device, federation, producer};
-use chain::{Millis, Now, Request, SAVED_DEPTH, Seq};
+use chain::{Millis, Now, Request, SAVED_DEPTH};
 use cosign::testing::ScriptedBasalt;
 use replica::{Action, Bytes, Config, Event, GossipId, PeerId, Replica};
 use store::{MemoryStore, Store};
@@ -99,18 +99,23 @@ impl Story {
         _ = blocks.next().map(|block| ahead.replica.submit_block(block, start));
         _ = ahead.replica.flush(start);
         hosts[usize::from(HOSTS - 1)] = ahead.connected(HOSTS - 1);
-        story.converse(&mut hosts, |host| host.custody().pending().iter().any(|payout| payout.end > Seq(0)));
+        story.converse(&mut hosts, |_| false, |_, host| !host.custody().pending().is_empty());
         let Host { replica, now } = &mut hosts[1];
         _ = blocks.next().map(|block| replica.submit_block(block, *now));
         _ = replica.submit(story.network.withdrawal(0, 1, Sats(70_000)));
-        story.converse(&mut hosts, |host| host.chain().last_seal_number().0 > 1);
+        story.converse(&mut hosts, is_precommit, |heard, _| heard.iter().any(announces_polka));
         story
     }
 
-    /// Lets the hosts talk until the first has got somewhere.
-    fn converse(&mut self, hosts: &mut [Host], is_done: impl Fn(&Replica) -> bool) {
+    /// Lets the hosts talk until the first has got somewhere. What `is_lost` never arrives.
+    fn converse(
+        &mut self,
+        hosts: &mut [Host],
+        is_lost: fn(&Line) -> bool,
+        is_done: fn(&[Line], &Replica) -> bool,
+    ) {
         let mut heard_at = hosts[0].now.steady;
-        while !is_done(&hosts[0].replica) {
+        while !is_done(&self.heard, &hosts[0].replica) {
             assert!(self.heard.len() <= u8::MAX.into(), "the honest network gets there soon");
             let mut actions = VecDeque::new();
             for (from, host) in (0..).zip(&mut *hosts) {
@@ -124,7 +129,7 @@ impl Story {
                     _ => continue,
                 };
                 let line = Line { after_ms: 0, from, gossip, mend: false, bytes: bytes.to_vec() };
-                for PeerId([to, ..]) in to {
+                for PeerId([to, ..]) in to.into_iter().filter(|_| !is_lost(&line)) {
                     let host = &mut hosts[usize::from(to)];
                     actions.extend(host.hear(self, &line).into_iter().map(|action| (to, action)));
                     if to == 0 {
@@ -197,6 +202,14 @@ impl Host {
             events.into_iter().for_each(|event| self.replica.handle(event, self.now));
         }
     }
+}
+
+fn is_precommit(line: &Line) -> bool {
+    matches!(borsh::from_slice(&line.bytes), Ok::<(u8, _), _>((_, seal::Message::Vote(vote))) if vote.phase == seal::Phase::Precommit)
+}
+
+fn announces_polka(line: &Line) -> bool {
+    borsh::from_slice::<(u8, mend::Stamp, seal::Lock)>(&line.bytes).is_ok()
 }
 
 fn peer(number: u8) -> PeerId {

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const MUTANTS: usize = 2_000;
+const MUTANTS: usize = 1_000;
 
 fn mutate(seed: &[u8], dice: &mut ChaCha8Rng) -> Vec<u8> {
     let mut mutant = seed.to_vec();

@@ -11,7 +11,8 @@
 //! **Abstract.**
 //! - Larkspur is the fixed tree of [`Block`]. At any step any device may find any fork the heaviest, and 12 deep.
 //! - Members attest and sign whatever they are asked to, so all safety here rests on the devices.
-//! - Tendermint is cut down to polkas, locks and commits. All prevotes of one polka are cast at one moment.
+//! - Tendermint is cut down to polkas, locks and commits. All prevotes of one polka are cast at one moment. A device
+//!   may prevote a block that it does not find deep, and drops its lock once a rival block is final.
 //! - Basalt is the chain of mined payouts. It has no scripts, fees, deposits or sweeps, and a buried block stays.
 //! - A liar signs and votes for anything, which covers a lost disk. A device that is away just takes no steps.
 //! - Coordinators are the adversary. They ask anyone for anything, and may hold a signed payout back for any time.
