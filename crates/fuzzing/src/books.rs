@@ -2,7 +2,7 @@
 //!
 //! Oracle: taking a block back is the exact inverse of entering it; the balance agrees with a plain set of coins
 //! and with the log of credits; no deposit is credited twice or for more than it paid; and nothing that strangers
-//! do with their own coins makes a shortfall.
+//! do with their own coins lowers the reserve.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -187,7 +187,8 @@ impl Sheet {
         let (genesis, vaults, _) = &*START;
         let balance = self.books.balance(vaults);
         assert_eq!(balance.held + balance.shortfall, balance.owed + balance.uncredited + balance.reserve);
-        assert!(self.vault_has_spent || balance.shortfall == Sats::ZERO, "strangers made a shortfall");
+        let opening = START.2.books.balance(vaults);
+        assert!(self.vault_has_spent || balance.reserve >= opening.reserve, "strangers drew on the reserve");
 
         let baton = self.books.baton();
         assert!(

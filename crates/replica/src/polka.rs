@@ -26,7 +26,11 @@ impl Replica {
     /// A device announces its newest polka for as long as that is undecided.
     pub(crate) fn announce_polka(&mut self, now: Now) {
         let Some(lock) = self.voter.as_ref().and_then(seal::Voter::newest_polka).cloned() else { return };
-        let number = lock.candidate.statement.number;
+        let chain::Statement { number, block, .. } = lock.candidate.statement;
+        // Through a long emergency the lock stays, on a block that Basalt has settled.
+        if block.height <= self.chain.sealed().height {
+            return;
+        }
         let due = self.polkas.due.filter(|&(waiting, _)| waiting == number);
         if due.is_some_and(|(_, at)| now.steady < at) {
             return;
