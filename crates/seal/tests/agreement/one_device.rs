@@ -397,3 +397,20 @@ fn a_leader_that_let_its_round_fail_is_not_handed_the_lead_back_by_an_accomplice
     let proposal = Proposal::sign(network, (0, &device(0)), 1, candidate, None);
     assert_eq!(bench.answer([Message::Proposal(proposal.into())]), [(1, Phase::Prevote, None)]);
 }
+
+#[test]
+fn a_leader_proposes_on_a_third_of_the_weight_once_the_block_records_the_deadline() {
+    for (short_by, proposes) in [(1, false), (0, true)] {
+        let mut bench = Bench::new(0);
+        let recorded = bench.chain.office().vault.signers().deadline().0 - short_by;
+        let kit = bench.kit.buried_at(recorded);
+        let late = kit.grow(&mut bench.chain, [4; 12]).remove(0);
+        assert_eq!((late.id(), late.header.basalt_height), (bench.chain.deep(), BasaltHeight(recorded)));
+
+        let two_fifths = kit.attest(&kit.statement(&bench.chain, late.id()), [0]);
+        let actions = bench.give(two_fifths.into_iter().map(Message::Attestation));
+
+        let is_proposal = |action: &Action| matches!(action, Action::Broadcast(Message::Proposal(_)));
+        assert_eq!(actions.iter().any(is_proposal), proposes);
+    }
+}
