@@ -45,8 +45,10 @@ pub(crate) struct Witness {
 pub(crate) enum Position {
     /// Enough peers vouch for it.
     Level,
-    /// Peers are ahead.
+    /// A peer seems ahead, and downloads have not yet failed to bear that out.
     Behind,
+    /// More peers seem ahead than vouch for it, though downloads bring nothing. It still vouches for others.
+    Doubting,
     /// It has only just woken, and cannot tell.
     Waking,
     /// It hears too few peers, or too few devices.
@@ -90,28 +92,20 @@ impl Readiness {
         self.patient_until = now + PATIENCE;
     }
 
-    pub(crate) fn position(&self, witnesses: impl Iterator<Item = Witness>, now: Millis) -> Position {
-        let recent =
-            |at: Option<Millis>| at.is_some_and(|at| at >= self.awake_since && now.since(at) <= FRESH);
-        let warm = now >= self.warm_at;
-        let (mut vouching, mut vouching_devices, mut outrunning, mut any_ahead) = (0, 0, 0, false);
-        for witness in witnesses {
-            let credible = witness.footing == Footing::Firm || (witness.footing == Footing::Unsure && warm);
-            let vouches = credible && recent(witness.matched);
-            vouching += usize::from(vouches);
-            vouching_devices += usize::from(vouches && witness.is_device);
-            // A claim that has failed a download must not count. Nodes that take themselves to be behind vouch for
-            // nobody, so one liar could keep a whole network that has just started from ever being ready.
-            outrunning +=
-                usize::from(witness.seems_ahead && recent(witness.echoed) && !recent(witness.matched));
-            any_ahead |= witness.seems_ahead;
+    /// Where the node stands now. Call it at every step.
+    pub(crate) fn judge(&mut self, witnesses: impl Iterator<Item = Witness>, now: Millis) -> Position {
+        let (count, warm) = (self.count(witnesses, now), now >= self.warm_at);
+        // Whoever it meets next gets a hearing. Once it has company, only progress renews its patience.
+        if count.heard < PEERS_NEEDED {
+            self.patient_until = now + PATIENCE;
         }
-        if any_ahead && now < self.patient_until {
+        if count.ahead > 0 && now < self.patient_until {
             Position::Behind
-        } else if vouching >= PEERS_NEEDED && vouching_devices >= self.devices_needed {
+        } else if count.vouching >= PEERS_NEEDED && count.vouching_devices >= self.devices_needed {
+            (self.warm_at, self.patient_until) = (self.warm_at.min(now), Millis::ZERO);
             Position::Level
-        } else if outrunning > vouching {
-            Position::Behind
+        } else if count.outrunning > count.vouching {
+            Position::Doubting
         } else if warm {
             Position::Alone
         } else {
@@ -119,16 +113,67 @@ impl Readiness {
         }
     }
 
-    /// Takes note of the position at the end of a step.
-    pub(crate) fn observe(&mut self, position: Position, now: Millis) {
-        match position {
-            Position::Level => {
-                self.warm_at = self.warm_at.min(now);
-                self.patient_until = Millis::ZERO;
-            }
-            // Whoever it meets next gets a hearing.
-            Position::Waking | Position::Alone => self.patient_until = now + PATIENCE,
-            Position::Behind => {}
+    fn count(&self, witnesses: impl Iterator<Item = Witness>, now: Millis) -> Count {
+        let recent =
+            |at: Option<Millis>| at.is_some_and(|at| at >= self.awake_since && now.since(at) <= FRESH);
+        let mut count = Count::default();
+        for Witness { is_device, footing, echoed, matched, seems_ahead } in witnesses {
+            let credible = footing == Footing::Firm || (footing == Footing::Unsure && now >= self.warm_at);
+            let vouches = credible && recent(matched);
+            count.heard += usize::from(recent(echoed));
+            count.vouching += usize::from(vouches);
+            count.vouching_devices += usize::from(vouches && is_device);
+            count.ahead += usize::from(seems_ahead);
+            count.outrunning += usize::from(seems_ahead && recent(echoed) && !recent(matched));
+        }
+        count
+    }
+}
+
+#[derive(Default)]
+struct Count {
+    heard: usize,
+    vouching: usize,
+    vouching_devices: usize,
+    ahead: usize,
+    /// Those ahead that we have not matched for some time.
+    outrunning: usize,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn peer(footing: Footing, seems_ahead: bool, now: Millis) -> Witness {
+        let matched = (!seems_ahead).then_some(now);
+        Witness { is_device: false, footing, echoed: Some(now), matched, seems_ahead }
+    }
+
+    fn just_started() -> Readiness {
+        let mut readiness = Readiness::new(&vault::testing::federation(4, 3, 2), false);
+        readiness.wake(Millis::ZERO, false);
+        readiness
+    }
+
+    #[test]
+    fn two_ready_peers_are_not_enough_while_a_third_may_be_ahead() {
+        let (mut readiness, now) = (just_started(), Millis(100));
+        let peers = [false, false, true].map(|seems_ahead| peer(Footing::Firm, seems_ahead, now));
+
+        assert_eq!(readiness.judge(peers.into_iter(), now), Position::Behind);
+        assert_eq!(readiness.judge(peers.into_iter().take(2), now), Position::Level);
+        assert_eq!(readiness.judge(peers.into_iter(), now), Position::Level);
+    }
+
+    /// Nodes that say they are behind vouch for nobody. If a liar could keep them saying so, none would ever start.
+    #[test]
+    fn a_liar_that_keeps_coming_back_under_new_names_is_believed_only_once() {
+        let mut readiness = just_started();
+        for now in (0..20_000).step_by(100).map(Millis) {
+            let liar = (now.0 % 1_000 > 0).then(|| peer(Footing::Firm, true, now));
+            let others = [peer(Footing::Behind, false, now); 2];
+            let position = readiness.judge(others.into_iter().chain(liar), now);
+            assert!(now < PATIENCE || position != Position::Behind);
         }
     }
 }

@@ -243,8 +243,7 @@ impl Replica {
     }
 
     fn judge(&mut self, now: Now) {
-        self.position = self.readiness.position(self.peers.values().map(Peer::witness), now.steady);
-        self.readiness.observe(self.position, now.steady);
+        self.position = self.readiness.judge(self.peers.values().map(Peer::witness), now.steady);
         self.has_read_basalt |= self.custody.follows_basalt(now);
         self.lacks_payout_block = self.missing_payout_block().is_some();
     }
@@ -256,7 +255,9 @@ impl Replica {
         }
         match self.position {
             Position::Level if self.has_read_basalt && !self.lacks_payout_block => Standing::Ready,
-            Position::Level | Position::Behind | Position::Waking => Standing::CatchingUp,
+            Position::Level | Position::Behind | Position::Doubting | Position::Waking => {
+                Standing::CatchingUp
+            }
             Position::Alone => Standing::CutOff,
         }
     }
