@@ -66,7 +66,7 @@ impl Driver {
         for input in batch {
             match input {
                 Input::Event(event) => self.replica.handle(event, self.node.now()),
-                Input::Call(call) => answers.push(call(&mut self.replica, self.node.now())),
+                Input::Call(call) => answers.extend(call(&mut self.replica, self.node.now())),
             }
         }
         let mut commands = Vec::from_iter(self.vouch());

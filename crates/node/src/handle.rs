@@ -44,8 +44,26 @@ impl Handle {
         let (reply, answer) = oneshot::channel();
         let call: Call = Box::new(move |replica, now| {
             let value = call(replica, now);
-            Box::new(move || drop(reply.send(value)))
+            Some(Box::new(move || drop(reply.send(value))))
         });
+        self.ask(call, answer).await
+    }
+
+    /// Reads the replica without waiting for the disk. What it saw may leave the process only after a later
+    /// [`call`](Self::call) has succeeded.
+    pub(crate) async fn glance<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Replica, Now) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let (reply, answer) = oneshot::channel();
+        let call: Call = Box::new(move |replica, now| {
+            drop(reply.send(read(replica, now)));
+            None
+        });
+        self.ask(call, answer).await
+    }
+
+    async fn ask<T>(&self, call: Call, answer: oneshot::Receiver<T>) -> Result<T, Stopped> {
         self.inbox.push(Priority::Client, Input::Call(call), Some(self.calls.charge(1).await));
         answer.await.map_err(|_| Stopped)
     }

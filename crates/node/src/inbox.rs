@@ -15,8 +15,8 @@ use crate::budget::Charge;
 /// The most inputs of each [`Priority`] between two flushes. Nothing is sent before the flush, so it must come soon.
 const BATCH: [usize; 4] = [128, 32, 16, 1];
 
-/// Runs on the replica's thread, and returns what to do once the store is synced.
-pub(crate) type Call = Box<dyn FnOnce(&mut Replica, Now) -> Answer + Send>;
+/// Runs on the replica's thread, and returns what to do once the store is synced, if anything.
+pub(crate) type Call = Box<dyn FnOnce(&mut Replica, Now) -> Option<Answer> + Send>;
 
 /// Hands a [`Call`]'s result to its caller.
 pub(crate) type Answer = Box<dyn FnOnce() + Send>;

@@ -25,8 +25,8 @@ use crate::{Action, Config, PeerId, Report, Rig, Standing};
 const SIGNER_TICK: Millis = Millis(25);
 const TICK: Millis = Millis(100);
 
-/// What nothing has needed on disk yet is synced this often, so that a restart has little to download.
-const SYNC_PERIOD: Millis = Millis(1_000);
+/// What nothing has needed on disk yet is written out this often, so that a restart has little to download.
+const WRITE_PERIOD: Millis = Millis(1_000);
 
 /// A tip is old when this many blocks should have followed it.
 const OLD_TIP_BLOCKS: u64 = 20;
@@ -66,7 +66,7 @@ pub struct Replica {
     seen: Seen,
     stepped_at: Now,
     tick_at: Millis,
-    sync_at: Millis,
+    write_at: Millis,
 }
 
 /// What custody must hear of at once when it changes.
@@ -106,7 +106,7 @@ impl Replica {
             footing_told: Footing::Unsure,
             stepped_at: now,
             tick_at: now.steady,
-            sync_at: now.steady,
+            write_at: now.steady,
             genesis,
             store,
         };
@@ -142,9 +142,13 @@ impl Replica {
         if is_tick {
             self.tick_at = now.steady + if self.presence.is_signer() { SIGNER_TICK } else { TICK };
         }
-        // The routine sync waits for a step in which it delays nothing, unless none comes.
-        let slack = if self.outbox.is_empty() { Millis::ZERO } else { SYNC_PERIOD };
-        if self.outbox.needs_sync() || now.steady >= self.sync_at + slack {
+        // The routine write waits for a step in which it delays nothing, unless none comes.
+        let slack = if self.outbox.is_empty() { Millis::ZERO } else { WRITE_PERIOD };
+        if now.steady >= self.write_at + slack {
+            self.write_at = now.steady + WRITE_PERIOD;
+            self.store.write_out()?;
+        }
+        if self.outbox.needs_sync() {
             self.sync()?;
         }
         self.store.health()?;
@@ -162,7 +166,6 @@ impl Replica {
 
     /// Puts all that the node knows on disk. Call it after reading an answer and before giving it to a client.
     pub fn sync(&mut self) -> Result<(), StoreError> {
-        self.sync_at = self.stepped_at.steady + SYNC_PERIOD;
         self.store.sync()
     }
 

@@ -18,8 +18,8 @@ pub type SharedStore = std::sync::Arc<dyn Store>;
 
 /// Ordered tables of bytes. Reads see every earlier write, synced or not.
 ///
-/// A crash loses all writes since the last [`sync`](Store::sync) and no others, so the tables always come
-/// back as they all stood at one moment.
+/// After a crash the tables all stand as they did at one moment: that of the last [`sync`](Store::sync), or of a
+/// later [`write_out`](Store::write_out).
 pub trait Store: Send + Sync {
     /// The value under `key`.
     fn get(&self, table: &'static str, key: &[u8]) -> Option<Vec<u8>>;
@@ -35,6 +35,12 @@ pub trait Store: Send + Sync {
 
     /// Makes every write so far durable. Costs nothing when there is none.
     fn sync(&self) -> Result<(), StoreError>;
+
+    /// Hands every write so far to the operating system without waiting for the disk. A crash of the process then
+    /// loses none of them, but a power cut may.
+    fn write_out(&self) -> Result<(), StoreError> {
+        self.sync()
+    }
 
     /// Latches a failure that a caller found, such as a value that does not decode.
     fn fail(&self, error: StoreError);

@@ -1,10 +1,11 @@
-//! The store on a real disk: redb, under the writes that it has not yet been given.
+//! The store on a real disk: a redb tree, and the newest writes in memory and in a log.
 
 mod directory;
+mod log;
 mod pages;
 mod tree;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -12,7 +13,11 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use store::{Store, StoreError};
 
 pub use directory::{DataDir, DataDirError};
+use log::{Generation, Log};
 use tree::{Entry, Tree};
+
+/// Where the tree names the log that continues it. It sorts before every table.
+const GENERATION: &[u8] = b"";
 
 /// New values by key, with `None` for a removal.
 type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
@@ -24,6 +29,9 @@ struct Contents {
     tree: Tree,
     /// What the tree does not hold yet.
     overlay: Writes,
+    log: Log,
+    /// The places in the overlay whose newest value the log does not hold yet.
+    unlogged: BTreeSet<Vec<u8>>,
     failure: Option<StoreError>,
 }
 
@@ -31,7 +39,13 @@ impl DiskStore {
     /// Opens the store in `directory`, or starts an empty one there.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
         let tree = Tree::open(&directory.join("tree.redb"))?;
-        Ok(Self(Mutex::new(Contents { tree, overlay: Writes::new(), failure: None })))
+        let generation =
+            tree.get(GENERATION)?.and_then(|bytes| bytes.try_into().ok()).unwrap_or_else(rand::random);
+        let (log, overlay) = Log::open(&directory.join("log"), generation)?;
+        let mut contents = Contents { tree, overlay, log, unlogged: BTreeSet::new(), failure: None };
+        // Records may lie beyond a gap. Under a new generation, no later append can bring them back to life.
+        contents.checkpoint()?;
+        Ok(Self(Mutex::new(contents)))
     }
 
     fn lock(&self) -> MutexGuard<'_, Contents> {
@@ -94,11 +108,25 @@ impl Contents {
         })
     }
 
-    fn sync(&mut self) -> Result<(), StoreError> {
-        if !self.overlay.is_empty() {
-            self.tree.commit(&self.overlay)?;
-            self.overlay.clear();
+    /// Puts the newest writes in the log, or in the tree if the log has no room.
+    fn append(&mut self) -> Result<(), StoreError> {
+        let writes: Vec<_> =
+            self.unlogged.iter().filter_map(|place| self.overlay.get_key_value(place)).collect();
+        if !writes.is_empty() && !self.log.append(&writes)? {
+            self.checkpoint()?;
         }
+        self.unlogged.clear();
+        Ok(())
+    }
+
+    /// Moves every write into the tree, durably, and empties the log.
+    fn checkpoint(&mut self) -> Result<(), StoreError> {
+        let generation: Generation = rand::random();
+        self.overlay.insert(GENERATION.into(), Some(generation.into()));
+        self.tree.commit(&self.overlay)?;
+        self.overlay.clear();
+        self.unlogged.clear();
+        self.log.restart(generation);
         Ok(())
     }
 }
@@ -119,11 +147,20 @@ impl Store for DiskStore {
     }
 
     fn put(&self, table: &'static str, key: Vec<u8>, value: Option<Vec<u8>>) {
-        self.lock().overlay.insert(place(table, &key), value);
+        let (mut contents, place) = (self.lock(), place(table, &key));
+        contents.unlogged.insert(place.clone());
+        contents.overlay.insert(place, value);
     }
 
     fn sync(&self) -> Result<(), StoreError> {
-        self.attempt(Contents::sync)
+        self.attempt(|contents| contents.append().and_then(|()| contents.log.sync()))
+    }
+
+    /// Nobody waits for this, so it is the time for the checkpoint that a sync would otherwise have to make.
+    fn write_out(&self) -> Result<(), StoreError> {
+        self.attempt(
+            |contents| if contents.log.is_getting_full() { contents.checkpoint() } else { contents.append() },
+        )
     }
 
     fn fail(&self, error: StoreError) {

@@ -20,6 +20,8 @@ enum Step {
     Put(usize, Vec<u8>, Option<Vec<u8>>),
     Read(usize, Vec<u8>, usize),
     Sync,
+    WriteOut,
+    Checkpoint,
     Crash,
 }
 
@@ -29,7 +31,9 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         20 => (0..3_usize, key(), value).prop_map(|(table, key, value)| Step::Put(table, key, value)),
         10 => (0..3_usize, key(), 0..30_usize).prop_map(|(table, key, limit)| Step::Read(table, key, limit)),
-        3 => Just(Step::Sync),
+        2 => Just(Step::Sync),
+        1 => Just(Step::WriteOut),
+        1 => Just(Step::Checkpoint),
         1 => Just(Step::Crash),
     ]
 }
@@ -69,6 +73,8 @@ proptest! {
                     prop_assert_eq!(disk.scan(table, &key, limit), model.scan(table, &key, limit));
                 }
                 Step::Sync => prop_assert_eq!(disk.sync(), model.sync()),
+                Step::WriteOut => prop_assert_eq!(disk.write_out(), model.sync()),
+                Step::Checkpoint => prop_assert_eq!(disk.attempt(Contents::checkpoint), model.sync()),
                 Step::Crash => {
                     directory = after_kill(&directory);
                     (disk, model) = (DiskStore::open(directory.path()).unwrap(), model.after_crash());
@@ -140,14 +146,14 @@ fn a_sound_page_in_the_wrong_place_is_refused() {
 }
 
 #[test]
-fn a_power_cut_in_the_middle_of_a_sync_leaves_the_one_before() {
+fn a_power_cut_in_the_middle_of_a_checkpoint_leaves_the_one_before() {
     let directory = filled();
     let tree = directory.path().join("tree.redb");
     let (store, mut rng) = (DiskStore::open(directory.path()).unwrap(), StdRng::seed_from_u64(1));
     for round in 0..20 {
         let (before, expected) = (fs::read(&tree).unwrap(), store.scan("a", &[], usize::MAX));
         (0..50).for_each(|_| store.put("a", entry(rng.random_range(0..ENTRIES)).0, Some(vec![round])));
-        store.sync().unwrap();
+        store.attempt(Contents::checkpoint).unwrap();
 
         // Any of the new pages and checksums may have reached the disk, but not the header that commits them.
         let (mut torn, after) = (before.clone(), fs::read(&tree).unwrap());
@@ -160,6 +166,46 @@ fn a_power_cut_in_the_middle_of_a_sync_leaves_the_one_before() {
         let crashed = TempDir::new().unwrap();
         fs::write(crashed.path().join("tree.redb"), torn).unwrap();
         assert!(DiskStore::open(crashed.path()).unwrap().scan("a", &[], usize::MAX) == expected);
+    }
+}
+
+/// Makes three records with `save`, spoils the second, and reads what is left.
+fn with_a_gap_in_the_log(save: fn(&DiskStore) -> Result<(), StoreError>) -> Result<Vec<Entry>, StoreError> {
+    let directory = TempDir::new().unwrap();
+    let store = DiskStore::open(directory.path()).unwrap();
+    for (key, value) in (1..=3).map(entry) {
+        store.put("a", key, Some(value));
+        save(&store).unwrap();
+    }
+    let directory = after_kill(&directory);
+    let mut log = fs::read(directory.path().join("log")).unwrap();
+    let second = log.windows(16).position(|bytes| bytes == entry(2).1).unwrap();
+    log[second] ^= 1;
+    fs::write(directory.path().join("log"), log).unwrap();
+
+    // A new record of the same length closes the gap, which must not revive the third.
+    let store = DiskStore::open(directory.path())?;
+    store.put("a", entry(4).0, Some(entry(4).1));
+    store.sync()?;
+    let directory = after_kill(&directory);
+    Ok(DiskStore::open(directory.path())?.scan("a", &[], 9))
+}
+
+#[test]
+fn a_gap_in_the_log_is_a_power_cut_if_it_was_not_synced_and_damage_if_it_was() {
+    assert_eq!(with_a_gap_in_the_log(DiskStore::write_out), Ok(vec![entry(1), entry(4)]));
+    assert!(matches!(with_a_gap_in_the_log(DiskStore::sync), Err(StoreError::Corrupt(_))));
+}
+
+#[test]
+fn a_log_that_has_filled_many_times_brings_back_no_old_value() {
+    let directory = TempDir::new().unwrap();
+    let store = DiskStore::open(directory.path()).unwrap();
+    for round in 0..25 {
+        store.put("a", vec![1], Some(vec![round; 200_000]));
+        store.sync().unwrap();
+        let crashed = after_kill(&directory);
+        assert!(DiskStore::open(crashed.path()).unwrap().get("a", &[1]) == Some(vec![round; 200_000]));
     }
 }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
-use redb::{AccessGuard, Database, ReadOnlyTable, ReadableDatabase, TableDefinition};
+use redb::{AccessGuard, Database, ReadOnlyTable, ReadableDatabase, TableDefinition, TableError};
 use store::StoreError;
 
 use super::Writes;
@@ -20,7 +20,7 @@ type View = ReadOnlyTable<&'static [u8], &'static [u8]>;
 type Bytes<'a> = AccessGuard<'a, &'static [u8]>;
 
 pub(super) struct Tree {
-    /// The table as of the last commit. It comes first so that it is dropped first.
+    /// The table as of the last commit, if there has been one. It comes first so that it is dropped first.
     view: Option<View>,
     database: Database,
 }
@@ -29,10 +29,14 @@ impl Tree {
     pub(super) fn open(path: &Path) -> Result<Self, StoreError> {
         let open =
             || Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(CheckedFile::open(path)?);
-        let mut tree = Self { view: None, database: guarded(|| Ok(open()?))? };
-        // This makes the table if there is none, and keeps the next opening quick however this run ends.
-        tree.commit(&Writes::new())?;
-        Ok(tree)
+        guarded(|| {
+            let database = open()?;
+            let view = match database.begin_read()?.open_table(TABLE) {
+                Err(TableError::TableDoesNotExist(_)) => None,
+                view => Some(view?),
+            };
+            Ok(Self { view, database })
+        })
     }
 
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
@@ -71,8 +75,8 @@ impl Tree {
         Ok(())
     }
 
-    fn read<T>(&self, read: impl FnOnce(&View) -> redb::Result<T>) -> Result<T, StoreError> {
-        guarded(|| Ok(read(self.view.as_ref().ok_or(redb::Error::PreviousIo)?)?))
+    fn read<T: Default>(&self, read: impl FnOnce(&View) -> redb::Result<T>) -> Result<T, StoreError> {
+        self.view.as_ref().map_or(Ok(T::default()), |view| guarded(|| Ok(read(view)?)))
     }
 }
 

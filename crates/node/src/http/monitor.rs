@@ -8,6 +8,7 @@ use chain::{Genesis, Millis};
 use tokio::sync::watch;
 
 use super::App;
+use super::view::View;
 
 /// How often to look while an event stream is open.
 const PULSE: Duration = Duration::from_millis(100);
@@ -62,7 +63,11 @@ impl Monitor {
 
     async fn take_samples(&self, app: &App) {
         loop {
-            let Ok(sample) = app.read(|view| view.sample()).await else {
+            let sample = app.node.glance(|replica, now| {
+                let view = View::new(replica, now);
+                view.unready().is_none().then(|| view.sample())
+            });
+            let Ok(Some(sample)) = sample.await else {
                 tokio::time::sleep(SHORTEST_SAMPLE_GAP.into()).await;
                 continue;
             };

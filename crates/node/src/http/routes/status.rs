@@ -36,8 +36,14 @@ pub(super) async fn status(State(app): State<App>, Query(query): Query<StatusQue
 
 /// The queue and the wait over this node's recent past.
 #[utoipa::path(get, path = "/history", tag = "node", params(HistoryQuery), responses((status = OK, body = Vec<Sample>)))]
-pub(super) async fn history(State(app): State<App>, Query(query): Query<HistoryQuery>) -> Json<Vec<Sample>> {
-    Json(app.monitor.samples_after(query.after_ms.unwrap_or_default()))
+pub(super) async fn history(
+    State(app): State<App>,
+    Query(query): Query<HistoryQuery>,
+) -> Result<Json<Vec<Sample>>> {
+    let samples = app.monitor.samples_after(query.after_ms.unwrap_or_default());
+    // Samples are taken without waiting for the disk, so that a node which nobody asks never has to.
+    app.peek(|_| ()).await?;
+    Ok(Json(samples))
 }
 
 /// The network's genesis file.
