@@ -40,3 +40,6 @@ status. Found by a scenario that kills everything and restarts nothing. The lab 
 **An emergency payout in the mempool was reported as "waiting for signatures".** The API counted pending payments only up to the
 sealed block, which an emergency leaves behind. Seen in the runbook's rehearsal. A pending baton now counts by the same rule as a
 mined one: in full, if the block that it relies on is on this node's chain.
+**A busy disk stopped nodes that had nothing to save.** Every node synced once a second on the replica's thread, at two waits for
+the disk and 60 KiB or more each time. Found in a hard hour on a machine whose disk was saturated, where nodes kept falling back to
+catching up. A sync is now one append, and the routine write does not wait (`disk.md`).

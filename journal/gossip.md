@@ -1,0 +1,57 @@
+# Peers, gossip and direct messages
+
+A thousand nodes must fit one machine, a vote must not wait for anything else on the wire, and the graph must mend itself.
+
+## Direct messages: two streams, not request-response
+
+libp2p's request-response opens a stream for each message and keeps no order. We did not build that. Each connection instead has two
+long-lived streams with their own flow control, one for votes and signatures and one for sync data. Every queue is bounded by the
+*sender*: a peer has a budget of bytes on the way out, and another on the way in. A hung peer fills its own queue and loses what does
+not fit; a flooding one is simply not read. Ten seconds of silence frees its place.
+
+There is one connection to a peer at most. With two, gossipsub does not repeat its subscription to a peer that restarted while its
+old socket lingered. When two nodes dial each other at once both connections may be refused, and a random wait settles it.
+
+## Finding peers: an exchange of addresses, not Kademlia
+
+We need a few random peers, never a particular one, and a Kademlia query opens connections of its own that would then have to be
+trimmed. This was judged, not measured. A node that is dialled answers with 16 addresses, and says so if it is full. Each node keeps
+four connections of its own choosing and accepts twelve.
+
+Replacing lost peers is what keeps a partition from healing: both sides fill up and stop looking. So a lost peer is dialled until it
+is back, and the oldest connection makes room. Every two minutes a node also swaps one peer for a random one. The roster's tests
+mend a partition with each of the two habits alone.
+
+Starting 1,015 processes over four seconds took about 15,000 connections to end with about 4,000: the addresses handed out favour
+early nodes, which are full. The dialling had died down a second after the last start, so we left it.
+
+## Gossip
+
+Gossipsub has a mesh of four, ids that are hashes of the content and no signatures, and passes nothing on before the replica's
+verdict. Two things about it needed guarding. It caches messages on topics that we never joined, under the same ids, so a block sent
+on a false topic would hide the true one. And the replica never sees duplicates or control traffic, so a meter in front of gossipsub
+counts them.
+
+## What a node costs
+
+Release build, 15 devices, one key a producer, no requests. CPU is the mean over the nodes of a kind, from the scheduler's own count
+over 10 to 20 s. Memory is the largest. The machine was shared and busy (load 20 to 90 on 32 cores), and these runs came before the
+store had its log.
+
+| Producers | Speed | Plain producer | Member | Device |
+|---|---|---|---|---|
+| 64 | 1 (all but idle) | 0.3% of a core, 23 MiB | 0.8%, 27 MiB | 1.4%, 33 MiB |
+| 64 | 100 | 1.4%, 26 MiB | 2.3%, 28 MiB | 5.4%, 35 MiB |
+| 1,000 | 30 | 0.5%, 22 MiB | 1.7%, 25 MiB | 3.2%, 72 MiB |
+
+Memory is the peak resident size, of which about 17 MiB is the program's own pages and is shared: a plain producer's private memory
+was 6 to 9 MiB. A node has five or six threads until it signs. The thousand took about 5.5 cores in all, and Basalt a quarter of one.
+The devices' 72 MiB there is from being everyone's bootstrap address. In an interrupted hard hour (64 producers, 2,000 keys, 50,000
+accounts, the recycle finished) the peaks were 48, 52 and 65 MiB.
+
+## Not defended
+
+Identities are free and there is no limit by IP address, so an attacker with many connections can take a node's inbound places or its
+256 handshakes in progress. It cannot take the place of a signer that has proved its key, or the connections that a node has made
+itself, though it can offer addresses for the next ones. A gossip frame beyond gossipsub's own size limit, or one that does not parse, ends
+that stream but not the connection.
