@@ -51,7 +51,7 @@ entries on both sides, since a damaged key ends a binary search beside itself. I
 where redb reads the whole file on opening. In a release build, on the way to 5,000 flips, redb panicked 295 times (which we catch)
 and then one read returned "absent" for a saved entry. Entries cannot vouch for the structure above them.
 
-So the checksums moved under redb, into its storage backend, one for each page. Of the same 5,000 flips 4,853 are refused, and the
+So the checksums moved under redb, into its storage backend, one for each page. Of 5,000 flips 4,853 are refused, and the
 rest change no answer. It cost about 0.05 to 0.1 ms a commit and made the code above it shorter.
 
 A corrupt store, found at the start or later, is moved to `store.corrupt` and the node starts over as one with an empty disk. A

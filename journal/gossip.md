@@ -46,7 +46,7 @@ store had its log.
 
 Memory is the peak resident size, of which about 17 MiB is the program's own pages and is shared: a plain producer's private memory
 was 6 to 9 MiB. A node has five or six threads until it signs. The thousand took about 5.5 cores in all, and Basalt a quarter of one.
-The devices' 72 MiB there is from being everyone's bootstrap address. In an interrupted hard hour (64 producers, 2,000 keys, 50,000
+The devices' 72 MiB there is probably from being everyone's bootstrap address. In an interrupted hard hour (64 producers, 2,000 keys, 50,000
 accounts, the recycle finished) the peaks were 48, 52 and 65 MiB.
 
 ## Not defended
