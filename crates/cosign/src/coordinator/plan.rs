@@ -44,7 +44,7 @@ pub(crate) fn best(
     }
     // Nothing is built on a payout that will not be mined.
     let sound = view.pending.iter().take_while(|(payout, _)| !view.is_outbid(payout)).count();
-    let choices = BTreeSet::from_iter((sound == 0).then_some(0));
+    let choices = BTreeSet::from([0, sound.saturating_sub(1), sound]);
     let (mut plans, mut delay) = (Vec::new(), None);
     for kept in choices {
         match shape_after(kept).map(|shape| keeping(view, kept, relies_on, shape)) {
