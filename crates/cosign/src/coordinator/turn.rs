@@ -64,7 +64,7 @@ impl Turn {
 
     /// Whether to go for `goal` now.
     pub(super) fn is_ours(&mut self, cx: &mut Context, view: &View, rank: u64, goal: Goal) -> bool {
-        if rank < 3 || self.standing_in.is_running(cx.now) {
+        if rank == 0 || self.standing_in.is_running(cx.now) {
             self.watch = None;
             return true;
         }
