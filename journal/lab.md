@@ -48,3 +48,11 @@ has mined 20. The very first run, with epochs of 80 blocks, had a stretch of 200
 The first recycle moved 9,203 coins in 7 blocks, 90% of their value in 3. A withdrawal took 38.1 vB, and fees were 1.02 times
 the market. The machine's load average was between 90 and 170 on 32 cores, from other work, so the waits (p99 of 4 blocks and
 7.3 s) say nothing about the code.
+
+Two more runs on the same busy machine (load average 130 to 320), with the stores in memory because its disk was saturated:
+
+- `bench hard-hour`: every promise held for 12,335 withdrawals. The p99 wait was 2 blocks, with 82% in the first, and the recycle
+  took 12 blocks. The peak came out at 2,283 an hour and not 2,500.
+- `bench hard-hour --load 12 --outputs 100000 --nodes 24 --seed 2`, to see whether the lab itself keeps up: 173,428 events, at up to
+  1,000 a second. All 149,323 withdrawals were paid once and in order, at most 2,958 in a block. The run gave up two epochs after
+  its last event with 16,533 coins unswept. The lab needed 1.4 GB, since it reads Basalt's whole chain into memory for the check.

@@ -44,6 +44,7 @@ fn print_figures(Report { figures, passed, .. }: &Report) {
     }
     if let Some(recycle) = figures.recycles.first() {
         line("recycle_coins", Some(recycle.coins));
+        line("recycle_coins_left", Some(recycle.coins_left));
         line("recycle_blocks", recycle.blocks_to_last_sweep);
         line("recycle_blocks_to_90_percent", recycle.blocks_to_90_percent);
     }
