@@ -43,3 +43,7 @@ mined one: in full, if the block that it relies on is on this node's chain.
 **A busy disk stopped nodes that had nothing to save.** Every node synced once a second on the replica's thread, at two waits for
 the disk and 60 KiB or more each time. Found in a hard hour on a machine whose disk was saturated, where nodes kept falling back to
 catching up. A sync is now one append, and the routine write does not wait (`disk.md`).
+
+**In an emergency the status could not name a high market or an empty reserve as the cause of a delay.** It looked for the cause by
+planning a payout up to the sealed block, which an emergency leaves behind. Found by reading on when the emergency tests on real
+processes met the wrong count of accepted payments. Past the deadline it now plans up to depth 12, as the coordinator does.

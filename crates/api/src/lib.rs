@@ -30,4 +30,6 @@ pub use money::{
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use requests::{Lookup, Outcome, Payment, RequestStatus, State, Submitted, WithdrawalStatus};
 pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
-pub use status::{Alarm, Counts, Delay, DelayCause, HistoryQuery, Sample, Standing, Status, StatusQuery};
+pub use status::{
+    Alarm, Bump, BumpCause, Counts, Delay, DelayCause, HistoryQuery, Sample, Standing, Status, StatusQuery,
+};

@@ -34,6 +34,8 @@ pub struct Status {
     pub withdrawals: Counts,
     /// Why payments are late, if they are.
     pub delay: Option<Delay>,
+    /// Why the pending payout had its fee raised, if this node saw that happen.
+    pub bump: Option<Bump>,
     /// What an operator must look at.
     pub alarms: Vec<Alarm>,
     /// How many peers are connected.
@@ -57,7 +59,7 @@ pub enum Standing {
 }
 
 /// How many withdrawals have reached each state. The queue is one order, so a withdrawal has reached a
-/// state exactly if its `seq` is below that count.
+/// state exactly if its `seq` is below that count. Only in an emergency can `accepted` and `paid` be ahead of `saved`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Counts {
     /// In the best chain.
@@ -102,6 +104,25 @@ pub enum DelayCause {
     /// Something else; see the message.
     #[serde(other)]
     Other,
+}
+
+/// The pending payout was replaced by a dearer one, so that it need not wait. The reserve pays the difference.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Bump {
+    /// For programs.
+    pub cause: BumpCause,
+    /// For people, with the figures.
+    pub message: String,
+}
+
+/// Why a payout was bumped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BumpCause {
+    /// Basalt's market rate rose above what it paid.
+    MarketRose,
+    /// A recipient hung a transaction on it, which the replacement had to pay for.
+    Pinned,
 }
 
 /// Something that an operator must look at.

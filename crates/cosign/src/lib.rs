@@ -45,5 +45,5 @@ pub use message::{Message, Proposal, Share, Terms};
 pub use payout::PayoutTerms;
 pub use refusal::{Outlook, Refusal};
 pub use spend::{Price, Shape};
-pub use status::{AddressStatus, Alarm, Balance, Delay, PayoutRecord};
+pub use status::{AddressStatus, Alarm, Balance, Bump, BumpCause, Delay, PayoutRecord};
 pub use sweep::{SweepTerms, SweptCoin};

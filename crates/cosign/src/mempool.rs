@@ -1,7 +1,11 @@
 //! A node's own view of Basalt's mempool: the newest survey, and what the node itself has broadcast since.
 
+use bitcoin::OutPoint;
+use vault::FeeRate;
+
 use crate::basalt::{PendingPayout, Survey};
 use crate::baton::Baton;
+use crate::status::{Bump, BumpCause};
 
 #[derive(Default)]
 pub(crate) struct Mempool {
@@ -10,6 +14,8 @@ pub(crate) struct Mempool {
     overtaken: bool,
     /// Counts changes, so that work which depends on the survey is not repeated.
     version: u64,
+    /// The last bump that was seen, and the baton that its payout spends.
+    bump: Option<(OutPoint, Bump)>,
 }
 
 impl Mempool {
@@ -21,6 +27,11 @@ impl Mempool {
         self.version
     }
 
+    /// The last bump of the payout that spends `baton`. It is for people: a survey can miss one.
+    pub(crate) fn bump(&self, baton: OutPoint) -> Option<Bump> {
+        self.bump.filter(|&(spent, _)| spent == baton).map(|(_, bump)| bump)
+    }
+
     pub(crate) fn survey_begun(&mut self) {
         self.overtaken = false;
     }
@@ -30,6 +41,11 @@ impl Mempool {
             if self.overtaken {
                 survey.payouts.clone_from(&known.payouts);
             }
+            self.bump = survey
+                .payouts
+                .first()
+                .and_then(|new| bumped(&known.payouts, new, survey.urgent_rate))
+                .or(self.bump);
             let same = (known.urgent_rate, &known.payouts) == (survey.urgent_rate, &survey.payouts);
             self.version += u64::from(!same);
             if !lists_sweeps {
@@ -41,7 +57,8 @@ impl Mempool {
 
     /// Notes a payout of our own that Basalt has accepted, so that the next one need not wait for a survey.
     pub(crate) fn add_payout(&mut self, payout: PendingPayout) {
-        let Some(Survey { payouts, .. }) = &mut self.survey else { return };
+        let Some(Survey { payouts, urgent_rate, .. }) = &mut self.survey else { return };
+        self.bump = bumped(payouts, &payout, *urgent_rate).or(self.bump);
         let parent = payout.tx.inputs.first().map(|baton| baton.txid);
         payouts.truncate(
             payouts.iter().position(|pending| Some(pending.tx.txid) == parent).map_or(0, |at| at + 1),
@@ -55,6 +72,18 @@ impl Mempool {
         self.overtaken = true;
         self.version += 1;
     }
+}
+
+/// Whether `new` replaces the first of `old` for another reason than to pay more withdrawals.
+fn bumped(old: &[PendingPayout], new: &PendingPayout, market: FeeRate) -> Option<(OutPoint, Bump)> {
+    let (rival, &baton) = (old.first()?, new.tx.inputs.first()?);
+    if rival.tx.inputs.first() != Some(&baton) || rival.tx.txid == new.tx.txid {
+        return None;
+    }
+    let (from, to) = (rival.own.rate(), new.own.rate());
+    let is_pinned = rival.with_descendants.count > old.len() as u64;
+    let cause = (from < market).then_some(BumpCause::Market).or(is_pinned.then_some(BumpCause::Pin))?;
+    Some((baton, Bump { cause, from, to }))
 }
 
 /// The pending payouts that descend from the mined `baton`, each with the baton that it makes.

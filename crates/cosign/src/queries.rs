@@ -10,7 +10,7 @@ use crate::coordinator::plan;
 use crate::custody::Custody;
 use crate::mempool::pending_after;
 use crate::spend::Shape;
-use crate::status::{AddressStatus, Balance, Delay, PayoutRecord};
+use crate::status::{AddressStatus, Balance, Bump, Delay, PayoutRecord};
 use crate::view::{self, View};
 use crate::{fees, sweep};
 
@@ -91,6 +91,11 @@ impl Custody {
         pending_after(self.mempool.survey()?, self.baton()?).pop().map(|(_, baton)| baton)
     }
 
+    /// How the pending payout was last bumped, if it was.
+    pub fn bump(&self) -> Option<Bump> {
+        self.mempool.bump(self.baton()?.outpoint)
+    }
+
     /// The rate that it takes to get into Basalt's next block.
     pub fn market_rate(&self) -> Option<FeeRate> {
         self.mempool.survey().map(|survey| survey.urgent_rate)
@@ -103,10 +108,11 @@ impl Custody {
         };
         let view = View::new(&self.genesis, chain, books, survey);
         let shape_after = |kept| view.vault_at(view.baton_after(kept).address).map(smallest_shape);
-        let plan =
-            plan::is_due(&view, chain.sealed()).then(|| plan::best(&view, chain.sealed(), shape_after))?;
-        let pays_nothing =
-            |paid| paid == books.baton().paid && chain.recorded_at(chain.sealed()) > Some(paid);
+        // In an emergency, payments do not wait for seals.
+        let relies_on =
+            if view.is_past_deadline(&chain.office().vault) { chain.deep() } else { chain.sealed() };
+        let plan = plan::is_due(&view, relies_on).then(|| plan::best(&view, relies_on, shape_after))?;
+        let pays_nothing = |paid| paid == books.baton().paid && chain.recorded_at(relies_on) > Some(paid);
         let gathers =
             |paid, to| (pays_nothing(paid) && to == books.baton().address).then_some(Delay::Gathering);
         match plan {

@@ -57,6 +57,26 @@ pub struct AddressStatus {
     pub worth_sweeping: usize,
 }
 
+/// The pending payout was replaced by a dearer one, so that it need not wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bump {
+    /// What made it necessary.
+    pub cause: BumpCause,
+    /// The rate of the payout that was replaced.
+    pub from: FeeRate,
+    /// The rate of its replacement.
+    pub to: FeeRate,
+}
+
+/// Why a payout was bumped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BumpCause {
+    /// The market had risen above it.
+    Market,
+    /// A recipient had hung a transaction on it, which the replacement had to pay for.
+    Pin,
+}
+
 /// Why saved withdrawals are not being paid although their signers may be there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Delay {

@@ -1,6 +1,6 @@
 //! Where the node stands, why payments are late, and what an operator must look at.
 
-use api::{Alarm, Counts, Delay, DelayCause, Sample, Standing, Status};
+use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, Sample, Standing, Status};
 use chain::{BURIED_DEPTH, Header, Millis, SAVED_DEPTH, Seq};
 
 use super::View;
@@ -63,6 +63,7 @@ impl View<'_> {
             withdrawals,
             alarms: self.alarms(delay.as_ref()),
             delay,
+            bump: self.custody.bump().map(describe),
             peers: self.replica.peers().count(),
             now_ms: self.now.wall,
         }
@@ -157,6 +158,14 @@ impl View<'_> {
         let then = header.basalt_height.plus(BURIED_DEPTH - 1);
         self.custody.basalt_height().map_or(0, |now| now.0.saturating_sub(then.0))
     }
+}
+
+fn describe(cosign::Bump { cause, from, to }: cosign::Bump) -> Bump {
+    let (cause, why) = match cause {
+        cosign::BumpCause::Market => (BumpCause::MarketRose, "Basalt's market rate rose"),
+        cosign::BumpCause::Pin => (BumpCause::Pinned, "a recipient pinned it"),
+    };
+    Bump { cause, message: format!("the pending payout was bumped from {from} to {to}, because {why}") }
 }
 
 fn name_of(alarm: &cosign::Alarm) -> &'static str {
