@@ -1,0 +1,136 @@
+//! What Basalt charges changes, or cannot be met.
+
+use api::{BumpCause, DelayCause, Status};
+use basalt::Rate;
+use bitcoin::{OutPoint, Txid};
+use lab::scenario::WITHDRAWAL_FEE;
+use serde_json::json;
+use vault::Sats;
+
+use crate::stage::{COIN, Play, Stage};
+
+async fn is_pending(stage: &Stage, txid: Txid) -> bool {
+    stage.cluster().basalt().rpc::<Vec<Txid>>("getrawmempool", json!([])).await.unwrap().contains(&txid)
+}
+
+async fn coins_left_behind(stage: &Stage) -> usize {
+    let vault = stage.ask(async || stage.witness().vault().await).await;
+    vault
+        .addresses
+        .iter()
+        .filter(|address| address.role == api::AddressRole::Retired)
+        .map(|it| it.coins)
+        .sum()
+}
+
+async fn until_bumped(stage: &Stage, cause: BumpCause) {
+    let says_so = |status: &Status| status.bump.as_ref().is_some_and(|bump| bump.cause == cause);
+    stage.until_status("the status explains the bump", says_so).await;
+}
+
+fn alarms(status: &Status) -> Vec<&str> {
+    status.alarms.iter().map(|alarm| alarm.name.as_str()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_are_bumped() {
+    // More than one Basalt block can sweep.
+    let play = Play { coins: vec![COIN; 2_000], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() };
+    let mut stage = Stage::open(play).await;
+    let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
+    stage.hand_over(epoch).await;
+    let coins = coins_left_behind(&stage).await;
+    let swept = |stage: &Stage| stage.sweeps().iter().map(|sweep| sweep.tx.input.len()).sum::<usize>();
+    stage.until("every coin is in a sweep", async || (swept(&stage) >= coins).then_some(())).await;
+    stage.pays(10).await;
+    assert!((1..coins).contains(&coins_left_behind(&stage).await));
+
+    stage.withdraw(20);
+    let cheap = stage.until_accepted().await;
+    stage.set_market(450).await;
+    let market = Rate::from_sat_per_vb(450);
+    let bumped =
+        stage.until("it is bumped", async || stage.payouts().pop().filter(|it| it.rate >= market)).await;
+    assert!(cheap.rate < Rate::from_sat_per_vb(10) && bumped.rate < Rate::from_sat_per_vb(500));
+    assert!(bumped.replaces(&cheap) && bumped.paid == cheap.paid);
+    let payment = async || stage.witness().withdrawal(chain::Seq(29)).await.ok()??.withdrawal?.payment;
+    stage
+        .until("the status names the new payout", async || {
+            payment().await.filter(|it| it.txid == bumped.txid)
+        })
+        .await;
+    until_bumped(&stage, BumpCause::MarketRose).await;
+    stage.pays_in_the_next_block().await;
+    stage.withdraw(20);
+    stage.until_accepted().await;
+    assert_eq!(stage.status().await.bump, None);
+    stage.pays_in_the_next_block().await;
+
+    // The market stays where it is, so the sweeps that were left have to be bumped too.
+    let trail = stage.close().await.audit.trail;
+    assert!(trail.unspent().all(|coin| coin.epoch == epoch));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_market_above_the_cap_delays_payments_until_it_falls() {
+    let mut stage = Stage::open(Play::default()).await;
+    stage.pays(10).await;
+
+    stage.set_market(1_200).await;
+    let status = stage.holds(30, DelayCause::FeesTooHigh).await;
+    assert_eq!((alarms(&status), status.withdrawals.saved), (vec!["fees_too_high"], 40));
+
+    stage.set_market(450).await;
+    stage.pays_in_the_next_block().await;
+    stage.until_all_is_well().await;
+    stage.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pinned_payout_is_replaced_within_the_budget_and_beyond_it_the_next_waits_one_block() {
+    let mut stage = Stage::open(Play { amount: Sats(10_000_000), withdrawals: 100, ..Play::default() }).await;
+
+    stage.withdraw(10);
+    let pinned = stage.until_accepted().await;
+    let child = stage.pin(1).await;
+    stage.withdraw(10);
+    let replacement = stage.until_accepted().await;
+    assert!(replacement.replaces(&pinned));
+    assert!(!is_pending(&stage, child).await);
+    until_bumped(&stage, BumpCause::Pinned).await;
+    stage.pays_in_the_next_block().await;
+
+    // Evicting 100,000 vB at this rate would cost 4,000,000 sats, and the budget is 3,000,000.
+    stage.set_market(100).await;
+    stage.withdraw(10);
+    let pinned = stage.until_accepted().await;
+    stage.pin(40).await;
+    let delay = stage.holds(10, DelayCause::AwaitingBasalt).await.delay.unwrap();
+    assert!(delay.message.contains("pinned"), "{}", delay.message);
+
+    stage.mine_basalt(1).await;
+    let next = stage.pays_in_the_next_block().await;
+    assert!(next.spends(OutPoint::new(pinned.txid, 0)));
+    stage.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_reserve_delays_payments_until_anyone_tops_it_up() {
+    // The vault holds just what it owes, and at this market the withdrawals' own fees do not cover a payout.
+    let (withdrawals, amount) = (100, Sats(1_000_000));
+    let owed = (0..withdrawals).map(|number| amount + Sats(number) + WITHDRAWAL_FEE).sum();
+    let mut stage = Stage::open(Play { coins: vec![owed], withdrawals, amount, ..Play::default() }).await;
+    stage.set_market(100).await;
+
+    let status = stage.holds(30, DelayCause::ReserveEmpty).await;
+    assert_eq!((alarms(&status), status.withdrawals.saved), (vec!["reserve_empty"], 30));
+    stage.mine_basalt(2).await;
+    stage.holds(10, DelayCause::ReserveEmpty).await;
+
+    stage.deposit(&stage.committees().await[0].script, None, Sats(5_000_000)).await;
+    stage.mine_basalt(1).await;
+    stage.pays_in_the_next_block().await;
+    stage.until_all_is_well().await;
+    stage.pays(10).await;
+    stage.close().await;
+}

@@ -1,0 +1,13 @@
+//! Whole networks of real processes under faults. Each test tells one story, and ends with the lab's check of every
+//! promise against the two chains.
+#![cfg(test)]
+
+mod coordinators;
+mod elections;
+mod emergency;
+mod fees;
+mod members;
+mod old_addresses;
+mod rejoining;
+mod splits;
+mod stage;

@@ -1,0 +1,157 @@
+//! Coins that reach an address after the baton has left it.
+
+use std::collections::BTreeSet;
+
+use api::{Committee, PageQuery};
+use bitcoin::OutPoint;
+use chain::BURIED_DEPTH;
+use lab::cluster::NodeId;
+use vault::{Epoch, Sats};
+
+use crate::stage::{COIN, Play, Stage, devices, pools};
+
+/// Hands the vault to `pool`, and its mining to `next`, which thereby earns the next election.
+async fn pass_to(stage: &mut Stage, pool: usize, next: usize) -> Committee {
+    let epoch = stage.elect(&stage.keys_of(pool), next).await;
+    stage.hand_over(epoch).await
+}
+
+async fn listed(stage: &Stage, epoch: Epoch) -> BTreeSet<OutPoint> {
+    let (mut coins, mut next) = (BTreeSet::new(), Some(0));
+    while let Some(from) = next {
+        let page = stage.ask(async || stage.witness().coins(epoch, PageQuery::starting_at(from)).await).await;
+        coins.extend(page.items.iter().map(|coin| coin.outpoint));
+        next = page.next;
+    }
+    coins
+}
+
+/// The bystander's balance, once Larkspur has recorded all that Basalt has buried.
+async fn balance(stage: &Stage) -> Sats {
+    let buried = (stage.basalt_height().await.0 + 1).saturating_sub(BURIED_DEPTH);
+    let is_recorded = async || {
+        (stage.header(stage.until_grown(1).await.tip.height).await.basalt_height.0 >= buried).then_some(())
+    };
+    stage.until("Larkspur records the buried height", is_recorded).await;
+    stage.ask(async || stage.witness().account(stage.bystander()).await).await.latest.balance
+}
+
+async fn is_credited_only_once_its_sweep_is_buried(stage: &Stage, deposit: OutPoint) {
+    let before = balance(stage).await;
+    stage
+        .until("the deposit is swept", async || {
+            stage.sweeps().into_iter().find(|sweep| sweep.spends(deposit))
+        })
+        .await;
+    stage.mine_basalt(BURIED_DEPTH - 1).await;
+    assert!(!stage.is_unspent(deposit).await);
+    assert_eq!(balance(stage).await, before);
+
+    stage.mine_basalt(1).await;
+    assert_eq!(balance(stage).await + stage.cluster().genesis().params.deposit_fee, before + COIN);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credited_after_its_sweep() {
+    let shares = vec![vec![0.2; 5], vec![0.0; 5], vec![0.0; 5]];
+    let play = Play { pools: shares, coins: vec![COIN], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() };
+    let mut stage = Stage::open(play).await;
+    stage.set_hashrates(&[(1, 1.0)]).await;
+    pass_to(&mut stage, 1, 2).await;
+    pass_to(&mut stage, 2, 2).await;
+    stage.kill(pools([0, 1]));
+    pass_to(&mut stage, 2, 2).await;
+
+    // One deposit each to the addresses of three and two epochs ago, and one to the present address.
+    let (committees, before) = (stage.committees().await, balance(&stage).await);
+    let mut late = Vec::new();
+    for committee in [&committees[0], &committees[1], &committees[3]] {
+        late.push(stage.deposit(&committee.script, Some(stage.bystander()), COIN).await);
+    }
+    stage.mine_basalt(2 * BURIED_DEPTH).await;
+    assert_eq!(balance(&stage).await + stage.cluster().genesis().params.deposit_fee, before + COIN);
+
+    // With both old committees gone, payments and a whole recycle go on.
+    stage.pays(20).await;
+    pass_to(&mut stage, 2, 2).await;
+    stage.pays(20).await;
+    for (epoch, deposit) in (0..2).map(Epoch).zip(late.clone()) {
+        assert_eq!(listed(&stage, epoch).await, BTreeSet::from([deposit]));
+        assert!(stage.accepted().iter().all(|spend| !spend.spends(deposit)));
+    }
+
+    // The oldest committee returns with nothing but its keys, and so do devices that a quorum cannot do without.
+    for node in [devices(1..5), pools([0])].concat() {
+        stage.kill([node]);
+        stage.faults().wipe(node).unwrap();
+        stage.revive([node]);
+    }
+    stage.kill(devices(11..15));
+    is_credited_only_once_its_sweep_is_buried(&stage, late[0]).await;
+    assert!(stage.is_unspent(late[1]).await);
+
+    stage.revive([NodeId::Producer(1)]);
+    is_credited_only_once_its_sweep_is_buried(&stage, late[1]).await;
+    stage.close().await;
+}
+
+/// Requires that the node lists just those of `dust` that Basalt has not seen spent, and returns how many they are.
+async fn still_listed(stage: &Stage, dust: &[OutPoint]) -> usize {
+    let listed = listed(stage, Epoch::ZERO).await;
+    for coin in dust {
+        assert_eq!(listed.contains(coin), stage.is_unspent(*coin).await, "{coin}");
+    }
+    dust.iter().filter(|coin| listed.contains(coin)).count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn thousands_of_dust_deposits_neither_drain_the_reserve_nor_delay_a_payment_and_stay_listed_until_swept()
+ {
+    const DUST: Sats = Sats(330);
+    const WAVE: usize = 1_500;
+    let mut stage =
+        Stage::open(Play { coins: vec![COIN; 40], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() }).await;
+    let address = stage.committees().await.remove(0).script;
+    let mut dust = Vec::new();
+    let mut spray = async |stage: &Stage| {
+        for _ in 0..WAVE {
+            dust.push(stage.deposit(&address, Some(stage.bystander()), DUST).await);
+        }
+        stage.mine_basalt(1).await;
+    };
+
+    // One wave while the address is current, and one after it has retired.
+    spray(&stage).await;
+    assert_eq!(stage.pays(20).await.tx.input.len(), 1);
+    let reserve = stage.ask(async || stage.witness().vault().await).await.reserve;
+    let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
+    stage.hand_over(epoch).await;
+    spray(&stage).await;
+    // A real deposit behind all the dust, which some of it can ride with.
+    let real = stage.deposit(&address, Some(stage.bystander()), COIN).await;
+    stage.mine_basalt(1).await;
+    for _ in 0..4 {
+        stage.pays(20).await;
+    }
+    stage
+        .until("the real deposit is swept", async || {
+            stage.sweeps().into_iter().find(|sweep| sweep.spends(real))
+        })
+        .await;
+    stage.mine_basalt(1).await;
+
+    // Sweeping all of it would lose some 9,000,000 sats. The handover and the real coins cost under 250,000.
+    let lost = reserve.saturating_sub(stage.ask(async || stage.witness().vault().await).await.reserve);
+    assert!(lost <= stage.cluster().genesis().params.dust_budget + Sats(250_000), "{lost}");
+    assert!(still_listed(&stage, &dust).await > WAVE);
+
+    // Once it pays its way, it goes.
+    stage.cluster().basalt().set_market_rate(basalt::Rate::from_sat_per_kvb(100)).await.unwrap();
+    let is_swept = async || {
+        stage.mine_basalt(1).await;
+        stage.until_grown(10).await;
+        (still_listed(&stage, &dust).await == 0).then_some(())
+    };
+    stage.until("all the dust is swept", is_swept).await;
+    stage.close().await;
+}

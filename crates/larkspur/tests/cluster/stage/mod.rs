@@ -1,0 +1,178 @@
+//! A cluster whose clocks a test holds: Basalt mines only when it is told to, and an election closes when the test
+//! says so. A slow machine then changes how long a story takes, and not what happens in it.
+
+mod basalt;
+mod larkspur;
+mod play;
+mod queue;
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use api::{Standing, Status};
+use lab::Cluster;
+use lab::cluster::NodeId;
+use lab::run::{Outcome, Session};
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub(crate) use play::{COIN, Play};
+
+/// Only a test that is about to fail waits this long.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(20);
+
+static CLUSTERS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new((cores() / 8).clamp(1, 3)));
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Every block costs the devices a round of votes, which is what a small machine runs out of.
+fn speed() -> u32 {
+    (75 * cores() as u32).clamp(100, 300)
+}
+
+pub(crate) struct Stage {
+    session: Session,
+    play: Play,
+    /// How many withdrawals have been asked for.
+    asked: u64,
+    logs: Logs,
+    _turn: SemaphorePermit<'static>,
+}
+
+/// A run's directory, which is kept if the test fails.
+struct Logs(TempDir);
+
+impl Drop for Logs {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("the logs are in {}", self.0.path().display());
+        }
+    }
+}
+
+impl Stage {
+    /// Waits for its turn, and returns once every node is ready. Basalt is then at height 0, or very near it.
+    pub(crate) async fn open(play: Play) -> Self {
+        let _turn = CLUSTERS.acquire().await.unwrap();
+        let logs = Logs(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        let options = lab::run::Options {
+            binary: env!("CARGO_BIN_EXE_larkspur").into(),
+            out: logs.0.path().into(),
+            nodes: play.pools.len(),
+            speed: speed(),
+            seed: 1,
+            front_door: None,
+            measured: None,
+        };
+        let session = Session::start(play.scenario(), options).await.unwrap();
+        session.cluster().basalt().pause().await.unwrap();
+        let stage = Self { session, play, asked: 0, logs, _turn };
+        stage.until_all("every node is ready", |status| status.standing == Standing::Ready).await;
+        stage
+    }
+
+    /// Lets Basalt run until all the work is done, and requires that every promise held and no process crashed.
+    pub(crate) async fn close(self) -> Outcome {
+        let Self { session, logs: _logs, _turn, .. } = self;
+        session.cluster().basalt().resume().await.unwrap();
+        let outcome = session.finish().await.unwrap();
+        let report = &outcome.report;
+        assert!(report.passed, "{}\n{:#?}", report.headline(), report.promises);
+        assert_eq!(outcome.evidence.notes.warnings, [""; 0]);
+        assert!(outcome.audit.fates.iter().all(|fate| fate.mined.is_some()), "a withdrawal was refused");
+        outcome
+    }
+
+    pub(crate) fn cluster(&self) -> &Cluster {
+        self.session.cluster()
+    }
+
+    pub(crate) fn faults(&mut self) -> &mut Cluster {
+        self.session.cluster_mut()
+    }
+
+    pub(crate) fn kill(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        nodes.into_iter().for_each(|node| self.faults().kill(node).unwrap());
+    }
+
+    pub(crate) fn hang(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        nodes.into_iter().for_each(|node| self.faults().pause(node).unwrap());
+    }
+
+    /// Restarts the dead and wakes the hung.
+    pub(crate) fn revive(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes {
+            self.faults().restart(node).unwrap();
+            self.faults().resume(node).unwrap();
+        }
+    }
+
+    pub(crate) fn api(&self, node: NodeId) -> &api::Client {
+        self.cluster().client(node).unwrap()
+    }
+
+    /// The first running device. Only devices hear every signer.
+    pub(crate) fn witness(&self) -> &api::Client {
+        self.api(self.running()[0])
+    }
+
+    pub(crate) fn running(&self) -> Vec<NodeId> {
+        self.cluster().nodes().filter(|&node| self.cluster().is_working(node)).collect()
+    }
+
+    pub(crate) fn log_of(&self, node: NodeId) -> String {
+        let dir: PathBuf = ["cluster", &node.to_string().replace(':', "-"), "log"].iter().collect();
+        std::fs::read_to_string(self.logs.0.path().join(dir)).unwrap()
+    }
+
+    /// Polls until `look` finds something.
+    pub(crate) async fn until<T>(&self, what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T {
+        let began = Instant::now();
+        loop {
+            if let Some(found) = look().await {
+                return found;
+            }
+            assert!(began.elapsed() < PATIENCE, "never: {what}\n{:?}", self.witness().status().await);
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
+    /// What a node answers once it has caught up.
+    pub(crate) async fn ask<T, E>(&self, call: impl AsyncFn() -> Result<T, E>) -> T {
+        self.until("the node answers", async || call().await.ok()).await
+    }
+
+    pub(crate) async fn status(&self) -> Status {
+        self.until_status("the witness answers", |_| true).await
+    }
+
+    pub(crate) async fn until_status(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        self.until_at(self.running()[0], what, holds).await
+    }
+
+    pub(crate) async fn until_at(&self, node: NodeId, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        self.until(&format!("{what}, at {node}"), async || self.api(node).status().await.ok().filter(&holds))
+            .await
+    }
+
+    pub(crate) async fn until_all(&self, what: &str, holds: impl Fn(&Status) -> bool) {
+        for node in self.running() {
+            self.until_at(node, what, &holds).await;
+        }
+    }
+}
+
+pub(crate) fn devices(numbers: impl IntoIterator<Item = usize>) -> Vec<NodeId> {
+    numbers.into_iter().map(NodeId::Device).collect()
+}
+
+/// The processes of these pools.
+pub(crate) fn pools(numbers: impl IntoIterator<Item = usize>) -> Vec<NodeId> {
+    numbers.into_iter().map(NodeId::Producer).collect()
+}

@@ -1,0 +1,91 @@
+//! The network that a story begins with.
+
+use chain::Request;
+use lab::scenario::{
+    AccountId, Action, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, Event, FederationSize, Kind, Recipient,
+};
+use lab::{Cluster, Scenario};
+use vault::Sats;
+
+pub(crate) const COIN: Sats = Sats(100_000_000);
+
+const ACCOUNTS: u64 = 40;
+const KINDS: [Kind; 5] = [Kind::P2wpkh, Kind::P2tr, Kind::P2pkh, Kind::P2sh, Kind::P2wsh];
+
+pub(crate) struct Play {
+    /// A process each, with the opening shares of its keys. They add up to 1.
+    pub(crate) pools: Vec<Vec<f64>>,
+    pub(crate) federation: FederationSize,
+    pub(crate) coins: Vec<Sats>,
+    pub(crate) epoch_blocks: u32,
+    pub(crate) emergency_delay_blocks: u32,
+    /// The most withdrawals that the story may ask for.
+    pub(crate) withdrawals: u64,
+    /// The smallest of them.
+    pub(crate) amount: Sats,
+}
+
+impl Default for Play {
+    /// The real federation and a full committee, in an epoch that does not end.
+    fn default() -> Self {
+        Self {
+            pools: vec![vec![0.05; 10]; 2],
+            federation: FederationSize::default(),
+            coins: vec![COIN; 20],
+            epoch_blocks: 100_000,
+            emergency_delay_blocks: DEFAULT_EMERGENCY_DELAY_BLOCKS,
+            withdrawals: 500,
+            amount: Sats(100_000),
+        }
+    }
+}
+
+impl Play {
+    /// Long enough not to end by itself in one scene, and short enough for a test to mine the rest of it.
+    pub(crate) const SHORT_EPOCH: u32 = 1_000;
+
+    /// The lab puts key I in process I mod N.
+    pub(super) fn keys(&self) -> Vec<Vec<usize>> {
+        let keys = |(pool, shares): (usize, &Vec<f64>)| {
+            (pool..).step_by(self.pools.len()).take(shares.len()).collect()
+        };
+        self.pools.iter().enumerate().map(keys).collect()
+    }
+
+    pub(super) fn scenario(&self) -> Scenario {
+        let keys = self.keys().concat();
+        let mut producers = vec![0.0; keys.iter().max().unwrap() + 1];
+        keys.iter().zip(self.pools.concat()).for_each(|(&key, share)| producers[key] = share);
+
+        // These never fire. They raise each rig's ceiling, so that any one of them can carry the chain.
+        let ceilings = keys.into_iter().map(|producer| Action::Hashrate { producer, share: 1.0 });
+        let actions = (0..self.withdrawals).map(|number| self.withdrawal(number)).chain(ceilings);
+        Scenario {
+            name: "test".into(),
+            vault_outputs: self.coins.clone(),
+            producers,
+            federation: self.federation,
+            epoch_blocks: self.epoch_blocks,
+            emergency_delay_blocks: self.emergency_delay_blocks,
+            events: actions.map(|action| Event { at: ChainTime(0.0), action }).collect(),
+        }
+    }
+
+    /// No two are alike, so that two payments which trade places are noticed.
+    fn order(&self, number: u64) -> (AccountId, Recipient, Sats) {
+        let recipient = Recipient { to: number % 7, kind: KINDS[number as usize % KINDS.len()] };
+        (AccountId(number % ACCOUNTS), recipient, self.amount + Sats(number))
+    }
+
+    fn withdrawal(&self, number: u64) -> Action {
+        let (account, recipient, sats) = self.order(number);
+        Action::Withdraw { account, recipient, sats }
+    }
+
+    /// The request that the lab's client makes for that withdrawal.
+    pub(super) fn signed(&self, number: u64, cluster: &Cluster) -> Request {
+        let (account, recipient, sats) = self.order(number);
+        let (network, secret) = (cluster.genesis().hash(), cluster.keyring().account(account));
+        Request::withdraw(network, &secret, number / ACCOUNTS, recipient.script(), sats)
+    }
+}
