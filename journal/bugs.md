@@ -47,3 +47,11 @@ catching up. A sync is now one append, and the routine write does not wait (`dis
 **In an emergency the status could not name a high market or an empty reserve as the cause of a delay.** It looked for the cause by
 planning a payout up to the sealed block, which an emergency leaves behind. Found by reading on when the emergency tests on real
 processes met the wrong count of accepted payments. Past the deadline it now plans up to depth 12, as the coordinator does.
+
+**A liar could still hold up a cold start by reconnecting.** A failed download discredits a claim, but a new connection starts with a
+clean record, and a node with too few vouchers renewed its patience at every step. Nodes could so be kept saying "behind", and
+vouching for nobody. Found by reading the fix for the boasting peer. Patience is now renewed only by progress, or while a node hears
+fewer than two peers.
+
+**A test that could not fail.** The test that a vote is on disk before it leaves still passed with that sync removed, because the
+routine sync happened to come first. Found by planting the bug (`simulation.md`). The test now uses up the routine sync beforehand.

@@ -209,6 +209,7 @@ impl Cluster {
                 self.crash(id);
             }
         }
+        self.network.note_step(id);
     }
 
     pub(super) fn hear_report(&mut self, host: HostId, report: Report) {

@@ -54,6 +54,8 @@ pub(super) struct Network {
     cuts: BTreeSet<(HostId, HostId)>,
     joined: BTreeSet<HostId>,
     hostile: BTreeSet<HostId>,
+    /// Who has had a message from whom, while that one was hostile, and has not taken a step since.
+    provoked: BTreeSet<(HostId, HostId)>,
     /// Each connection is here twice, as each end sees it.
     links: BTreeMap<(HostId, HostId), Link>,
     links_made: u64,
@@ -92,6 +94,11 @@ impl Network {
         self.seen.remove(&host);
         self.links.retain(|(end, _), _| *end != host);
         self.unjudged.retain(|(judge, _), _| *judge != host);
+    }
+
+    /// A host has dealt with all that it had been sent.
+    pub(super) fn note_step(&mut self, host: HostId) {
+        self.provoked.retain(|(reader, _)| *reader != host);
     }
 
     fn is_open(&self, from: HostId, to: HostId, number: u64) -> bool {
@@ -197,7 +204,7 @@ impl Cluster {
 
     pub(super) fn drop_peer(&mut self, host: HostId, peer: PeerId, offence: Offence) {
         if let Some(other) = self.hosts().find(|other| other.peer() == peer) {
-            if !self.is_hostile(other) && !self.is_hostile(host) {
+            if !self.network.provoked.contains(&(host, other)) && !self.is_hostile(host) {
                 self.incidents.push(Incident::Dropped(host, other, offence));
             }
             self.hang_up(host, other);
@@ -263,6 +270,9 @@ impl Cluster {
     pub(super) fn arrive(&mut self, Packet { from, to, link, bytes, gossip }: Packet) {
         if !self.network.is_open(from, to, link) {
             return;
+        }
+        if self.is_hostile(from) {
+            self.network.provoked.insert((to, from));
         }
         match gossip {
             None => self.tell(to, Event::Direct { from: from.peer(), bytes }),

@@ -1,0 +1,53 @@
+# The seeded simulation
+
+Real processes find the bugs of sockets and disks, at a few runs an hour, and a failure seldom comes twice. The orderings that lose
+money are rarer than that. So `larkspur sim` runs the production `Replica` and Basalt's real ledger, script interpreter included,
+over a simulated network, disk and clock.
+
+## What is real and what is not
+
+Everything from the bytes of a message inwards is real, signatures too. Faking them would be faster, but then a heckler's garbled
+message and a traitor's damaged share would test nothing. In return the networks are small (4 or 7 devices, 2 to 6 producers) and in a
+hurry (epochs of 25 to 70 blocks), and a seed takes about a second of one core.
+
+Not real: libp2p, redb, the HTTP API and the Basalt client, and the time that computing takes. A step is atomic, so a crash falls
+between two flushes; it loses all unsynced writes and every message still on its way.
+
+Each seed leaves out a third of the kinds of fault, so that the others meet in odd ways. A third of the seeds have transactions,
+clusters and blocks so small that three withdrawals a second run into their limits. A third have a deadline within reach.
+
+Faults stay within what the design claims: one lost disk at a time, a minority of hostile devices, no Basalt reorg as deep as a buried
+block. Old disks on all signers at once are a test of their own (`crates/sim/tests/network`).
+
+## Does it catch bugs?
+
+The first 24 seeds passed at the first attempt, which said as much about the checker as about the code. So we planted bugs, one at a
+time, and ran seeds 0 to 199. With none planted, all 200 pass.
+
+| Planted | Seeds that fail | How |
+|---|---|---|
+| Signers take any vault coin for a baton (and the traitor builds its look-alike as they would) | 31 | 20 pay without the baton; 11 never finish |
+| A deposit to a retired address is credited at once | 130 | credited while at a retired address |
+| Depth 12 is final without a seal | 14 | 12 take back "saved"; 2 halt |
+| Devices vote without regard to Basalt's payouts | 1 | the baton is off the sealed chain |
+| Signers pay from unsealed blocks | 1, then 47 | see below |
+| A node is always ready | 0, then 163 | see below |
+| Nothing waits for a sync | 0 | caught by a unit test only |
+| A seal's block need not descend from the last seal's | 0 | see below |
+
+**Two bugs slipped past the first checker.** Paying too early does harm only if that very block then loses a reorg, and a stale
+node's answers are old but not false. The checker now holds every normal payout against what was sealed anywhere when it was
+broadcast, and every ready node against what two others held 6 s before.
+
+**A missing sync does not show.** It takes a device that votes, crashes and votes otherwise, on two branches that are both 12 deep,
+and the checker cannot read votes.
+
+**The ancestry check cannot be removed by deleting its lines.** A node discards every branch that forks below its sealed block, and
+accepts a seal only for a block that it holds. The explicit check only turns "unknown block" into "conflict". The nearest bug that
+can be planted is the third row, where nothing makes one final block descend from another.
+
+The fourth row is thin: 1 in 200. Deep forks during an emergency are rare here, and the model checker covers them better.
+
+## What it found
+
+One unfairness in the first 1,000 seeds: the smallest late deposit paid for a whole sweep (`bugs.md`).
