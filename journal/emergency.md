@@ -34,3 +34,7 @@ those conflict on Basalt; if it could not, a payout that never completed would b
 
 Coordinators first turned to depth 12 only when the seals were four blocks behind. A test with a single unsealed block of
 withdrawals then paid nothing at the deadline. They now also turn as soon as they can see that no normal quorum is there.
+
+## What the model added
+
+Locks and pledges were safe as described, but each could outlast its purpose and stop payments. See `model.md`.

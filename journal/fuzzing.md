@@ -1,0 +1,53 @@
+# Fuzzing: getting past the signatures
+
+## The problem
+
+Nothing from the network, a file or a user may cause a panic. But a mutated message nearly always dies at its signature or at
+a hash, so a plain fuzzer would test the decoders and nothing behind them.
+
+## What we did
+
+The targets are ordinary functions in `crates/fuzzing`. `scripts/fuzz` runs them under libFuzzer, which works on the stable
+compiler once sanitizers are off; overflow checks stay on. The test suite gives each a thousand blind mutants, and fails if none
+gets through to the logic.
+
+- **Seeds come from running the real code**: a recorded network of four replicas, Basalt's real answers, the API's own OpenAPI
+  document. No blob is committed, and none can go out of date.
+- **Mutants are repaired.** A message that still decodes is signed again with the network's real keys. A proposal is given its
+  true transaction id, and its blocks and coins are pointed at ones that exist. Pointing alone took the mutants that the policy
+  approves from 7 in 2,000 to 85.
+- **The books first took random structures** from the `arbitrary` crate. Not one of 64 seeds and 600 mutants made a credit. From
+  three written stories, 457 of 2,000 do.
+
+## The run
+
+`scripts/fuzz 360`, five targets at a time, on a machine whose load was 90 to 300 on 32 cores. It went on from the corpus of two
+shorter runs, which are not counted. **14,938,069 inputs, with no panic, hang or broken oracle.**
+
+| Target | What it feeds | Inputs | Edges |
+|---|---|---|---|
+| `replica` | gossip and direct messages, to a device in the middle of a download, a seal or a payout | 81,442 | 10,288 |
+| `policy` | the terms of payouts and sweeps, in nine scenes | 2,494,432 | 1,327 |
+| `books` | odd Basalt blocks, and reorgs | 936,557 | 1,612 |
+| `mempool` | Basalt's admission of transactions | 1,143,252 | 2,439 |
+| `api` | paths, queries and bodies, to a real node | 93,956 | 29,489 |
+| `basalt_rpc` | RPC and REST, to a real server | 838,082 | 8,899 |
+| `basalt_client` | a lying server's answers, to the node's client | 1,051,974 | 9,305 |
+| `decoders` | blocks, seals, requests, votes, cosign messages, frames | 4,724,982 | 1,423 |
+| `files` | genesis, scenarios, configuration, addresses, the API's bodies | 3,573,392 | 11,036 |
+
+The count flatters the shallow targets. `replica` replays the story for each input, so that a failure can be reproduced from one
+file, and manages only a few hundred a second. `api` and `basalt_rpc` keep their server between inputs, so a failure there may
+need more than the last one. libp2p's own handshake and gossip framing are not fuzzed here.
+
+## What it found
+
+One hang, in an earlier run: a genesis file with `"speed": 7777771` passed its check, and the node then drew lottery tickets
+faster than it could ever finish. The speed is now at most 10,000.
+
+## Do the oracles bite?
+
+We planted four bugs and ran only the short test. It caught three at once: paying from the mined baton's place on top of a pending
+payout, signing for an unsealed block with no emergency, and a reorg that forgets to undo a handover. It missed a coin that keeps
+its claim after it is credited, because the oracle asked only for no shortfall and the reserve hid it. The oracle now demands that
+strangers never lower the reserve, and catches it. `books` then ran 926,885 more inputs without a failure.
