@@ -55,3 +55,11 @@ fewer than two peers.
 
 **A test that could not fail.** The test that a vote is on disk before it leaves still passed with that sync removed, because the
 routine sync happened to come first. Found by planting the bug (`simulation.md`). The test now uses up the routine sync beforehand.
+
+**A BFT lock on a fork that producers had left froze the funds for good,** even with every device alive. Shown by the model's
+"never stuck". All nodes now build on a polka that stays undecided (`model.md`).
+
+**A pledge could stop seals for four weeks** if a handover beat its payout's parent. Shown by the same property. It now ends when
+the buried baton leaves the address.
+
+**A genesis file with a huge `speed` hung the node.** Found by fuzzing genesis files. The check now bounds it.
