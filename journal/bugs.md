@@ -63,3 +63,7 @@ routine sync happened to come first. Found by planting the bug (`simulation.md`)
 the buried baton leaves the address.
 
 **A genesis file with a huge `speed` hung the node.** Found by fuzzing genesis files. The check now bounds it.
+**Eight ways for a hostile party to waste fees, stall or corrupt a store.** A fee ratchet by padding, a pin budget for each link of a
+chain, members that withhold in turns, a flood of proposals, a committee's private fork, leaders that pass the lead around, a second
+block at height 0, and a boaster at a cold start. Found by reading the code as an attacker and by running the attacks. Each has its
+story and its fix in `hostile-parties.md`.

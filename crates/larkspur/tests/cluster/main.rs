@@ -6,6 +6,7 @@ mod coordinators;
 mod elections;
 mod emergency;
 mod fees;
+mod hostile;
 mod members;
 mod old_addresses;
 mod rejoining;
