@@ -30,6 +30,7 @@ pub struct Snapshot(pub usize);
 
 pub(super) struct Service {
     pub(super) dir: PathBuf,
+    binary: PathBuf,
     command: Command,
     process: Option<Process>,
     earlier_lives: Usage,
@@ -47,17 +48,12 @@ impl Service {
         command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(binary);
         command.arg(subcommand).arg("--config").arg(dir.join(CONFIG_FILE)).env("NO_COLOR", "1");
         let (earlier_lives, this_life) = Default::default();
-        Ok(Self { dir, command, process: None, earlier_lives, this_life, group })
+        Ok(Self { dir, binary: binary.into(), command, process: None, earlier_lives, this_life, group })
     }
 
     /// The same program, in the directory `name` beside this one's.
     pub(super) fn sibling(&self, subcommand: &str, name: &str) -> io::Result<Self> {
-        Self::new(
-            self.group.clone(),
-            self.command.get_program().as_ref(),
-            subcommand,
-            self.dir.with_file_name(name),
-        )
+        Self::new(self.group.clone(), &self.binary, subcommand, self.dir.with_file_name(name))
     }
 
     /// Replaces the settings in one step, since a process that is starting may be about to read them.

@@ -112,6 +112,7 @@ async fn thousands_of_dust_deposits_neither_drain_the_reserve_nor_delay_a_paymen
     let mut stage =
         Stage::open(Play { coins: vec![COIN; 40], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() }).await;
     let address = stage.committees().await.remove(0).script;
+    stage.set_market(100).await;
     let mut dust = Vec::new();
     let mut spray = async |stage: &Stage| {
         for _ in 0..WAVE {
@@ -140,10 +141,13 @@ async fn thousands_of_dust_deposits_neither_drain_the_reserve_nor_delay_a_paymen
         .await;
     stage.mine_basalt(1).await;
 
-    // Sweeping all of it would lose some 9,000,000 sats. The handover and the real coins cost under 250,000.
+    // Sweeping all of it would lose two coins. The payouts and the real coins cost under 5,000,000 sats.
     let lost = reserve.saturating_sub(stage.ask(async || stage.witness().vault().await).await.reserve);
-    assert!(lost <= stage.cluster().genesis().params.dust_budget + Sats(250_000), "{lost}");
-    assert!(still_listed(&stage, &dust).await > WAVE);
+    let budget = stage.cluster().genesis().params.dust_budget;
+    assert!(lost <= budget + Sats(5_000_000), "{lost}");
+    // No input is smaller than 500 vB.
+    let swept = (dust.len() - still_listed(&stage, &dust).await) as u64;
+    assert!(Sats(swept * (500 * 100 - DUST.0)) <= budget, "{swept} were swept");
 
     // Once it pays its way, it goes.
     stage.cluster().basalt().set_market_rate(basalt::Rate::from_sat_per_kvb(100)).await.unwrap();
