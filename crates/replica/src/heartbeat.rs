@@ -74,6 +74,7 @@ impl Replica {
 
     fn send_status(&mut self, to: PeerId, prompt: bool, now: Now) {
         let (stamp, seal, footing) = (self.stamp(now), self.chain.last_seal_number(), self.footing());
+        let lease = self.lease(now);
         let Some(peer) = self.peers.get_mut(&to) else { return };
         // An answer does not stand in for a question of our own.
         if prompt || footing == Footing::Firm {
@@ -87,6 +88,7 @@ impl Replica {
             tip: self.chain.tip(),
             seal,
             footing,
+            lease,
             signer: self.presence.is_signer(),
             knows_keys: peer.keys.is_some(),
         };

@@ -18,6 +18,7 @@ mod download;
 mod heartbeat;
 mod hostile;
 mod intake;
+mod lease;
 mod miner;
 mod outbox;
 mod peer;

@@ -7,6 +7,7 @@ use vault::Key;
 
 use crate::PeerId;
 use crate::budget::Budget;
+use crate::lease::LEASE;
 use crate::readiness::Witness;
 use crate::wire::{Footing, Stamp, Status};
 
@@ -46,6 +47,8 @@ pub(crate) struct Peer {
     pub(crate) echoed: Option<Millis>,
     /// See [`Witness`].
     pub(crate) matched: Option<Millis>,
+    /// When the lease ends that came with the newest claim that we have matched.
+    pub(crate) lease_ends: Millis,
     /// When we last sent it a status, unless one is due at once.
     pub(crate) status_sent: Option<Millis>,
     /// The newest seal that it has, as far as we can tell.
@@ -81,6 +84,9 @@ impl Peer {
     pub(crate) fn match_claim(&mut self) {
         self.ahead = false;
         self.matched = self.echoed;
+        if let (Some(asked), Some(status)) = (self.echoed, self.status) {
+            self.lease_ends = self.lease_ends.max(asked + status.lease.min(LEASE));
+        }
     }
 
     /// Whether there is a reason to download from it now.

@@ -113,6 +113,14 @@ impl Readiness {
         }
     }
 
+    /// The last moment at which this node held all that enough devices did.
+    pub(crate) fn confirmed_at(&self, witnesses: impl Iterator<Item = Witness>, now: Millis) -> Millis {
+        let Some(last_needed) = self.devices_needed.checked_sub(1) else { return now };
+        let mut matched: Vec<_> = witnesses.filter(|it| it.is_device).filter_map(|it| it.matched).collect();
+        matched.sort_unstable();
+        matched.into_iter().nth_back(last_needed).unwrap_or_default()
+    }
+
     fn count(&self, witnesses: impl Iterator<Item = Witness>, now: Millis) -> Count {
         let recent =
             |at: Option<Millis>| at.is_some_and(|at| at >= self.awake_since && now.since(at) <= FRESH);

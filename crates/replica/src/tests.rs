@@ -75,6 +75,7 @@ impl Bench {
             tip: self.theirs.tip(),
             seal: self.theirs.last_seal_number(),
             footing: Footing::Firm,
+            lease: Millis::ZERO,
             signer: false,
             knows_keys: true,
         }

@@ -85,6 +85,8 @@ pub(crate) struct Status {
     pub(crate) tip: BlockId,
     pub(crate) seal: SealNumber,
     pub(crate) footing: Footing,
+    /// For how much longer the sender may take its seal to be the newest. See [`crate::lease`].
+    pub(crate) lease: Millis,
     /// The sender is a device or a member, and wants blocks and seals ahead of gossip.
     pub(crate) signer: bool,
     /// The sender has the receiver's [`Direct::Presence`].

@@ -93,6 +93,14 @@ impl App {
     }
 
     /// The same for what does not depend on Basalt's newest block, and so outlasts an outage of Basalt.
+    async fn read_sealed<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&View) -> T + Send + 'static,
+    ) -> Result<T> {
+        Ok(self.read_larkspur(|view| view.out_of_touch().map_or_else(|| Ok(read(view)), Err)).await??)
+    }
+
+    /// The same for the node's own best chain, which claims nothing about the newest seal.
     async fn read_larkspur<T: Send + 'static>(
         &self,
         read: impl FnOnce(&View) -> T + Send + 'static,

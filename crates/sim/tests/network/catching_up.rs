@@ -108,6 +108,30 @@ fn a_device_that_hears_only_producers_is_cut_off() {
 }
 
 #[test]
+fn producers_that_hear_only_each_other_go_on_mining_but_know_that_they_are_out_of_touch() {
+    let mut trial = busy_network(Blueprint::default());
+    let cluster = &mut trial.cluster;
+    let (everyone, island): (Vec<_>, Vec<_>) =
+        (cluster.hosts().collect(), cluster.producers().take(3).collect());
+    let in_touch = |cluster: &mut Cluster, hosts: &[HostId]| {
+        hosts
+            .iter()
+            .filter(|&&host| cluster.call(host, |replica, now| replica.is_in_touch(now)).unwrap())
+            .count()
+    };
+    assert_eq!(in_touch(cluster, &everyone), everyone.len());
+
+    cluster.cut_off(&island, true);
+    cluster.run_for(seconds(9));
+    assert!(island.iter().all(|&host| cluster.is_ready(host)));
+    assert_eq!((in_touch(cluster, &island), in_touch(cluster, &everyone)), (0, everyone.len() - 3));
+
+    cluster.heal();
+    cluster.run_for(seconds(20));
+    assert_eq!(in_touch(cluster, &everyone), everyone.len());
+}
+
+#[test]
 fn a_fork_longer_than_a_batch_is_crossed() {
     let mut trial = busy_network(Blueprint::default());
     let loner = trial.cluster.producers().last().unwrap();

@@ -12,7 +12,7 @@ use crate::http::limits::Allowance;
 /// An account's balance and nonce.
 #[utoipa::path(get, path = "/accounts/{key}", tag = "accounts", params(("key" = String, Path)), responses((status = OK, body = Account)))]
 pub(super) async fn account(State(app): State<App>, Path(key): Path<Key>) -> Result<Json<Account>> {
-    app.read_larkspur(move |view| view.account(key)).await.map(Json)
+    app.read_sealed(move |view| view.account(key)).await.map(Json)
 }
 
 /// How to deposit to an account.

@@ -4,12 +4,13 @@ use api::schema::SignedRequest;
 use api::{ErrorCode, Lookup, Outcome, Page, PageQuery, RequestStatus, Submitted};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use chain::{Request, RequestId, Seq};
+use chain::{Now, Request, RequestId, Seq};
 use replica::Replica;
 
 use crate::http::App;
 use crate::http::failure::{Failure, Result};
 use crate::http::limits::Allowance;
+use crate::http::view::View;
 
 /// Signing waits while the replica checks signatures, so a batch is handed over in pieces.
 const AT_ONCE: usize = 64;
@@ -19,7 +20,7 @@ const AT_ONCE: usize = 64;
 /// Sending the same request again, to any node and at any time, changes nothing and gives the same id.
 #[utoipa::path(post, path = "/requests", tag = "requests", request_body = SignedRequest, responses((status = OK, body = Submitted)))]
 pub(super) async fn submit(State(app): State<App>, Json(request): Json<Request>) -> Result<Json<Submitted>> {
-    app.act(|replica, _| take(replica, request)).await?.map(Json)
+    app.act(|replica, now| take(replica, request, now)).await?.map(Json)
 }
 
 /// Submit up to 1,000 signed requests, in order.
@@ -34,17 +35,19 @@ pub(super) async fn submit_batch(
     allowance.spend_on(requests.len())?;
     let mut outcomes = Vec::new();
     for piece in requests.chunks(AT_ONCE).map(<[Request]>::to_vec) {
-        let taken = app.act(|replica, _| Vec::from_iter(piece.into_iter().map(|it| take(replica, it))));
+        let taken =
+            app.act(|replica, now| Vec::from_iter(piece.into_iter().map(|it| take(replica, it, now))));
         let outcome = |taken: Result<_>| taken.map_or_else(|no| Outcome::Refused(no.0), Outcome::Submitted);
         outcomes.extend(taken.await?.into_iter().map(outcome));
     }
     Ok(Json(outcomes))
 }
 
-fn take(replica: &mut Replica, request: Request) -> Result<Submitted> {
+fn take(replica: &mut Replica, request: Request, now: Now) -> Result<Submitted> {
     let id = request.id();
-    replica.submit(request)?;
-    Ok(Submitted { id })
+    let Err(refusal) = replica.submit(request) else { return Ok(Submitted { id }) };
+    // A node that is out of touch may have missed the very deposit that pays for the request.
+    Err(View::new(replica, now).out_of_touch().map_or_else(|| refusal.into(), Failure::from))
 }
 
 /// Where a request is.

@@ -22,7 +22,7 @@ pub(super) async fn committees(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Committee>>> {
     allowance.spend_on(page.length())?;
-    app.read_larkspur(move |view| view.committees(page)).await.map(Json)
+    app.read_sealed(move |view| view.committees(page)).await.map(Json)
 }
 
 /// The running tally of the election under way. It is not final.

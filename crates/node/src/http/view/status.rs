@@ -21,7 +21,15 @@ pub(in crate::http) struct Unready {
 impl View<'_> {
     /// A replica that loses Basalt stays ready, so that Larkspur goes on. Its books are then a thing of the past.
     pub(in crate::http) fn unready(&self) -> Option<Unready> {
-        self.unready_on_larkspur().or_else(|| self.behind_basalt())
+        self.unready_on_larkspur().or_else(|| self.behind_basalt()).or_else(|| self.out_of_touch())
+    }
+
+    /// Such a replica stays ready too, so that Larkspur records while the devices are down. It cannot say what is saved.
+    pub(in crate::http) fn out_of_touch(&self) -> Option<Unready> {
+        (!self.replica.is_in_touch(self.now)).then(|| Unready {
+            standing: Standing::CutOff,
+            reason: "this node has no word from the federation: too few devices are online, or it cannot reach them".into(),
+        })
     }
 
     pub(in crate::http) fn unready_on_larkspur(&self) -> Option<Unready> {
