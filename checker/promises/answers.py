@@ -143,7 +143,8 @@ def bounds(run):
             yield answer.node, answer.sent_ms, answer.ms, least, most, answer
     for line in run.recorded("status"):
         if line["standing"] == "ready":
-            yield line["node"], line["sent_ms"], line["ms"], line["saved"], line["saved"], line
+            # A node can learn of a payment from Basalt before its seal arrives.
+            yield line["node"], line["sent_ms"], line["ms"], line["saved"], max(line["saved"], line["accepted"]), line
 
 
 def none_from_the_past(run):
