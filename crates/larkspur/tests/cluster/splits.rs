@@ -41,7 +41,14 @@ async fn until_deep(stage: &Stage, node: NodeId, requests: &[Request]) -> Height
         .tip
         .height;
     for request in requests {
-        let is_deep = async || api.request(request.id()).await.ok()?.filter(|it| it.depth > 2 * SAVED_DEPTH);
+        // A side that is out of touch with the federation shows its blocks, and looks up no request.
+        let is_deep = async || {
+            let blocks =
+                api.blocks(PageQuery { from: Some(1), limit: Some(api::MAX_PAGE) }).await.ok()?.items;
+            let mut deep =
+                blocks.iter().rev().skip(2 * SAVED_DEPTH as usize).flat_map(|block| &block.requests);
+            deep.any(|recorded| recorded.id == request.id()).then_some(())
+        };
         stage.until("a request is deep", is_deep).await;
     }
     stage
