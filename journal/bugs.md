@@ -67,3 +67,15 @@ the buried baton leaves the address.
 chain, members that withhold in turns, a flood of proposals, a committee's private fork, leaders that pass the lead around, a second
 block at height 0, and a boaster at a cold start. Found by reading the code as an attacker and by running the attacks. Each has its
 story and its fix in `hostile-parties.md`.
+**A cut-off node said `pending`, and then `recorded`.** It saw a payout in Basalt's mempool that relied on a block it had, but whose
+seal it had missed. The next payout replaced that one and relied on a block it lacked, so the withdrawal fell back below `saved`.
+Nothing was lost, but a client takes `pending` to include `saved`. Found by the independent checker in `scenarios/cut-off.json`.
+Outside an emergency a node now shows a payment only as far as its own seal.
+
+**Producers that heard only each other answered from the past.** Two peers were enough to be ready, so an island went on saying
+`recorded` or `not_found` for saved withdrawals until Basalt mined a payout that it could not follow: ten minutes at real speed.
+Found by reading the rule for readiness against promise 6, and shown by `scenarios/island.json`. Answers about the queue and the
+money now need a lease that starts at a ready device (`checker.md`).
+
+**Basalt's acceptance log left out the witnesses,** so nobody could check who had signed a payout that was replaced, which most
+are. Found by the independent checker on its first run. The log now holds whole transactions.

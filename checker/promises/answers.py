@@ -143,7 +143,7 @@ def bounds(run):
             yield answer.node, answer.sent_ms, answer.ms, least, most, answer
     for line in run.recorded("status"):
         if line["standing"] == "ready":
-            # A node can learn of a payment from Basalt before its seal arrives.
+            # In an emergency, a payment comes before its withdrawal is saved.
             yield line["node"], line["sent_ms"], line["ms"], line["saved"], max(line["saved"], line["accepted"]), line
 
 

@@ -23,11 +23,18 @@ pub(in crate::http) struct Queue<'a> {
 impl View<'_> {
     /// Basalt counts payments along the chain that the baton relies on. On the losing side of a split this node's
     /// own chain gives those numbers to other withdrawals, so they count only as far as the two are known to agree.
+    ///
+    /// While there are seals, that is as far as the seal. A `pending` that rested on the mempool alone would fall back to
+    /// `recorded` once that payout was replaced or lost.
     pub(in crate::http) fn counts(&self) -> Counts {
         let recorded = self.chain.tip_header().withdrawals.0;
         let saved = self.chain.recorded_at(self.chain.sealed()).unwrap_or_default().0;
         let agreed = |baton: Baton| {
-            if self.chain.on_best_chain(baton.relies_on) { baton.paid.0 } else { baton.paid.0.min(saved) }
+            if self.is_emergency() && self.chain.on_best_chain(baton.relies_on) {
+                baton.paid.0
+            } else {
+                baton.paid.0.min(saved)
+            }
         };
         let paid = self.custody.baton().copied().map_or(0, agreed);
         let pending = self.custody.pending_baton().map_or(0, agreed);
