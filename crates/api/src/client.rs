@@ -198,6 +198,12 @@ impl Client {
         Ok(EventStream { response, unread: Vec::new(), cursor })
     }
 
+    /// The node's metrics, in Prometheus's text format.
+    pub async fn metrics(&self) -> Result<String> {
+        let call = self.http.get(format!("{}/metrics", self.url)).timeout(self.timeout);
+        String::from_utf8(body(send(call).await?).await?).map_err(garbled)
+    }
+
     /// Injects a fault into a node that was started with `testing = true`.
     pub async fn inject(&self, fault: &Fault) -> Result<()> {
         let call = self.http.post(format!("{}/test/fault", self.url)).timeout(self.timeout);

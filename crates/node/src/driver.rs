@@ -97,6 +97,11 @@ impl Driver {
             Action::JoinFederation(joined) => return Ok(Some(Command::JoinFederation(joined))),
             Action::Basalt(request) => self.ask_basalt(request),
             Action::Work(job) => self.work(job)?,
+            Action::Report(Report::Seen(slot)) => {
+                let now = self.node.now();
+                let delay = now.wall.since(self.node.genesis.start_of(slot));
+                self.node.arrivals.note((self.replica.standing(now) == Standing::Ready).then_some(delay));
+            }
             Action::Report(report) => {
                 log(&report);
                 drop(self.node.reports.send(report));
@@ -142,6 +147,7 @@ impl Driver {
 
 fn log(report: &Report) {
     match report {
+        Report::Seen(_) => {}
         Report::Mined(block) => debug!(height = %block.height, hash = %block.hash, "produced a block"),
         Report::Tip { disconnected, connected } => {
             debug!(tip = ?connected.last(), undone = disconnected.len(), "the best chain changed");

@@ -7,6 +7,7 @@ use replica::{Replica, Report};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::Identity;
+use crate::arrivals::Arrivals;
 use crate::budget::Budget;
 use crate::clock::Clock;
 use crate::inbox::{Call, Inbox, Input, Priority};
@@ -23,6 +24,7 @@ pub struct Handle {
     pub(crate) reports: broadcast::Sender<Report>,
     pub(crate) network: network::Remote,
     pub(crate) clock: Clock,
+    pub(crate) arrivals: Arrivals,
 }
 
 /// The node is shutting down, or its disk has failed. The call may or may not have taken effect.

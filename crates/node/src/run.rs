@@ -14,6 +14,7 @@ use tokio::sync::{broadcast, oneshot};
 use tracing::{error, info};
 use vault::SecretKey;
 
+use crate::arrivals::Arrivals;
 use crate::budget::Budget;
 use crate::clock::Clock;
 use crate::disk::{DataDir, DataDirError};
@@ -113,6 +114,7 @@ async fn run_on(
         reports: broadcast::Sender::new(MAX_REPORTS),
         network,
         clock,
+        arrivals: Arrivals::new(),
     };
     let driver = Driver::new(replica, node.clone(), basalt, tokio::runtime::Handle::current());
     let (finish, mut finished) = oneshot::channel();

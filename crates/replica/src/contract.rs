@@ -156,6 +156,8 @@ pub enum Offence {
 pub enum Report {
     /// This node produced a block.
     Mined(BlockId),
+    /// A block of this slot was new to this node. It may be on any branch.
+    Seen(chain::Slot),
     /// The best chain changed.
     Tip {
         /// The blocks that left it, newest first.

@@ -77,11 +77,13 @@ impl Replica {
 
     /// Whether the block is new.
     pub(crate) fn add_block(&mut self, block: Block, now: Now) -> Result<bool, BlockError> {
+        let slot = block.header.slot;
         match self.chain.add_block(block, now, self.custody.peg())? {
             Added::Known => return Ok(false),
             Added::Parked => {}
             Added::Accepted(update) => self.moved(update),
         }
+        self.outbox.report(Report::Seen(slot));
         Ok(true)
     }
 

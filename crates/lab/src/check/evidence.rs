@@ -40,6 +40,8 @@ pub struct Evidence {
     pub books: Option<Books>,
     /// What each process cost.
     pub usage: Vec<(ProcessId, Usage)>,
+    /// What each node that answered at the end had counted since its last start.
+    pub meters: BTreeMap<NodeId, Meters>,
     /// The faults, and what went wrong on the way.
     pub notes: Notes,
 }
@@ -66,6 +68,21 @@ pub struct Books {
     pub balances: BTreeMap<Key, Sats>,
 }
 
+/// A node's own counts of what reached it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Meters {
+    /// The height of its best chain.
+    pub height: u64,
+    /// The blocks that it has seen, on any branch.
+    pub blocks_seen: u64,
+    /// For each of a rising list of milliseconds, how many blocks took no longer to arrive. The last is infinite.
+    pub block_delays: Vec<(f64, u64)>,
+    /// Bytes sent to peers.
+    pub bytes_sent: u64,
+    /// Bytes received from peers.
+    pub bytes_received: u64,
+}
+
 impl Evidence {
     /// The evidence of a run that never began.
     pub(crate) fn of_nothing(genesis: Genesis, reason: String) -> Self {
@@ -84,6 +101,7 @@ impl Evidence {
             committees: BTreeMap::new(),
             books: None,
             usage: Vec::new(),
+            meters: BTreeMap::new(),
             notes: Notes::default(),
         }
     }

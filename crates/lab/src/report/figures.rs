@@ -6,7 +6,8 @@ use chain::Millis;
 use serde::Serialize;
 use vault::{BasaltHeight, Epoch, Sats};
 
-use crate::check::{Audit, Evidence, Fate, Spend, Trail};
+use super::NetworkFigures;
+use crate::check::{Audit, Evidence, Fate, Meters, Spend, Trail};
 use crate::cluster::{NodeId, ProcessId, Usage};
 
 /// The figures of one run.
@@ -34,6 +35,8 @@ pub struct Figures {
     pub most_payments_in_a_block: usize,
     /// One for each change of office.
     pub recycles: Vec<Recycle>,
+    /// How well blocks travelled.
+    pub network: NetworkFigures,
     /// What each kind of process cost.
     pub roles: Vec<RoleUsage>,
 }
@@ -86,6 +89,12 @@ pub struct RoleUsage {
     pub cpu_seconds: f64,
     /// That of the busiest.
     pub most_cpu_seconds: f64,
+    /// The part of a core that one of them used, on average over the run.
+    pub cores_each: f64,
+    /// What one of them sent to its peers in a real second, on average. Only those that answered at the end count.
+    pub sent_kib_per_second: Option<f64>,
+    /// What it received.
+    pub received_kib_per_second: Option<f64>,
 }
 
 impl Spread {
@@ -152,6 +161,7 @@ impl Figures {
                 .skip(1)
                 .map(|office| Recycle::of(trail, office))
                 .collect(),
+            network: NetworkFigures::of(evidence.meters.values()),
             roles: roles(evidence, nodes),
         }
     }
@@ -220,7 +230,7 @@ fn roles(evidence: &Evidence, nodes: usize) -> Vec<RoleUsage> {
         evidence.committees.values().flatten().flat_map(|c| &c.members).map(|m| m.key).collect();
     let keys = evidence.genesis.advertised.iter().enumerate().filter(|(_, key)| members.contains(key));
     let hosts: BTreeSet<usize> = keys.map(|(number, _)| number % nodes.max(1)).collect();
-    let mut by_role = BTreeMap::<&str, Vec<Usage>>::new();
+    let mut by_role = BTreeMap::<&str, (Vec<Usage>, Vec<&Meters>)>::new();
     for &(process, usage) in &evidence.usage {
         let role = match process {
             ProcessId::Basalt => "basalt",
@@ -229,16 +239,27 @@ fn roles(evidence: &Evidence, nodes: usize) -> Vec<RoleUsage> {
             ProcessId::Node(NodeId::Producer(_)) => "producer",
             ProcessId::Node(NodeId::Twin(_)) => "twin",
         };
-        by_role.entry(role).or_default().push(usage);
+        let (usages, meters) = by_role.entry(role).or_default();
+        usages.push(usage);
+        if let ProcessId::Node(node) = process {
+            meters.extend(evidence.meters.get(&node));
+        }
     }
-    let sum_up = |(role, usages): (&'static str, Vec<Usage>)| {
+    let run_seconds = evidence.ended.since(evidence.genesis.start_ms).0 as f64 / 1000.0;
+    let sum_up = |(role, (usages, meters)): (&'static str, (Vec<Usage>, Vec<&Meters>))| {
+        let rate = |bytes: fn(&&Meters) -> u64| {
+            ratio(meters.iter().map(bytes).sum::<u64>() as f64 / 1024.0, meters.len() as f64 * run_seconds)
+        };
         let seconds = usages.iter().map(|usage| usage.cpu.as_secs_f64());
         RoleUsage {
             role,
             processes: usages.len(),
             peak_mib: usages.iter().map(|usage| usage.peak_kib).max().unwrap_or(0) as f64 / 1024.0,
             cpu_seconds: seconds.clone().sum(),
-            most_cpu_seconds: seconds.fold(0.0, f64::max),
+            most_cpu_seconds: seconds.clone().fold(0.0, f64::max),
+            cores_each: ratio(seconds.sum(), usages.len() as f64 * run_seconds).unwrap_or(0.0),
+            sent_kib_per_second: rate(|it| it.bytes_sent),
+            received_kib_per_second: rate(|it| it.bytes_received),
         }
     };
     by_role.into_iter().map(sum_up).collect()

@@ -3,6 +3,7 @@
 mod figures;
 mod files;
 mod html;
+mod network;
 mod plot;
 
 use std::fs;
@@ -12,6 +13,7 @@ use chain::Millis;
 use serde::Serialize;
 
 pub use figures::{Figures, Recycle, RoleUsage, Spread};
+pub use network::NetworkFigures;
 
 use crate::check::{Audit, Evidence, Fate, Promise, Verdict};
 use crate::run::Options;

@@ -36,6 +36,7 @@ impl Player {
         });
         self.cluster.crashes().into_iter().for_each(|crash| history.warn(crash));
         let usage = self.cluster.usage();
+        let meters = super::meters::read(&network).await;
 
         let basalt =
             self.read_basalt().await.map_err(|error| warn("reading Basalt", error)).unwrap_or_default();
@@ -79,6 +80,7 @@ impl Player {
             committees,
             books,
             usage,
+            meters,
             notes: history.close(),
         }
     }

@@ -9,6 +9,7 @@ mod faults;
 mod forks;
 mod gather;
 mod history;
+mod meters;
 mod network;
 mod pin;
 mod player;

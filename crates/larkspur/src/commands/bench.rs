@@ -41,7 +41,11 @@ fn print_figures(Report { figures, passed, .. }: &Report) {
     for role in &figures.roles {
         line(&format!("{}_peak_mib", role.role), decimal(Some(role.peak_mib)));
         line(&format!("{}_cpu_seconds", role.role), decimal(Some(role.cpu_seconds)));
+        line(&format!("{}_sent_kib_per_second", role.role), decimal(role.sent_kib_per_second));
     }
+    line("p50_propagation_ms", figures.network.propagation_ms.map(|delay| delay.p50));
+    line("p99_propagation_ms", figures.network.propagation_ms.map(|delay| delay.p99));
+    line("fork_percent", decimal(figures.network.fork_rate.map(|share| share * 100.0)));
     if let Some(recycle) = figures.recycles.first() {
         line("recycle_coins", Some(recycle.coins));
         line("recycle_coins_left", Some(recycle.coins_left));

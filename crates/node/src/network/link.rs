@@ -126,7 +126,7 @@ impl LaneTask {
         loop {
             match timeout(patience, Frame::read(&mut reader)).await {
                 Ok(Ok(Frame::Message(bytes))) => {
-                    self.outlets.counters.received(bytes.len());
+                    self.outlets.counters.received();
                     // While this waits the lane is not read, so flow control slows the sender and nobody else.
                     let charge = budget.charge(bytes.len()).await;
                     let event = Event::Direct { from: self.peer.into(), bytes };

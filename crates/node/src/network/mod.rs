@@ -10,6 +10,7 @@ mod frame;
 mod gossip;
 mod lanes;
 mod link;
+mod meter;
 mod roster;
 mod stack;
 mod switchboard;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use libp2p::allow_block_list::{self, BlockedPeers};
@@ -13,6 +14,8 @@ use vault::SecretKey;
 
 use super::gossip::Gossip;
 use super::lanes::Lanes;
+use super::meter::Metered;
+use super::traffic::Counters;
 use crate::Identity;
 
 pub use derived::{Behaviour, BehaviourEvent};
@@ -39,8 +42,13 @@ mod derived {
 
 /// A swarm that speaks Larkspur's protocols and has joined its topic.
 pub fn swarm(identity: &SecretKey) -> io::Result<Swarm<Behaviour>> {
+    metered_swarm(identity, Arc::default())
+}
+
+pub(super) fn metered_swarm(identity: &SecretKey, counters: Arc<Counters>) -> io::Result<Swarm<Behaviour>> {
     let keypair = Identity::keypair(identity);
     let transport = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
+        .map(|socket, _| Metered { socket, counters })
         .upgrade(Version::V1Lazy)
         .authenticate(noise::Config::new(&keypair).map_err(io::Error::other)?)
         .multiplex(yamux::Config::default())

@@ -59,7 +59,7 @@ impl Switchboard {
     ) -> io::Result<Self> {
         // libp2p would silently share a port that is taken, and each process would get half of the callers.
         let config = P2p { listen: TcpListener::bind(config.listen)?.local_addr()?, ..config.clone() };
-        let mut swarm = stack::swarm(identity)?;
+        let mut swarm = stack::metered_swarm(identity, counters.clone())?;
         swarm.listen_on(stack::multiaddr(config.listen)).map_err(io::Error::other)?;
         let identity = Identity::of(identity);
         info!(address = %format_args!("{identity}@{}", config.listen), "listening for peers");
@@ -101,7 +101,7 @@ impl Switchboard {
         match command {
             Command::Publish(bytes) => {
                 match self.swarm.behaviour_mut().gossip.inner.publish(topic(), &*bytes) {
-                    Ok(_) => self.outlets.counters.sent(bytes.len()),
+                    Ok(_) => self.outlets.counters.sent(),
                     Err(error) => debug!(%error, "could not publish"),
                 }
             }
@@ -113,7 +113,7 @@ impl Switchboard {
             Command::Send { to, lane, bytes } => {
                 for link in to.into_iter().filter_map(|peer| self.links.get(&peer.into())) {
                     if link.send(lane, Frame::Message(bytes.clone())) {
-                        self.outlets.counters.sent(bytes.len());
+                        self.outlets.counters.sent();
                     } else {
                         self.outlets.counters.dropped();
                     }
@@ -183,7 +183,7 @@ impl Switchboard {
     }
 
     fn on_gossip(&mut self, relay: libp2p::PeerId, message: MessageId, bytes: Vec<u8>) {
-        self.outlets.counters.received(bytes.len());
+        self.outlets.counters.received();
         let room = |peer| Some((peer, self.links.get(&peer)?.gossip.try_charge(bytes.len())?));
         let Some((from, charge)) = Identity::from_libp2p(&relay).and_then(room) else {
             self.outlets.counters.dropped();

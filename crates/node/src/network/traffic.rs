@@ -3,13 +3,13 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// The replica's messages since the node started. Framing, and gossip that was a duplicate or was passed on for
-/// others, are not counted.
+/// What has crossed since the node started. Bytes are counted at the sockets. Messages are the replica's, so gossip
+/// that was a duplicate or was passed on for others is not among them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Traffic {
     /// The peers connected now.
     pub peers: u64,
-    /// Bytes published or sent.
+    /// Bytes sent.
     pub bytes_sent: u64,
     /// Bytes received.
     pub bytes_received: u64,
@@ -39,14 +39,22 @@ impl Counters {
         self.peers.store(peers as u64, Relaxed);
     }
 
-    pub(super) fn sent(&self, bytes: usize) {
+    pub(super) fn sent(&self) {
         self.messages_sent.fetch_add(1, Relaxed);
-        self.bytes_sent.fetch_add(bytes as u64, Relaxed);
     }
 
-    pub(super) fn received(&self, bytes: usize) {
+    pub(super) fn wrote_bytes(&self, bytes: usize) -> usize {
+        self.bytes_sent.fetch_add(bytes as u64, Relaxed);
+        bytes
+    }
+
+    pub(super) fn received(&self) {
         self.messages_received.fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn read_bytes(&self, bytes: usize) -> usize {
         self.bytes_received.fetch_add(bytes as u64, Relaxed);
+        bytes
     }
 
     pub(super) fn dropped(&self) {

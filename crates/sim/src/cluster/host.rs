@@ -216,7 +216,7 @@ impl Cluster {
         match report {
             Report::Standing(Standing::Halted(reason)) => self.incidents.push(Incident::Halted(host, reason)),
             Report::Standing(standing) => tracing::info!(?standing),
-            Report::Tip { .. } => tracing::trace!(?report),
+            Report::Seen(_) | Report::Tip { .. } => tracing::trace!(?report),
             Report::Mined(_) => tracing::debug!(?report),
             Report::Sealed { block, .. } => {
                 tracing::debug!(?report);

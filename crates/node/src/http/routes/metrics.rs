@@ -12,6 +12,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use crate::Traffic;
+use crate::arrivals::Arrivals;
 use crate::http::App;
 use crate::http::failure::{Failure, Result};
 
@@ -23,6 +24,7 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     let status = app.status().await?;
     sheet.node(&status);
     sheet.traffic(app.node.traffic());
+    sheet.arrivals(app.node.arrivals.clone());
     if let Ok((sample, signers, vault)) = app.read(|view| (view.sample(), view.signers(), view.vault())).await
     {
         sheet.queue(&status, &sample);
@@ -71,6 +73,11 @@ impl Sheet {
         ] {
             self.0.register(name, help, ConstCounter::new(value));
         }
+    }
+
+    fn arrivals(&mut self, Arrivals { blocks, delays }: Arrivals) {
+        self.0.register("blocks_seen", "Blocks that were new to this node, on any branch", blocks);
+        self.0.register("block_delay_seconds", "From a block's slot to its arrival here", delays);
     }
 
     fn queue(&mut self, status: &Status, sample: &Sample) {

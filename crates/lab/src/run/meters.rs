@@ -1,0 +1,37 @@
+//! Reading the nodes' Prometheus metrics, for the figures on the network.
+
+use std::collections::BTreeMap;
+
+use futures::StreamExt;
+
+use super::network::{Endpoint, Network};
+use crate::check::Meters;
+use crate::cluster::NodeId;
+
+/// Those of every node that answers.
+pub(super) async fn read(network: &Network) -> BTreeMap<NodeId, Meters> {
+    let ask = async |endpoint: &Endpoint| Some((endpoint.node, parse(&endpoint.api.metrics().await.ok()?)));
+    let answers = futures::stream::iter(0..network.endpoints.len())
+        .map(|place| async move { ask(network.endpoints.get(place)?).await })
+        .buffer_unordered(64);
+    answers.filter_map(std::future::ready).collect().await
+}
+
+fn parse(text: &str) -> Meters {
+    let mut meters = Meters::default();
+    let samples = text.lines().filter_map(|line| line.strip_prefix("larkspur_")?.rsplit_once(' '));
+    for (name, value) in samples.filter_map(|(name, value)| Some((name, value.parse::<f64>().ok()? as u64))) {
+        match name {
+            "tip_height" => meters.height = value,
+            "blocks_seen_total" => meters.blocks_seen = value,
+            "p2p_sent_bytes_total" => meters.bytes_sent = value,
+            "p2p_received_bytes_total" => meters.bytes_received = value,
+            _ => meters.block_delays.extend(bucket(name).map(|seconds| (seconds * 1000.0, value))),
+        }
+    }
+    meters
+}
+
+fn bucket(name: &str) -> Option<f64> {
+    name.strip_prefix("block_delay_seconds_bucket{le=\"")?.strip_suffix("\"}")?.parse().ok()
+}
