@@ -85,6 +85,10 @@ impl Store for Metered {
         self.inner.sync()
     }
 
+    fn write_out(&self) -> Result<(), StoreError> {
+        self.sync()
+    }
+
     fn fail(&self, error: StoreError) {
         self.inner.fail(error);
     }

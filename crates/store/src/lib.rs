@@ -38,9 +38,7 @@ pub trait Store: Send + Sync {
 
     /// Hands every write so far to the operating system without waiting for the disk. A crash of the process then
     /// loses none of them, but a power cut may.
-    fn write_out(&self) -> Result<(), StoreError> {
-        self.sync()
-    }
+    fn write_out(&self) -> Result<(), StoreError>;
 
     /// Latches a failure that a caller found, such as a value that does not decode.
     fn fail(&self, error: StoreError);

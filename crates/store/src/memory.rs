@@ -77,6 +77,11 @@ impl Store for MemoryStore {
         Ok(())
     }
 
+    /// Takes the worst case, in which a power cut loses all that was written out and not synced.
+    fn write_out(&self) -> Result<(), StoreError> {
+        self.health()
+    }
+
     fn fail(&self, error: StoreError) {
         self.lock().failure.get_or_insert(error);
     }
