@@ -2,7 +2,7 @@
 //!
 //! Everyone is always asked. A wrong guess here costs one more round or a few vB, never a payment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use chain::Millis;
 use vault::{Key, Path, Vault};
@@ -46,11 +46,15 @@ impl Roster {
     /// The smallest witness to expect, on the first of `paths` that has a quorum.
     pub(super) fn shape(&self, cx: &Context, vault: &Vault, paths: &[Path]) -> Option<Shape> {
         let doubted = |key: &Key| self.doubts.get(key).is_some_and(|doubt| doubt.lasts.is_running(cx.now));
-        let reliable: BTreeSet<Key> = cx.live.iter().copied().filter(|key| !doubted(key)).collect();
-        [&reliable, cx.live].into_iter().find_map(|present| {
+        let signers = vault.signers();
+        [true, false].into_iter().find_map(|strict| {
+            let counts = |key: Key| cx.live.contains(&key) && !(strict && doubted(&key));
+            let seats = signers.seats().filter(|&seat| signers.key_at(seat).is_some_and(counts));
             paths.iter().find_map(|&path| {
-                let seats = present.iter().filter_map(|key| vault.signers().seat_of(key));
-                Some(Shape { path, members: vault.leaf(path).smallest_quorum(seats)?.members() as u8 })
+                Some(Shape {
+                    path,
+                    members: vault.leaf(path).smallest_quorum(seats.clone())?.members() as u8,
+                })
             })
         })
     }
