@@ -24,6 +24,19 @@ impl<'a> View<'a> {
         Self { genesis, chain, books, survey, pending: pending_after(survey, books.baton()) }
     }
 
+    /// The view as it will be once Basalt has taken `sent`. `None` if that depends on more than this node can
+    /// know, as it does when `sent` builds on another pending payout.
+    pub(crate) fn expecting<'b>(&self, sent: Option<&'b PendingPayout>) -> Option<View<'b>>
+    where
+        'a: 'b,
+    {
+        let pending = match sent {
+            Some(sent) => vec![(sent, self.books.baton().pass(&sent.tx)?)],
+            None => self.pending.clone(),
+        };
+        Some(View { pending, ..*self })
+    }
+
     /// The baton after the first `kept` pending payouts.
     pub(crate) fn baton_after(&self, kept: usize) -> &Baton {
         self.pending.iter().take(kept).next_back().map_or(self.books.baton(), |(_, baton)| baton)

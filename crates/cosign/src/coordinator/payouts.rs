@@ -1,8 +1,8 @@
-//! Drives one payout at a time from a plan to Basalt's mempool, and then starts on the next.
+//! Drives payouts from a plan to Basalt's mempool: one is signed at a time, while the one before is on its way.
 
 use std::sync::Arc;
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 use chain::{BlockId, Millis};
 use vault::{Epoch, Key, Path, Vault};
 
@@ -32,6 +32,9 @@ const STALLED_BLOCKS: u64 = 4;
 #[derive(Default)]
 pub(super) struct Payouts {
     stage: Stage,
+    /// The payouts that Basalt has not answered for yet, oldest first. A new Basalt block makes them moot.
+    sent: Vec<PendingPayout>,
+    basalt_block: Option<bitcoin::BlockHash>,
     turn: Turn,
     /// The plan, or the lack of one, and all that it was made from.
     planned: Option<(Inputs, Option<Plan>)>,
@@ -42,7 +45,7 @@ enum Stage {
     #[default]
     Idle,
     Collecting(Round),
-    Broadcasting(PendingPayout),
+    Signed(PendingPayout),
     /// Our view was wrong about something. Look again before the next try.
     Recovering(Ticket, Timer),
 }
@@ -57,6 +60,7 @@ struct Round {
 struct Inputs {
     basalt_block: bitcoin::BlockHash,
     mempool_version: u64,
+    newest_baton: OutPoint,
     office: Epoch,
     relies_on: BlockId,
     /// The witness to expect after keeping none of the pending payouts, one of them, and so on.
@@ -82,7 +86,8 @@ impl Inputs {
         } else {
             (chain.sealed(), shapes(&|vault| view.open_paths(vault)))
         };
-        Self { basalt_block: view.books.block(), mempool_version, office: office.epoch(), relies_on, shapes }
+        let (basalt_block, newest_baton) = (view.books.block(), view.newest_baton().outpoint);
+        Self { basalt_block, mempool_version, newest_baton, office: office.epoch(), relies_on, shapes }
     }
 
     fn plan(&self, view: &View) -> Option<Plan> {
@@ -105,15 +110,25 @@ impl Payouts {
         roster: &mut Roster,
         version: u64,
     ) {
+        // A newer seal is no reason to start again, or a round that is slower than the seals would never end.
+        if self.basalt_block.replace(view.books.block()) != Some(view.books.block()) {
+            (self.stage, self.sent) = (Stage::Idle, Vec::new());
+        }
+        let Some(expected) = view.expecting(self.sent.last()) else { return };
         self.stage = match std::mem::take(&mut self.stage) {
-            Stage::Collecting(round) => round.advance(cx, view, own_key, roster),
+            Stage::Collecting(round) => round.advance(cx, &expected, own_key, roster),
             Stage::Recovering(survey, pause) if cx.surveyor.has(survey) && !pause.is_running(cx.now) => {
                 Stage::Idle
             }
             stage => stage,
         };
-        if matches!(self.stage, Stage::Idle) {
-            self.begin(cx, view, own_key, Inputs::read(cx, view, roster, version));
+        if let Stage::Signed(payout) = &self.stage {
+            self.sent.push(payout.clone());
+            self.stage = Stage::Idle;
+        }
+        let sent = self.sent.last().cloned();
+        if let (Stage::Idle, Some(expected)) = (&self.stage, view.expecting(sent.as_ref())) {
+            self.begin(cx, &expected, own_key, Inputs::read(cx, &expected, roster, version));
         }
     }
 
@@ -136,19 +151,18 @@ impl Payouts {
         txid: Txid,
         accepted: bool,
     ) -> Option<PendingPayout> {
-        let Stage::Broadcasting(payout) = &self.stage else { return None };
-        let payout = (payout.tx.txid == txid).then(|| payout.clone())?;
-        self.stage = if accepted { Stage::Idle } else { recover(cx) };
-        accepted.then_some(payout)
+        let place = self.sent.iter().position(|payout| payout.tx.txid == txid)?;
+        let payout = self.sent.drain(..=place).next_back();
+        if !accepted && self.sent.is_empty() {
+            self.stage = recover(cx);
+        }
+        payout.filter(|_| accepted)
     }
 }
 
 impl Round {
     fn advance(mut self, cx: &mut Context, view: &View, own_key: Key, roster: &mut Roster) -> Stage {
-        // A newer seal is no reason to start again, or a round that is slower than the seals would never end.
-        if (self.inputs.basalt_block, self.inputs.office)
-            != (view.books.block(), view.chain.office().vault.epoch())
-        {
+        if self.inputs.office != view.chain.office().vault.epoch() {
             return Stage::Idle;
         }
         let progress: Vec<_> = self.collections.iter_mut().map(|collection| collection.advance(cx)).collect();
@@ -211,7 +225,7 @@ fn broadcast(cx: &mut Context, collection: &Collection, tx: Transaction) -> Stag
     tracing::info!(txid = %collection.spend.txid, inputs, payments, rate = %own.rate(), took_ms, "signed a payout");
     let payout = PendingPayout { tx: Arc::new((&tx).into()), own, with_descendants: own };
     cx.actions.push(Action::Basalt(Request::Broadcast(Arc::new(tx))));
-    Stage::Broadcasting(payout)
+    Stage::Signed(payout)
 }
 
 fn recover(cx: &mut Context) -> Stage {
