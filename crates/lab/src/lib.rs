@@ -1,4 +1,4 @@
-//! The laboratory: whole networks of real processes on one machine.
+//! The laboratory: whole networks of real processes, on one machine or [spread](cluster::Layout) over several.
 //!
 //! A [`Scenario`] comes from a file or from [`generate`]. [`run`](run::run) starts a [`Cluster`] for it, plays its
 //! events against the public API, gathers the [evidence](check::Evidence), [checks](check) the promises against the

@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use api::Fault;
@@ -29,6 +29,8 @@ const RETRY: Duration = Duration::from_millis(50);
 pub(super) struct Wiring {
     pub(super) p2p: P2p,
     pub(super) api: SocketAddr,
+    /// Where its API is reached, since `api` may stand for every address of its machine.
+    pub(super) door: SocketAddr,
     pub(super) basalt: SocketAddr,
 }
 
@@ -39,7 +41,8 @@ pub(super) struct Host {
     pub(super) service: Service,
     wanted: watch::Sender<Config>,
     heard: watch::Receiver<Config>,
-    messenger: JoinHandle<()>,
+    /// A node on another machine is told by that machine.
+    messenger: Option<JoinHandle<()>>,
 }
 
 impl Host {
@@ -55,7 +58,9 @@ impl Host {
             if keys.is_empty() {
                 return Ok(Vec::new());
             }
-            node::keys::write(&service.dir.join(name), &keys)?;
+            if service.is_here() {
+                write_keys(&service.dir.join(name), &keys)?;
+            }
             Ok(vec![name.into()])
         };
         let signing = match id {
@@ -85,7 +90,7 @@ impl Host {
             basalt: Basalt { url: format!("http://{}", wiring.basalt) },
             faults: Faults::default(),
         };
-        Self::configured(id, &keyring.identity(id), service, config)
+        Self::configured(id, &keyring.identity(id), service, config, wiring.door)
     }
 
     /// Another machine with this one's settings and keys, but for its identity and its sockets.
@@ -103,7 +108,7 @@ impl Host {
         }
         node::keys::write(&service.dir.join(&config.keys.identity), std::slice::from_ref(identity))?;
         (config.api.listen, config.p2p.listen) = (api, p2p);
-        Self::configured(id, identity, service, config)
+        Self::configured(id, identity, service, config, api)
     }
 
     fn configured(
@@ -111,11 +116,14 @@ impl Host {
         identity: &SecretKey,
         service: Service,
         config: Config,
+        door: SocketAddr,
     ) -> anyhow::Result<Self> {
         service.configure(&config.to_toml()?)?;
-        let client = api::Client::new(format!("http://{}", config.api.listen));
+        let client = api::Client::new(format!("http://{door}"));
         let ((wanted, news), (told, heard)) = (watch::channel(config.clone()), watch::channel(config));
-        let messenger = tokio::spawn(keep_telling(client.clone().with_timeout(NEVER), news, told));
+        let messenger = service
+            .is_here()
+            .then(|| tokio::spawn(keep_telling(client.clone().with_timeout(NEVER), news, told)));
         Ok(Self { id, identity: Identity::of(identity), client, service, wanted, heard, messenger })
     }
 
@@ -130,8 +138,7 @@ impl Host {
         let file = self.service.dir.join(SIGNING_FILE);
         let mut keys = node::keys::read(&file)?;
         keys.iter_mut().filter(|key| key.key() == old).for_each(|key| *key = new.clone());
-        fs::remove_file(&file)?;
-        node::keys::write(&file, &keys)?;
+        write_keys(&file, &keys)?;
         self.change(|config| {
             config.rigs.iter_mut().filter(|rig| rig.target == old).for_each(|rig| rig.target = new.key())
         })
@@ -150,8 +157,16 @@ impl Host {
 
 impl Drop for Host {
     fn drop(&mut self) {
-        self.messenger.abort();
+        self.messenger.iter().for_each(JoinHandle::abort);
     }
+}
+
+/// A cluster's keys follow from its seed, so nothing is lost with a file that is replaced.
+pub(super) fn write_keys(file: &Path, keys: &[SecretKey]) -> anyhow::Result<()> {
+    if file.exists() {
+        fs::remove_file(file)?;
+    }
+    Ok(node::keys::write(file, keys)?)
 }
 
 /// Where in the cluster's directory a node keeps its files.

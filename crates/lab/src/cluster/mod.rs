@@ -1,4 +1,4 @@
-//! Basalt, the devices and the producers as real processes on loopback.
+//! Basalt, the devices and the producers as real processes, on loopback or as a [`Layout`] spreads them.
 //!
 //! Nothing that a [`Cluster`] starts outlives it, however it ends. Several can run side by side.
 
@@ -6,6 +6,7 @@ mod faults;
 pub(crate) mod founding;
 mod host;
 mod keys;
+mod layout;
 mod ports;
 mod process;
 mod service;
@@ -24,6 +25,7 @@ use serde::Serialize;
 use vault::Key;
 
 pub use founding::Keyring;
+pub use layout::Layout;
 pub use service::{Condition, Snapshot};
 pub use usage::Usage;
 
@@ -164,22 +166,21 @@ impl Cluster {
     }
 
     /// The processes that have ended by themselves since the last call, each with its last words.
-    pub fn crashes(&mut self) -> Vec<String> {
+    pub fn crashes(&mut self) -> Vec<(ProcessId, String)> {
         let crash = |(process, service): (ProcessId, &mut Service)| {
-            service
-                .crash()
-                .map(|(status, last_words)| format!("{process} ended by itself ({status}): {last_words}"))
+            let (status, last_words) = service.crash()?;
+            Some((process, format!("{process} ended by itself ({status}): {last_words}")))
         };
         self.services().filter_map(crash).collect()
     }
 
-    /// What each process has cost so far.
+    /// What each process on this machine has cost so far.
     pub fn usage(&mut self) -> Vec<(ProcessId, Usage)> {
         let measure = |(process, service): (ProcessId, &mut Service)| {
             service.measure();
             (process, service.usage())
         };
-        self.services().map(measure).collect()
+        self.services().filter(|(_, service)| service.is_here()).map(measure).collect()
     }
 
     /// Stops every process and deletes the stores. Dropping a cluster stops it too, and leaves them.

@@ -31,7 +31,10 @@ pub struct Snapshot(pub usize);
 pub(super) struct Service {
     pub(super) dir: PathBuf,
     binary: PathBuf,
+    log: PathBuf,
     command: Command,
+    /// For a program that another machine runs: what it should be doing, after the faults so far.
+    elsewhere: Option<Condition>,
     process: Option<Process>,
     earlier_lives: Usage,
     this_life: Usage,
@@ -43,12 +46,30 @@ impl Service {
     /// It is not started yet. Its settings belong in [`CONFIG_FILE`] in `dir`.
     pub(super) fn new(group: Arc<Group>, binary: &Path, subcommand: &str, dir: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&dir)?;
+        Ok(Self::describe(group, binary, subcommand, dir))
+    }
+
+    /// Stands for a program that another machine runs. It has no files, and only keeps track of its condition.
+    pub(super) fn elsewhere(group: Arc<Group>, dir: PathBuf) -> Self {
+        Self { elsewhere: Some(Condition::Dead), ..Self::describe(group, Path::new(""), "", dir) }
+    }
+
+    fn describe(group: Arc<Group>, binary: &Path, subcommand: &str, dir: PathBuf) -> Self {
         // A write past the limit of `fill_disk` must fail as it does on a full disk, and not raise a signal.
         let mut command = Command::new("/bin/sh");
         command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(binary);
         command.arg(subcommand).arg("--config").arg(dir.join(CONFIG_FILE)).env("NO_COLOR", "1");
         let (earlier_lives, this_life) = Default::default();
-        Ok(Self { dir, binary: binary.into(), command, process: None, earlier_lives, this_life, group })
+        let (log, binary) = (dir.join(LOG_FILE), binary.into());
+        Self { dir, log, binary, command, elsewhere: None, process: None, earlier_lives, this_life, group }
+    }
+
+    pub(super) fn with_log(self, log: PathBuf) -> Self {
+        Self { log, ..self }
+    }
+
+    pub(super) fn is_here(&self) -> bool {
+        self.elsewhere.is_none()
     }
 
     /// The same program, in the directory `name` beside this one's.
@@ -58,6 +79,9 @@ impl Service {
 
     /// Replaces the settings in one step, since a process that is starting may be about to read them.
     pub(super) fn configure(&self, settings: &str) -> io::Result<()> {
+        if !self.is_here() {
+            return Ok(());
+        }
         let draft = self.dir.join(CONFIG_FILE).with_extension("new");
         fs::write(&draft, settings)?;
         fs::rename(draft, self.dir.join(CONFIG_FILE))
@@ -67,13 +91,14 @@ impl Service {
         match &self.process {
             Some(process) if process.is_paused() => Condition::Paused,
             Some(_) => Condition::Running,
-            None => Condition::Dead,
+            None => self.elsewhere.unwrap_or(Condition::Dead),
         }
     }
 
     pub(super) fn start(&mut self) -> io::Result<()> {
-        if self.process.is_none() {
-            self.process = Some(self.group.spawn(&mut self.command, &self.dir.join(LOG_FILE))?);
+        self.elsewhere_goes(Condition::Dead, Condition::Running);
+        if self.is_here() && self.process.is_none() {
+            self.process = Some(self.group.spawn(&mut self.command, &self.log)?);
         }
         Ok(())
     }
@@ -81,22 +106,31 @@ impl Service {
     pub(super) fn kill(&mut self) {
         self.measure();
         self.process = None;
+        self.elsewhere = self.elsewhere.and(Some(Condition::Dead));
         self.earlier_lives = self.earlier_lives.then(std::mem::take(&mut self.this_life));
     }
 
     pub(super) fn pause(&mut self) -> io::Result<()> {
+        self.elsewhere_goes(Condition::Running, Condition::Paused);
         self.process.as_mut().map_or(Ok(()), Process::pause)
     }
 
     pub(super) fn resume(&mut self) -> io::Result<()> {
+        self.elsewhere_goes(Condition::Paused, Condition::Running);
         self.process.as_mut().map_or(Ok(()), Process::resume)
+    }
+
+    fn elsewhere_goes(&mut self, from: Condition, to: Condition) {
+        if self.elsewhere == Some(from) {
+            self.elsewhere = Some(to);
+        }
     }
 
     /// If the process has ended by itself: how, and the last thing it said. It is reported once.
     pub(super) fn crash(&mut self) -> Option<(ExitStatus, String)> {
         let status = self.process.as_mut()?.exit_status()?;
         self.kill();
-        let log = fs::read_to_string(self.dir.join(LOG_FILE)).unwrap_or_default();
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
         let mut last: Vec<&str> = log.lines().rev().take(3).collect();
         last.reverse();
         Some((status, last.join(" / ")))
@@ -151,7 +185,7 @@ impl Service {
 
     /// A limit on the size of files is the full disk that needs no privileges. The log keeps room for last words.
     pub(super) fn fill_disk(&mut self) -> io::Result<()> {
-        let limit = fs::metadata(self.dir.join(LOG_FILE))?.len() + 8_192;
+        let limit = fs::metadata(&self.log)?.len() + 8_192;
         self.process.as_mut().map_or(Ok(()), |process| process.limit_files(limit))
     }
 

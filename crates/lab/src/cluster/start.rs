@@ -17,6 +17,7 @@ use serde_json::json;
 
 use super::founding::{Founding, Shares};
 use super::host::{self, Host, Wiring};
+use super::layout::{Layout, Site};
 use super::process::Group;
 use super::service::{DATA_DIR, Service};
 use super::{ACCEPTANCE_LOG, CREDENTIAL, Cluster, GENESIS_FILE, Keyring, NodeId, Options, Ports};
@@ -30,69 +31,118 @@ impl Cluster {
     /// Founds the network that `scenario` describes, and returns once every node answers and both chains have begun.
     /// The scenario's events only size the accounts and the rigs: playing them is up to the caller.
     pub async fn start(scenario: &Scenario, options: &Options) -> anyhow::Result<Self> {
+        make_room(&options.dir).with_context(|| format!("preparing {}", options.dir.display()))?;
+        let mut cluster = Self::found(scenario, options, None).await?;
+        for Host { id, client, service, .. } in &mut cluster.hosts {
+            wait_until_up(&id.to_string(), service, async || client.status().await.is_ok()).await?;
+        }
+        cluster.begin().await?;
+        Ok(cluster)
+    }
+
+    /// Starts the processes that `layout` gives to this machine. The others are taken on trust: a fault only notes
+    /// what they should now be doing. Basalt's machine starts afresh, and returns when the chains begin. Any other
+    /// keeps the stores that it finds, and returns at once.
+    pub async fn start_share(
+        scenario: &Scenario,
+        options: &Options,
+        layout: &Layout,
+    ) -> anyhow::Result<Self> {
+        if !layout.has_basalt() {
+            return Self::found(scenario, options, Some(layout)).await;
+        }
+        make_room(&options.dir).with_context(|| format!("preparing {}", options.dir.display()))?;
+        let cluster = Self::found(scenario, options, Some(layout)).await?;
+        cluster.begin().await?;
+        Ok(cluster)
+    }
+
+    async fn found(scenario: &Scenario, options: &Options, layout: Option<&Layout>) -> anyhow::Result<Self> {
         scenario.validate()?;
         ensure!(options.nodes > 0, "a cluster needs at least one producer process");
         allow_many_sockets();
         let dir = std::path::absolute(&options.dir)?;
-        make_room(&dir).with_context(|| format!("preparing {}", dir.display()))?;
+        fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
 
         let keyring = Keyring { seed: options.seed };
         let Founding { mut genesis, basalt_outputs } = Founding::new(scenario, keyring, options.speed)?;
         let group = Arc::new(Group::new().context("starting /bin/sh")?);
-        let service =
-            |subcommand, name: &str| Service::new(group.clone(), &options.binary, subcommand, dir.join(name));
+        let service = |subcommand, name: &str, site: Site| -> anyhow::Result<Service> {
+            if !site.is_here {
+                return Ok(Service::elsewhere(group.clone(), dir.join(name)));
+            }
+            let service = Service::new(group.clone(), &options.binary, subcommand, dir.join(name))?;
+            Ok(match layout {
+                Some(layout) => service.with_log(layout.logs.join(name).with_extension("log")),
+                None => service,
+            })
+        };
         let mut ports = Ports::default();
 
-        let mut basalt = service("basalt", BASALT_DIR)?;
-        let mut settings =
-            basalt_settings(&basalt.dir, ports.take()?, basalt_outputs, &genesis, options.seed)?;
-        let control = basalt::control::Client::new(settings.listen, CREDENTIAL)?;
-        basalt.configure(&toml::to_string(&settings)?)?;
-        basalt.start().with_context(|| format!("starting {}", options.binary.display()))?;
-        let answers = async || control.rpc::<u32>("getblockcount", json!([])).await.is_ok();
-        wait_until_up("Basalt", &mut basalt, answers).await?;
-        settings.start_paused = false;
-        basalt.configure(&toml::to_string(&settings)?)?;
+        let site = layout.map_or_else(|| ports.take().map(Site::loopback), |layout| Ok(layout.basalt()))?;
+        let mut basalt = service("basalt", BASALT_DIR, site)?;
+        let settings = basalt_settings(&basalt.dir, site.listen, basalt_outputs, &genesis, options.seed)?;
+        let control = basalt::control::Client::new(site.address, CREDENTIAL)?;
+        start_basalt(&mut basalt, settings, &control).await?;
 
         let shares = Shares::of(scenario);
         let mut hosts = Vec::new();
-        for (id, wiring) in wire(scenario, options, keyring, &mut ports, settings.listen)? {
+        for (id, at, wiring) in wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, site)
+        {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
-            let service = service("node", &host::dir_name(id))?;
+            let service = service("node", &host::dir_name(id), at)?;
             hosts.push(Host::new(id, service, wiring, keyring, (&keys, shares))?);
         }
-        genesis.start_ms = crate::now() + time_to_start(scenario, &genesis, hosts.len()).into();
-        node::keys::write(&dir.join("bystander.key"), &[keyring.bystander()])?;
+        let soon = crate::now() + time_to_start(scenario, &genesis, hosts.len()).into();
+        genesis.start_ms = layout.map_or(soon, |layout| layout.start);
+        if basalt.is_here() {
+            write_for_clients(&dir, keyring, &hosts)?;
+        }
         fs::write(dir.join(GENESIS_FILE), serde_json::to_vec(&genesis)?)?;
+        hosts.iter_mut().try_for_each(|host| host.service.start())?;
 
-        let genesis = Arc::new(genesis);
-        let mut cluster = Self {
-            genesis,
+        Ok(Self {
+            genesis: Arc::new(genesis),
             keyring,
             shares,
             hosts,
             basalt,
-            basalt_address: settings.listen,
+            basalt_address: site.address,
             control,
             sides: Vec::new(),
             replaced: BTreeMap::new(),
             ports,
-        };
-        cluster.start_nodes().await?;
-        Ok(cluster)
+        })
     }
 
-    async fn start_nodes(&mut self) -> anyhow::Result<()> {
-        for host in &mut self.hosts {
-            host.service.start()?;
-        }
-        for Host { id, client, service, .. } in &mut self.hosts {
-            wait_until_up(&id.to_string(), service, async || client.status().await.is_ok()).await?;
-        }
+    async fn begin(&self) -> anyhow::Result<()> {
         tokio::time::sleep(self.genesis.start_ms.since(crate::now()).into()).await;
         Ok(self.control.resume().await?)
     }
+}
+
+/// It starts with its miner paused, but only the first time.
+async fn start_basalt(
+    basalt: &mut Service,
+    mut settings: basalt::server::Config,
+    control: &basalt::control::Client,
+) -> anyhow::Result<()> {
+    basalt.configure(&toml::to_string(&settings)?)?;
+    basalt.start().context("starting Basalt")?;
+    if basalt.is_here() {
+        let answers = async || control.rpc::<u32>("getblockcount", json!([])).await.is_ok();
+        wait_until_up("Basalt", basalt, answers).await?;
+    }
+    settings.start_paused = false;
+    Ok(basalt.configure(&toml::to_string(&settings)?)?)
+}
+
+/// What a client outside the lab needs: an account with money, and where the nodes are.
+fn write_for_clients(dir: &Path, keyring: Keyring, hosts: &[Host]) -> anyhow::Result<()> {
+    node::keys::write(&dir.join("bystander.key"), &[keyring.bystander()])?;
+    let urls: String = hosts.iter().map(|host| format!("{}={}\n", host.id, host.client.url())).collect();
+    Ok(fs::write(dir.join("nodes.txt"), urls)?)
 }
 
 fn basalt_settings(
@@ -117,27 +167,40 @@ fn basalt_settings(
     })
 }
 
-fn wire(
+/// Each node, with the sites of its API and of its socket for peers.
+fn sites(
     scenario: &Scenario,
     options: &Options,
-    keyring: Keyring,
+    layout: Option<&Layout>,
     ports: &mut Ports,
-    basalt: SocketAddr,
-) -> anyhow::Result<Vec<(NodeId, Wiring)>> {
+) -> anyhow::Result<Vec<(NodeId, [Site; 2])>> {
     let ids = (0..scenario.federation.n).map(NodeId::Device).chain((0..options.nodes).map(NodeId::Producer));
+    if let Some(layout) = layout {
+        return ids.enumerate().map(|(place, id)| Ok((id, layout.node(place)?))).collect();
+    }
     let mut front_door = options.front_door.filter(|&address| ports.reserve(address));
-    let sockets = ids
-        .map(|id| Ok((id, front_door.take().map_or_else(|| ports.take(), Ok)?, ports.take()?)))
-        .collect::<anyhow::Result<Vec<_>>>()?;
-    let devices = sockets.iter().take(scenario.federation.n);
+    ids.map(|id| {
+        let api = front_door.take().map_or_else(|| ports.take(), Ok)?;
+        Ok((id, [api, ports.take()?].map(Site::loopback)))
+    })
+    .collect()
+}
+
+fn wire(
+    scenario: &Scenario,
+    sites: &[(NodeId, [Site; 2])],
+    keyring: Keyring,
+    basalt: Site,
+) -> Vec<(NodeId, Site, Wiring)> {
+    let devices = sites.iter().take(scenario.federation.n);
     let federation: Vec<_> =
-        devices.map(|&(id, _, listen)| node::keys::peer_address(&keyring.identity(id), listen)).collect();
-    let wiring = |(place, (id, api, listen))| {
-        let p2p =
-            P2p { listen, bootstrap: host::bootstrap(place, &federation), federation: federation.clone() };
-        (id, Wiring { p2p, api, basalt })
+        devices.map(|&(id, [_, p2p])| node::keys::peer_address(&keyring.identity(id), p2p.address)).collect();
+    let wiring = |(place, &(id, [api, p2p])): (usize, &(NodeId, [Site; 2]))| {
+        let bootstrap = host::bootstrap(place, &federation);
+        let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
+        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt: basalt.address })
     };
-    Ok(sockets.into_iter().enumerate().map(wiring).collect())
+    sites.iter().enumerate().map(wiring).collect()
 }
 
 /// Genesis names the time of slot 0 and the nodes need genesis to start, so that time is a guess. It is on the

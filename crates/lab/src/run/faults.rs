@@ -40,7 +40,7 @@ pub(super) struct Saboteur {
 
 impl Saboteur {
     /// Does a fault, and returns the processes that it hit.
-    pub(super) fn apply(
+    fn apply(
         &mut self,
         cluster: &mut Cluster,
         network: &Network,
@@ -92,6 +92,18 @@ impl Saboteur {
             }
         }
         Ok(vec![process.to_string()])
+    }
+
+    /// Does a fault, and writes in the history how it went.
+    pub(super) fn strike(&mut self, cluster: &mut Cluster, network: &Network, event: usize, action: &Action) {
+        let history = &network.history;
+        match self.apply(cluster, network, event, action) {
+            Ok(processes) => history.fault(event, action, processes, "done"),
+            Err(error) => {
+                history.fault(event, action, Vec::new(), &format!("skipped: {error:#}"));
+                history.warn(format!("event {event} was skipped: {error:#}"));
+            }
+        }
     }
 }
 

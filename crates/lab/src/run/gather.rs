@@ -34,7 +34,7 @@ impl Player {
             finished: ending.is_ok(),
             reason: ending.as_ref().err().map(String::as_str),
         });
-        self.cluster.crashes().into_iter().for_each(|crash| history.warn(crash));
+        self.cluster.crashes().into_iter().for_each(|(_, crash)| history.warn(crash));
         let usage = self.cluster.usage();
         let meters = super::meters::read(&network).await;
 

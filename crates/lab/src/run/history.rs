@@ -125,8 +125,19 @@ struct Inner {
 
 impl History {
     pub(super) fn create_in(dir: &Path) -> anyhow::Result<Self> {
+        Self::open(dir, File::options().write(true).truncate(true))
+    }
+
+    /// Keeps the lines that are there.
+    pub(super) fn continue_in(dir: &Path) -> anyhow::Result<Self> {
+        Self::open(dir, File::options().append(true))
+    }
+
+    fn open(dir: &Path, how: &mut std::fs::OpenOptions) -> anyhow::Result<Self> {
         std::fs::create_dir_all(dir).with_context(|| format!("creating {}", dir.display()))?;
-        let file = BufWriter::new(File::create(dir.join("history.jsonl")).context("creating history.jsonl")?);
+        let file = BufWriter::new(
+            how.create(true).open(dir.join("history.jsonl")).context("creating history.jsonl")?,
+        );
         Ok(Self(Mutex::new(Inner { file, failure: None, notes: Notes::default() })))
     }
 

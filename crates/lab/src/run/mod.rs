@@ -15,6 +15,8 @@ mod pin;
 mod player;
 mod queue;
 mod session;
+mod spread;
+mod tally;
 mod watcher;
 
 use std::net::SocketAddr;
@@ -27,10 +29,11 @@ use tokio::sync::watch;
 
 pub use history::Notes;
 pub use session::Session;
+pub use spread::{host, playable_apart};
 
 use crate::check::{Audit, Evidence};
 use crate::cluster::founding::Founding;
-use crate::cluster::{self, Cluster, Keyring};
+use crate::cluster::{self, Cluster, Keyring, Layout};
 use crate::report::Report;
 use crate::scenario::{ChainTime, Scenario};
 use history::{Entry, History};
@@ -95,6 +98,13 @@ pub struct Outcome {
     pub report: Report,
 }
 
+impl Options {
+    fn for_cluster(&self, dir: PathBuf) -> cluster::Options {
+        let &Self { nodes, speed, seed, front_door, .. } = self;
+        cluster::Options { binary: self.binary.clone(), dir, nodes, speed, seed, front_door }
+    }
+}
+
 impl Outcome {
     /// Checks the promises, and writes the output files.
     fn judge(scenario: &Scenario, options: &Options, evidence: Evidence) -> anyhow::Result<Self> {
@@ -108,17 +118,20 @@ impl Outcome {
 /// Plays `scenario`, checks the promises and writes every output file, however the run ends. It ends early once
 /// `interrupt` is ready. The only errors are those of writing the files.
 ///
+/// With a `layout`, this must be its first machine. It runs Basalt alone, and every other machine runs [`host`].
+///
 /// Killing a process and copying a disk block the thread, so give this a multi-threaded runtime.
 pub async fn run(
     scenario: Arc<Scenario>,
     options: &Options,
+    layout: Option<&Layout>,
     progress: watch::Sender<Progress>,
     interrupt: impl Future<Output = ()>,
 ) -> anyhow::Result<Report> {
     let history = History::create_in(&options.out)?;
     let played = std::fs::File::create(options.out.join("scenario.json")).map(std::io::BufWriter::new);
     played.and_then(|file| scenario.write(file)).context("writing scenario.json")?;
-    let evidence = match play(&scenario, options, history, &progress, interrupt).await {
+    let evidence = match play(&scenario, options, layout, history, &progress, interrupt).await {
         Ok(evidence) => evidence,
         Err(error) => {
             let genesis = Founding::new(&scenario, Keyring { seed: options.seed }, options.speed)?.genesis;
@@ -131,13 +144,16 @@ pub async fn run(
 async fn start(
     scenario: &Arc<Scenario>,
     options: &Options,
+    layout: Option<&Layout>,
     history: History,
     progress: &watch::Sender<Progress>,
 ) -> anyhow::Result<Player> {
-    let &Options { nodes, speed, seed, front_door, .. } = options;
-    let (binary, dir) = (options.binary.clone(), options.out.join("cluster"));
-    let setup = cluster::Options { binary, dir, nodes, speed, seed, front_door };
-    let cluster = Cluster::start(scenario, &setup).await?;
+    let &Options { speed, seed, .. } = options;
+    let setup = options.for_cluster(options.out.join("cluster"));
+    let cluster = match layout {
+        Some(layout) => Cluster::start_share(scenario, &setup, layout).await?,
+        None => Cluster::start(scenario, &setup).await?,
+    };
     history.record(Entry::Start { start_ms: cluster.genesis().start_ms, speed, seed });
     let network = Arc::new(Network::new(&cluster, history, seed)?);
     let doors = network.endpoints.first().map(|first| (first.api.clone(), cluster.basalt_address()));
@@ -148,13 +164,14 @@ async fn start(
 async fn play(
     scenario: &Arc<Scenario>,
     options: &Options,
+    layout: Option<&Layout>,
     history: History,
     progress: &watch::Sender<Progress>,
     interrupt: impl Future<Output = ()>,
 ) -> anyhow::Result<Evidence> {
     tokio::pin!(interrupt);
     let mut player = tokio::select! {
-        player = start(scenario, options, history, progress) => player?,
+        player = start(scenario, options, layout, history, progress) => player?,
         () = &mut interrupt => anyhow::bail!(INTERRUPTED),
     };
     let whole = async {

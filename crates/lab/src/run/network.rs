@@ -17,7 +17,7 @@ use crate::check::BlockTree;
 use crate::cluster::{Cluster, Keyring, NodeId};
 
 /// A client waits this long for a node before it tries another.
-const CALL_TIMEOUT: Duration = Duration::from_millis(1_500);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// It then leaves that node alone for this long, unless the node is seen to be ready again.
 const SHUN: Duration = Duration::from_secs(10);
 /// A node whose sealed block is further behind another's than this is not on the best chain, or not near its end.

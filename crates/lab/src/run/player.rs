@@ -113,7 +113,7 @@ impl Player {
         }
         if now >= self.next_roll_call {
             self.next_roll_call = now + ROLL_CALL;
-            self.cluster.crashes().into_iter().for_each(|crash| self.network.history.warn(crash));
+            self.cluster.crashes().into_iter().for_each(|(_, crash)| self.network.history.warn(crash));
         }
     }
 
@@ -162,13 +162,6 @@ impl Player {
     }
 
     fn sabotage(&mut self, event: usize, action: &Action) {
-        let history = &self.network.history;
-        match self.saboteur.apply(&mut self.cluster, &self.network, event, action) {
-            Ok(processes) => history.fault(event, action, processes, "done"),
-            Err(error) => {
-                history.fault(event, action, Vec::new(), &format!("skipped: {error:#}"));
-                history.warn(format!("event {event} was skipped: {error:#}"));
-            }
-        }
+        self.saboteur.strike(&mut self.cluster, &self.network, event, action);
     }
 }

@@ -26,7 +26,7 @@ impl Session {
     pub async fn start(scenario: Scenario, options: Options) -> anyhow::Result<Self> {
         let (scenario, history) = (Arc::new(scenario), History::create_in(&options.out)?);
         let progress = watch::Sender::new(Progress::default());
-        let player = super::start(&scenario, &options, history, &progress).await?;
+        let player = super::start(&scenario, &options, None, history, &progress).await?;
         Ok(Self { player, scenario, options, fired: 0 })
     }
 

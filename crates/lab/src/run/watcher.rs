@@ -95,7 +95,7 @@ pub(super) async fn learn_blocks(network: &Network, endpoint: &Endpoint, tip: Bl
     }
 }
 
-async fn learn_committees(network: &Network, endpoint: &Endpoint, status: &Status) {
+pub(super) async fn learn_committees(network: &Network, endpoint: &Endpoint, status: &Status) {
     let known = network.view().committees.get(&endpoint.node).and_then(|list| Some(list.last()?.epoch));
     if known != Some(status.office) {
         ask_committees(network, endpoint).await;

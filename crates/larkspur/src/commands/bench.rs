@@ -28,14 +28,14 @@ pub(crate) fn run(Args { recipe, setup, out }: Args) -> anyhow::Result<ExitCode>
     std::fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
     generate::save(&generated.scenario, &dir.join("scenario.json"))?;
 
-    let report = scenario::play(generated.scenario, &dir, &setup, Some(generated.measured))?;
+    let report = scenario::play(generated.scenario, &dir, &setup, Some(generated.measured), None)?;
     scratch.disable_cleanup(out.is_none() && !report.passed);
     print_figures(&report);
     Ok(scenario::exit_code(&report))
 }
 
 /// One `name value` to a line, the most important last.
-fn print_figures(Report { figures, passed, .. }: &Report) {
+pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
     let Figures { wait_blocks, signing_wait_ms, .. } = figures;
     let decimal = |value: Option<f64>| value.map(|value| format!("{value:.2}"));
     for role in &figures.roles {

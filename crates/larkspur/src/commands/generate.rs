@@ -27,6 +27,13 @@ pub(crate) struct Args {
 pub(super) struct Recipe {
     /// The kind of run.
     preset: Kind,
+    #[command(flatten)]
+    size: Size,
+}
+
+/// How large to make it.
+#[derive(clap::Args)]
+pub(super) struct Size {
     /// The vault's coins at the start.
     #[arg(long, default_value_t = Scale::default().outputs as u32, value_parser = value_parser!(u32).range(1..=2_000_000))]
     outputs: u32,
@@ -45,7 +52,7 @@ pub(super) struct Recipe {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Kind {
+pub(super) enum Kind {
     /// A healthy network, with a burst of 2,500 withdrawals an hour across each of two recycles.
     TwoRecycles,
     /// 2,500 an hour through a recycle, with six members and four devices dead or hung.
@@ -58,13 +65,19 @@ enum Kind {
 
 impl Recipe {
     pub(super) fn generate(&self, seed: u64) -> anyhow::Result<Generated> {
-        let preset = match self.preset {
+        self.size.generate(self.preset, seed)
+    }
+}
+
+impl Size {
+    pub(super) fn generate(&self, kind: Kind, seed: u64) -> anyhow::Result<Generated> {
+        let preset = match kind {
             Kind::TwoRecycles => Preset::TwoRecycles,
             Kind::HardHour => Preset::HardHour,
             Kind::Quiet => Preset::Quiet,
             Kind::RandomFaults => Preset::RandomFaults,
         };
-        let &Self { outputs, keys, accounts, epoch_blocks, load, .. } = self;
+        let &Self { outputs, keys, accounts, epoch_blocks, load } = self;
         let scale = Scale { outputs: outputs as usize, keys: keys as usize, accounts, epoch_blocks, load };
         let generated = generate(preset, scale, seed);
         generated.scenario.validate().context("these settings make no scenario")?;

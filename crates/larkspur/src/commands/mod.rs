@@ -10,6 +10,7 @@ mod keygen;
 mod node;
 mod scenario;
 mod sim;
+mod spread;
 mod wallet;
 
 use std::process::ExitCode;
@@ -25,6 +26,8 @@ pub(crate) enum Command {
     Generate(generate::Args),
     /// Generate a scenario, play it, and print its figures.
     Bench(bench::Args),
+    /// Play a scenario over several machines, each of which runs one of these commands.
+    Spread(spread::Args),
     /// Run a node: a device, a producer, or one that only follows.
     Node(node::Args),
     /// Run Basalt, the simulated Bitcoin.
@@ -50,6 +53,7 @@ impl Command {
             Self::Scenario(args) => scenario::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Bench(args) => bench::run(args),
+            Self::Spread(args) => spread::run(args),
             Self::Node(args) => node::run(args),
             Self::Basalt(args) => basalt::run(args),
             Self::Sim(args) => sim::run(args),

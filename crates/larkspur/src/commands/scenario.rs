@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use lab::Scenario;
+use lab::cluster::Layout;
 use lab::report::Report;
 use lab::run::{Options, Phase, Progress};
-use lab::scenario::{ChainTime, Parsed};
+use lab::scenario::{BadScenario, ChainTime, Parsed};
 use tokio::sync::watch;
 
 const BAD_INPUT: u8 = 2;
@@ -44,17 +45,30 @@ pub(super) struct Setup {
 }
 
 pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
-    let Parsed { scenario, ignored } = match Scenario::read(&file) {
-        Ok(parsed) => parsed,
+    let scenario = match read(&file) {
+        Ok(scenario) => scenario,
         Err(error) => return Ok(bad_input(&file, error)),
     };
     if let Err(error) = std::fs::create_dir_all(&out) {
         return Ok(bad_input(&out, error));
     }
+    Ok(exit_code(&play(scenario, &out, &setup, None, None)?))
+}
+
+impl Setup {
+    pub(super) fn options(&self, out: &Path, measured: Option<Range<ChainTime>>) -> anyhow::Result<Options> {
+        let binary = std::env::current_exe().context("finding this program")?;
+        let &Self { nodes, speed, seed } = self;
+        Ok(Options { binary, out: out.into(), nodes: nodes.into(), speed, seed, front_door: None, measured })
+    }
+}
+
+pub(super) fn read(file: &Path) -> Result<Scenario, BadScenario> {
+    let Parsed { scenario, ignored } = Scenario::read(file)?;
     for field in ignored {
         eprintln!("warning: {}: {field} is not a field of a scenario, and is ignored", file.display());
     }
-    Ok(exit_code(&play(scenario, &out, &setup, None)?))
+    Ok(scenario)
 }
 
 /// Runs a scenario under a progress bar, and prints the verdicts.
@@ -64,14 +78,13 @@ pub(super) async fn play(
     out: &Path,
     setup: &Setup,
     measured: Option<Range<ChainTime>>,
+    layout: Option<&Layout>,
 ) -> anyhow::Result<Report> {
-    let binary = std::env::current_exe().context("finding this program")?;
-    let &Setup { nodes, speed, seed } = setup;
-    let options =
-        Options { binary, out: out.into(), nodes: nodes.into(), speed, seed, front_door: None, measured };
+    let options = setup.options(out, measured)?;
     let (progress, watched) = watch::channel(Progress::default());
     let bar = tokio::spawn(show_progress(watched, scenario.events.len()));
-    let report = lab::run::run(Arc::new(scenario), &options, progress, crate::interrupt::listen()?).await?;
+    let report =
+        lab::run::run(Arc::new(scenario), &options, layout, progress, crate::interrupt::listen()?).await?;
     bar.await??;
 
     for promise in &report.promises {
@@ -89,7 +102,7 @@ pub(super) fn exit_code(report: &Report) -> ExitCode {
     if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn bad_input(path: &Path, error: impl std::fmt::Display) -> ExitCode {
+pub(super) fn bad_input(path: &Path, error: impl std::fmt::Display) -> ExitCode {
     eprintln!("error: {}: {error}", path.display());
     ExitCode::from(BAD_INPUT)
 }

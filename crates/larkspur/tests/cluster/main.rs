@@ -10,5 +10,7 @@ mod hostile;
 mod members;
 mod old_addresses;
 mod rejoining;
+mod scenarios;
 mod splits;
+mod spread;
 mod stage;

@@ -90,7 +90,7 @@ impl Network {
         let (client, request) = (self.cluster.client(node).unwrap(), self.withdrawal());
         eventually("the withdrawal is taken", async || client.submit(&request).await.ok()).await;
         self.all_see("it is paid", |status| status.withdrawals.paid == 1).await;
-        assert_eq!(self.cluster.crashes(), Vec::<String>::new());
+        assert_eq!(self.cluster.crashes(), []);
     }
 
     async fn all_see(&self, what: &str, holds: impl Fn(&Status) -> bool) {

@@ -82,7 +82,7 @@ pub(crate) async fn run(Args { seconds, seed }: Args) -> anyhow::Result<ExitCode
         let _ = tokio::time::timeout(Duration::from_secs(seconds), interrupt).await;
         was_stopped = true;
     };
-    let report = lab::run::run(scenario, &options, progress, stop).await?;
+    let report = lab::run::run(scenario, &options, None, progress, stop).await?;
     narrator.await??;
     report.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     if let Some(reason) = report.unfinished.filter(|_| !was_stopped) {

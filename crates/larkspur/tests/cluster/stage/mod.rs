@@ -26,6 +26,11 @@ const POLL: Duration = Duration::from_millis(20);
 
 static CLUSTERS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new((cores() / 8).clamp(1, 3)));
 
+/// For a test that starts its processes without a [`Stage`]. It must hold this until they have ended.
+pub(crate) fn wait_for_turn() -> SemaphorePermit<'static> {
+    futures::executor::block_on(CLUSTERS.acquire()).unwrap()
+}
+
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }

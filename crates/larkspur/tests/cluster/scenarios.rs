@@ -1,7 +1,5 @@
 //! `larkspur scenario` as an outsider uses it: a file goes in, and a directory and an exit code come out.
 
-#![cfg(test)]
-
 use std::fs;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -10,6 +8,8 @@ use bitcoin::Block;
 use bitcoin::consensus::encode::deserialize_hex;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+
+use crate::stage::wait_for_turn;
 
 const FILES: [&str; 7] = [
     "basalt-blocks.hex",
@@ -36,7 +36,7 @@ fn scenario(dir: &TempDir, events: Value) -> Command {
     command
 }
 
-fn withdraw(at: u32, kind: &str, sats: u64) -> Value {
+pub(crate) fn withdraw(at: u32, kind: &str, sats: u64) -> Value {
     json!({"at": at, "do": "withdraw", "account": 7, "to": 3, "kind": kind, "sats": sats})
 }
 
@@ -45,7 +45,7 @@ fn lines(dir: &TempDir, name: &str) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-fn wait_until(what: &str, condition: impl Fn() -> bool) {
+pub(crate) fn wait_until(what: &str, condition: impl Fn() -> bool) {
     let began = Instant::now();
     while !condition() {
         assert!(began.elapsed() < Duration::from_secs(300), "waited in vain until {what}");
@@ -54,7 +54,7 @@ fn wait_until(what: &str, condition: impl Fn() -> bool) {
 }
 
 /// How many processes were started with a file under `dir`.
-fn processes_under(dir: &TempDir) -> usize {
+pub(crate) fn processes_under(dir: &TempDir) -> usize {
     let dir = dir.path().canonicalize().unwrap().display().to_string();
     let command_line = |process: fs::DirEntry| fs::read_to_string(process.path().join("cmdline")).ok();
     fs::read_dir("/proc")
@@ -67,6 +67,7 @@ fn processes_under(dir: &TempDir) -> usize {
 
 #[test]
 fn withdrawals_are_paid_once_and_in_order_through_faults_and_a_recycle() {
+    let _turn = wait_for_turn();
     let dir = TempDir::new().unwrap();
     let events = json!([
         withdraw(10, "p2wpkh", 5_000_000),
@@ -123,6 +124,7 @@ fn a_bad_file_gets_exit_code_2_and_an_error_that_names_the_place() {
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
 fn no_process_outlives_a_lab_that_is_interrupted_or_killed() {
+    let _turn = wait_for_turn();
     for signal in ["INT", "KILL"] {
         let dir = TempDir::new().unwrap();
         let events = json!([{"at": 0, "do": "pause", "who": "device:1"}, withdraw(9_000_000, "p2tr", 9_000)]);
@@ -145,6 +147,7 @@ fn no_process_outlives_a_lab_that_is_interrupted_or_killed() {
 
 #[test]
 fn the_independent_checker_passes_a_real_run_and_names_each_fault_planted_in_it() {
+    let _turn = wait_for_turn();
     let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let exit = Command::new(root.join(".venv/bin/python"))
         .arg(root.join("checker/test_checker.py"))

@@ -1,0 +1,157 @@
+//! One machine's part in a run that is spread over several: its nodes, and the faults that hit them.
+//!
+//! Nobody tells it what to do. It has the whole scenario, reads Larkspur's height from the nodes' public API, and
+//! plays every fault as all the other machines do, which touches only its own processes. When it is run again after
+//! a crash it plays them from the first, and those that are past fire at once.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use api::Standing;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout_at};
+
+use super::clock::EventClock;
+use super::faults::Saboteur;
+use super::history::History;
+use super::network::Network;
+use super::tally::Tally;
+use super::{Options, watcher};
+use crate::cluster::{Cluster, Layout};
+use crate::scenario::{Action, Scenario, Who};
+
+/// Several nodes are followed at once, so that one that hangs or is cut off does not hold up the event clock.
+const FOLLOWERS: usize = 3;
+/// A follower moves to another node after this many answers.
+const ANSWERS_PER_NODE: usize = 50;
+const LONG_POLL: Duration = Duration::from_millis(200);
+const BREATHER: Duration = Duration::from_millis(15);
+const ROLL_CALL: Duration = Duration::from_secs(2);
+
+/// Refuses a scenario that machines cannot play without talking to each other, or play twice without harm.
+pub fn playable_apart(scenario: &Scenario) -> anyhow::Result<()> {
+    for (index, event) in scenario.events.iter().enumerate() {
+        let named = match &event.action {
+            Action::Wipe { .. }
+            | Action::StaleDisk { .. }
+            | Action::Corrupt { .. }
+            | Action::FillDisk { .. } => {
+                bail!("events[{index}]: faults of disks cannot be played over several machines")
+            }
+            Action::Kill { who }
+            | Action::Restart { who }
+            | Action::Pause { who }
+            | Action::Resume { who }
+            | Action::Compromise { who }
+            | Action::SkewClock { who, .. } => vec![*who],
+            Action::Partition { sides } => sides.concat(),
+            _ => Vec::new(),
+        };
+        if let Some(who) = named.iter().find(|who| matches!(who, Who::Member(_))) {
+            bail!("events[{index}]: machines could differ on who {who} is; name a `producer:I` in its place");
+        }
+    }
+    Ok(())
+}
+
+/// Runs this machine's nodes until `interrupt` is ready. Their disks are in `data`, and outlast it.
+pub async fn host(
+    scenario: &Scenario,
+    options: &Options,
+    layout: &Layout,
+    data: &Path,
+    interrupt: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    ensure!(!layout.has_basalt(), "the first host has no nodes: it drives the run");
+    // Runs differ in their start, so one never meets the stores of another.
+    let setup = options.for_cluster(data.join(format!("run-{}", layout.start.0)));
+    let history = History::continue_in(&options.out)?;
+    let cluster = Cluster::start_share(scenario, &setup, layout).await?;
+    let network = Arc::new(Network::new(&cluster, history, rand::random())?);
+    let mut followers = JoinSet::new();
+    for _ in 0..FOLLOWERS {
+        followers.spawn(follow(network.clone()));
+    }
+    let tally = Tally::open(&options.out, &network);
+    let mut machine = Machine { cluster, network, tally, next_roll_call: Instant::now() };
+    tokio::select! {
+        failed = machine.play(scenario) => failed.map(drop)?,
+        () = interrupt => {}
+    }
+    machine.roll_call()
+}
+
+struct Machine {
+    cluster: Cluster,
+    network: Arc<Network>,
+    tally: Tally,
+    next_roll_call: Instant,
+}
+
+impl Machine {
+    async fn play(&mut self, scenario: &Scenario) -> anyhow::Result<Infallible> {
+        let genesis = self.network.genesis.clone();
+        let start = Instant::now() + Duration::from(genesis.start_ms.since(crate::now()));
+        let mut clock = EventClock::new(start, genesis.speed.into());
+        let (mut height, mut saboteur) = (self.network.height.subscribe(), Saboteur::default());
+        // Other people's events are waited for too, since the time of each can depend on the one before.
+        for (index, event) in scenario.events.iter().enumerate() {
+            loop {
+                clock.observe(height.borrow_and_update().0, Instant::now());
+                let due = clock.due(event.at);
+                if due <= Instant::now() {
+                    break;
+                }
+                let _ = timeout_at(due.min(self.next_roll_call).into(), height.changed()).await;
+                if self.next_roll_call <= Instant::now() {
+                    self.roll_call()?;
+                }
+            }
+            clock.fired(event.at);
+            if is_done_to_processes(&event.action) {
+                saboteur.strike(&mut self.cluster, &self.network, index, &event.action);
+            }
+        }
+        loop {
+            self.roll_call()?;
+            sleep(ROLL_CALL).await;
+        }
+    }
+
+    /// Starts again whatever has ended by itself, and brings the files up to date.
+    fn roll_call(&mut self) -> anyhow::Result<()> {
+        self.next_roll_call = Instant::now() + ROLL_CALL;
+        let history = &self.network.history;
+        for (process, crash) in self.cluster.crashes() {
+            history.warn(crash);
+            self.cluster.restart(process)?;
+        }
+        // A full disk is a fault like any other, and must not take the nodes down with their keeper.
+        if let Err(error) = self.tally.update(&mut self.cluster, &self.network) {
+            history.warn(format!("the usage was not written: {error:#}"));
+        }
+        history.flush();
+        Ok(())
+    }
+}
+
+fn is_done_to_processes(action: &Action) -> bool {
+    use Action::{Deposit, Feerate, Pin, Reorg, TopUp, Withdraw};
+    !matches!(action, Withdraw { .. } | Deposit { .. } | TopUp { .. } | Feerate { .. } | Reorg { .. } | Pin)
+}
+
+async fn follow(network: Arc<Network>) {
+    while let Some(endpoint) = network.any_node() {
+        let mut status = network.status(&endpoint).await;
+        for _ in 0..ANSWERS_PER_NODE {
+            sleep(BREATHER).await;
+            let Some(last) = status.filter(|status| status.standing == Standing::Ready) else { break };
+            watcher::learn_committees(&network, &endpoint, &last).await;
+            status = endpoint.api.status_after(last.tip.hash, LONG_POLL).await.ok();
+            network.heard(endpoint.node, status.as_ref());
+        }
+    }
+}
