@@ -19,9 +19,11 @@ pub mod network;
 mod peer_address;
 mod pool;
 mod run;
+mod usage;
 
 pub use config::Config;
 pub use handle::{Controls, Handle, Stopped};
 pub use network::Traffic;
 pub use peer_address::{Host, Identity, InvalidPeerAddress, PeerAddress};
 pub use run::{Error, run};
+pub use usage::Usage;

@@ -81,6 +81,8 @@ pub struct Meters {
     pub bytes_sent: u64,
     /// Bytes received from peers.
     pub bytes_received: u64,
+    /// Its memory and CPU.
+    pub usage: Usage,
 }
 
 impl Evidence {

@@ -11,7 +11,6 @@ mod ports;
 mod process;
 mod service;
 mod start;
-mod usage;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -26,8 +25,8 @@ use vault::Key;
 
 pub use founding::Keyring;
 pub use layout::Layout;
+pub use node::Usage;
 pub use service::{Condition, Snapshot};
-pub use usage::Usage;
 
 use founding::Shares;
 use host::Host;
@@ -158,6 +157,11 @@ impl Cluster {
             ProcessId::Basalt => self.basalt.condition(),
             ProcessId::Node(node) => self.host(node).map_or(Condition::Dead, |host| host.service.condition()),
         }
+    }
+
+    /// Whether a node is this machine's to run.
+    pub fn is_here(&self, node: NodeId) -> bool {
+        self.host(node).is_ok_and(|host| host.service.is_here())
     }
 
     /// Whether a node is running and honest.

@@ -5,8 +5,9 @@ use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 use std::{fs, io};
 
+use node::Usage;
+
 use super::process::{Group, Process};
-use super::usage::Usage;
 
 pub(super) const CONFIG_FILE: &str = "config.toml";
 pub(super) const DATA_DIR: &str = "data";

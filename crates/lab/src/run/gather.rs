@@ -35,8 +35,11 @@ impl Player {
             reason: ending.as_ref().err().map(String::as_str),
         });
         self.cluster.crashes().into_iter().for_each(|(_, crash)| history.warn(crash));
-        let usage = self.cluster.usage();
+        let mut usage = self.cluster.usage();
         let meters = super::meters::read(&network).await;
+        // For a node on another machine there is only its own word.
+        let elsewhere = meters.iter().filter(|&(&node, _)| !self.cluster.is_here(node));
+        usage.extend(elsewhere.map(|(&node, meters)| (node.into(), meters.usage)));
 
         let basalt =
             self.read_basalt().await.map_err(|error| warn("reading Basalt", error)).unwrap_or_default();

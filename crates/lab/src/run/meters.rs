@@ -1,6 +1,7 @@
 //! Reading the nodes' Prometheus metrics, for the figures on the network.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::StreamExt;
 
@@ -17,15 +18,18 @@ pub(super) async fn read(network: &Network) -> BTreeMap<NodeId, Meters> {
     answers.filter_map(std::future::ready).collect().await
 }
 
-fn parse(text: &str) -> Meters {
+pub(super) fn parse(text: &str) -> Meters {
     let mut meters = Meters::default();
     let samples = text.lines().filter_map(|line| line.strip_prefix("larkspur_")?.rsplit_once(' '));
-    for (name, value) in samples.filter_map(|(name, value)| Some((name, value.parse::<f64>().ok()? as u64))) {
+    for (name, exact) in samples.filter_map(|(name, value)| Some((name, value.parse::<f64>().ok()?))) {
+        let value = exact as u64;
         match name {
             "tip_height" => meters.height = value,
             "blocks_seen_total" => meters.blocks_seen = value,
             "p2p_sent_bytes_total" => meters.bytes_sent = value,
             "p2p_received_bytes_total" => meters.bytes_received = value,
+            "peak_memory_bytes" => meters.usage.peak_kib = value / 1024,
+            "cpu_seconds_total" => meters.usage.cpu = Duration::try_from_secs_f64(exact).unwrap_or_default(),
             _ => meters.block_delays.extend(bucket(name).map(|seconds| (seconds * 1000.0, value))),
         }
     }

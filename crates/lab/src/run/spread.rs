@@ -50,8 +50,10 @@ pub fn playable_apart(scenario: &Scenario) -> anyhow::Result<()> {
             Action::Partition { sides } => sides.concat(),
             _ => Vec::new(),
         };
-        if let Some(who) = named.iter().find(|who| matches!(who, Who::Member(_))) {
-            bail!("events[{index}]: machines could differ on who {who} is; name a `producer:I` in its place");
+        if let Some(who) =
+            named.iter().find(|who| !matches!(who, Who::Device(_) | Who::Producer(_) | Who::Basalt))
+        {
+            bail!("events[{index}]: machines could differ on who {who} is; name a device or a producer");
         }
     }
     Ok(())

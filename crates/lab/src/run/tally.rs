@@ -8,7 +8,9 @@ use chain::{GenesisHash, Millis};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
-use super::network::Network;
+use super::meters;
+use super::network::{CALL_TIMEOUT, Network};
+use crate::check::Meters;
 use crate::cluster::{Cluster, NodeId, ProcessId};
 
 #[derive(Serialize, Deserialize)]
@@ -29,20 +31,13 @@ struct Cost {
     received_bytes: u64,
 }
 
-/// Bytes sent to peers and received from them, as a node counts them from its start.
-#[derive(Clone, Copy, Default)]
-struct Traffic {
-    sent: u64,
-    received: u64,
-}
-
 pub(super) struct Tally {
     file: PathBuf,
     nodes: BTreeMap<String, Cost>,
     /// The readings that `nodes` already includes.
     cpu_seconds: BTreeMap<NodeId, f64>,
-    traffic: BTreeMap<NodeId, Traffic>,
-    scrapes: JoinSet<Option<(NodeId, Traffic)>>,
+    traffic: BTreeMap<NodeId, Meters>,
+    scrapes: JoinSet<Option<(NodeId, Meters)>>,
 }
 
 impl Tally {
@@ -74,8 +69,8 @@ impl Tally {
             }
             .into();
             if may_scrape && cluster.is_working(node) {
-                let api = cluster.client(node)?.clone().with_timeout(super::network::CALL_TIMEOUT);
-                self.scrapes.spawn(async move { Some((node, Traffic::read(&api.metrics().await.ok()?)?)) });
+                let api = cluster.client(node)?.clone().with_timeout(CALL_TIMEOUT);
+                self.scrapes.spawn(async move { Some((node, meters::parse(&api.metrics().await.ok()?))) });
             }
         }
         let (genesis, start_ms) = (network.hash, network.genesis.start_ms);
@@ -86,22 +81,13 @@ impl Tally {
     }
 
     /// A counter that has fallen is a restarted node's, and all of it is new.
-    fn count(&mut self, node: NodeId, now: Traffic) {
-        let before = self.traffic.insert(node, now).unwrap_or_default();
+    fn count(&mut self, node: NodeId, now: Meters) {
+        let before = self.traffic.insert(node, now.clone()).unwrap_or_default();
         let growth = |now: u64, before| now.checked_sub(before).unwrap_or(now);
         let cost = self.nodes.entry(node.to_string()).or_default();
-        cost.sent_bytes = cost.sent_bytes.saturating_add(growth(now.sent, before.sent));
-        cost.received_bytes = cost.received_bytes.saturating_add(growth(now.received, before.received));
-    }
-}
-
-impl Traffic {
-    fn read(metrics: &str) -> Option<Self> {
-        let counter = |name| metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
-        Some(Self {
-            sent: counter("larkspur_p2p_sent_bytes_total")?,
-            received: counter("larkspur_p2p_received_bytes_total")?,
-        })
+        cost.sent_bytes = cost.sent_bytes.saturating_add(growth(now.bytes_sent, before.bytes_sent));
+        cost.received_bytes =
+            cost.received_bytes.saturating_add(growth(now.bytes_received, before.bytes_received));
     }
 }
 

@@ -85,6 +85,7 @@ fn a_run_over_three_machines_pays_everything_though_one_is_replaced_by_an_empty_
 
     let (status, figures) = (drive.0.wait().unwrap(), machines.read("figures"));
     assert!(status.success() && figures.contains("withdrawals_measured 2\n"), "{figures}");
+    assert!(figures.contains("device_peak_mib") && !figures.contains("device_peak_mib 0.00"), "{figures}");
     assert_eq!(processes_under(&machines.dir), 4 + 3, "producer 3 must have been killed again");
 
     let usage: Value = serde_json::from_str(&machines.read("127.0.0.2/usage.json")).unwrap();

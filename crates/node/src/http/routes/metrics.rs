@@ -11,10 +11,10 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::Traffic;
 use crate::arrivals::Arrivals;
 use crate::http::App;
 use crate::http::failure::{Failure, Result};
+use crate::{Traffic, Usage};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -24,6 +24,7 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     let status = app.status().await?;
     sheet.node(&status);
     sheet.traffic(app.node.traffic());
+    Usage::of(std::process::id()).inspect(|&usage| sheet.usage(usage));
     sheet.arrivals(app.node.arrivals.clone());
     if let Ok((sample, signers, vault)) = app.read(|view| (view.sample(), view.signers(), view.vault())).await
     {
@@ -62,6 +63,15 @@ impl Sheet {
             "name",
             status.alarms.iter().map(|alarm| (&alarm.name, 1.0)),
         );
+    }
+
+    fn usage(&mut self, usage: Usage) {
+        self.gauge(
+            "peak_memory_bytes",
+            "The most memory that was ever resident",
+            usage.peak_kib as f64 * 1024.0,
+        );
+        self.0.register("cpu_seconds", "User and system time", ConstCounter::new(usage.cpu.as_secs_f64()));
     }
 
     fn traffic(&mut self, traffic: Traffic) {

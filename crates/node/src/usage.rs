@@ -1,9 +1,9 @@
-//! What a process has cost, as Linux reports it. Elsewhere the figures stay at zero.
+//! What a process has cost, as Linux reports it. Elsewhere there are no figures.
 
 use std::fs;
 use std::time::Duration;
 
-/// The memory and CPU of one node, over all its restarts.
+/// The memory and CPU of one process, or of several lives of one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     /// The most memory that was ever resident, in KiB.
@@ -14,7 +14,7 @@ pub struct Usage {
 
 impl Usage {
     /// What a running process has used so far.
-    pub(super) fn of(process: u32) -> Option<Self> {
+    pub fn of(process: u32) -> Option<Self> {
         let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
         let stat = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
@@ -28,7 +28,7 @@ impl Usage {
     }
 
     /// This, followed by a later life of the same node.
-    pub(super) fn then(self, later: Self) -> Self {
+    pub fn then(self, later: Self) -> Self {
         Self { peak_kib: self.peak_kib.max(later.peak_kib), cpu: self.cpu + later.cpu }
     }
 }
