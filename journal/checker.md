@@ -12,6 +12,8 @@ client that keeps asking every node. Its first commit is as it was written.
   a block's bytes; the internal key's epoch was guessed as eight bytes, is four, and took a look at the code. Now in
   `docs/formats.md`.
 - The acceptance log's fields, and that it had no witnesses.
+- That a late deposit can be credited with less than its value less the fee. The checker found the nodes owing 16,216 sat too
+  little in `recycle-in-flight.json`. With the rule added, they agree to the satoshi, and `docs/api.md` now warns depositors.
 - How stale an answer may be. "Never from the past" cannot be literal without asking a quorum for each answer.
 
 ## Two rules that had to be looser than the promise
