@@ -28,7 +28,8 @@ These were set before the first run with the probe, and have not been changed.
 
 Two peers made a producer ready, so a few producers cut off together stayed ready. The first `island.json` did not show it: at 100
 times real speed a Basalt block came within 9 s, with a payout that the island could not follow, and that made it unready. At real
-speed that takes ten minutes. The scenario now keeps payouts out of Basalt's blocks with a fee market above the cap.
+speed that takes ten minutes. The scenario now keeps payouts out of Basalt's blocks with a fee market above the cap. Without the
+lease the island then answered as ready while 15.9 s behind, until it was healed.
 
 The options, argued and not built but for the last:
 
