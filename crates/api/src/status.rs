@@ -26,6 +26,9 @@ pub struct Status {
     pub sealed: BlockRef,
     /// The number of the newest seal: 0 before the first.
     pub seal_number: SealNumber,
+    /// The device that proposed that seal, by its number in the federation. It leads the next seal and the payouts.
+    #[serde(default)]
+    pub leader: u8,
     /// The epoch whose signer set is in office.
     pub office: Epoch,
     /// The height of Basalt's best chain, if the node has reached Basalt.

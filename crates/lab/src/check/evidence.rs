@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use api::{BlockSummary, Committee, VaultSummary};
 use chain::{BlockHash, Genesis, Height, Millis, RequestId, SAVED_DEPTH, Seq};
-use vault::{Key, Sats};
+use serde::Serialize;
+use vault::{Epoch, Key, Sats};
 
 use crate::cluster::{NodeId, ProcessId, Usage};
 use crate::run::Notes;
@@ -42,6 +43,10 @@ pub struct Evidence {
     pub usage: Vec<(ProcessId, Usage)>,
     /// What each node that answered at the end had counted since its last start.
     pub meters: BTreeMap<NodeId, Meters>,
+    /// What they had cost, every few seconds.
+    pub readings: Vec<Reading>,
+    /// Each restart after which the node became ready.
+    pub comebacks: Vec<Comeback>,
     /// The faults, and what went wrong on the way.
     pub notes: Notes,
 }
@@ -66,6 +71,34 @@ pub struct Books {
     pub vault: VaultSummary,
     /// Every account that the run can have touched.
     pub balances: BTreeMap<Key, Sats>,
+}
+
+/// What the processes had cost at one moment.
+#[derive(Clone, Debug)]
+pub struct Reading {
+    /// When.
+    pub at: Millis,
+    /// Larkspur's height then.
+    pub height: Height,
+    /// The epoch in office then.
+    pub office: Epoch,
+    /// Since the start of the run.
+    pub usage: Vec<(ProcessId, Usage)>,
+}
+
+/// How long a node took after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Comeback {
+    /// Which.
+    pub node: NodeId,
+    /// Whether its disk was empty.
+    pub wiped: bool,
+    /// Larkspur's height when it was started.
+    pub height: Height,
+    /// Until it had opened its store and its API answered.
+    pub answered_ms: u64,
+    /// Until it was ready, at that height or above.
+    pub ready_ms: u64,
 }
 
 /// A node's own counts of what reached it.
@@ -104,6 +137,8 @@ impl Evidence {
             books: None,
             usage: Vec::new(),
             meters: BTreeMap::new(),
+            readings: Vec::new(),
+            comebacks: Vec::new(),
             notes: Notes::default(),
         }
     }

@@ -20,7 +20,7 @@ use serde::Serialize;
 use vault::BasaltHeight;
 
 pub(crate) use evidence::BlockTree;
-pub use evidence::{Asked, Books, Evidence, Meters};
+pub use evidence::{Asked, Books, Comeback, Evidence, Meters, Reading};
 pub use timeline::Timeline;
 pub use trail::{Coin, Payment, Spend, Trail};
 

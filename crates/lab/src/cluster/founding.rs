@@ -9,7 +9,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use vault::{BasaltHeight, Federation, Key, Member, Sats, SecretKey, Weight};
+use vault::{BasaltHeight, Federation, Key, Member, Sats, SecretKey, VBytes, Weight};
 
 use super::NodeId;
 use crate::scenario::{AccountId, BLOCK_SECONDS, Scenario, WITHDRAWAL_FEE};
@@ -85,12 +85,15 @@ pub(crate) struct Founding {
 
 impl Founding {
     pub(crate) fn new(scenario: &Scenario, keyring: Keyring, speed: u32) -> anyhow::Result<Self> {
+        let usual = Params::default();
         let params = Params {
             block_seconds: BLOCK_SECONDS,
             epoch_blocks: scenario.epoch_blocks.into(),
             emergency_delay_blocks: scenario.emergency_delay_blocks,
             withdrawal_fee: WITHDRAWAL_FEE,
-            ..Params::default()
+            max_tx_size: VBytes(usual.max_tx_size.0 * scenario.basalt_limits),
+            max_cluster_size: VBytes(usual.max_cluster_size.0 * scenario.basalt_limits),
+            ..usual
         };
         let size = scenario.federation;
         let devices = (0..size.n).map(|number| keyring.device(number).key()).collect();

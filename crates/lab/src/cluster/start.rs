@@ -152,6 +152,14 @@ fn basalt_settings(
     genesis: &Genesis,
     seed: u64,
 ) -> anyhow::Result<basalt::server::Config> {
+    let (usual, params) = (basalt::Rules::default(), &genesis.params);
+    // Blocks grow in step with the largest transaction that genesis allows for.
+    let rules = basalt::Rules {
+        max_block_vbytes: params.max_tx_size.0 * (usual.max_block_vbytes / usual.max_tx_vbytes),
+        max_tx_vbytes: params.max_tx_size.0,
+        max_cluster_vbytes: params.max_cluster_size.0,
+        ..usual
+    };
     Ok(basalt::server::Config {
         listen,
         data_dir: dir.join(DATA_DIR),
@@ -162,7 +170,7 @@ fn basalt_settings(
         seed: seed & (u64::MAX >> 1),
         market_rate: OPENING_MARKET_RATE.try_into().map_err(anyhow::Error::msg)?,
         acceptance_log: Some(dir.join(ACCEPTANCE_LOG)),
-        rules: basalt::Rules::default(),
+        rules,
         genesis_outputs,
     })
 }

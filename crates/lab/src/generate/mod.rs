@@ -2,6 +2,7 @@
 
 mod background;
 mod random_faults;
+mod stress;
 mod traffic;
 
 use std::ops::Range;
@@ -47,6 +48,21 @@ pub enum Preset {
     /// Peak load for two epochs, under faults of every kind that overlap.
     #[display("random-faults")]
     RandomFaults,
+    /// Peak load, while the leading device is killed or hangs again and again.
+    #[display("failover")]
+    Failover,
+    /// Ten times the peak for one hour, across a boundary.
+    #[display("flood")]
+    Flood,
+    /// An hour of the peak, with Basalt's limits ten times Bitcoin's.
+    #[display("capacity, with Basalt's limits lifted")]
+    Capacity,
+    /// An idle network, and then one recycle.
+    #[display("recycle")]
+    Recycle,
+    /// Peak load for twelve epochs, with a restart and an empty disk in each.
+    #[display("long-run")]
+    LongRun,
     /// The usual load and a burst across every boundary, for this many epochs.
     #[display("{_0} busy epochs")]
     Epochs(u32),
@@ -92,6 +108,11 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         Preset::Epochs(count) => busy_epochs(&mut traffic, scale, count),
         Preset::HardHour => hard_hour(&mut traffic, scale, &producers),
         Preset::RandomFaults => random_faults(&mut traffic, scale, seed),
+        Preset::Failover => stress::failover(&mut traffic, scale),
+        Preset::Flood => stress::flood(&mut traffic, scale),
+        Preset::Capacity => stress::capacity(&mut traffic, scale),
+        Preset::Recycle => stress::recycle(&mut traffic, scale),
+        Preset::LongRun => stress::long_run(&mut traffic, scale),
         Preset::Quiet => usual(&mut traffic, scale, 0.0..(2.0 * HOUR).min(epoch_seconds(scale) * 0.6)),
     };
     let mut scenario = Scenario {
@@ -101,6 +122,7 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         federation: FederationSize::default(),
         epoch_blocks: scale.epoch_blocks,
         emergency_delay_blocks: DEFAULT_EMERGENCY_DELAY_BLOCKS,
+        basalt_limits: if preset == Preset::Capacity { 10 } else { 1 },
         events: traffic.take_events(),
     };
     scenario.vault_outputs = vault_for(&scenario, scale.outputs, &mut traffic);
@@ -175,6 +197,15 @@ mod tests {
         for preset in [Preset::TwoRecycles, Preset::HardHour, Preset::Quiet, Preset::RandomFaults] {
             for scale in [tiny, Scale::default(), Scale { load: 10.0, ..Scale::default() }] {
                 generate(preset, scale, 1).scenario.validate().unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn the_presets_that_press_on_one_thing_are_valid_scenarios() {
+        for preset in [Preset::Failover, Preset::Flood, Preset::Capacity, Preset::Recycle, Preset::LongRun] {
+            for epoch_blocks in [5, 120] {
+                generate(preset, Scale { epoch_blocks, ..Scale::default() }, 1).scenario.validate().unwrap();
             }
         }
     }

@@ -6,8 +6,8 @@ use chain::Millis;
 use serde::Serialize;
 use vault::{BasaltHeight, Epoch, Sats};
 
-use super::NetworkFigures;
-use crate::check::{Audit, Evidence, Fate, Meters, Spend, Trail};
+use super::{NetworkFigures, RecycleCpu, Term, costs};
+use crate::check::{Audit, Comeback, Evidence, Fate, Meters, Spend, Trail};
 use crate::cluster::{NodeId, ProcessId, Usage};
 
 /// The figures of one run.
@@ -17,6 +17,8 @@ pub struct Figures {
     pub withdrawals_measured: usize,
     /// The rate at which they reached depth 12, in an hour of chain time.
     pub withdrawals_per_hour: Option<f64>,
+    /// The rate at which Basalt accepted them, in an hour of real time, from the first to the last.
+    pub accepted_per_real_hour: Option<f64>,
     /// Depth 12 to mined, in Basalt blocks. The very next block counts as 1.
     pub wait_blocks: Option<Spread>,
     /// The part of them that the very next block paid.
@@ -35,6 +37,12 @@ pub struct Figures {
     pub most_payments_in_a_block: usize,
     /// One for each change of office.
     pub recycles: Vec<Recycle>,
+    /// What the first of them cost.
+    pub recycle_cpu: Option<RecycleCpu>,
+    /// One for each signer set that was in office.
+    pub terms: Vec<Term>,
+    /// One for each restart.
+    pub comebacks: Vec<Comeback>,
     /// How well blocks travelled.
     pub network: NetworkFigures,
     /// What each kind of process cost.
@@ -98,7 +106,7 @@ pub struct RoleUsage {
 }
 
 impl Spread {
-    fn of(mut samples: Vec<i64>) -> Option<Self> {
+    pub(super) fn of(mut samples: Vec<i64>) -> Option<Self> {
         samples.sort_unstable();
         let at =
             |percent: usize| samples.get((samples.len() * percent).div_ceil(100).checked_sub(1)?).copied();
@@ -139,7 +147,12 @@ impl Figures {
         for spend in &trail.spends {
             *by_block.entry(spend.height).or_default() += spend.payments.len();
         }
+        let accepted = || measured.iter().filter_map(|fate| fate.accepted);
+        let accepting = accepted().max().unwrap_or_default().since(accepted().min().unwrap_or_default());
+        let recycles = Vec::from_iter(offices(evidence).into_iter().skip(1).map(|it| Recycle::of(trail, it)));
+        let roles = Roles::new(evidence, nodes);
         Self {
+            accepted_per_real_hour: ratio(measured.len() as f64 * 3_600_000.0, accepting.0 as f64),
             withdrawals_measured: measured.len(),
             withdrawals_per_hour: ratio(measured.len() as f64, super::chain_hours(evidence, span)),
             share_in_first_block: ratio(
@@ -156,13 +169,12 @@ impl Figures {
             fees_over_market: over_market(audit, trail.spends.iter()),
             fees_paid: trail.spends.iter().map(|spend| spend.fee).sum(),
             most_payments_in_a_block: by_block.into_values().max().unwrap_or(0),
-            recycles: offices(evidence)
-                .into_iter()
-                .skip(1)
-                .map(|office| Recycle::of(trail, office))
-                .collect(),
+            recycle_cpu: recycles.first().and_then(|first| RecycleCpu::of(first, evidence, audit, &roles)),
+            recycles,
+            terms: costs::terms(evidence, audit, &roles),
+            comebacks: evidence.comebacks.clone(),
             network: NetworkFigures::of(evidence.meters.values()),
-            roles: roles(evidence, nodes),
+            roles: usage_by_role(evidence, &roles),
         }
     }
 }
@@ -225,21 +237,34 @@ fn over_market<'a>(audit: &Audit, spends: impl Iterator<Item = &'a Spend>) -> Op
     ratio(paid.0 as f64, market.0 as f64)
 }
 
-fn roles(evidence: &Evidence, nodes: usize) -> Vec<RoleUsage> {
-    let members: BTreeSet<_> =
-        evidence.committees.values().flatten().flat_map(|c| &c.members).map(|m| m.key).collect();
-    let keys = evidence.genesis.advertised.iter().enumerate().filter(|(_, key)| members.contains(key));
-    let hosts: BTreeSet<usize> = keys.map(|(number, _)| number % nodes.max(1)).collect();
-    let mut by_role = BTreeMap::<&str, (Vec<Usage>, Vec<&Meters>)>::new();
-    for &(process, usage) in &evidence.usage {
-        let role = match process {
+/// Tells the producer processes that ever held a member's key from the others.
+pub(super) struct Roles {
+    members: BTreeSet<usize>,
+}
+
+impl Roles {
+    fn new(evidence: &Evidence, nodes: usize) -> Self {
+        let members: BTreeSet<_> =
+            evidence.committees.values().flatten().flat_map(|c| &c.members).map(|m| m.key).collect();
+        let keys = evidence.genesis.advertised.iter().enumerate().filter(|(_, key)| members.contains(key));
+        Self { members: keys.map(|(number, _)| number % nodes.max(1)).collect() }
+    }
+
+    pub(super) fn of(&self, process: ProcessId) -> &'static str {
+        match process {
             ProcessId::Basalt => "basalt",
             ProcessId::Node(NodeId::Device(_)) => "device",
-            ProcessId::Node(NodeId::Producer(number)) if hosts.contains(&number) => "member",
+            ProcessId::Node(NodeId::Producer(number)) if self.members.contains(&number) => "member",
             ProcessId::Node(NodeId::Producer(_)) => "producer",
             ProcessId::Node(NodeId::Twin(_)) => "twin",
-        };
-        let (usages, meters) = by_role.entry(role).or_default();
+        }
+    }
+}
+
+fn usage_by_role(evidence: &Evidence, roles: &Roles) -> Vec<RoleUsage> {
+    let mut by_role = BTreeMap::<&str, (Vec<Usage>, Vec<&Meters>)>::new();
+    for &(process, usage) in &evidence.usage {
+        let (usages, meters) = by_role.entry(roles.of(process)).or_default();
         usages.push(usage);
         if let ProcessId::Node(node) = process {
             meters.extend(evidence.meters.get(&node));

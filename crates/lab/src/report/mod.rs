@@ -1,5 +1,6 @@
 //! The verdict and the figures of a run, for programs and for people.
 
+mod costs;
 mod figures;
 mod files;
 mod html;
@@ -12,6 +13,7 @@ use std::path::Path;
 use chain::Millis;
 use serde::Serialize;
 
+pub use costs::{RecycleCpu, Term};
 pub use figures::{Figures, Recycle, RoleUsage, Spread};
 pub use network::NetworkFigures;
 

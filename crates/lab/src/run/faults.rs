@@ -31,11 +31,11 @@ pub(super) fn planned_copies(scenario: &Scenario) -> VecDeque<PlannedCopy> {
     copies.into()
 }
 
-/// Remembers whom each rank meant when it was killed or paused, since the events that undo that mean the same.
+/// Remembers whom each rank, or `leader`, meant when it was killed or paused, since the events that undo that mean the same.
 #[derive(Default)]
 pub(super) struct Saboteur {
-    killed: BTreeMap<usize, VecDeque<NodeId>>,
-    paused: BTreeMap<usize, VecDeque<NodeId>>,
+    killed: BTreeMap<Who, VecDeque<NodeId>>,
+    paused: BTreeMap<Who, VecDeque<NodeId>>,
 }
 
 impl Saboteur {
@@ -94,14 +94,24 @@ impl Saboteur {
         Ok(vec![process.to_string()])
     }
 
-    /// Does a fault, and writes in the history how it went.
-    pub(super) fn strike(&mut self, cluster: &mut Cluster, network: &Network, event: usize, action: &Action) {
+    /// Does a fault, and writes in the history how it went. Returns the processes that it hit.
+    pub(super) fn strike(
+        &mut self,
+        cluster: &mut Cluster,
+        network: &Network,
+        event: usize,
+        action: &Action,
+    ) -> Vec<String> {
         let history = &network.history;
         match self.apply(cluster, network, event, action) {
-            Ok(processes) => history.fault(event, action, processes, "done"),
+            Ok(processes) => {
+                history.fault(event, action, processes.clone(), "done");
+                processes
+            }
             Err(error) => {
                 history.fault(event, action, Vec::new(), &format!("skipped: {error:#}"));
                 history.warn(format!("event {event} was skipped: {error:#}"));
+                Vec::new()
             }
         }
     }
@@ -109,6 +119,7 @@ impl Saboteur {
 
 pub(super) fn copy_disks(cluster: &mut Cluster, network: &Network, copy: PlannedCopy) -> anyhow::Result<()> {
     let nodes: BTreeSet<NodeId> = match copy.who {
+        Who::Leader => cluster.nodes().filter(|node| matches!(node, NodeId::Device(_))).collect(),
         Who::Member(_) => {
             let mut rigs: Vec<_> =
                 network.genesis.rigs.iter().zip(0..network.genesis.advertised.len()).collect();
@@ -139,6 +150,10 @@ fn resolve(cluster: &Cluster, network: &Network, who: Who) -> anyhow::Result<Pro
         Who::Basalt => ProcessId::Basalt,
         Who::Device(number) => NodeId::Device(number).into(),
         Who::Producer(key) => cluster.holder(key).into(),
+        Who::Leader => {
+            let newest = network.leader().context("no node says who leads")?.1;
+            NodeId::Device(newest.leader.into()).into()
+        }
         Who::Member(rank) => {
             let members = sitting_members(cluster, network);
             (*members.get(rank).with_context(|| format!("only {} members are in office", members.len()))?)
@@ -163,11 +178,11 @@ fn as_node(process: ProcessId) -> anyhow::Result<NodeId> {
     }
 }
 
-fn of_rank(memory: &mut BTreeMap<usize, VecDeque<NodeId>>, who: Who) -> Option<&mut VecDeque<NodeId>> {
-    if let Who::Member(rank) = who { Some(memory.entry(rank).or_default()) } else { None }
+fn of_rank(memory: &mut BTreeMap<Who, VecDeque<NodeId>>, who: Who) -> Option<&mut VecDeque<NodeId>> {
+    matches!(who, Who::Member(_) | Who::Leader).then(|| memory.entry(who).or_default())
 }
 
-fn remember(memory: &mut BTreeMap<usize, VecDeque<NodeId>>, who: Who, process: ProcessId) {
+fn remember(memory: &mut BTreeMap<Who, VecDeque<NodeId>>, who: Who, process: ProcessId) {
     if let (Some(meant), ProcessId::Node(node)) = (of_rank(memory, who), process)
         && !meant.contains(&node)
     {

@@ -84,6 +84,8 @@ impl Player {
             books,
             usage,
             meters,
+            readings: std::mem::take(&mut view.readings),
+            comebacks: std::mem::take(&mut view.comebacks),
             notes: history.close(),
         }
     }

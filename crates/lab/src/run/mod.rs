@@ -2,6 +2,7 @@
 
 mod clients;
 mod clock;
+mod comeback;
 mod depositors;
 mod ending;
 mod errands;

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use vault::{BasaltHeight, Epoch};
 
 use super::history::History;
-use crate::check::BlockTree;
+use crate::check::{BlockTree, Comeback, Reading};
 use crate::cluster::{Cluster, Keyring, NodeId};
 
 /// A client waits this long for a node before it tries another.
@@ -63,6 +63,8 @@ pub(super) struct View {
     pub(super) basalt_seen: Instant,
     /// The addresses that were last seen to have coins that must move.
     pub(super) unswept: Vec<Epoch>,
+    pub(super) readings: Vec<Reading>,
+    pub(super) comebacks: Vec<Comeback>,
     rng: ChaCha8Rng,
 }
 
@@ -83,6 +85,8 @@ impl Network {
             basalt_height: BasaltHeight::ZERO,
             basalt_seen: Instant::now(),
             unswept: Vec::new(),
+            readings: Vec::new(),
+            comebacks: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
         };
         Ok(Self {

@@ -1,5 +1,6 @@
 //! Playing a scenario's events against a cluster, each at its time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,8 @@ use super::depositors::Deposit;
 use super::errands::Errands;
 use super::faults::{self, Saboteur};
 use super::network::Network;
-use super::{Phase, Progress, queue, watcher};
+use super::{Phase, Progress, comeback, queue, watcher};
+use crate::check::Reading;
 use crate::cluster::Cluster;
 use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Order, Scenario};
 
@@ -36,6 +38,8 @@ pub(super) struct Player {
     clock: EventClock,
     height: watch::Receiver<Height>,
     saboteur: Saboteur,
+    /// The processes that will next start with an empty disk.
+    wiped: BTreeSet<String>,
     shares: Vec<f64>,
     market: f64,
     closing_market: f64,
@@ -65,6 +69,7 @@ impl Player {
             clock: EventClock::new(now, network.genesis.speed.into()),
             height: network.height.subscribe(),
             saboteur: Saboteur::default(),
+            wiped: BTreeSet::new(),
             shares: scenario.producers.clone(),
             market: OPENING_MARKET_RATE,
             closing_market: last_rate.unwrap_or(OPENING_MARKET_RATE),
@@ -114,6 +119,10 @@ impl Player {
         if now >= self.next_roll_call {
             self.next_roll_call = now + ROLL_CALL;
             self.cluster.crashes().into_iter().for_each(|(_, crash)| self.network.history.warn(crash));
+            let (usage, height) = (self.cluster.usage(), *self.height.borrow());
+            let mut view = self.network.view();
+            let office = view.latest.as_ref().map(|status| status.office).unwrap_or_default();
+            view.readings.push(Reading { at: crate::now(), height, office, usage });
         }
     }
 
@@ -162,6 +171,13 @@ impl Player {
     }
 
     fn sabotage(&mut self, event: usize, action: &Action) {
-        self.saboteur.strike(&mut self.cluster, &self.network, event, action);
+        for process in self.saboteur.strike(&mut self.cluster, &self.network, event, action) {
+            if let Action::Wipe { .. } = action {
+                self.wiped.insert(process);
+            } else if let Action::Restart { .. } = action {
+                let wiped = self.wiped.remove(&process);
+                self.tasks.spawn(comeback::time(self.network.clone(), process, wiped));
+            }
+        }
     }
 }

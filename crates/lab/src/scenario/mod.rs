@@ -43,6 +43,8 @@ pub struct Scenario {
     pub epoch_blocks: u32,
     /// Basalt blocks from an election to its deadline.
     pub emergency_delay_blocks: u32,
+    /// Multiplies the largest block, transaction and cluster that Basalt takes. With 1 they are Bitcoin's.
+    pub basalt_limits: u64,
     /// In the order in which they fire.
     #[serde(skip)]
     pub events: Vec<Event>,

@@ -73,6 +73,7 @@ impl Scenario {
             federation: file.federation.unwrap_or_default(),
             epoch_blocks: file.epoch_blocks.unwrap_or(DEFAULT_EPOCH_BLOCKS),
             emergency_delay_blocks: file.emergency_delay_blocks.unwrap_or(DEFAULT_EMERGENCY_DELAY_BLOCKS),
+            basalt_limits: file.basalt_limits.unwrap_or(1),
             events: file.events.into_iter().flat_map(|entry| entry.0).collect(),
         };
         // The file's own events are judged before the traffic comes between them, so that an error names its entry.
@@ -97,6 +98,7 @@ struct File {
     federation: Option<FederationSize>,
     epoch_blocks: Option<u32>,
     emergency_delay_blocks: Option<u32>,
+    basalt_limits: Option<u64>,
     traffic: Option<Background>,
     events: Vec<Entry>,
 }

@@ -59,6 +59,7 @@ impl Scenario {
         require((2..=n).contains(&m), "federation.m", || {
             format!("must be 2 to {n}, since no single device may move anything")
         })?;
+        require((1..=10).contains(&self.basalt_limits), "basalt_limits", || "must be 1 to 10".into())?;
         let blocks = || format!("must be 1 to {MAX_BLOCKS}");
         require((1..=MAX_BLOCKS).contains(&self.epoch_blocks), "epoch_blocks", blocks)?;
         require((1..=MAX_BLOCKS).contains(&self.emergency_delay_blocks), "emergency_delay_blocks", blocks)
@@ -133,7 +134,7 @@ impl Scenario {
             Who::Device(number) => (number, self.federation.n),
             Who::Producer(number) => (number, self.producers.len()),
             Who::Member(rank) => (rank, MAX_MEMBERS),
-            Who::Basalt => return Ok(()),
+            Who::Leader | Who::Basalt => return Ok(()),
         };
         require(number < count, field, || format!("there is no {who}: there are {count}, numbered from 0"))
     }

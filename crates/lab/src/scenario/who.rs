@@ -18,6 +18,9 @@ pub enum Who {
     /// The process that holds the key of this rank in office. 0 is the heaviest.
     #[display("member:{_0}")]
     Member(usize),
+    /// The device that leads the seal and the payouts just then.
+    #[display("leader")]
+    Leader,
     /// Basalt's server.
     #[display("basalt")]
     Basalt,
@@ -31,8 +34,11 @@ impl FromStr for Who {
             Some(("device", Ok(number))) => Ok(Self::Device(number)),
             Some(("producer", Ok(number))) => Ok(Self::Producer(number)),
             Some(("member", Ok(number))) => Ok(Self::Member(number)),
+            None if text == "leader" => Ok(Self::Leader),
             None if text == "basalt" => Ok(Self::Basalt),
-            _ => Err(format!("expected `device:I`, `producer:I`, `member:RANK` or `basalt`, found `{text}`")),
+            _ => Err(format!(
+                "expected `device:I`, `producer:I`, `member:RANK`, `leader` or `basalt`, found `{text}`"
+            )),
         }
     }
 }
@@ -65,7 +71,7 @@ impl TryFrom<String> for Several {
             Who::Device(first) => (Who::Device, first),
             Who::Producer(first) => (Who::Producer, first),
             Who::Member(first) => (Who::Member, first),
-            Who::Basalt => return Err("there is one Basalt".into()),
+            who @ (Who::Leader | Who::Basalt) => return Err(format!("there is one `{who}`")),
         };
         match last.parse::<u16>().map(usize::from) {
             Ok(last) if first <= last => Ok(Self((first..=last).map(role).collect())),

@@ -30,8 +30,26 @@ pub(crate) fn run(Args { recipe, setup, out }: Args) -> anyhow::Result<ExitCode>
 
     let report = scenario::play(generated.scenario, &dir, &setup, Some(generated.measured), None)?;
     scratch.disable_cleanup(out.is_none() && !report.passed);
+    print_over_time(&report.figures);
     print_figures(&report);
     Ok(scenario::exit_code(&report))
+}
+
+fn print_over_time(figures: &Figures) {
+    for term in &figures.terms {
+        let (p50, p99) = term.signing_wait_ms.map_or((0, 0), |wait| (wait.p50, wait.p99));
+        println!(
+            "{}: signing wait {p50} ms, p99 {p99}; devices {:.0} ms of CPU a block, {:.0} MiB; others {:.0} MiB",
+            term.epoch, term.device_cpu_ms_per_block, term.device_peak_mib, term.producer_peak_mib
+        );
+    }
+    for it in &figures.comebacks {
+        let disk = if it.wiped { "an empty disk" } else { "its disk" };
+        println!(
+            "{} started at height {} with {disk}: answered after {} ms, ready after {} ms",
+            it.node, it.height, it.answered_ms, it.ready_ms
+        );
+    }
 }
 
 /// One `name value` to a line, the most important last.
@@ -52,8 +70,14 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
         line("recycle_blocks", recycle.blocks_to_last_sweep);
         line("recycle_blocks_to_90_percent", recycle.blocks_to_90_percent);
     }
+    if let Some(cpu) = figures.recycle_cpu {
+        line("recycle_signers_cpu_seconds", decimal(Some(cpu.signers_seconds)));
+        line("recycle_following_cpu_seconds", decimal(Some(cpu.following_seconds)));
+        line("recycle_bare_cpu_seconds", decimal(Some(cpu.bare_seconds)));
+    }
     line("withdrawals_measured", Some(figures.withdrawals_measured));
     line("withdrawals_per_hour", decimal(figures.withdrawals_per_hour));
+    line("accepted_per_real_hour", figures.accepted_per_real_hour.map(f64::round));
     line("most_payments_in_a_block", Some(figures.most_payments_in_a_block));
     line("vbytes_per_withdrawal", decimal(figures.vbytes_per_withdrawal));
     line("payout_fees_over_market", decimal(figures.payout_fees_over_market));

@@ -61,6 +61,16 @@ pub(super) enum Kind {
     Quiet,
     /// 2,500 an hour for two epochs, under overlapping faults of every kind.
     RandomFaults,
+    /// 2,500 an hour, while the leading device is killed six times and hangs six times.
+    Failover,
+    /// 25,000 in one hour across a recycle, and the usual load until the sweeps have had their time.
+    Flood,
+    /// An hour at 2,500 times the load, with Basalt's limits LIFTED to ten times Bitcoin's.
+    Capacity,
+    /// An idle network and then one recycle, to tell what the recycle costs.
+    Recycle,
+    /// 2,500 an hour for twelve epochs, with a restart and an empty disk in each.
+    LongRun,
 }
 
 impl Recipe {
@@ -76,6 +86,11 @@ impl Size {
             Kind::HardHour => Preset::HardHour,
             Kind::Quiet => Preset::Quiet,
             Kind::RandomFaults => Preset::RandomFaults,
+            Kind::Failover => Preset::Failover,
+            Kind::Flood => Preset::Flood,
+            Kind::Capacity => Preset::Capacity,
+            Kind::Recycle => Preset::Recycle,
+            Kind::LongRun => Preset::LongRun,
         };
         let &Self { outputs, keys, accounts, epoch_blocks, load } = self;
         let scale = Scale { outputs: outputs as usize, keys: keys as usize, accounts, epoch_blocks, load };

@@ -67,6 +67,7 @@ impl Play {
             federation: self.federation,
             epoch_blocks: self.epoch_blocks,
             emergency_delay_blocks: self.emergency_delay_blocks,
+            basalt_limits: 1,
             events: actions.map(|action| Event { at: ChainTime(0.0), action }).collect(),
         }
     }

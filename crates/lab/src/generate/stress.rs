@@ -1,0 +1,76 @@
+//! The presets that each press on one thing.
+
+use std::ops::Range;
+
+use super::traffic::{HOUR, Traffic};
+use super::{DEPOSITS_PER_HOUR, LEAD_BLOCKS, PEAK_PER_HOUR, Scale, USUAL_PER_HOUR, epoch_seconds, usual};
+use crate::scenario::{Action, BLOCK_SECONDS, FederationSize, Who};
+
+const BLOCK: f64 = BLOCK_SECONDS as f64;
+/// How many leaders are struck, the blocks from one to the next, and for how many each stays down.
+const FAILOVERS: u32 = 12;
+const FAILOVER_GAP_BLOCKS: f64 = 30.0;
+const DOWN_BLOCKS: f64 = 18.0;
+const FLOOD_PER_HOUR: f64 = 10.0 * PEAK_PER_HOUR;
+/// A little under what Basalt's blocks hold.
+const COINS_SWEPT_PER_HOUR: f64 = 7_500.0;
+/// Epochs in a long run.
+const MANY_EPOCHS: u32 = 12;
+
+/// Kills and hangs take turns. Half come just as a block arrives, which is in the middle of a seal and a payout.
+pub(super) fn failover(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
+    let (who, gap) = (Who::Leader, FAILOVER_GAP_BLOCKS * BLOCK);
+    for number in 0..FAILOVERS {
+        let at = f64::from(number + 1) * gap + if number % 4 < 2 { 0.0 } else { BLOCK / 2.0 };
+        let (fault, cure) = match number % 2 {
+            0 => (Action::Kill { who }, Action::Restart { who }),
+            _ => (Action::Pause { who }, Action::Resume { who }),
+        };
+        traffic.event(at, fault);
+        traffic.event(at + DOWN_BLOCKS * BLOCK, cure);
+    }
+    peak(traffic, scale, 0.0..f64::from(FAILOVERS + 1) * gap)
+}
+
+/// The flood meets a recycle. The usual load goes on until Basalt has had room for every sweep.
+pub(super) fn flood(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
+    let start = (epoch_seconds(scale) - f64::from(LEAD_BLOCKS) * BLOCK).max(0.0);
+    let hours = (scale.outputs as f64 / COINS_SWEPT_PER_HOUR).max(2.0);
+    usual(traffic, scale, 0.0..start + hours * HOUR);
+    traffic.withdrawals(start..start + HOUR, (FLOOD_PER_HOUR - USUAL_PER_HOUR) * scale.load);
+    start..start + HOUR
+}
+
+pub(super) fn capacity(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
+    peak(traffic, scale, 0.0..HOUR)
+}
+
+/// The network is idle until the boundary, so that what it costs then can be taken off. A few withdrawals follow.
+pub(super) fn recycle(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
+    let boundary = epoch_seconds(scale);
+    let span = boundary..boundary + 2.0 * f64::from(LEAD_BLOCKS) * BLOCK;
+    traffic.withdrawals(span.clone(), USUAL_PER_HOUR * scale.load);
+    span
+}
+
+/// In every epoch the last device is restarted, and the one before it comes back with an empty disk.
+pub(super) fn long_run(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
+    let (epoch, devices) = (epoch_seconds(scale), FederationSize::default().n);
+    let (restarted, wiped) = (Who::Device(devices - 1), Who::Device(devices - 2));
+    for start in (0..MANY_EPOCHS).map(|number| f64::from(number) * epoch) {
+        traffic.event(start + 0.5 * epoch, Action::Kill { who: restarted });
+        traffic.event(start + 0.5 * epoch, Action::Restart { who: restarted });
+        for action in
+            [Action::Kill { who: wiped }, Action::Wipe { who: wiped }, Action::Restart { who: wiped }]
+        {
+            traffic.event(start + 0.7 * epoch, action);
+        }
+    }
+    peak(traffic, scale, 0.0..f64::from(MANY_EPOCHS) * epoch)
+}
+
+fn peak(traffic: &mut Traffic, scale: Scale, span: Range<f64>) -> Range<f64> {
+    traffic.withdrawals(span.clone(), PEAK_PER_HOUR * scale.load);
+    traffic.deposits(span.clone(), DEPOSITS_PER_HOUR);
+    span
+}

@@ -1,0 +1,165 @@
+//! What the processes cost as the run went on: in each epoch, and for the first recycle.
+
+use std::hint::black_box;
+use std::time::Instant;
+
+use serde::Serialize;
+use vault::{Digest, Epoch, SecretKey};
+
+use super::figures::Roles;
+use super::{Recycle, Spread};
+use crate::check::{Audit, Evidence, Fate, Reading};
+use crate::cluster::Usage;
+
+const SIGNATURE_BYTES: usize = 64;
+/// The readings of a network that has just started are not those of an idle one.
+const WARM_UP_READINGS: usize = 5;
+
+/// One signer set's time in office.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Term {
+    /// Whose.
+    pub epoch: Epoch,
+    /// How many Larkspur blocks it lasted.
+    pub blocks: u64,
+    /// Of the withdrawals that reached depth 12 in it.
+    pub signing_wait_ms: Option<Spread>,
+    /// The CPU time of all devices for each block, which brings a seal and a payout.
+    pub device_cpu_ms_per_block: f64,
+    /// The most memory that any device had held by its end.
+    pub device_peak_mib: f64,
+    /// The same for any other node.
+    pub producer_peak_mib: f64,
+}
+
+/// The CPU time of a recycle, beyond what the same processes used while there was none.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct RecycleCpu {
+    /// That of the devices and the members together.
+    pub signers_seconds: f64,
+    /// What as many plain producers used, to read the full Basalt blocks. It is a part of the above.
+    pub following_seconds: f64,
+    /// The signatures in the vault's transactions that were mined meanwhile.
+    pub signatures: usize,
+    /// Making and checking each of them once, timed on this machine after the run.
+    pub bare_seconds: f64,
+}
+
+pub(super) fn terms(evidence: &Evidence, audit: &Audit, roles: &Roles) -> Vec<Term> {
+    let term = |readings: &[Reading]| {
+        let (first, last) = (readings.first()?, readings.last()?);
+        let blocks = Some(last.height.since(first.height)).filter(|&blocks| blocks > 0)?;
+        let is_within = |fate: &&Fate| fate.depth12.is_some_and(|(at, _)| (first.at..last.at).contains(&at));
+        let peak =
+            |of: &[&str]| usages(last, roles, of).map(|it| it.peak_kib).max().unwrap_or(0) as f64 / 1024.0;
+        let used = cpu(last, roles, &["device"]) - cpu(first, roles, &["device"]);
+        Some(Term {
+            epoch: first.office,
+            blocks,
+            signing_wait_ms: Spread::of(
+                audit.fates.iter().filter(is_within).filter_map(Fate::signing_wait_ms).collect(),
+            ),
+            device_cpu_ms_per_block: used * 1000.0 / blocks as f64,
+            device_peak_mib: peak(&["device"]),
+            producer_peak_mib: peak(&["member", "producer"]),
+        })
+    };
+    evidence.readings.chunk_by(|a, b| a.office == b.office).filter_map(term).collect()
+}
+
+impl RecycleCpu {
+    /// It means something only if the load before the recycle was the same as during it.
+    pub(super) fn of(recycle: &Recycle, evidence: &Evidence, audit: &Audit, roles: &Roles) -> Option<Self> {
+        let (readings, (_, ended)) = (&evidence.readings, recycle.span(evidence, audit)?);
+        let began = readings.iter().position(|it| it.office >= recycle.epoch)?.checked_sub(1)?;
+        let idle = readings.get(WARM_UP_READINGS..=began)?;
+        let first = idle.last()?;
+        let last = readings.iter().find(|it| it.at > ended).or(readings.last())?;
+        let excess = |of: &[&str]| {
+            let step = |from: &Reading, to: &Reading| Step {
+                seconds: to.at.since(from.at).0 as f64 / 1000.0,
+                blocks: to.height.since(from.height) as f64,
+                cpu: cpu(to, roles, of) - cpu(from, roles, of),
+            };
+            let steps: Vec<Step> = idle.iter().zip(idle.iter().skip(1)).map(|(a, b)| step(a, b)).collect();
+            Some((step(first, last).beyond(&steps)?, usages(last, roles, of).count() as f64))
+        };
+        let ((signers_seconds, signers), (others, plain)) =
+            (excess(&["device", "member"])?, excess(&["producer"])?);
+
+        let from = recycle.in_office_basalt_height;
+        let heights = from..=from.plus(recycle.blocks_to_last_sweep?);
+        let spends = audit.trail.spends.iter().filter(|spend| heights.contains(&spend.height));
+        let txs =
+            spends.filter_map(|spend| evidence.basalt.get(spend.height.0 as usize)?.txdata.get(spend.index));
+        let items = txs.flat_map(|tx| &tx.input).flat_map(|input| input.witness.iter());
+        let signatures = items.filter(|item| item.len() == SIGNATURE_BYTES).count();
+        Some(Self {
+            signers_seconds,
+            following_seconds: others / plain.max(1.0) * signers,
+            signatures,
+            bare_seconds: signatures as f64 * seconds_to_sign_and_check(),
+        })
+    }
+}
+
+/// The time between two readings.
+struct Step {
+    seconds: f64,
+    blocks: f64,
+    cpu: f64,
+}
+
+impl Step {
+    /// The CPU time that `idle` does not account for. An idle node pays by the second and by the block, and blocks
+    /// come at random, so both prices are fitted by least squares.
+    fn beyond(&self, idle: &[Self]) -> Option<f64> {
+        let sum = |product: fn(&Self) -> f64| idle.iter().map(product).sum::<f64>();
+        let (ss, sb, bb) =
+            (sum(|it| it.seconds.powi(2)), sum(|it| it.seconds * it.blocks), sum(|it| it.blocks.powi(2)));
+        let (sc, bc) = (sum(|it| it.seconds * it.cpu), sum(|it| it.blocks * it.cpu));
+        let expected =
+            (self.seconds * (sc * bb - bc * sb) + self.blocks * (bc * ss - sc * sb)) / (ss * bb - sb * sb);
+        expected.is_finite().then_some(self.cpu - expected)
+    }
+}
+
+fn usages<'a>(reading: &'a Reading, roles: &'a Roles, of: &'a [&str]) -> impl Iterator<Item = Usage> + 'a {
+    reading.usage.iter().filter(|&&(process, _)| of.contains(&roles.of(process))).map(|&(_, usage)| usage)
+}
+
+fn cpu(reading: &Reading, roles: &Roles, of: &[&str]) -> f64 {
+    usages(reading, roles, of).map(|usage| usage.cpu.as_secs_f64()).sum()
+}
+
+/// The best of several tries, since anything else on the machine can only slow one down.
+fn seconds_to_sign_and_check() -> f64 {
+    const ROUNDS: u32 = 100;
+    let secret = SecretKey::from_seed(b"timing");
+    let once = |_| {
+        let (began, key) = (Instant::now(), secret.key());
+        for digest in (0..ROUNDS).map(|round| Digest::of("timing", &round)) {
+            black_box(key.verify(&digest, &secret.sign(&digest)));
+        }
+        began.elapsed().as_secs_f64() / f64::from(ROUNDS)
+    };
+    (0..10).map(once).fold(f64::INFINITY, f64::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_an_idle_network_pays_for_time_and_for_blocks_is_taken_off() {
+        let step = |seconds, blocks, extra: f64| Step {
+            seconds,
+            blocks,
+            cpu: 0.5 * seconds + 0.25 * blocks + extra,
+        };
+        let idle = [step(2.0, 3.0, 0.0), step(2.0, 9.0, 0.0), step(2.0, 6.0, 0.0)];
+
+        assert_eq!(step(40.0, 200.0, 7.0).beyond(&idle), Some(7.0));
+        assert_eq!(step(40.0, 200.0, 7.0).beyond(&[]), None);
+    }
+}
