@@ -51,3 +51,13 @@ The fourth row is thin: 1 in 200. Deep forks during an emergency are rare here, 
 ## What it found
 
 One unfairness in the first 1,000 seeds: the smallest late deposit paid for a whole sweep (`bugs.md`).
+
+## Ten thousand seeds
+
+Seeds 0 to 9,999 at commit `4d90367` took 21 minutes on 8 threads of a busy machine. 9,994 passed: 1,211,193 withdrawals and 196,230
+deposits, through 281,835 faults and 25,876 recycles, with 52,521 payouts signed on the emergency leaf. Once the faults had ended, the
+work took 13 s of simulated time in the median seed and 34 s in the worst; the limit is 120 s.
+
+Six failed (1670, 2193, 4821, 5115, 6910, 8138), all as "dropped an honest host", and the simulation was at fault. We traced 5115: a
+hostile producer sent an invalid block to a paused node, and had been reinstalled as honest by the time that node read it and
+rightly dropped it. A drop is now judged by what the sender was when its message arrived. With that change alone, all six pass.
