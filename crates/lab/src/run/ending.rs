@@ -191,7 +191,8 @@ impl Player {
             status.standing == Standing::Ready
                 && (status.office, status.withdrawals.paid) == (leader.office, leader.withdrawals.paid)
         };
-        let peers = self.cluster.nodes().filter(|&node| Some(self.cluster.side_of(node)) == side);
+        let watched = self.network.endpoints.iter().map(|endpoint| endpoint.node);
+        let peers = watched.filter(|&node| Some(self.cluster.side_of(node)) == side);
         peers
             .filter(|&node| self.cluster.is_working(node) && !view.status_of(node).is_some_and(agrees))
             .count()
