@@ -16,7 +16,7 @@ between two flushes; it loses all unsynced writes and every message still on its
 Each seed leaves out a third of the kinds of fault, so that the others meet in odd ways. A third of the seeds have transactions,
 clusters and blocks so small that three withdrawals a second run into their limits. A third have a deadline within reach.
 
-Faults stay within what the design claims: one lost disk at a time, a minority of hostile devices, no Basalt reorg as deep as a buried
+Faults stay within what the promises assume: one lost disk at a time, a minority of hostile devices, no Basalt reorg as deep as a buried
 block. Old disks on all signers at once are a test of their own (`crates/sim/tests/network`).
 
 ## Does it catch bugs?

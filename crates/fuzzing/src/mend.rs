@@ -1,6 +1,6 @@
 //! Signs a mutated message again, with every secret of the test network, so that it gets past the signature checks.
 //!
-//! This attacker holds far more keys than the design allows for. It may well get a wrong answer, but never a panic.
+//! This attacker holds far more keys than the promises allow for. It may well get a wrong answer, but never a panic.
 
 use std::sync::{Arc, LazyLock};
 

@@ -1,6 +1,6 @@
 //! What goes wrong, drawn at random.
 //!
-//! Faults overlap freely, within the limits that the design states: one lost disk at a time, or else one gang of
+//! Faults overlap freely, within the limits of `docs/security.md`: one lost disk at a time, or else one gang of
 //! hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block.
 
 use std::collections::BTreeMap;

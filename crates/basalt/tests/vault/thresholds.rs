@@ -23,7 +23,7 @@ struct Case {
 }
 
 impl Case {
-    /// The rule as the design states it, worked out with no help from the vault.
+    /// The rule as the promises state it, worked out with no help from the vault.
     fn is_quorum(&self, seats: &[Seat]) -> bool {
         let devices = seats.iter().filter(|seat| matches!(seat, Seat::Device(_))).count();
         let ranked = (0..).map(Seat::Member).zip(&self.weights);

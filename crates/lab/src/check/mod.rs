@@ -151,7 +151,7 @@ impl Audit {
         Self { fates, queue, trail, timeline, gap }
     }
 
-    /// The design's six promises, and the books.
+    /// The README's six promises, and the books.
     pub fn promises(&self, evidence: &Evidence) -> Vec<Promise> {
         vec![
             payments::exactly_once(self, evidence),

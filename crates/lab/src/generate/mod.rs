@@ -84,7 +84,7 @@ pub struct Scale {
 }
 
 impl Default for Scale {
-    /// The design's figures, but for an epoch of four hours: the rest of a day would only be waited out.
+    /// The full-size network, but for an epoch of four hours: the rest of a day would only be waited out.
     fn default() -> Self {
         Self { outputs: 8_000, keys: 2_000, accounts: 50_000, epoch_blocks: 480, load: 1.0 }
     }

@@ -1,7 +1,7 @@
 //! The promises, judged from the outside: from what users did, what they were told, and what Basalt holds.
 //!
 //! Nothing here calls the code that keeps the promises. The election, the baton's descent and the rule for late
-//! deposits are worked out again from the design.
+//! deposits are worked out again from the rules.
 
 mod books;
 mod freshness;
