@@ -1,0 +1,36 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, and what went wrong. An entry was written
+when its decision was made, so its figures belong to the code of that day. [docs/](../docs) says how things are now.
+
+**Custody**
+
+- [exactly-once](exactly-once.md): the baton, and proposals that are recipes. Start here.
+- [vault-script](vault-script.md): the weighted script and its timelock.
+- [batching](batching.md): replacing the pending payout, against chaining a new one.
+- [coordination](coordination.md): one device goes first, and the others step in.
+- [deposits](deposits.md): a log that Basalt alone determines.
+- [emergency](emergency.md): paying after the deadline, when nothing can be sealed.
+
+**The chains**
+
+- [seal](seal.md): agreeing on a block at depth 12.
+- [lottery](lottery.md): what stands in for proof of work.
+- [storage](storage.md): the chain's state, in memory and on disk.
+- [basalt](basalt.md): keeping the simulated Bitcoin out of the measurement.
+
+**A node**
+
+- [catching-up](catching-up.md): when a node may vote, sign and answer.
+- [gossip](gossip.md): peers, gossip and direct messages.
+- [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
+- [api](api.md): answers that stay true.
+
+**Finding out whether it works**
+
+- [lab](lab.md), [stories](stories.md) and [several-machines](several-machines.md): faults on real processes.
+- [checker](checker.md): a judge that shares no code with the system.
+- [simulation](simulation.md), [model](model.md) and [fuzzing](fuzzing.md): the rare orderings and the odd inputs.
+- [hostile-parties](hostile-parties.md): attacks that can succeed.
+- [baseline](baseline.md): the first version that did the whole job.
+- [bugs](bugs.md): what tests, runs and reading found.
