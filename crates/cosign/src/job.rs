@@ -48,11 +48,8 @@ impl Job {
                 Outcome::Signed { coordinator, txid: spend.txid, shares }
             }
             Task::Verify { txid, signer, sighashes, share } => {
-                let valid = share.0.len() == sighashes.len()
-                    && sighashes
-                        .iter()
-                        .zip(&share.0)
-                        .all(|(sighash, signature)| signer.verify(sighash, signature));
+                let valid =
+                    share.0.len() == sighashes.len() && signer.verify_all(sighashes.iter().zip(&share.0));
                 Outcome::Verified { txid, signer, share, valid }
             }
         })

@@ -78,12 +78,16 @@ impl Key {
     /// Whether this key made `signature` over `digest`.
     #[must_use]
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
-        let (Ok(key), Ok(signature)) =
-            (XOnlyPublicKey::from_slice(&self.0), schnorr::Signature::from_slice(&signature.0))
-        else {
-            return false;
-        };
-        SECP.verify_schnorr(&signature, &Message::from_digest(digest.0), &key).is_ok()
+        self.verify_all([(digest, signature)])
+    }
+
+    /// Whether this key made every one of these signatures. Decoding it takes a square root, which is done once.
+    pub fn verify_all<'a>(&self, signed: impl IntoIterator<Item = (&'a Digest, &'a Signature)>) -> bool {
+        let Ok(key) = XOnlyPublicKey::from_slice(&self.0) else { return false };
+        signed.into_iter().all(|(digest, signature)| {
+            schnorr::Signature::from_slice(&signature.0)
+                .is_ok_and(|it| SECP.verify_schnorr(&it, &Message::from_digest(digest.0), &key).is_ok())
+        })
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Only the shares that go into the witness are verified, and only once there are enough of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::Transaction;
@@ -20,7 +20,10 @@ use crate::view::View;
 pub(super) struct Collection {
     pub(super) spend: Spend,
     pub(super) started: Millis,
-    urgent: bool,
+    own_key: Key,
+    proposal: Proposal,
+    /// The signers who have not been asked yet.
+    spared: BTreeSet<Seat>,
     sighashes: Arc<[Digest]>,
     answers: BTreeMap<Seat, Answer>,
     /// Kept unless one of its shares is bad, so that late arrivals cause no more verifying.
@@ -50,17 +53,38 @@ pub(super) enum Progress {
 impl Collection {
     /// Asks every signer of the address, not only those that seem to be there.
     pub(super) fn start(cx: &mut Context, view: &View, own_key: Key, spend: Spend, terms: Terms) -> Self {
-        let signers = spend.vault.signers();
-        let everyone = signers.seats().filter_map(|seat| signers.key_at(seat)).collect();
-        let urgent = terms.is_urgent();
+        let mut collection = Self::new(cx, view, own_key, spend, terms);
+        collection.ask(cx, |_| true);
+        collection
+    }
+
+    /// Nobody is asked yet.
+    pub(super) fn new(cx: &Context, view: &View, own_key: Key, spend: Spend, terms: Terms) -> Self {
         let (basalt_block, basalt_height) = (view.books.block(), view.books.height());
-        cx.send(
+        Self {
+            started: cx.now,
             own_key,
-            everyone,
-            Message::Proposal(Proposal { txid: spend.txid, basalt_block, basalt_height, terms }),
-        );
-        let sighashes = spend.sighashes().into();
-        Self { spend, started: cx.now, urgent, sighashes, answers: BTreeMap::new(), chosen: None }
+            proposal: Proposal { txid: spend.txid, basalt_block, basalt_height, terms },
+            spared: spend.vault.signers().seats().collect(),
+            sighashes: spend.sighashes().into(),
+            answers: BTreeMap::new(),
+            chosen: None,
+            spend,
+        }
+    }
+
+    /// Sends the proposal to those of the `wanted` signers who have not had it.
+    pub(super) fn ask(&mut self, cx: &mut Context, wanted: impl Fn(Seat) -> bool) {
+        let seats = self.spared.extract_if(.., |&seat| wanted(seat));
+        let keys: Vec<Key> = seats.filter_map(|seat| self.spend.vault.signers().key_at(seat)).collect();
+        if !keys.is_empty() {
+            cx.send(self.own_key, keys, Message::Proposal(self.proposal.clone()));
+        }
+    }
+
+    /// Whether some signers have not been asked, and those who were have not made a quorum.
+    pub(super) fn could_use_more(&self) -> bool {
+        self.chosen.is_none() && !self.spared.is_empty()
     }
 
     /// A share may follow a refusal, since two machines can hold one key. Nothing follows a share.
@@ -98,10 +122,11 @@ impl Collection {
         self.assemble().map_or(Progress::Waiting, Progress::Signed)
     }
 
-    /// The signers who have not given a share that could be used.
+    /// The signers who were asked and have not given a share that could be used.
     pub(super) fn absent(&self) -> Vec<Key> {
         let seats = self.seats_where(|_, answer| !answer.is_some_and(Answer::is_usable));
-        seats.into_iter().filter_map(|seat| self.spend.vault.signers().key_at(seat)).collect()
+        let asked = seats.into_iter().filter(|seat| !self.spared.contains(seat));
+        asked.filter_map(|seat| self.spend.vault.signers().key_at(seat)).collect()
     }
 
     fn seats_where(&self, wanted: impl Fn(Key, Option<&Answer>) -> bool) -> Vec<Seat> {
@@ -118,7 +143,7 @@ impl Collection {
             {
                 let (txid, sighashes, share) = (self.spend.txid, self.sighashes.clone(), share.clone());
                 let task = Task::Verify { txid, signer, sighashes, share };
-                cx.actions.push(Action::Work(Job { urgent: self.urgent, task }));
+                cx.actions.push(Action::Work(Job { urgent: self.proposal.terms.is_urgent(), task }));
                 self.answers.insert(seat, Answer::Checking);
             }
         }

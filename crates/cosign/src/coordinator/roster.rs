@@ -1,11 +1,11 @@
 //! Who can be counted on to sign, which decides the leaf and the witness that a spend is priced for.
 //!
-//! Everyone is always asked. A wrong guess here costs one more round or a few vB, never a payment.
+//! Everyone is asked in the end. A wrong guess here costs one more round or a few vB, never a payment.
 
 use std::collections::BTreeMap;
 
 use chain::Millis;
-use vault::{Key, Path, Vault};
+use vault::{Key, Path, Quorum, Vault};
 
 use crate::context::Context;
 use crate::spend::Shape;
@@ -45,17 +45,18 @@ impl Roster {
 
     /// The smallest witness to expect, on the first of `paths` that has a quorum.
     pub(super) fn shape(&self, cx: &Context, vault: &Vault, paths: &[Path]) -> Option<Shape> {
+        let (path, quorum) = self.quorum(cx, vault, paths)?;
+        Some(Shape { path, members: quorum.members() as u8 })
+    }
+
+    /// The signers of that witness.
+    pub(super) fn quorum(&self, cx: &Context, vault: &Vault, paths: &[Path]) -> Option<(Path, Quorum)> {
         let doubted = |key: &Key| self.doubts.get(key).is_some_and(|doubt| doubt.lasts.is_running(cx.now));
         let signers = vault.signers();
         [true, false].into_iter().find_map(|strict| {
             let counts = |key: Key| cx.live.contains(&key) && !(strict && doubted(&key));
             let seats = signers.seats().filter(|&seat| signers.key_at(seat).is_some_and(counts));
-            paths.iter().find_map(|&path| {
-                Some(Shape {
-                    path,
-                    members: vault.leaf(path).smallest_quorum(seats.clone())?.members() as u8,
-                })
-            })
+            paths.iter().find_map(|&path| Some((path, vault.leaf(path).smallest_quorum(seats.clone())?)))
         })
     }
 }

@@ -30,12 +30,17 @@ const MAX_PENDING: usize = 64;
 const COINS_IN_SIGHT: usize = 8_192;
 /// How many sweeps are being signed or broadcast at once.
 const MAX_UNDER_WAY: usize = 6;
+/// A sweep is in no hurry and takes a signature for each coin, so at first only one quorum is asked. After this
+/// long, everyone is.
+const ASK_EVERYONE_AFTER: Millis = Millis(500);
 /// How long to wait for the members that a sweep was priced for, once others would do, and how long in all.
-const OVERSIZE_TIMEOUT: Millis = Millis(1_000);
+const OVERSIZE_TIMEOUT: Millis = Millis(1_500);
 const TIMEOUT: Millis = Millis(5_000);
 /// The time between passes for the device that goes first, and how much longer each later one waits.
 const REST: Millis = Millis(500);
 const PATIENCE: Millis = Millis(3_000);
+/// After a pass that found nothing to do, only a Basalt block or the market can bring more.
+const IDLE_REST: Millis = Millis(3_000);
 /// How long a device that had to step in goes on without waiting again.
 const STAND_IN_FOR: Millis = Millis(30_000);
 
@@ -115,6 +120,9 @@ impl Sweeps {
             self.standing_in.start(cx.now, STAND_IN_FOR);
             self.rest.stop();
         }
+        if batches.is_empty() {
+            self.rest.start(cx.now, IDLE_REST);
+        }
         self.overdue.clear();
         (self.to_do, self.planned_at) = (batches.into(), Some(view.books.block()));
     }
@@ -122,7 +130,12 @@ impl Sweeps {
     fn collect(&mut self, cx: &mut Context, roster: &mut Roster) {
         self.collections.retain_mut(|collection| {
             let age = cx.now.since(collection.started);
-            match collection.advance(cx) {
+            let progress = collection.advance(cx);
+            if age >= ASK_EVERYONE_AFTER && collection.could_use_more() {
+                roster.doubt(cx, collection.absent());
+                collection.ask(cx, |_| true);
+            }
+            match progress {
                 Progress::Signed(tx) => {
                     let (txid, inputs) = (collection.spend.txid, tx.input.len());
                     tracing::info!(%txid, inputs, took_ms = age.0, "signed a sweep");
@@ -142,13 +155,16 @@ impl Sweeps {
 impl Batch {
     fn propose(self, cx: &mut Context, view: &View, own_key: Key, roster: &Roster) -> Option<Collection> {
         let from = view.vault_of(self.from)?;
-        let shape = roster.shape(cx, from, view.open_paths(from))?;
+        let (path, quorum) = roster.quorum(cx, from, view.open_paths(from))?;
+        let shape = Shape { path, members: quorum.members() as u8 };
         let rate = fees::sweep_rate(view.survey, self.coins.first()?.1);
         let price = self.replaces.map_or(Price::at(rate), |rival| Price::replacing(rate, rival, rival));
         let coins = self.coins.iter().map(|&(coin, _)| SweptCoin(coin)).collect();
         let terms = SweepTerms { from: self.from, coins, shape, price };
         let spend = policy::judge_sweep(view, &terms).ok()?;
-        Some(Collection::start(cx, view, own_key, spend, Terms::Sweep(terms)))
+        let mut collection = Collection::new(cx, view, own_key, spend, Terms::Sweep(terms));
+        collection.ask(cx, |seat| quorum.contains(seat));
+        Some(collection)
     }
 }
 

@@ -128,6 +128,34 @@ fn when_the_sweeping_device_hangs_another_sweeps() {
 }
 
 #[test]
+fn only_one_quorum_signs_a_sweep() {
+    let mut bench = Bench::new(&uneven(300));
+    bench.elect();
+    bench.run(Millis(50));
+    bench.answers.clear();
+    bench.signed.clear();
+    bench.mine(1);
+    finish(&mut bench);
+
+    let signatures =
+        |tx: &bitcoin::Transaction| tx.input[0].witness.iter().filter(|it| it.len() == 64).count();
+    assert_eq!(bench.coins_at(0), [0; 0]);
+    assert_eq!(bench.answers.len(), bench.signed.iter().map(|tx| signatures(tx)).sum::<usize>());
+}
+
+#[test]
+fn when_that_quorum_has_a_hung_and_a_lying_signer_the_others_are_asked() {
+    let mut bench = Bench::new(&uneven(300));
+    bench.elect();
+    bench.run(Millis(50));
+    (bench.hung, bench.garbled) = (devices([2]), devices([3]));
+    bench.mine(1);
+    bench.run(Millis(1_200));
+    assert_eq!(finish(&mut bench), 1);
+    assert_eq!(bench.coins_at(0), [0; 0]);
+}
+
+#[test]
 fn dust_is_swept_only_within_its_budget_and_the_rest_stays_listed() {
     let mut bench = Bench::new(&uneven(100));
     let dust = vec![bench.vault(0).output(Sats(400)); 1_000];

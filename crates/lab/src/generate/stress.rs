@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::traffic::{HOUR, Traffic};
 use super::{DEPOSITS_PER_HOUR, LEAD_BLOCKS, PEAK_PER_HOUR, Scale, USUAL_PER_HOUR, epoch_seconds, usual};
-use crate::scenario::{Action, BLOCK_SECONDS, FederationSize, Who};
+use crate::scenario::{Action, BLOCK_SECONDS, FederationSize, OPENING_MARKET_RATE, Who};
 
 const BLOCK: f64 = BLOCK_SECONDS as f64;
 /// How many leaders are struck, the blocks from one to the next, and for how many each stays down.
@@ -45,12 +45,11 @@ pub(super) fn capacity(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
     peak(traffic, scale, 0.0..HOUR)
 }
 
-/// The network is idle until the boundary, so that what it costs then can be taken off. A few withdrawals follow.
+/// Nothing else happens, so that an idle network's cost can be taken off. The one event only keeps the run going.
 pub(super) fn recycle(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
-    let boundary = epoch_seconds(scale);
-    let span = boundary..boundary + 2.0 * f64::from(LEAD_BLOCKS) * BLOCK;
-    traffic.withdrawals(span.clone(), USUAL_PER_HOUR * scale.load);
-    span
+    let in_office = epoch_seconds(scale) + f64::from(LEAD_BLOCKS) * BLOCK;
+    traffic.event(in_office, Action::Feerate { sat_per_vb: OPENING_MARKET_RATE });
+    0.0..in_office
 }
 
 /// In every epoch the last device is restarted, and the one before it comes back with an empty disk.

@@ -136,11 +136,11 @@ fn cpu(reading: &Reading, roles: &Roles, of: &[&str]) -> f64 {
 fn seconds_to_sign_and_check() -> f64 {
     const ROUNDS: u32 = 100;
     let secret = SecretKey::from_seed(b"timing");
+    let digests: Vec<_> = (0..ROUNDS).map(|round| Digest::of("timing", &round)).collect();
     let once = |_| {
         let (began, key) = (Instant::now(), secret.key());
-        for digest in (0..ROUNDS).map(|round| Digest::of("timing", &round)) {
-            black_box(key.verify(&digest, &secret.sign(&digest)));
-        }
+        let signatures: Vec<_> = digests.iter().map(|digest| secret.sign(digest)).collect();
+        black_box(key.verify_all(digests.iter().zip(&signatures)));
         began.elapsed().as_secs_f64() / f64::from(ROUNDS)
     };
     (0..10).map(once).fold(f64::INFINITY, f64::min)
