@@ -1,6 +1,7 @@
 //! The node's own view of Basalt, through nothing but what Bitcoin Core offers.
 
 mod blocks;
+mod decoder;
 mod rpc;
 mod survey;
 

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bitcoin::BlockHash;
 use reqwest::{RequestBuilder, StatusCode, Url};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -44,7 +44,14 @@ pub enum Error {
 }
 
 /// A method and its positional parameters.
-pub(super) type Call = (&'static str, Value);
+pub(super) type Call<P = Value> = (&'static str, P);
+
+#[derive(Serialize)]
+struct Framed<P> {
+    id: usize,
+    method: &'static str,
+    params: P,
+}
 
 /// What the server said to one call.
 #[derive(Deserialize)]
@@ -78,10 +85,15 @@ impl Rpc {
     }
 
     /// Makes the calls in one round trip. The server runs them in order, and the answers are in that order too.
-    pub(super) async fn batch(&self, calls: Vec<Call>) -> Result<Vec<Answer>, Error> {
-        let framed = |(id, (method, params))| json!({"id": id, "method": method, "params": params});
-        let calls: Vec<Value> = calls.into_iter().enumerate().map(framed).collect();
-        let body = fetch(self.http.post(self.url.clone()).json(&calls)).await?;
+    pub(super) async fn batch(&self, calls: Vec<Call<impl Serialize>>) -> Result<Vec<Answer>, Error> {
+        let framed = |(id, (method, params))| Framed { id, method, params };
+        let calls: Vec<_> = calls.into_iter().enumerate().map(framed).collect();
+        let mut body = Vec::new();
+        let keep = |bytes: &[u8]| {
+            body.extend_from_slice(bytes);
+            Ok(())
+        };
+        fetch(self.http.post(self.url.clone()).json(&calls), keep).await?;
         let mut answers: Vec<Answer> = serde_json::from_slice(&body).map_err(Error::unexpected)?;
         answers.sort_by_key(|answer| answer.id);
         if !answers.iter().map(|answer| answer.id).eq(0..calls.len()) {
@@ -91,31 +103,41 @@ impl Rpc {
     }
 
     /// A [`batch`](Self::batch) of a fixed size.
-    pub(super) async fn calls<const N: usize>(&self, calls: [Call; N]) -> Result<[Answer; N], Error> {
+    pub(super) async fn calls<const N: usize>(
+        &self,
+        calls: [Call<impl Serialize>; N],
+    ) -> Result<[Answer; N], Error> {
         self.batch(calls.into()).await?.try_into().map_err(|_| Error::unexpected("too few answers"))
     }
 
-    /// A block's bytes. Over the RPC they would come in hex, at twice the size.
-    pub(super) async fn block(&self, hash: BlockHash) -> Result<Vec<u8>, Error> {
+    /// Hands `take` a block's bytes as they arrive. Over the RPC they would come in hex, at twice the size.
+    pub(super) async fn block(
+        &self,
+        hash: BlockHash,
+        take: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let url = self.url.join(&format!("rest/block/{hash}.bin")).map_err(|_| Error::BadUrl)?;
-        fetch(self.http.get(url)).await
+        fetch(self.http.get(url), take).await
     }
 }
 
-async fn fetch(request: RequestBuilder) -> Result<Vec<u8>, Error> {
+async fn fetch(
+    request: RequestBuilder,
+    mut take: impl FnMut(&[u8]) -> Result<(), Error>,
+) -> Result<(), Error> {
     let mut response = request.send().await?;
     if !response.status().is_success() {
         return Err(Error::Status(response.status()));
     }
-    let announced = response.content_length().and_then(|length| usize::try_from(length).ok());
-    let mut body = Vec::with_capacity(announced.unwrap_or(0).min(MAX_ANSWER_BYTES));
+    let mut length = 0;
     while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > MAX_ANSWER_BYTES {
+        length += chunk.len();
+        if length > MAX_ANSWER_BYTES {
             return Err(Error::unexpected("it is too large"));
         }
-        body.extend_from_slice(&chunk);
+        take(&chunk)?;
     }
-    Ok(body)
+    Ok(())
 }
 
 impl Answer {

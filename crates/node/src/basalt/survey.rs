@@ -8,14 +8,29 @@ use std::sync::Arc;
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use cosign::basalt::{BasaltTx, Load, PATIENT_TARGET, PendingPayout, PendingSweep, Survey, URGENT_TARGET};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
 use vault::{FeeRate, VBytes};
 
 use super::rpc::{Answer, Call, Error, Rpc};
 
 /// More than any cluster that Basalt allows.
 const MAX_PAYOUTS: usize = 1000;
+
+/// The one parameter of a call. As JSON values, the coins of a recycle would take megabytes.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Param {
+    Target(u16),
+    Txid(Txid),
+    Coins(Vec<Prevout>),
+}
+
+#[derive(Serialize)]
+struct Prevout {
+    txid: Txid,
+    vout: u32,
+}
 
 #[derive(Deserialize)]
 struct Estimate {
@@ -54,7 +69,7 @@ pub(super) async fn survey(
     coins: &[OutPoint],
     known: &[Arc<BasaltTx>],
 ) -> Result<Survey, Error> {
-    let estimate = |target: u16| ("estimatesmartfee", json!([target]));
+    let estimate = |target: u16| ("estimatesmartfee", [Param::Target(target)]);
     let asked = spenders_of([baton].iter().chain(coins));
     let [urgent, patient, spends] =
         rpc.calls([estimate(URGENT_TARGET), estimate(PATIENT_TARGET), asked]).await?;
@@ -81,12 +96,13 @@ async fn payouts(
         if payouts.len() == MAX_PAYOUTS {
             return Err(Error::unexpected("a chain of payouts without end"));
         }
-        let (entry, onward) = (("getmempoolentry", json!([txid])), spenders_of([&OutPoint::new(txid, 0)]));
+        let (entry, onward) =
+            (("getmempoolentry", [Param::Txid(txid)]), spenders_of([&OutPoint::new(txid, 0)]));
         let (tx, [entry, onward]) = match known.iter().find(|tx| tx.txid == txid) {
             Some(tx) => (tx.clone(), rpc.calls([entry, onward]).await?),
             None => {
                 let [raw, entry, onward] =
-                    rpc.calls([("getrawtransaction", json!([txid])), entry, onward]).await?;
+                    rpc.calls([("getrawtransaction", [Param::Txid(txid)]), entry, onward]).await?;
                 let tx: Transaction = deserialize_hex(&raw.parse::<String>()?).map_err(Error::unexpected)?;
                 (Arc::new(BasaltTx::from(&tx)), [entry, onward])
             }
@@ -107,9 +123,9 @@ async fn sweeps(rpc: &Rpc, swept: BTreeMap<Txid, Vec<OutPoint>>) -> Result<Vec<P
     swept.into_values().zip(entries).map(sweep).collect()
 }
 
-fn spenders_of<'a>(coins: impl IntoIterator<Item = &'a OutPoint>) -> Call {
-    let coins: Value = coins.into_iter().map(|coin| json!({"txid": coin.txid, "vout": coin.vout})).collect();
-    ("gettxspendingprevout", Value::Array(vec![coins]))
+fn spenders_of<'a>(coins: impl IntoIterator<Item = &'a OutPoint>) -> Call<[Param; 1]> {
+    let coins = coins.into_iter().map(|&OutPoint { txid, vout }| Prevout { txid, vout }).collect();
+    ("gettxspendingprevout", [Param::Coins(coins)])
 }
 
 fn rate(estimate: &Answer) -> Result<FeeRate, Error> {

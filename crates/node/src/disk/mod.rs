@@ -147,6 +147,8 @@ impl Store for DiskStore {
     }
 
     fn put(&self, table: &'static str, key: Vec<u8>, value: Option<Vec<u8>>) {
+        // Borsh starts every value in a kilobyte, and the overlay keeps thousands of small ones.
+        let value = value.map(|value| if value.capacity() > 2 * value.len() { value.clone() } else { value });
         let (mut contents, place) = (self.lock(), place(table, &key));
         contents.unlogged.insert(place.clone());
         contents.overlay.insert(place, value);
