@@ -9,12 +9,10 @@ use crate::{Entry, Mempool, Rate, Rules};
 
 /// Room for the header and the coinbase.
 const BLOCK_OVERHEAD_VBYTES: u64 = 300;
-/// BIP 141's limit.
-const MAX_BLOCK_SIGOPS_COST: usize = 80_000;
 
 /// The transactions of the next block, parents first. What does not fit is skipped, not waited for.
 pub(crate) fn fill_block<'a>(mempool: &'a Mempool, market: Rate, rules: &Rules) -> Vec<&'a Entry> {
-    let (mut vbytes_left, mut sigops_left) = (block_room(rules), MAX_BLOCK_SIGOPS_COST);
+    let (mut vbytes_left, mut sigops_left) = (block_room(rules), rules.max_block_sigops());
     let mut auction = Auction::new(mempool, market);
     let mut chosen = Vec::new();
     while let Some(package) = auction.best() {

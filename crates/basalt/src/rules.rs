@@ -45,6 +45,21 @@ impl Default for Rules {
     }
 }
 
+/// Bitcoin's limits on the cost of signature operations. They grow with a limit on size that is lifted.
+impl Rules {
+    pub(crate) fn max_block_sigops(&self) -> usize {
+        lifted(80_000, self.max_block_vbytes / Self::default().max_block_vbytes)
+    }
+
+    pub(crate) fn max_tx_sigops(&self) -> usize {
+        lifted(16_000, self.max_tx_vbytes / Self::default().max_tx_vbytes)
+    }
+}
+
+fn lifted(limit: usize, times: u64) -> usize {
+    limit.saturating_mul(usize::try_from(times.max(1)).unwrap_or(usize::MAX))
+}
+
 /// A fee rate, exact to one satoshi per 1,000 vB like Bitcoin Core's. In files it is written in sat/vB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "f64", into = "f64")]

@@ -17,7 +17,6 @@ const MAX_SCRIPTSIG_BYTES: usize = 1650;
 const MAX_P2WSH_SCRIPT_BYTES: usize = 3600;
 const MAX_P2WSH_STACK_ITEMS: usize = 100;
 const MAX_STACK_ITEM_BYTES: usize = 80;
-pub(crate) const MAX_TX_SIGOPS_COST: usize = 16_000;
 
 /// The sum of these outputs, unless it is more than can exist.
 pub(crate) fn total_value<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> Option<Amount> {

@@ -2,6 +2,7 @@
 //!
 //! Every node follows Basalt. One that holds a key with a seat also signs, and a device also coordinates.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use crate::job::{Done, Job, Outcome};
 use crate::mempool::Mempool;
 use crate::message::Message;
 use crate::pledges::Pledges;
+use crate::queries::Diagnosis;
 use crate::signer::Signer;
 use crate::status::Alarm;
 use crate::surveyor::Surveyor;
@@ -82,6 +84,7 @@ pub struct Custody {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) follower: Follower,
     pub(crate) mempool: Mempool,
+    pub(crate) diagnosis: Cell<Option<Diagnosis>>,
     surveyor: Surveyor,
     signer: Signer,
     pledges: Pledges,
@@ -96,6 +99,7 @@ impl Custody {
         Self {
             follower: Follower::open(genesis.clone(), store.clone()),
             mempool: Mempool::default(),
+            diagnosis: Cell::default(),
             surveyor: Surveyor::default(),
             signer: Signer::new(keys),
             pledges: Pledges::open(store),

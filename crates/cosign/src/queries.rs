@@ -1,8 +1,8 @@
 //! Answers to "where is my withdrawal?" and "is the money all there?".
 
 use bitcoin::OutPoint;
-use chain::{Chain, Now, Seq};
-use vault::{BasaltHeight, FeeRate, Path, Sats, Vault};
+use chain::{BlockId, Chain, Now, Seq};
+use vault::{BasaltHeight, Epoch, FeeRate, Path, Sats, Vault};
 
 use crate::baton::Baton;
 use crate::books::Books;
@@ -107,19 +107,36 @@ impl Custody {
             return Some(Delay::BasaltUnreachable);
         };
         let view = View::new(&self.genesis, chain, books, survey);
-        let shape_after = |kept| view.vault_at(view.baton_after(kept).address).map(smallest_shape);
         // In an emergency, payments do not wait for seals.
         let relies_on =
             if view.is_past_deadline(&chain.office().vault) { chain.deep() } else { chain.sealed() };
-        let plan = plan::is_due(&view, relies_on).then(|| plan::best(&view, relies_on, shape_after))?;
-        let pays_nothing = |paid| paid == books.baton().paid && chain.recorded_at(relies_on) > Some(paid);
-        let gathers =
-            |paid, to| (pays_nothing(paid) && to == books.baton().address).then_some(Delay::Gathering);
-        match plan {
-            Ok(plan) => gathers(plan.payout.paid, plan.payout.to),
-            Err(delay) if view.pending.is_empty() => delay,
-            Err(delay) => gathers(view.newest_baton().paid, view.newest_baton().address).or(delay),
-        }
+        let of = (books.block(), self.mempool.version(), relies_on, chain.office().epoch());
+        let known = self.diagnosis.get().filter(|known| known.of == of);
+        let diagnosis = known.unwrap_or_else(|| Diagnosis { of, delay: diagnose(&view, relies_on) });
+        self.diagnosis.set(Some(diagnosis));
+        diagnosis.delay
+    }
+}
+
+/// The last reason that was found for a delay. Finding one means planning a payout, and the later payments are, the
+/// more people ask.
+#[derive(Clone, Copy)]
+pub(crate) struct Diagnosis {
+    /// All that it depends on: Basalt's block, the mempool's version, the block to pay up to, and the office.
+    of: (bitcoin::BlockHash, u64, BlockId, Epoch),
+    delay: Option<Delay>,
+}
+
+fn diagnose(view: &View, relies_on: BlockId) -> Option<Delay> {
+    let View { chain, books, .. } = view;
+    let shape_after = |kept| view.vault_at(view.baton_after(kept).address).map(smallest_shape);
+    let plan = plan::is_due(view, relies_on).then(|| plan::best(view, relies_on, shape_after))?;
+    let pays_nothing = |paid| paid == books.baton().paid && chain.recorded_at(relies_on) > Some(paid);
+    let gathers = |paid, to| (pays_nothing(paid) && to == books.baton().address).then_some(Delay::Gathering);
+    match plan {
+        Ok(plan) => gathers(plan.payout.paid, plan.payout.to),
+        Err(delay) if view.pending.is_empty() => delay,
+        Err(delay) => gathers(view.newest_baton().paid, view.newest_baton().address).or(delay),
     }
 }
 

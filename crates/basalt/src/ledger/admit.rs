@@ -67,10 +67,7 @@ impl Ledger {
             return Err(Reject::BelowRelayFee(format!("{} < {}", fee.to_sat(), least.to_sat())));
         }
         let sigops_cost = tx.total_sigop_cost(|outpoint| self.any_coin(outpoint).map(|coin| coin.output));
-        require(
-            sigops_cost <= standard::MAX_TX_SIGOPS_COST,
-            Reject::NonStandard("bad-txns-too-many-sigops"),
-        )?;
+        require(sigops_cost <= self.rules.max_tx_sigops(), Reject::NonStandard("bad-txns-too-many-sigops"))?;
 
         let entry = Entry { tx, txid, wtxid, fee, vbytes, height: self.height(), sigops_cost, arrival: 0 };
         self.mempool.make_room(&entry, &self.rules)?;
