@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use chain::{BURIED_DEPTH, Credit, Genesis, Millis, Peg, Seq};
-use store::{SharedStore, Table};
+use store::{Paged, SharedStore, Table};
 use vault::BasaltHeight;
 
 use crate::basalt::{BasaltBlock, Fetched, Request};
@@ -14,7 +14,7 @@ use crate::books::Books;
 use crate::status::{Alarm, PayoutRecord};
 use crate::timer::Timer;
 
-const SNAPSHOT: Table<(), Books> = Table::new("books");
+const SNAPSHOT: Paged<Books> = Paged::new("books");
 /// By number. Entries past the books' count are left over from a reorg and are never read.
 const CREDITS: Table<u64, Credit> = Table::new("credits");
 /// By first withdrawal.
@@ -40,7 +40,7 @@ pub(crate) struct Follower {
 
 impl Follower {
     pub(crate) fn open(genesis: Arc<Genesis>, store: SharedStore) -> Self {
-        let books = SNAPSHOT.get(&*store, &());
+        let books = SNAPSHOT.get(&*store);
         Self { genesis, store, books, asked_at: None, retry: Timer::default(), fresh: Timer::default() }
     }
 
@@ -109,7 +109,7 @@ impl Follower {
             PAYOUTS.put(store, &payout.first.0, payout);
         }
         if books.height().0 % SNAPSHOT_EVERY == 0 {
-            SNAPSHOT.put(store, &(), books);
+            SNAPSHOT.put(store, books);
         }
         Ok(())
     }
@@ -119,8 +119,8 @@ impl Follower {
     fn step_back(&mut self) {
         self.books = self.books.take().and_then(|mut books| books.take_back().then_some(books));
         match &self.books {
-            Some(books) => SNAPSHOT.put(&*self.store, &(), books),
-            None => SNAPSHOT.remove(&*self.store, &()),
+            Some(books) => SNAPSHOT.put(&*self.store, books),
+            None => SNAPSHOT.remove(&*self.store),
         }
     }
 

@@ -8,9 +8,11 @@
 //! machine produced leave the process**, and must stop if that fails.
 
 mod memory;
+mod paged;
 mod table;
 
 pub use memory::MemoryStore;
+pub use paged::Paged;
 pub use table::{Table, TableKey};
 
 /// A store that several state machines in one node write to, so that one sync covers them all.
