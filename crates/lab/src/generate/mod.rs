@@ -111,7 +111,7 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         Preset::Failover => stress::failover(&mut traffic, scale),
         Preset::Flood => stress::flood(&mut traffic, scale),
         Preset::Capacity => stress::capacity(&mut traffic, scale),
-        Preset::Recycle => stress::recycle(&mut traffic, scale),
+        Preset::Recycle => stress::recycle(&mut traffic, scale, &producers),
         Preset::LongRun => stress::long_run(&mut traffic, scale),
         Preset::Quiet => usual(&mut traffic, scale, 0.0..(2.0 * HOUR).min(epoch_seconds(scale) * 0.6)),
     };

@@ -14,6 +14,7 @@ const DOWN_BLOCKS: f64 = 18.0;
 const FLOOD_PER_HOUR: f64 = 10.0 * PEAK_PER_HOUR;
 /// A little under what Basalt's blocks hold.
 const COINS_SWEPT_PER_HOUR: f64 = 7_500.0;
+const POOLS: usize = 20;
 /// Epochs in a long run.
 const MANY_EPOCHS: u32 = 12;
 
@@ -45,11 +46,15 @@ pub(super) fn capacity(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
     peak(traffic, scale, 0.0..HOUR)
 }
 
-/// Nothing else happens, so that an idle network's cost can be taken off. The one event only keeps the run going.
-pub(super) fn recycle(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
-    let in_office = epoch_seconds(scale) + f64::from(LEAD_BLOCKS) * BLOCK;
-    traffic.event(in_office, Action::Feerate { sat_per_vb: OPENING_MARKET_RATE });
-    0.0..in_office
+/// Nothing else happens, so that an idle network's cost can be taken off. Seals are most of that cost, and would
+/// drown the recycle's, so the pools slow down tenfold just before the boundary. The last event keeps the run going.
+pub(super) fn recycle(traffic: &mut Traffic, scale: Scale, producers: &[f64]) -> Range<f64> {
+    let (boundary, lead) = (epoch_seconds(scale), f64::from(LEAD_BLOCKS) * BLOCK);
+    for (producer, share) in producers.iter().enumerate().take(POOLS) {
+        traffic.event(boundary - lead, Action::Hashrate { producer, share: share / 10.0 });
+    }
+    traffic.event(boundary + lead, Action::Feerate { sat_per_vb: OPENING_MARKET_RATE });
+    0.0..boundary + lead
 }
 
 /// In every epoch the last device is restarted, and the one before it comes back with an empty disk.

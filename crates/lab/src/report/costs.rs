@@ -12,8 +12,8 @@ use crate::check::{Audit, Evidence, Fate, Reading};
 use crate::cluster::Usage;
 
 const SIGNATURE_BYTES: usize = 64;
-/// The readings of a network that has just started are not those of an idle one.
-const WARM_UP_READINGS: usize = 5;
+/// How many readings before a recycle show what the network costs without one.
+const IDLE_READINGS: usize = 20;
 
 /// One signer set's time in office.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -68,11 +68,14 @@ pub(super) fn terms(evidence: &Evidence, audit: &Audit, roles: &Roles) -> Vec<Te
 }
 
 impl RecycleCpu {
-    /// It means something only if the load before the recycle was the same as during it.
+    /// Only for a run without withdrawals, whose cost would be mixed in.
     pub(super) fn of(recycle: &Recycle, evidence: &Evidence, audit: &Audit, roles: &Roles) -> Option<Self> {
+        if !audit.fates.is_empty() {
+            return None;
+        }
         let (readings, (_, ended)) = (&evidence.readings, recycle.span(evidence, audit)?);
         let began = readings.iter().position(|it| it.office >= recycle.epoch)?.checked_sub(1)?;
-        let idle = readings.get(WARM_UP_READINGS..=began)?;
+        let idle = readings.get(began.checked_sub(IDLE_READINGS)?..=began)?;
         let first = idle.last()?;
         let last = readings.iter().find(|it| it.at > ended).or(readings.last())?;
         let excess = |of: &[&str]| {

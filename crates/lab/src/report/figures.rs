@@ -37,7 +37,7 @@ pub struct Figures {
     pub most_payments_in_a_block: usize,
     /// One for each change of office.
     pub recycles: Vec<Recycle>,
-    /// What the first of them cost.
+    /// What the first of them cost, if nothing else went on.
     pub recycle_cpu: Option<RecycleCpu>,
     /// One for each signer set that was in office.
     pub terms: Vec<Term>,
