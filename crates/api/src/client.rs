@@ -54,9 +54,11 @@ impl ClientError {
 }
 
 impl Client {
-    /// A client for the node at `url`, such as `http://127.0.0.1:7700`.
+    /// A client for the node at `url`, such as `http://127.0.0.1:7780`. The scheme may be left out.
     pub fn new(url: impl Into<String>) -> Self {
-        let url = url.into().trim_end_matches('/').to_owned();
+        let url = url.into();
+        let scheme = if url.contains("://") { "" } else { "http://" };
+        let url = format!("{scheme}{}", url.trim_end_matches('/'));
         let http =
             reqwest::Client::builder().no_proxy().build().expect("a client without TLS has nothing to fail");
         Self { http, url, timeout: DEFAULT_TIMEOUT }

@@ -110,7 +110,7 @@ impl ErrorCode {
                 "Look up the account's earlier requests first; if this is really a new one, sign it with the next nonce."
             }
             Self::NonceTooFar => "Send the account's earlier requests first, then this one again.",
-            Self::Dust => "Withdraw at least the minimum that /v1/quote shows.",
+            Self::Dust => "Withdraw more: Basalt does not relay so small a payment.",
             Self::NonStandardRecipient => "Use a P2WPKH, P2WSH, P2TR, P2PKH or P2SH address.",
             Self::RecipientIsVault => {
                 "Withdraw to an address of your own. To pay another account, use a transfer."

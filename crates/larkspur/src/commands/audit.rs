@@ -193,10 +193,8 @@ fn show(output: Output, genesis: &Genesis, offices: &[Office], report: &Report) 
     rows.extend(offices.iter().map(committee));
     rows.extend([
         ("deposits", report.deposits.to_string()),
-        (
-            "withdrawals",
-            format!("{} paid in {} payouts, {} waiting", report.paid, report.payouts, report.waiting),
-        ),
+        ("withdrawals", format!("{} paid, {} waiting", report.paid, report.waiting)),
+        ("payouts", report.payouts.to_string()),
         ("in the vault", Amount(report.holdings).to_string()),
         ("owed", Amount(report.owed).to_string()),
         ("reserve", Amount(report.reserve).to_string()),

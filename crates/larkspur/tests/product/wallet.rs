@@ -38,7 +38,7 @@ async fn a_withdrawal_that_is_interrupted_and_run_again_is_made_once() {
     drop(first_run);
     network.basalt().resume().await.unwrap();
 
-    let elsewhere = network.url("producer-2");
+    let elsewhere = network.url("producer-2").replace("http://", "");
     let again = network.run(&[&withdraw[..], &["--node", &elsewhere]].concat()).await.unwrap();
     assert_eq!((&again["state"], &again["withdrawal"]["seq"]), (&json!("paid"), &json!(0)));
 

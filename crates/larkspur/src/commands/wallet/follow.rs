@@ -134,8 +134,9 @@ fn rows(status: &RequestStatus) -> Vec<(&'static str, String)> {
     let Some(withdrawal) = &status.withdrawal else { return rows };
     rows.push(("amount", Amount(withdrawal.amount).to_string()));
     rows.extend(withdrawal.address.clone().map(|address| ("to", address)));
-    let ahead = withdrawal.ahead.map(|ahead| format!(", with {ahead} ahead of it")).unwrap_or_default();
-    rows.push(("in the queue", format!("number {}{ahead}", withdrawal.seq)));
+    let ahead =
+        withdrawal.ahead.map(|ahead| format!(", with {ahead} ahead of it in the queue")).unwrap_or_default();
+    rows.push(("number", format!("{}{ahead}", withdrawal.seq)));
     rows.extend(outlook(status));
     let caveat = if status.state == State::Pending { " (a longer payout may replace it)" } else { "" };
     rows.extend(

@@ -145,7 +145,10 @@ impl Wallet {
         if account.saved.balance != account.latest.balance {
             rows.push((
                 "saved",
-                format!("{}, until the newest blocks are sealed", Amount(account.saved.balance)),
+                format!(
+                    "{} at the last seal; what came since could still be undone",
+                    Amount(account.saved.balance)
+                ),
             ));
         }
         self.output.show(&account, &rows)
