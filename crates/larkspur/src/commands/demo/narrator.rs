@@ -1,6 +1,7 @@
 //! What the demo shows: a line for each thing that happens, above a panel that says how things stand.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use api::{AddressRole, Client, Status, VaultSummary};
@@ -9,6 +10,8 @@ use lab::Scenario;
 use lab::run::{Options, Phase, Progress};
 use tokio::sync::watch;
 use vault::{Epoch, Sats};
+
+use super::EPOCH_SECONDS;
 
 const REFRESH: Duration = Duration::from_millis(200);
 const BAR_WIDTH: usize = 24;
@@ -23,7 +26,11 @@ pub(super) fn introduce(scenario: &Scenario, options: &Options) {
         "  {} producers with {keys} keys, whose top 20 must cosign by more than half their weight.",
         options.nodes
     );
-    println!("Chain time runs {} times faster than yours. Ctrl-C stops everything.\n", options.speed);
+    println!(
+        "Chain time runs {} times faster than yours, and Basalt's blocks come at random.",
+        options.speed
+    );
+    println!("A new committee is elected about every {EPOCH_SECONDS} s. Ctrl-C stops everything.\n");
 }
 
 pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::Result<()> {
@@ -54,9 +61,11 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
 
 fn show_doors(api: &Client, basalt: SocketAddr) {
     let (url, credential) = (api.url(), lab::cluster::CREDENTIAL);
-    println!(
-        "Dashboard  {url}/\nAPI        {url}/v1/openapi.json\nTo try `larkspur wallet` from another terminal:"
-    );
+    println!("Dashboard  {url}/\nAPI        {url}/v1/openapi.json\n");
+    println!("To try `larkspur wallet` and `larkspur audit`, paste this into another terminal:");
+    if let Some(directory) = std::env::current_exe().ok().as_deref().and_then(Path::parent) {
+        println!("  export PATH=\"{}:$PATH\"", directory.display());
+    }
     println!(
         "  export LARKSPUR_NODE={url} LARKSPUR_BASALT={basalt} LARKSPUR_BASALT_CREDENTIAL={credential}\n"
     );
@@ -79,10 +88,10 @@ impl Story {
         if paid > self.paid {
             let block = status.basalt_height.unwrap_or_default().0;
             let (first, last) = (self.paid, paid - 1);
-            news.push(format!(
-                "Basalt block {block} pays {} withdrawals, numbers {first} to {last}.",
-                paid - first
-            ));
+            news.push(match paid - first {
+                1 => format!("Basalt block {block} pays withdrawal number {first}."),
+                many => format!("Basalt block {block} pays {many} withdrawals, numbers {first} to {last}."),
+            });
         }
         self.paid = paid;
 
