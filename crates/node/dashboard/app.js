@@ -65,7 +65,7 @@ function show({ status, content }) {
     standing,
     pill(`${tone}.dot`, word),
     status.tip && [
-      h("span.network", status.network),
+      h("span.network", status.network, genesis?.speed > 1 && `, at ${count(genesis.speed)}× speed`),
       h("span", "block ", h("b", count(status.tip.height))),
       h("span", "sealed ", h("b", count(status.sealed.height))),
       h("span", "Basalt ", h("b", status.basalt_height === null ? "?" : count(status.basalt_height))),

@@ -33,7 +33,7 @@ export function chart(samples, layers, label) {
       ),
       offices.map((sample) =>
         h(
-          `span.mark.${x(sample) > 85 ? "late" : ""}`,
+          `span.mark.${x(sample) > 96 ? "late" : ""}`,
           { style: `left:${x(sample)}%` },
           offices.length <= 5 && h("b", `epoch ${sample.office}`),
         ),
@@ -46,5 +46,5 @@ export function chart(samples, layers, label) {
 // The least even, round number that is not below `value`, so that the middle line has a whole label too.
 function roundUp(value) {
   const power = 10 ** Math.floor(Math.log10(Math.max(value, 2)));
-  return [1, 2, 3, 4, 6, 8, 10].map((step) => step * power).find((top) => top >= value && top % 2 === 0);
+  return [10, 12, 16, 20, 30, 40, 60, 80, 100].map((step) => (step * power) / 10).find((top) => top >= value && top % 2 === 0);
 }

@@ -245,7 +245,9 @@ function recycle({ addresses }, samples) {
       "No recycle under way",
       retired.length ? "only dust is left at old addresses" : "every coin is at the current address",
     );
-  const run = samples.slice(samples.findLastIndex((sample) => !sample.coins_to_sweep) + 1);
+  // A recycle that began before the last one had ended is still counted from its own start.
+  const home = addresses.find(({ role }) => role === "current")?.epoch;
+  const run = samples.slice(samples.findLastIndex((sample) => !sample.coins_to_sweep || sample.office < home) + 1);
   const most = Math.max(left, ...run.map((sample) => sample.coins_to_sweep));
   return box("Recycling", `${count(most - left)} of ${plural(most, "coin")} swept`, 1 - left / most);
 }
