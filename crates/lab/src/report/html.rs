@@ -12,6 +12,8 @@ use crate::check::{Audit, Evidence, Fate, Verdict};
 /// A plot has at most this many points across, however many withdrawals there are.
 const COLUMNS: f64 = 900.0;
 const MAX_FAULTS_LISTED: usize = 200;
+const HOW_TO_READ: &str = "Both waits start when a withdrawal reaches depth 12. The signing wait ends when Basalt accepts \
+    a payout that holds it, in real time. A wait of 1 block is the least possible: it was paid in the very next one.";
 
 pub(super) fn page(report: &Report, evidence: &Evidence, audit: &Audit) -> Result<String, fmt::Error> {
     let mut out = String::from("<!doctype html><html lang='en'><meta charset='utf-8'>");
@@ -19,7 +21,7 @@ pub(super) fn page(report: &Report, evidence: &Evidence, audit: &Audit) -> Resul
     let name = escape(&report.name);
     write!(out, "<title>{name}</title><style>{}</style><h1>{name}</h1>", include_str!("report.css"))?;
     summary(&mut out, report)?;
-    out.push_str("<h2>Over the hours of chain time</h2>");
+    write!(out, "<h2>Over the hours of chain time</h2><p class='faint key'>{HOW_TO_READ}</p>")?;
     plots(&mut out, report, evidence, audit)?;
     promises(&mut out, report)?;
     tables(&mut out, report, evidence)?;
@@ -48,7 +50,7 @@ fn summary(out: &mut String, report: &Report) -> fmt::Result {
     write!(out, "<p class='verdict {class}'>{}</p><div class='tiles'>", escape(&report.headline()))?;
     for (value, label) in [
         (Some(figures.withdrawals_measured.to_string()), "withdrawals"),
-        (figures.wait_blocks.map(|wait| wait.p99.to_string()), "blocks, p99 wait"),
+        (figures.wait_blocks.map(|wait| wait.p99.to_string()), "p99 wait, in blocks"),
         (figures.share_in_first_block.map(|share| format!("{:.1}%", share * 100.0)), "in the first block"),
         (figures.signing_wait_ms.map(|wait| format!("{} ms", wait.p99)), "p99 signing wait"),
         (figures.vbytes_per_withdrawal.map(|size| format!("{size:.1} vB")), "a withdrawal"),
@@ -83,7 +85,7 @@ fn plots(out: &mut String, report: &Report, evidence: &Evidence, audit: &Audit) 
     };
     let waits = |wait: fn(&Fate) -> Option<i64>| {
         let points = audit.fates.iter().filter_map(|fate| Some((fate.depth12?.0, wait(fate)?))).collect();
-        [Series { name: "the longest, by time of depth 12", style: Style::Dots, points: thinned(points) }]
+        [Series { name: "the longest at each moment", style: Style::Dots, points: thinned(points) }]
     };
     backdrop.plot(out, "Wait until mined, in Basalt blocks", &waits(Fate::wait_blocks))?;
     backdrop.plot(out, "Signing wait, in milliseconds", &waits(Fate::signing_wait_ms))?;
