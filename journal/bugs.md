@@ -1,6 +1,6 @@
 # Bugs
 
-What a test or a run found in landed code.
+What a test, a run or a second reading found in committed code: what was wrong, how it was found, and the fix.
 
 **A lost vote was repeated just too late.** With exactly 11 devices and 2% of messages lost, 544 of 756 seals needed another
 round. A device repeated its votes after 200 ms, which was also how long the others waited for a missing prevote. Found by the
@@ -11,6 +11,7 @@ deposits, the claims were filled in input order, which is largest first, so the 
 run, and a small enough deposit would have lost everything. Found by the simulation's balance check, in 35 of the first 1,000 seeds.
 All claims in a sweep now shrink in proportion. The check had demanded the full amount, which the rule never promised; it now allows
 a late deposit its proportional share of the fee and no more.
+
 **A node that had lost Basalt went on showing its books.** A replica stays ready through an outage of Basalt, so that Larkspur
 keeps recording, and the API took that readiness for its own: it would have handed out a deposit address that the baton had
 since left. Found by reading the replica while writing the runbook. What depends on Basalt now answers 503 until it is back.
@@ -21,6 +22,7 @@ references. It now checks both.
 
 **`wallet status NUMBER --wait` gave up on a node that was catching up.** It looked the number up once, outside the loop that
 waits. Found by rehearsing the runbook's emergency, where the node has 4,032 Basalt blocks to read.
+
 **A flipped bit could make a saved entry look absent.** The store put a checksum on each entry and checked both neighbours of
 every miss. Its test passed with 100 flips in a debug build, where redb verifies the whole file as it opens. With 5,000 flips in a
 release build, one read answered "absent" with no error. Every page is now checked under redb, and debug builds no longer hide the
@@ -40,6 +42,7 @@ status. Found by a scenario that kills everything and restarts nothing. The lab 
 **An emergency payout in the mempool was reported as "waiting for signatures".** The API counted pending payments only up to the
 sealed block, which an emergency leaves behind. Seen in the runbook's rehearsal. A pending baton now counts by the same rule as a
 mined one: in full, if the block that it relies on is on this node's chain.
+
 **A busy disk stopped nodes that had nothing to save.** Every node synced once a second on the replica's thread, at two waits for
 the disk and 60 KiB or more each time. Found in a hard hour on a machine whose disk was saturated, where nodes kept falling back to
 catching up. A sync is now one append, and the routine write does not wait (`disk.md`).
@@ -63,10 +66,12 @@ routine sync happened to come first. Found by planting the bug (`simulation.md`)
 the buried baton leaves the address.
 
 **A genesis file with a huge `speed` hung the node.** Found by fuzzing genesis files. The check now bounds it.
+
 **Eight ways for a hostile party to waste fees, stall or corrupt a store.** A fee ratchet by padding, a pin budget for each link of a
 chain, members that withhold in turns, a flood of proposals, a committee's private fork, leaders that pass the lead around, a second
 block at height 0, and a boaster at a cold start. Found by reading the code as an attacker and by running the attacks. Each has its
 story and its fix in `hostile-parties.md`.
+
 **A cut-off node said `pending`, and then `recorded`.** It saw a payout in Basalt's mempool that relied on a block it had, but whose
 seal it had missed. The next payout replaced that one and relied on a block it lacked, so the withdrawal fell back below `saved`.
 Nothing was lost, but a client takes `pending` to include `saved`. Found by the independent checker in `scenarios/cut-off.json`.
