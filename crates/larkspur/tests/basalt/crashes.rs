@@ -78,7 +78,7 @@ async fn the_acceptance_log_goes_on_after_a_kill_that_tore_its_last_line() {
         Event::Disconnected { height, .. } => Some(format!("-{height}")),
         Event::MarketRate { .. } => None,
         Event::Accepted { txid, vsize, fee, tx } => {
-            assert!(txid == paid.txid && tx.compute_txid() == txid && tx.input[0].witness.is_empty());
+            assert_eq!((txid, &bitcoin::consensus::encode::serialize_hex(&tx)), (paid.txid, &hex));
             Some(format!("{} sats for {vsize} vB", fee.to_sat()))
         }
     });
