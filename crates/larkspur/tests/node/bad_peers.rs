@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use vault::{Key, Signature};
 
 use crate::network::{Network, PATIENCE, eventually};
-use crate::stranger::Stranger;
+use crate::stranger::{Stranger, scribble};
 
 const VICTIM: NodeId = NodeId::Device(0);
 
@@ -114,6 +114,28 @@ async fn a_peer_that_sends_nonsense_or_too_much_at_once_is_dropped() {
         .await;
     let endless_list = Frame::Message(encode(DIRECT_PRESENCE, u32::MAX).into());
     trial.convicts("long list", malformed, async |it| _ = it.send(endless_list).await).await;
+
+    trial.nothing_else_happened().await;
+}
+
+#[tokio::test]
+async fn a_peer_whose_frame_gossipsub_refuses_is_dropped_unless_the_frame_was_only_cut_short() {
+    let mut trial = Trial::start().await;
+    let victim = trial.network.config(VICTIM);
+
+    // Each frame is a length and then protobuf.
+    let frames: [(&str, &[u8]); 3] = [
+        ("16 MiB", b"\x80\x80\x80\x08"),
+        ("not protobuf", b"\x03\xff\xff\xff"),
+        ("with an author", b"\x0f\x12\x0d\x0a\x01A\x22\x08larkspur"),
+    ];
+    for (name, frame) in frames {
+        scribble(name, &victim, frame).await;
+        assert!(Stranger::call(name, &victim).await.is_none(), "{name} was let back in");
+        trial.offenders += 1;
+    }
+    // An honest peer can crash in mid-frame. This one loses its place for its silence, and is not blamed.
+    scribble("cut short", &victim, b"\x0f\x12").await;
 
     trial.nothing_else_happened().await;
 }

@@ -1,9 +1,14 @@
 //! A peer that speaks the transport correctly and says whatever a test tells it to.
 
+use std::future::poll_fn;
+
 use futures::{AsyncWriteExt, StreamExt};
-use libp2p::gossipsub;
+use libp2p::core::Endpoint;
+use libp2p::core::muxing::StreamMuxerExt;
+use libp2p::core::transport::{DialOpts, PortUse};
+use libp2p::core::upgrade::Version;
 use libp2p::swarm::SwarmEvent;
-use libp2p::{Stream, Swarm};
+use libp2p::{Stream, Swarm, Transport, gossipsub, noise, tcp, yamux};
 use node::Identity;
 use node::network::{
     self, Behaviour, BehaviourEvent, Control, Frame, Gossip, GossipEvent, Lane, Opened, Purpose,
@@ -87,6 +92,23 @@ impl Stranger {
     pub(crate) async fn until_hung_up_on(self) {
         tokio::time::timeout(PATIENCE, self.connection).await.unwrap().unwrap();
     }
+}
+
+/// Connects, writes `bytes` on a gossip stream as no gossipsub would, ends the stream, and waits to be hung up on.
+pub(crate) async fn scribble(name: &str, victim: &node::Config, bytes: &[u8]) {
+    const NEGOTIATION: &[u8] = b"\x13/multistream/1.0.0\n\x0f/meshsub/1.1.0\n";
+    let keypair = Identity::keypair(&SecretKey::from_seed(name.as_bytes()));
+    let mut transport = tcp::tokio::Transport::default()
+        .upgrade(Version::V1)
+        .authenticate(noise::Config::new(&keypair).unwrap())
+        .multiplex(yamux::Config::default());
+    let how = DialOpts { role: Endpoint::Dialer, port_use: PortUse::New };
+    let (_, mut muxer) = transport.dial(network::multiaddr(victim.p2p.listen), how).unwrap().await.unwrap();
+    let mut stream = poll_fn(|context| muxer.poll_outbound_unpin(context)).await.unwrap();
+    stream.write_all(&[NEGOTIATION, bytes].concat()).await.unwrap();
+    stream.close().await.unwrap();
+    let hung_up = async { while poll_fn(|context| muxer.poll_inbound_unpin(context)).await.is_ok() {} };
+    tokio::time::timeout(PATIENCE, hung_up).await.unwrap();
 }
 
 async fn drive(mut swarm: Swarm<Behaviour>, mut deeds: mpsc::Receiver<Deed>) {

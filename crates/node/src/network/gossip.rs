@@ -22,7 +22,9 @@ use libp2p::swarm::{
     ToSwarm,
 };
 use libp2p::{Multiaddr, PeerId};
-use replica::MAX_GOSSIP_BYTES;
+use replica::{MAX_GOSSIP_BYTES, Offence};
+
+use super::reader::{Malformed, Reader};
 
 const TOPIC: &str = "larkspur";
 
@@ -43,7 +45,7 @@ pub struct Gossip {
     units: Arc<AtomicUsize>,
     /// When each connected peer will have paid off all that it sent.
     paid_off: BTreeMap<PeerId, Instant>,
-    flooders: VecDeque<PeerId>,
+    offenders: VecDeque<(PeerId, Offence)>,
 }
 
 /// What comes of gossip.
@@ -51,8 +53,8 @@ pub struct Gossip {
 pub enum GossipEvent {
     /// One of gossipsub's own events.
     Inner(Box<gossipsub::Event>),
-    /// This peer sends far more than any honest one. It is no longer listened to.
-    Flood(PeerId),
+    /// This peer sent a bad frame, or far more than any honest one. It is no longer listened to.
+    Offence(PeerId, Offence),
 }
 
 /// Sees every message before gossipsub does, duplicates included.
@@ -87,7 +89,12 @@ impl Gossip {
         let mut inner = Gossipsub::new_with_subscription_filter_and_transform(unsigned, config, filter, gate)
             .map_err(io::Error::other)?;
         inner.subscribe(&topic()).map_err(io::Error::other)?;
-        Ok(Self { inner, units, paid_off: BTreeMap::new(), flooders: VecDeque::new() })
+        Ok(Self { inner, units, paid_off: BTreeMap::new(), offenders: VecDeque::new() })
+    }
+
+    fn convict(&mut self, peer: PeerId, offence: Offence) {
+        self.paid_off.remove(&peer);
+        self.offenders.push_back((peer, offence));
     }
 }
 
@@ -108,7 +115,7 @@ impl DataTransform for Gate {
 }
 
 impl NetworkBehaviour for Gossip {
-    type ConnectionHandler = THandler<Gossipsub>;
+    type ConnectionHandler = Reader;
     type ToSwarm = GossipEvent;
 
     fn handle_established_inbound_connection(
@@ -118,7 +125,7 @@ impl NetworkBehaviour for Gossip {
         local: &Multiaddr,
         remote: &Multiaddr,
     ) -> Result<THandler<Self>, ConnectionDenied> {
-        self.inner.handle_established_inbound_connection(connection, peer, local, remote)
+        self.inner.handle_established_inbound_connection(connection, peer, local, remote).map(Reader::new)
     }
 
     fn handle_established_outbound_connection(
@@ -129,7 +136,9 @@ impl NetworkBehaviour for Gossip {
         role: Endpoint,
         port: PortUse,
     ) -> Result<THandler<Self>, ConnectionDenied> {
-        self.inner.handle_established_outbound_connection(connection, peer, remote, role, port)
+        self.inner
+            .handle_established_outbound_connection(connection, peer, remote, role, port)
+            .map(Reader::new)
     }
 
     fn on_swarm_event(&mut self, event: FromSwarm) {
@@ -150,19 +159,22 @@ impl NetworkBehaviour for Gossip {
         frame: THandlerOutEvent<Self>,
     ) {
         let Some(paid_off) = self.paid_off.get_mut(&peer) else { return };
+        let frame = match frame {
+            Ok(frame) => frame,
+            Err(Malformed) => return self.convict(peer, Offence::Malformed),
+        };
         self.inner.on_connection_handler_event(peer, connection, frame);
         let units = u32::try_from(1 + self.units.swap(0, Ordering::Relaxed)).unwrap_or(u32::MAX);
         let now = Instant::now();
         *paid_off = now.max(*paid_off) + UNIT * units;
         if *paid_off > now + MOST_DEBT {
-            self.paid_off.remove(&peer);
-            self.flooders.push_back(peer);
+            self.convict(peer, Offence::Flooding);
         }
     }
 
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<ToSwarm<GossipEvent, THandlerInEvent<Self>>> {
-        if let Some(peer) = self.flooders.pop_front() {
-            return Poll::Ready(ToSwarm::GenerateEvent(GossipEvent::Flood(peer)));
+        if let Some((peer, offence)) = self.offenders.pop_front() {
+            return Poll::Ready(ToSwarm::GenerateEvent(GossipEvent::Offence(peer, offence)));
         }
         self.inner.poll(context).map(|action| action.map_out(|event| GossipEvent::Inner(event.into())))
     }

@@ -11,6 +11,7 @@ mod gossip;
 mod lanes;
 mod link;
 mod meter;
+mod reader;
 mod roster;
 mod stack;
 mod switchboard;

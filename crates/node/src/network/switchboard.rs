@@ -141,8 +141,8 @@ impl Switchboard {
                     self.on_gossip(propagation_source, message_id, message.data);
                 }
             }
-            SwarmEvent::Behaviour(BehaviourEvent::Gossip(GossipEvent::Flood(peer))) => {
-                self.ban(Identity::from_libp2p(&peer)?, Offence::Flooding);
+            SwarmEvent::Behaviour(BehaviourEvent::Gossip(GossipEvent::Offence(peer, offence))) => {
+                self.ban(Identity::from_libp2p(&peer)?, offence);
             }
             SwarmEvent::Behaviour(BehaviourEvent::Lanes(Opened { peer, lane, stream })) => {
                 self.links.get_mut(&Identity::from_libp2p(&peer)?)?.open(lane, stream);
