@@ -18,8 +18,9 @@ impl Checker {
 
     pub(super) fn check_books(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         let mut balances: Vec<_> = users.balances().collect();
+        let due = self.credits_due(cluster, users);
         for deposit in &users.deposits {
-            balances.push((deposit.account, self.check_credit(cluster, deposit)?));
+            balances.push((deposit.account, self.check_credit(deposit, due[&deposit.coin])?));
         }
         let owed: Sats = balances.iter().map(|(_, balance)| balance).sum();
         let held: Sats = self.vault_coins(cluster).map(|(_, amount)| amount).sum();
@@ -43,24 +44,41 @@ impl Checker {
         Ok(())
     }
 
-    /// A deposit is credited once, less the deposit fee. A late one may also lose its share of its sweeps' fees.
-    fn check_credit(&self, cluster: &Cluster, deposit: &Deposit) -> Result<Sats, Violation> {
-        let credits = self.blocks.iter().flat_map(|block| &block.body.credits);
-        let credits: Vec<_> = credits.filter(|credit| credit.account == deposit.account).collect();
-        let [credit] = credits[..] else { return Err(Violation::WrongCredit(deposit.coin)) };
-        let most = deposit.amount.saturating_sub(cluster.genesis().params.deposit_fee);
-        let (mut coin, mut least) = (deposit.coin, u128::from(most.0));
-        for (_, tx) in mined(cluster).take_while(|&(height, _)| height <= credit.basalt_height.0) {
-            if let ([output], true) =
-                (&tx.output[..], tx.input.iter().any(|input| input.previous_output == coin))
-            {
-                let spent: u128 = tx.input.iter().map(|input| value_of(cluster, input.previous_output)).sum();
-                least = least * u128::from(output.value.to_sat()) / spent;
-                coin = OutPoint::new(tx.compute_txid(), 0);
+    /// What each deposit is worth by the time it and the baton stand at one address: its amount less the deposit fee,
+    /// unless a sweep on the way delivered less than its deposits were worth together. Then they all shrink alike.
+    fn credits_due(&self, cluster: &Cluster, users: &Users) -> BTreeMap<OutPoint, Sats> {
+        let fee = cluster.genesis().params.deposit_fee;
+        let mut due: BTreeMap<_, _> =
+            users.deposits.iter().map(|it| (it.coin, it.amount.saturating_sub(fee))).collect();
+        let (mut baton, mut home) = (cluster.genesis().basalt.baton, Epoch::ZERO);
+        // The coins that are away from the baton, with their addresses and the deposits in them.
+        let mut away: BTreeMap<OutPoint, (Epoch, Vec<OutPoint>)> = BTreeMap::new();
+        for (_, tx) in mined(cluster) {
+            let Some(output) = tx.output.first() else { continue };
+            let Some(epoch) = self.epoch_of(&output.script_pubkey) else { continue };
+            let coin = OutPoint::new(tx.compute_txid(), 0);
+            let spent = tx.input.iter().filter_map(|input| away.remove(&input.previous_output));
+            let mut deposits: Vec<_> = spent.flat_map(|(_, deposits)| deposits).collect();
+            let worth: u128 = deposits.iter().map(|deposit| u128::from(due[deposit].0)).sum();
+            let delivered = u128::from(output.value.to_sat());
+            for &deposit in deposits.iter().filter(|_| delivered < worth) {
+                due.insert(deposit, Sats((u128::from(due[&deposit].0) * delivered / worth) as u64));
             }
+            deposits.extend(due.contains_key(&coin).then_some(coin));
+            away.insert(coin, (epoch, deposits));
+            if tx.input.iter().any(|input| input.previous_output == baton) {
+                (baton, home) = (coin, epoch);
+            }
+            away.retain(|_, (address, _)| *address != home);
         }
-        let is_fair = (least..=most.0.into()).contains(&credit.amount.0.into());
-        is_fair.then_some(credit.amount).ok_or(Violation::WrongCredit(deposit.coin))
+        due
+    }
+
+    /// A deposit is credited once, and to the satoshi.
+    fn check_credit(&self, deposit: &Deposit, due: Sats) -> Result<Sats, Violation> {
+        let credits = self.blocks.iter().flat_map(|block| &block.body.credits);
+        let amounts = credits.filter(|credit| credit.account == deposit.account).map(|credit| credit.amount);
+        amounts.eq([due]).then_some(due).ok_or(Violation::WrongCredit(deposit.coin))
     }
 
     pub(super) fn check_late_deposits(&self, cluster: &Cluster) -> Result<(), Violation> {
@@ -91,9 +109,4 @@ impl Checker {
         }
         Ok(())
     }
-}
-
-fn value_of(cluster: &Cluster, coin: OutPoint) -> u128 {
-    let output = cluster.ledger().transaction(&coin.txid).and_then(|tx| tx.output.get(coin.vout as usize));
-    output.map_or(0, |output| output.value.to_sat().into())
 }
