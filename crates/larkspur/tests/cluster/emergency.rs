@@ -1,12 +1,15 @@
 //! A layer stays below quorum until the deadline. No operator does anything in these stories.
 
 use api::DelayCause::{self, CommitteeBelowQuorum, DevicesBelowQuorum};
-use chain::BURIED_DEPTH;
+use chain::{BURIED_DEPTH, SAVED_DEPTH};
 use vault::{BasaltHeight, Epoch, Sats};
 
 use crate::stage::{Play, Stage, devices, pools};
 
 const DEADLINE: BasaltHeight = BasaltHeight(30);
+
+/// A seal goes by the Basalt height that its block records, which is a buried one.
+const DEADLINE_BURIED: BasaltHeight = BasaltHeight(DEADLINE.0 + BURIED_DEPTH - 1);
 
 /// The pools have 58%, 14% and 28% of the weight.
 fn three_pools() -> Play {
@@ -46,7 +49,7 @@ async fn between_a_third_and_a_half_the_survivors_pay_and_hand_the_vault_to_a_ne
     assert!(stage.pays(10).await.is_emergency());
 
     let epoch = stage.elect(&[stage.keys_of(1), stage.keys_of(2)].concat(), 2).await;
-    stage.mine_basalt(BURIED_DEPTH).await;
+    stage.mine_basalt_to(DEADLINE_BURIED).await;
     stage.hand_over(epoch).await;
     assert!(!stage.pays(10).await.is_emergency());
     stage.until_all_is_well().await;
@@ -56,7 +59,7 @@ async fn between_a_third_and_a_half_the_survivors_pay_and_hand_the_vault_to_a_ne
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_committee_elected_during_the_outage_takes_office_at_the_deadline_and_not_before() {
+async fn a_committee_elected_during_the_outage_takes_office_once_the_deadline_is_buried_and_not_before() {
     let mut stage = Stage::open(Play { epoch_blocks: Play::SHORT_EPOCH, ..three_pools() }).await;
     lose_the_heaviest_pool(&mut stage).await;
     stage.mine_basalt(2 * BURIED_DEPTH).await;
@@ -66,8 +69,9 @@ async fn a_committee_elected_during_the_outage_takes_office_at_the_deadline_and_
     stage.mine_basalt_to(BasaltHeight(DEADLINE.0 - 1)).await;
     assert_eq!(stage.holds(50, CommitteeBelowQuorum).await.office, Epoch::ZERO);
 
-    // A seal goes by the Basalt height that its block records, which is a buried one.
-    stage.mine_basalt(BURIED_DEPTH).await;
+    stage.mine_basalt_to(BasaltHeight(DEADLINE_BURIED.0 - 1)).await;
+    assert_eq!(stage.until_grown(3 * SAVED_DEPTH).await.office, Epoch::ZERO);
+    stage.mine_basalt(1).await;
     stage.hand_over(epoch).await;
     assert!(!stage.pays(10).await.is_emergency());
     let trail = stage.close().await.audit.trail;

@@ -1,13 +1,14 @@
 //! What Basalt charges changes, or cannot be met.
 
-use api::{BumpCause, DelayCause, Status};
+use api::DelayCause::{self, AwaitingSeal, CommitteeBelowQuorum, DevicesBelowQuorum};
+use api::{BumpCause, Status};
 use basalt::Rate;
 use bitcoin::{OutPoint, Txid};
 use lab::scenario::WITHDRAWAL_FEE;
 use serde_json::json;
 use vault::Sats;
 
-use crate::stage::{COIN, Play, Stage};
+use crate::stage::{COIN, Play, Stage, is_well};
 
 async fn is_pending(stage: &Stage, txid: Txid) -> bool {
     stage.cluster().basalt().rpc::<Vec<Txid>>("getrawmempool", json!([])).await.unwrap().contains(&txid)
@@ -23,9 +24,19 @@ async fn coins_left_behind(stage: &Stage) -> usize {
         .sum()
 }
 
+/// A bump is what keeps a payout from being late, so the status must show it with no delay while Basalt stands still.
+///
+/// A busy machine can stall signers for seconds, and the status is right to say so until they are back. Any other
+/// reason is false, even for a moment: every withdrawal is in a payout that the next block will take.
 async fn until_bumped(stage: &Stage, cause: BumpCause) {
-    let says_so = |status: &Status| status.bump.as_ref().is_some_and(|bump| bump.cause == cause);
-    stage.until_status("the status explains the bump", says_so).await;
+    let says_so = |status: &Status| {
+        let delay = status.delay.as_ref().map(|delay| delay.cause);
+        let may_be_true =
+            matches!(delay, None | Some(DevicesBelowQuorum | CommitteeBelowQuorum | AwaitingSeal));
+        assert!(may_be_true, "{status:#?}");
+        is_well(status) && status.bump.as_ref().is_some_and(|bump| bump.cause == cause)
+    };
+    stage.until_status("the status explains the bump, and shows no delay", says_so).await;
 }
 
 fn alarms(status: &Status) -> Vec<&str> {

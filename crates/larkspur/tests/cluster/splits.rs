@@ -1,6 +1,6 @@
 //! A split in which each side grows past depth 12 by itself.
 
-use api::{PageQuery, State};
+use api::{ErrorCode, PageQuery, State};
 use chain::{Height, Request, SAVED_DEPTH};
 use lab::check::Evidence;
 use lab::cluster::NodeId;
@@ -64,13 +64,10 @@ async fn assert_nothing_is_saved(stage: &Stage, side: &[NodeId], fork: Height) {
         let status = stage.api(node).status().await.unwrap();
         assert!(status.sealed.height <= fork && status.withdrawals.saved == 0, "{node}: {status:#?}");
         // One that knows it is cut off declines to answer.
-        let listed = stage
-            .api(node)
-            .withdrawals(PageQuery::starting_at(0))
-            .await
-            .into_iter()
-            .flat_map(|page| page.items);
-        assert!(listed.into_iter().all(|withdrawal| withdrawal.state < State::Saved), "{node}");
+        match stage.api(node).withdrawals(PageQuery::starting_at(0)).await {
+            Ok(page) => assert!(page.items.iter().all(|it| it.state < State::Saved), "{node}"),
+            Err(error) => assert_eq!(error.code(), Some(ErrorCode::NotReady), "{node}: {error}"),
+        }
     }
 }
 

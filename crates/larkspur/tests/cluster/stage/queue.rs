@@ -1,6 +1,6 @@
 //! Asking for withdrawals, and seeing them paid or held.
 
-use api::{DelayCause, Status};
+use api::{DelayCause, Standing, Status};
 use chain::SAVED_DEPTH;
 use lab::cluster::NodeId;
 
@@ -9,6 +9,11 @@ use super::basalt::Accepted;
 
 /// A payout takes a small part of one block's time. This many without one is no accident.
 const BLOCKS_WATCHED: u64 = 20;
+
+/// A node that is not ready names no delay at all, which proves nothing.
+pub(crate) fn is_well(status: &Status) -> bool {
+    status.standing == Standing::Ready && status.delay.is_none() && status.alarms.is_empty()
+}
 
 impl Stage {
     /// Clients submit this many more, each to any node, and keep at it in the background.
@@ -30,7 +35,7 @@ impl Stage {
     }
 
     pub(crate) async fn until_all_is_well(&self) {
-        self.until_status("all is well", |status| status.delay.is_none() && status.alarms.is_empty()).await;
+        self.until_status("all is well", is_well).await;
     }
 
     pub(crate) async fn until_recorded(&self) -> Status {
