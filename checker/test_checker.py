@@ -203,6 +203,13 @@ class PlantedFaults(unittest.TestCase):
         self.tell("device:0", 101, "alice", "recorded")
         self.assert_reasons_once_paid("saved, then taken back")
 
+    def test_a_status_that_takes_back_a_saved_and_still_counts_its_payment(self):
+        ready = [line for line in self.run_.recorded("status") if line["standing"] == "ready"]
+        last, ms = max(ready, key=lambda line: line["saved"]), self.later_ms + 100
+        first = next(line for line in ready if line["node"] == last["node"])
+        self.run_.probe.append({**last, "sent_ms": ms, "ms": ms, "sealed": first["sealed"], "saved": first["saved"]})
+        self.assert_reasons_once_paid("saved, then taken back")
+
     def test_another_node_may_lag_for_a_moment(self):
         self.tell("device:0", 100, "alice", "saved")
         self.tell("device:1", 5_000, "alice", "recorded")

@@ -141,10 +141,12 @@ def bounds(run):
         if seq is not None:
             least, most = (seq + 1, len(places)) if answer.state in FINAL else (0, seq)
             yield answer.node, answer.sent_ms, answer.ms, least, most, answer
+    first_deadline = min(signers.deadline for signers in run.signer_sets.values())
     for line in run.recorded("status"):
         if line["standing"] == "ready":
-            # In an emergency, a payment comes before its withdrawal is saved.
-            yield line["node"], line["sent_ms"], line["ms"], line["saved"], max(line["saved"], line["accepted"]), line
+            # Only in an emergency does a payment come before its withdrawal is saved.
+            paid_early = line["accepted"] if line["basalt_height"] >= first_deadline else 0
+            yield line["node"], line["sent_ms"], line["ms"], line["saved"], max(line["saved"], paid_early), line
 
 
 def none_from_the_past(run):
