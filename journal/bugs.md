@@ -84,3 +84,14 @@ money now need a lease that starts at a ready device (`checker.md`).
 
 **Basalt's acceptance log left out the witnesses,** so nobody could check who had signed a payout that was replaced, which most
 are. Found by the independent checker on its first run. The log now holds whole transactions.
+
+**A peer that sent an oversized or unreadable gossip frame kept its connection.** Gossipsub ended the stream and told nobody. Found by
+reading its handler. The node now reads that stream itself and drops the peer (`gossip.md`).
+
+**Three checks had grown looser than the promises.** Found by reviewing every test that was changed after it failed. The simulation
+accepted a range for a late deposit's credit (`simulation.md`). The independent checker let a node's count of payments stand in for
+its count of saved withdrawals at any time, and now does so only once a deadline has come. And the test of a fee bump had stopped asking
+that the status show no delay, after that failed on a busy machine. Four runs starved of CPU did not show a delay.
+Freezing nodes at random for 1.5 to 4 s did, in two runs of four, with a true reason: fewer than 11 devices online. The test now
+waits for a bump with no delay while Basalt stands still, and fails at once on any reason that stalled signers do not
+explain.

@@ -32,6 +32,10 @@ verdict. Two things about it needed guarding. It caches messages on topics that 
 on a false topic would hide the true one. And the replica never sees duplicates or control traffic, so a meter in front of gossipsub
 counts them.
 
+Gossipsub also keeps quiet about a frame that is too long or does not parse: it ends the stream and waits for another. No event tells
+of it, so we wrap its connection handler and read the inbound stream ourselves, with its codec (`network/reader.rs`). Such a frame,
+or a message with an author or a signature, now drops the peer. A frame that is merely cut short does not, since a crash can do that.
+
 ## What a node costs
 
 Release build, 15 devices, one key a producer, no requests. CPU is the mean over the nodes of a kind, from the scheduler's own count
@@ -53,5 +57,5 @@ accounts, the recycle finished) the peaks were 48, 52 and 65 MiB.
 
 Identities are free and there is no limit by IP address, so an attacker with many connections can take a node's inbound places or its
 256 handshakes in progress. It cannot take the place of a signer that has proved its key, or the connections that a node has made
-itself, though it can offer addresses for the next ones. A gossip frame beyond gossipsub's own size limit, or one that does not parse, ends
-that stream but not the connection.
+itself, though it can offer addresses for the next ones. A message on a false topic is counted and ignored, and does not by itself get its
+sender dropped.

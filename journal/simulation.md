@@ -33,7 +33,9 @@ time, and ran seeds 0 to 199. With none planted, all 200 pass.
 | Signers pay from unsealed blocks | 1, then 47 | see below |
 | A node is always ready | 0, then 163 | see below |
 | Nothing waits for a sync | 0 | caught by a unit test only |
-| A seal's block need not descend from the last seal's | 0 | see below |
+| The seal's ancestry rule is gone, from fork choice and from seals | 40 | 36 take back "saved"; 4 halt |
+| Only a seal's block need not descend from the last seal's | 0 | see below |
+| A late deposit always pays its share of a sweep's fee | 0, then 136 | see below |
 
 **Two bugs slipped past the first checker.** Paying too early does harm only if that very block then loses a reorg, and a stale
 node's answers are old but not false. The checker now holds every normal payout against what was sealed anywhere when it was
@@ -42,9 +44,20 @@ broadcast, and every ready node against what two others held 6 s before.
 **A missing sync does not show.** It takes a device that votes, crashes and votes otherwise, on two branches that are both 12 deep,
 and the checker cannot read votes.
 
-**The ancestry check cannot be removed by deleting its lines.** A node discards every branch that forks below its sealed block, and
-accepts a seal only for a block that it holds. The explicit check only turns "unknown block" into "conflict". The nearest bug that
-can be planted is the third row, where nothing makes one final block descend from another.
+**The ancestry rule cannot be removed by deleting its lines.** A node discards every branch that forks below its sealed block, and
+accepts a seal only for a block that it holds, so our first attempt changed nothing. The second kept the whole tree from genesis, let
+fork choice take the heaviest branch wherever it forks, and took the comparison with the sealed block out of the seal's check, the
+voter and the download. As a control, the same rebuilt tree with the rule left on passes all 200. No new fault was needed: the spare
+rig's forks are up to 16 deep, and in the control 74 of them, in 56 seeds, reached below the seal and were refused.
+
+With the rule taken from seals alone, nothing fails. A device votes only for a block that is deep on its own best chain, which fork
+choice still ties to the seal, and the simulation never has enough hostile devices to seal without honest ones. That half is guarded
+by `crates/chain/tests/chain/seals.rs`.
+
+**A range hid an overcharge.** When late deposits began to share a sweep's fee, the checker went from an exact credit to anything
+between that and the deposit's share of the fee. But a deposit owes nothing while the sweep's other coins cover the fee. The checker
+now follows each deposit through Basalt's blocks and requires the exact amount. Seeds 0 to 599 pass with it; the ten thousand below
+ran with the range.
 
 The fourth row is thin: 1 in 200. Deep forks during an emergency are rare here, and the model checker covers them better.
 
