@@ -40,8 +40,14 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     let doors = progress.wait_for(|now| now.doors.is_some()).await.ok().and_then(|now| now.doors.clone());
     if let Some((api, basalt)) = doors {
         panel.suspend(|| show_doors(&api, basalt));
-        let mut story =
-            Story { began: Instant::now(), paid: 0, office: Epoch::ZERO, home: Epoch::ZERO, to_sweep: 0 };
+        let mut story = Story {
+            began: Instant::now(),
+            paid: 0,
+            office: Epoch::ZERO,
+            home: Epoch::ZERO,
+            to_sweep: 0,
+            left: 0,
+        };
         while progress.has_changed().is_ok() && progress.borrow().phase != Phase::Checking {
             if let (Ok(status), Ok(vault), Ok(election)) =
                 tokio::join!(api.status(), api.vault(), api.election())
@@ -79,6 +85,8 @@ struct Story {
     home: Epoch,
     /// How many coins the recycle under way began with.
     to_sweep: usize,
+    /// How many were left when we last looked. Late deposits to old addresses add to them.
+    left: usize,
 }
 
 impl Story {
@@ -122,7 +130,14 @@ impl Story {
                 self.home
             ));
             self.to_sweep = 0;
+        } else if self.to_sweep > 0 && left < self.left {
+            news.push(format!(
+                "Sweeps bring the coins at old addresses from {} down to {}.",
+                count(self.left),
+                count(left)
+            ));
         }
+        self.left = left;
         news
     }
 
