@@ -9,6 +9,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [vault-script](vault-script.md): the weighted script and its timelock.
 - [batching](batching.md): replacing the pending payout, against chaining a new one.
 - [coordination](coordination.md): one device goes first, and the others step in.
+- [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
 - [deposits](deposits.md): a log that Basalt alone determines.
 - [emergency](emergency.md): paying after the deadline, when nothing can be sealed.
 
@@ -24,6 +25,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [catching-up](catching-up.md): when a node may vote, sign and answer.
 - [gossip](gossip.md): peers, gossip and direct messages.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
+- [capacity](capacity.md): floods, memory and the ceiling.
 - [api](api.md): answers that stay true.
 
 **Finding out whether it works**

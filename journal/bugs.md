@@ -95,3 +95,6 @@ that the status show no delay, after that failed on a busy machine. Four runs st
 Freezing nodes at random for 1.5 to 4 s did, in two runs of four, with a true reason: fewer than 11 devices online. The test now
 waits for a bump with no delay while Basalt stands still, and fails at once on any reason that stalled signers do not
 explain.
+**Asking why payments were late made them later.** Each call for a status or a request planned a whole payout on the replica's
+thread, as soon as the queue was 3 s behind. Found by reading the code after a capacity run that never drained (`capacity.md`). The
+reason is now worked out once for each state of the chains and the mempool.
