@@ -98,3 +98,7 @@ explain.
 **Asking why payments were late made them later.** Each call for a status or a request planned a whole payout on the replica's
 thread, as soon as the queue was 3 s behind. Found by reading the code after a capacity run that never drained (`capacity.md`). The
 reason is now worked out once for each state of the chains and the mempool.
+
+**A scenario with all devices hostile never gave up.** The lab counts hostile devices as absent and so waited for the deadline, but
+they went on sealing, and each new set brought a later one. Found by a hand-written scenario that was still running after 17 epochs.
+It now waits no longer than the deadline of the set that was in office at the last event.

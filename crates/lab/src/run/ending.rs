@@ -46,6 +46,8 @@ impl Player {
     /// Returns with Basalt paused and nothing left to do, or with the reason for giving up.
     pub(super) async fn finish(&mut self) -> Result<Closing, String> {
         let mut countdown = self.mark();
+        // Hostile devices count as absent and may still let set after set take office, each with a later deadline.
+        let last_deadline = self.network.view().offices.last().map(|office| office.deadline);
         let (mut last_block, mut done_since, mut halted_since) = (countdown, None, None);
         loop {
             self.keep_house();
@@ -70,7 +72,7 @@ impl Player {
             if now.height > last_block.height {
                 last_block = now;
             }
-            if self.awaits_the_deadline(now) {
+            if Some(now.basalt) < last_deadline && self.awaits_the_deadline(now) {
                 countdown = now;
             }
             halted_since = self.alarm().and(halted_since.or(Some(now.basalt)));
