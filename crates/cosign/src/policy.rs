@@ -14,7 +14,7 @@ use crate::message::{Proposal, Terms};
 use crate::payout::{Payout, PayoutTerms};
 use crate::pledges::Pledge;
 use crate::refusal::Refusal;
-use crate::spend::{Price, Shape, Spend};
+use crate::spend::{Shape, Spend};
 use crate::sweep::{self, SweepTerms};
 use crate::view::View;
 
@@ -104,8 +104,8 @@ pub(crate) fn judge_payout_fee(view: &View, payout: &Payout) -> Result<(), Refus
     if excess == Sats::ZERO {
         return Ok(());
     }
-    let (rival, _) = view.pending.get(payout.kept).ok_or(Refusal::FeeTooHigh)?;
-    let demanded = Price::replacing(FeeRate::ZERO, rival.own, rival.with_descendants).fee_for(*size, params);
+    require(payout.kept < view.pending.len(), Refusal::FeeTooHigh)?;
+    let demanded = view.price_keeping(payout.kept, FeeRate::ZERO).fee_for(*size, params);
     require(*fee <= demanded + fees::REPLACEMENT_SLACK.fee_for(*size), Refusal::FeeTooHigh)?;
     require(!is_dearer_than_building_on(view, payout), Refusal::NeedlessReplacement)?;
     // The budget is for all that is pending. A recipient could otherwise pin each link of a chain in turn.

@@ -1,13 +1,14 @@
 //! One node's own view of both chains at one moment. Plans are made from it and proposals are judged by it.
 
 use chain::{Chain, Genesis};
-use vault::{Epoch, Path, Sats, Vault};
+use vault::{Epoch, FeeRate, Path, Sats, Vault};
 
 use crate::basalt::{PendingPayout, Survey};
 use crate::baton::Baton;
 use crate::books::Books;
 use crate::coins::Address;
 use crate::mempool::pending_after;
+use crate::spend::Price;
 use crate::status::Balance;
 
 pub(crate) struct View<'a> {
@@ -45,6 +46,17 @@ impl<'a> View<'a> {
     /// The baton after all pending payouts.
     pub(crate) fn newest_baton(&self) -> &Baton {
         self.baton_after(self.pending.len())
+    }
+
+    /// The least price, at `rate` or more, of a payout that keeps `kept` of the pending ones and replaces the rest.
+    ///
+    /// Basalt wants a higher rate than that of each direct rival: the first, and any later one whose coins it needs.
+    pub(crate) fn price_keeping(&self, kept: usize, rate: FeeRate) -> Price {
+        let mut replaced = self.pending.iter().skip(kept).map(|&(payout, _)| payout);
+        let Some(first) = replaced.next() else { return Price::at(rate) };
+        let with_coins = replaced.filter(|later| later.tx.inputs.len() > 1);
+        let dearest = with_coins.chain([first]).max_by_key(|rival| rival.own.rate()).unwrap_or(first);
+        Price::replacing(rate, dearest.own, first.with_descendants)
     }
 
     /// Whether a pending payout would miss the next Basalt block.

@@ -11,7 +11,7 @@ use crate::fees;
 use crate::payout::{Payout, PayoutTerms};
 use crate::policy;
 use crate::refusal::Refusal;
-use crate::spend::{Price, Shape};
+use crate::spend::Shape;
 use crate::status::Delay;
 use crate::view::View;
 
@@ -65,8 +65,7 @@ fn keeping(view: &View, kept: usize, relies_on: BlockId, shape: Shape) -> Result
     }
     let rate = fees::payout_rate(view.survey, params);
     let rival = view.pending.get(kept).map(|(rival, _)| rival);
-    let price =
-        rival.map_or(Price::at(rate), |rival| Price::replacing(rate, rival.own, rival.with_descendants));
+    let price = view.price_keeping(kept, rate);
     let to = view.chain.office().vault.epoch();
     let terms = PayoutTerms { parent: view.baton_after(kept).outpoint, relies_on, to, shape, price };
     let payout = Payout::build(view, &terms)?;

@@ -126,6 +126,21 @@ fn a_pending_payout_is_bumped_when_the_market_rises() {
 }
 
 #[test]
+fn a_bump_outbids_every_pending_payout_whose_coins_it_needs() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[60_000; 500]);
+    bench.mine(1);
+    bench.set_market(20);
+    bench.save(&[2 * COIN]);
+    bench.mine(1);
+    // Both are pending again, and only the first is under the market.
+    bench.ledger.reorg(2).unwrap();
+    bench.set_market(10);
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
 fn after_the_market_falls_new_payments_are_chained_at_the_new_rate() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.set_market(450);
