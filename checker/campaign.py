@@ -49,6 +49,19 @@ def play(binary, file, out, speed, seed):
     return lab.returncode
 
 
+def had_nothing_to_write(out, node, fault):
+    """Whether the probe saw both chains stand still at a node from before its disk was full until it was killed."""
+    kills = (line for line in lines(out / "history.jsonl") if line["type"] == "fault" and line["do"] == "kill")
+    killed_ms = next((kill["ms"] for kill in kills if kill["ms"] >= fault["ms"] and node in kill["processes"]), None)
+    if fault["do"] != "fill_disk" or killed_ms is None:
+        return False
+    statuses = [line for line in lines(out / "probe.jsonl") if line["type"] == "status" and line["node"] == node]
+    before = [status for status in statuses if status["ms"] <= fault["ms"]][-1:]
+    during = [status for status in statuses if fault["ms"] < status["ms"] <= killed_ms]
+    states = {(status["tip"], *status["sealed"], status["basalt_height"]) for status in before + during}
+    return bool(before and during) and len(states) == 1
+
+
 def mishaps(out):
     """What the checker cannot see: faults that were not done, and processes that ended for no good reason."""
     logs = {log.parent.name.replace("-", ":"): log.read_text() for log in out.glob("cluster/*/log")}
@@ -57,7 +70,8 @@ def mishaps(out):
         if line["type"] == "fault" and line["outcome"].startswith("skipped"):
             yield f"{line['do']} was {line['outcome']}"
         elif line["type"] == "fault" and line["do"] in TRACES:
-            yield from (f"{node} did not report {line['do']}" for node in line["processes"] if TRACES[line["do"]] not in logs[node])
+            silent = (node for node in line["processes"] if TRACES[line["do"]] not in logs[node])
+            yield from (f"{node} did not report {line['do']}" for node in silent if not had_nothing_to_write(out, node, line))
         elif line["type"] == "warning" and "ended by itself" in line["message"] and TRACES["fill_disk"] not in line["message"]:
             yield line["message"]
 

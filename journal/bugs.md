@@ -102,3 +102,12 @@ reason is now worked out once for each state of the chains and the mempool.
 **A scenario with all devices hostile never gave up.** The lab counts hostile devices as absent and so waited for the deadline, but
 they went on sealing, and each new set brought a later one. Found by a hand-written scenario that was still running after 17 epochs.
 It now waits no longer than the deadline of the set that was in office at the last event.
+
+**A bump could be refused again and again after a Basalt reorg.** A replacement of several pending payouts was priced to beat the
+first. If it also needed the coins of a later, dearer one, Basalt refused it, and the queue waited for a block or for the market.
+Found by reading the logs of `random-204` for another reason: one payout was rejected five times in a row. It is now priced to beat
+each. The same can still happen against a sweep that a reorg has put back beside the baton, and costs a block.
+
+**A fault scenario demanded a report that could not come.** `random-204` filled a device's disk for 2.2 s while it was cut off from all
+producers and Basalt was down. It had nothing to write, so it had no failure to report; every promise held. The scenarios now excuse
+the silence only when the probe saw both chains stand still at that node from before the fault until it was killed.
