@@ -105,7 +105,8 @@ pub(crate) fn judge_payout_fee(view: &View, payout: &Payout) -> Result<(), Refus
         return Ok(());
     }
     require(payout.kept < view.pending.len(), Refusal::FeeTooHigh)?;
-    let demanded = view.price_keeping(payout.kept, FeeRate::ZERO).fee_for(*size, params);
+    let demanded =
+        view.price_keeping(payout.kept, &payout.spend.tx.input, FeeRate::ZERO).fee_for(*size, params);
     require(*fee <= demanded + fees::REPLACEMENT_SLACK.fee_for(*size), Refusal::FeeTooHigh)?;
     require(!is_dearer_than_building_on(view, payout), Refusal::NeedlessReplacement)?;
     // The budget is for all that is pending. A recipient could otherwise pin each link of a chain in turn.

@@ -1,5 +1,6 @@
 //! One node's own view of both chains at one moment. Plans are made from it and proposals are judged by it.
 
+use bitcoin::TxIn;
 use chain::{Chain, Genesis};
 use vault::{Epoch, FeeRate, Path, Sats, Vault};
 
@@ -50,12 +51,13 @@ impl<'a> View<'a> {
 
     /// The least price, at `rate` or more, of a payout that keeps `kept` of the pending ones and replaces the rest.
     ///
-    /// Basalt wants a higher rate than that of each direct rival: the first, and any later one whose coins it needs.
-    pub(crate) fn price_keeping(&self, kept: usize, rate: FeeRate) -> Price {
+    /// Basalt wants a higher rate than that of each direct rival: the first, and any later one that has one of `inputs`.
+    pub(crate) fn price_keeping(&self, kept: usize, inputs: &[TxIn], rate: FeeRate) -> Price {
         let mut replaced = self.pending.iter().skip(kept).map(|&(payout, _)| payout);
         let Some(first) = replaced.next() else { return Price::at(rate) };
-        let with_coins = replaced.filter(|later| later.tx.inputs.len() > 1);
-        let dearest = with_coins.chain([first]).max_by_key(|rival| rival.own.rate()).unwrap_or(first);
+        let direct = replaced
+            .filter(|later| inputs.iter().any(|input| later.tx.inputs.contains(&input.previous_output)));
+        let dearest = direct.chain([first]).max_by_key(|rival| rival.own.rate()).unwrap_or(first);
         Price::replacing(rate, dearest.own, first.with_descendants)
     }
 

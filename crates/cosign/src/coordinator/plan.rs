@@ -65,10 +65,17 @@ fn keeping(view: &View, kept: usize, relies_on: BlockId, shape: Shape) -> Result
     }
     let rate = fees::payout_rate(view.survey, params);
     let rival = view.pending.get(kept).map(|(rival, _)| rival);
-    let price = view.price_keeping(kept, rate);
+    let price = view.price_keeping(kept, &[], rate);
     let to = view.chain.office().vault.epoch();
-    let terms = PayoutTerms { parent: view.baton_after(kept).outpoint, relies_on, to, shape, price };
-    let payout = Payout::build(view, &terms)?;
+    let mut terms = PayoutTerms { parent: view.baton_after(kept).outpoint, relies_on, to, shape, price };
+    // The price decides the inputs and the inputs decide the rivals. The rate only rises, at most once for each.
+    let payout = loop {
+        let payout = Payout::build(view, &terms)?;
+        let needed = view.price_keeping(kept, &payout.spend.tx.input, terms.price.rate);
+        if std::mem::replace(&mut terms.price, needed) == needed {
+            break payout;
+        }
+    };
     if !payout.is_progress(view) {
         return Err(Refusal::NothingNew);
     }
