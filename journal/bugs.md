@@ -110,4 +110,5 @@ each. The same can still happen against a sweep that a reorg has put back beside
 
 **A fault scenario demanded a report that could not come.** `random-204` filled a device's disk for 2.2 s while it was cut off from all
 producers and Basalt was down. It had nothing to write, so it had no failure to report; every promise held. The scenarios now excuse
-the silence only when the probe saw both chains stand still at that node from before the fault until it was killed.
+the silence only when the history of faults shows exactly that, and the node went on answering with both chains unchanged. Our first
+version asked for the last part alone; an independent review found that a node which hid the failure and stalled would have passed.
