@@ -9,6 +9,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [vault-script](vault-script.md): the weighted script and its timelock.
 - [batching](batching.md): replacing the pending payout, against chaining a new one.
 - [coordination](coordination.md): one device goes first, and the others step in.
+- [three-sites](three-sites.md): where the slowest signatures come from over long links.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
 - [deposits](deposits.md): a log that Basalt alone determines.
 - [emergency](emergency.md): paying after the deadline, when nothing can be sealed.

@@ -30,6 +30,9 @@ So a device that signs for an unsealed block first records it, and votes for no 
 baton. Any 8 and any 11 of 15 share four devices. A pledged device may still sign emergency payouts for the rival fork, since
 those conflict on Basalt; if it could not, a payout that never completed would block both ways forward for ever.
 
+The model check later found two ways in which this stalled for good, one of them a pledge that outlived a handover. See
+[model.md](model.md).
+
 ## A wrong guess
 
 Coordinators first turned to depth 12 only when the seals were four blocks behind. A test with a single unsealed block of

@@ -27,7 +27,7 @@ The plan was for the coordinator to send a transaction and for signers to check 
 coordinator that wastes rather than steals changed that. "No needless input" is easy; but a coordinator can also pick
 160 small coins that are each needed where one large one would do, or stop one withdrawal short of what fits. Each such
 rule amounts to running the planner again and comparing. So the signer does only that: the proposal is six terms and a
-transaction id, about 170 bytes whatever the payout's size, and the policy judges the terms.
+transaction id, about 180 bytes whatever the payout's size, and the policy judges the terms.
 
 The price is that all signers must see the same coins. A proposal therefore names the Basalt block it was built on, and
 a round that a new Basalt block overtakes starts again. Another is that a bug in the builder is in every signer at
