@@ -5,6 +5,7 @@
 //! a producer sends its block to the devices, and the devices send blocks and seals on to the members.
 
 use chain::{Added, Block, BlockError, Never, Now, Seal, SealError, Update};
+use vault::SecretKey;
 
 use crate::wire::{Direct, Gossip};
 use crate::{Offence, PeerId, Replica, Report, Verdict};
@@ -23,8 +24,11 @@ impl Replica {
     pub(crate) fn mine(&mut self, now: Now) {
         for ticket in self.miner.due(now.wall) {
             let Some(rig) = self.miner.rig(ticket.rig).filter(|_| self.may_mine()) else { continue };
-            // A ticket is lost if its slot is taken, or its key is not advertised yet.
-            if let Ok(block) = self.chain.build_block(ticket, rig.target, &rig.owner, self.custody.peg()) {
+            // An advertisement needs a block. If every rig waited for its new key's, there would never be one.
+            let mut keys = [rig.target].into_iter().chain(self.presence.secrets().iter().map(SecretKey::key));
+            let Some(producer) = keys.find(|&key| self.chain.candidacy(key).is_some()) else { continue };
+            // A ticket is lost if its slot is taken.
+            if let Ok(block) = self.chain.build_block(ticket, producer, &rig.owner, self.custody.peg()) {
                 let id = block.id();
                 if self.submit_block(block, now).is_ok() {
                     self.outbox.report(Report::Mined(id));
