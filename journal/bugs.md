@@ -112,3 +112,10 @@ each. The same can still happen against a sweep that a reorg has put back beside
 producers and Basalt was down. It had nothing to write, so it had no failure to report; every promise held. The scenarios now excuse
 the silence only when the history of faults shows exactly that, and the node went on answering with both chains unchanged. Our first
 version asked for the last part alone; an independent review found that a node which hid the failure and stalled would have passed.
+
+**Larkspur stopped for good when every rig was pointed at a new key.** A rig lost its tickets until its key was advertised, and an
+advertisement needs a block. Found by seed 307418, the one failure in some 40,000. A rig now mines for another key of its node meanwhile.
+
+**The lab called right books wrong.** After a Basalt reorg a late deposit was swept to an address that the baton had already left, and so
+swept again. The second fee took 3,904 sats from its credit, as the rule says, and the independent checker agreed to the satoshi. The lab
+knew of only one sweep. Found by `random-204`. It now allows each further sweep its fee and no more.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bitcoin::OutPoint;
 use vault::{Key, Path, Sats, VBytes};
 
 use super::{Audit, Books, Coin, Evidence, Promise, Trail};
@@ -113,7 +114,7 @@ fn balances(audit: &Audit, evidence: &Evidence, is_settled: bool) -> BTreeMap<Ke
         let account = bounds.entry(account).or_default();
         account.most += credit(coin);
         if is_settled && has_earned_its_credit(&audit.trail, coin, &claims_by_spend) {
-            account.least += credit(coin);
+            account.least += credit(coin).saturating_sub(later_fees(&audit.trail, coin));
         }
     }
     bounds
@@ -130,4 +131,14 @@ fn has_earned_its_credit(
     }
     let claims = claims_by_spend.get(&coin.spent_by).copied().unwrap_or_default();
     trail.spender(coin).is_some_and(|sweep| sweep.kept >= claims)
+}
+
+/// The fees of a late deposit's sweeps after the first. It has more than one if the baton moves on before its sweep is
+/// mined, and each can take up to its fee from the credit.
+fn later_fees(trail: &Trail, deposit: &Coin) -> Sats {
+    let sweep_of = |coin: &Coin| trail.spender(coin).filter(|_| coin.epoch < coin.baton_then);
+    let sweeps = std::iter::successors(sweep_of(deposit), |sweep| {
+        sweep_of(trail.coins.get(&OutPoint::new(sweep.txid, 0))?)
+    });
+    sweeps.skip(1).map(|sweep| sweep.fee).sum()
 }
