@@ -114,8 +114,18 @@ the silence only when the history of faults shows exactly that, and the node wen
 version asked for the last part alone; an independent review found that a node which hid the failure and stalled would have passed.
 
 **Larkspur stopped for good when every rig was pointed at a new key.** A rig lost its tickets until its key was advertised, and an
-advertisement needs a block. Found by seed 307418, the one failure in some 40,000. A rig now mines for another key of its node meanwhile.
+advertisement needs a block. Found by seed 307418, the one such failure in some 50,000. A rig now mines for another key of its node meanwhile.
 
 **The lab called right books wrong.** After a Basalt reorg a late deposit was swept to an address that the baton had already left, and so
 swept again. The second fee took 3,904 sats from its credit, as the rule says, and the independent checker agreed to the satoshi. The lab
 knew of only one sweep. Found by `random-204`. It now allows each further sweep its fee and no more.
+An independent review confirmed that the old check was wrong, and found the new one looser than it need be: it should replay each
+sweep's shares, as the simulation and the checker do.
+
+## Still open
+
+**Two runs with random faults failed at c755e43, and we do not know why.** In `random-204` the checker found six coins still at old
+addresses when the run ended, two of them at epoch 0 while the baton was at epoch 5. In `random-203` the lab exited with 1. Both
+runs' files were overwritten before they were read. Twelve more runs of the same two seeds passed, which proves nothing. Each has one
+hostile device, and an earlier run with a hostile minority took 21 blocks over a recycle of 4, so the first suspect is a hostile
+coordinator's sweeps getting in the way of honest ones. The second may have been the lab's check of the books, above.
