@@ -44,6 +44,8 @@ const ACCEPTANCE_LOG: &str = "acceptance.jsonl";
 pub struct Options {
     /// The `larkspur` binary.
     pub binary: PathBuf,
+    /// Another version's, for the nodes alone. Two versions can then be measured against the same Basalt and clients.
+    pub node_binary: Option<PathBuf>,
     /// Where the processes keep their files. An earlier cluster's files there are deleted.
     pub dir: PathBuf,
     /// How many producer processes share the producer keys.

@@ -67,11 +67,11 @@ impl Cluster {
         let keyring = Keyring { seed: options.seed };
         let Founding { mut genesis, basalt_outputs } = Founding::new(scenario, keyring, options.speed)?;
         let group = Arc::new(Group::new().context("starting /bin/sh")?);
-        let service = |subcommand, name: &str, site: Site| -> anyhow::Result<Service> {
+        let service = |binary, subcommand, name: &str, site: Site| -> anyhow::Result<Service> {
             if !site.is_here {
                 return Ok(Service::elsewhere(group.clone(), dir.join(name)));
             }
-            let service = Service::new(group.clone(), &options.binary, subcommand, dir.join(name))?;
+            let service = Service::new(group.clone(), binary, subcommand, dir.join(name))?;
             Ok(match layout {
                 Some(layout) => service.with_log(layout.logs.join(name).with_extension("log")),
                 None => service,
@@ -80,18 +80,19 @@ impl Cluster {
         let mut ports = Ports::default();
 
         let site = layout.map_or_else(|| ports.take().map(Site::loopback), |layout| Ok(layout.basalt()))?;
-        let mut basalt = service("basalt", BASALT_DIR, site)?;
+        let mut basalt = service(&options.binary, "basalt", BASALT_DIR, site)?;
         let settings = basalt_settings(&basalt.dir, site.listen, basalt_outputs, &genesis, options.seed)?;
         let control = basalt::control::Client::new(site.address, CREDENTIAL)?;
         start_basalt(&mut basalt, settings, &control).await?;
 
-        let shares = Shares::of(scenario);
+        let (shares, node_binary) =
+            (Shares::of(scenario), options.node_binary.as_ref().unwrap_or(&options.binary));
         let mut hosts = Vec::new();
         for (id, at, wiring) in wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, site)
         {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
-            let service = service("node", &host::dir_name(id), at)?;
+            let service = service(node_binary, "node", &host::dir_name(id), at)?;
             hosts.push(Host::new(id, service, wiring, keyring, (&keys, shares))?);
         }
         let soon = crate::now() + time_to_start(scenario, &genesis, hosts.len()).into();

@@ -37,6 +37,8 @@ pub struct Figures {
     pub most_payments_in_a_block: usize,
     /// One for each change of office.
     pub recycles: Vec<Recycle>,
+    /// The waits of the withdrawals that reached depth 12 during the first of them, whether they are measured or not.
+    pub during_recycle: Option<Waits>,
     /// What the first of them cost, if nothing else went on.
     pub recycle_cpu: Option<RecycleCpu>,
     /// One for each signer set that was in office.
@@ -47,6 +49,19 @@ pub struct Figures {
     pub network: NetworkFigures,
     /// What each kind of process cost.
     pub roles: Vec<RoleUsage>,
+}
+
+/// How long some withdrawals waited.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Waits {
+    /// How many they are.
+    pub withdrawals: usize,
+    /// Depth 12 to mined, in Basalt blocks.
+    pub wait_blocks: Spread,
+    /// The part of them that the very next block paid.
+    pub share_in_first_block: f64,
+    /// Depth 12 to accepted by Basalt, in real milliseconds.
+    pub signing_wait_ms: Spread,
 }
 
 /// Nearest-rank percentiles.
@@ -114,6 +129,25 @@ impl Spread {
     }
 }
 
+impl Waits {
+    fn of(fates: &[&Fate]) -> Option<Self> {
+        let blocks: Vec<i64> = fates.iter().filter_map(|fate| fate.wait_blocks()).collect();
+        let at_once = blocks.iter().filter(|&&wait| wait == 1).count();
+        Some(Self {
+            withdrawals: blocks.len(),
+            share_in_first_block: ratio(at_once as f64, blocks.len() as f64)?,
+            wait_blocks: Spread::of(blocks)?,
+            signing_wait_ms: Spread::of(fates.iter().filter_map(|fate| fate.signing_wait_ms()).collect())?,
+        })
+    }
+
+    fn during(recycle: &Recycle, evidence: &Evidence, audit: &Audit) -> Option<Self> {
+        let (from, to) = recycle.span(evidence, audit)?;
+        let is_within = |fate: &&Fate| fate.depth12.is_some_and(|(at, _)| (from..=to).contains(&at));
+        Self::of(&Vec::from_iter(audit.fates.iter().filter(is_within)))
+    }
+}
+
 impl Fate {
     /// Depth 12 to mined. After a Basalt reorg heights are not in the order of time, so it is at least 1.
     pub fn wait_blocks(&self) -> Option<i64> {
@@ -136,7 +170,7 @@ impl Figures {
         let trail = &audit.trail;
         let measured: Vec<&Fate> =
             audit.fates.iter().filter(|fate| fate.mined.is_some() && is_measured(fate)).collect();
-        let waits: Vec<i64> = measured.iter().filter_map(|fate| fate.wait_blocks()).collect();
+        let waits = Waits::of(&measured);
         let payout_of = |fate: &&Fate| Some(trail.payments.get(fate.recorded?.0.0 as usize)?.spend);
         let payouts: BTreeSet<usize> = measured.iter().filter_map(payout_of).collect();
         let payouts = || payouts.iter().filter_map(|&place| trail.spends.get(place));
@@ -155,12 +189,9 @@ impl Figures {
             accepted_per_real_hour: ratio(measured.len() as f64 * 3_600_000.0, accepting.0 as f64),
             withdrawals_measured: measured.len(),
             withdrawals_per_hour: ratio(measured.len() as f64, super::chain_hours(evidence, span)),
-            share_in_first_block: ratio(
-                waits.iter().filter(|&&wait| wait == 1).count() as f64,
-                waits.len() as f64,
-            ),
-            wait_blocks: Spread::of(waits),
-            signing_wait_ms: Spread::of(measured.iter().filter_map(|fate| fate.signing_wait_ms()).collect()),
+            share_in_first_block: waits.map(|it| it.share_in_first_block),
+            wait_blocks: waits.map(|it| it.wait_blocks),
+            signing_wait_ms: waits.map(|it| it.signing_wait_ms),
             vbytes_per_withdrawal: ratio(
                 payouts().map(|payout| payout.size.0 as f64).sum(),
                 payouts().map(|payout| payout.payments.len() as f64).sum(),
@@ -169,6 +200,7 @@ impl Figures {
             fees_over_market: over_market(audit, trail.spends.iter()),
             fees_paid: trail.spends.iter().map(|spend| spend.fee).sum(),
             most_payments_in_a_block: by_block.into_values().max().unwrap_or(0),
+            during_recycle: recycles.first().and_then(|first| Waits::during(first, evidence, audit)),
             recycle_cpu: recycles.first().and_then(|first| RecycleCpu::of(first, evidence, audit, &roles)),
             recycles,
             terms: costs::terms(evidence, audit, &roles),

@@ -14,7 +14,7 @@ use chain::Millis;
 use serde::Serialize;
 
 pub use costs::{RecycleCpu, Term};
-pub use figures::{Figures, Recycle, RoleUsage, Spread};
+pub use figures::{Figures, Recycle, RoleUsage, Spread, Waits};
 pub use network::NetworkFigures;
 
 use crate::check::{Audit, Evidence, Fate, Promise, Verdict};

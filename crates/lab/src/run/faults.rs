@@ -150,10 +150,7 @@ fn resolve(cluster: &Cluster, network: &Network, who: Who) -> anyhow::Result<Pro
         Who::Basalt => ProcessId::Basalt,
         Who::Device(number) => NodeId::Device(number).into(),
         Who::Producer(key) => cluster.holder(key).into(),
-        Who::Leader => {
-            let newest = network.leader().context("no node says who leads")?.1;
-            NodeId::Device(newest.leader.into()).into()
-        }
+        Who::Leader => NodeId::Device(network.view().lead.1.into()).into(),
         Who::Member(rank) => {
             let members = sitting_members(cluster, network);
             (*members.get(rank).with_context(|| format!("only {} members are in office", members.len()))?)

@@ -10,6 +10,7 @@ mod faults;
 mod forks;
 mod gather;
 mod history;
+mod lead;
 mod meters;
 mod network;
 mod pin;
@@ -48,6 +49,8 @@ const INTERRUPTED: &str = "it was interrupted";
 pub struct Options {
     /// The `larkspur` binary.
     pub binary: PathBuf,
+    /// Another version's, for the nodes alone.
+    pub node_binary: Option<PathBuf>,
     /// Where the results go. The processes' settings and logs go in `cluster` inside it.
     pub out: PathBuf,
     /// How many producer processes share the producer keys.
@@ -102,7 +105,8 @@ pub struct Outcome {
 impl Options {
     fn for_cluster(&self, dir: PathBuf) -> cluster::Options {
         let &Self { nodes, speed, seed, front_door, .. } = self;
-        cluster::Options { binary: self.binary.clone(), dir, nodes, speed, seed, front_door }
+        let (binary, node_binary) = (self.binary.clone(), self.node_binary.clone());
+        cluster::Options { binary, node_binary, dir, nodes, speed, seed, front_door }
     }
 }
 

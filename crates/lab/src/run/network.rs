@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use api::{Committee, Standing, Status};
-use chain::{Genesis, GenesisHash, Height};
+use chain::{Genesis, GenesisHash, Height, SealNumber};
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -56,6 +56,8 @@ pub(super) struct View {
     /// The epoch whose address was last shown for deposits.
     pub(super) deposit_epoch: Epoch,
     pub(super) blocks: BlockTree,
+    /// The newest seal that was read, and the device that leads after it.
+    pub(super) lead: (SealNumber, u8),
     /// The last status of a node that was on the best chain.
     pub(super) latest: Option<Status>,
     /// Basalt's height, and when it last answered.
@@ -81,6 +83,7 @@ impl Network {
             offices: Vec::new(),
             deposit_epoch: Epoch::ZERO,
             blocks: BlockTree::new(genesis.header().hash()),
+            lead: (SealNumber::ZERO, 0),
             latest: None,
             basalt_height: BasaltHeight::ZERO,
             basalt_seen: Instant::now(),

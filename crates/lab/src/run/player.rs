@@ -57,6 +57,7 @@ impl Player {
     ) -> Self {
         let mut tasks = JoinSet::new();
         watcher::spawn(&network, &mut tasks);
+        super::lead::spawn(&network, &scenario, &mut tasks);
         let clients = Clients::spawn(&network, &mut tasks);
         tasks.spawn(queue::follow(network.clone(), clients.clone()));
         let last_rate = scenario.events.iter().rev().find_map(|event| match event.action {

@@ -19,7 +19,7 @@ use super::faults::Saboteur;
 use super::history::History;
 use super::network::Network;
 use super::tally::Tally;
-use super::{Options, watcher};
+use super::{Options, lead, watcher};
 use crate::cluster::{Cluster, Layout};
 use crate::scenario::{Action, Scenario, Who};
 
@@ -34,25 +34,14 @@ const ROLL_CALL: Duration = Duration::from_secs(2);
 /// Refuses a scenario that machines cannot play without talking to each other, or play twice without harm.
 pub fn playable_apart(scenario: &Scenario) -> anyhow::Result<()> {
     for (index, event) in scenario.events.iter().enumerate() {
-        let named = match &event.action {
-            Action::Wipe { .. }
-            | Action::StaleDisk { .. }
-            | Action::Corrupt { .. }
-            | Action::FillDisk { .. } => {
-                bail!("events[{index}]: faults of disks cannot be played over several machines")
-            }
-            Action::Kill { who }
-            | Action::Restart { who }
-            | Action::Pause { who }
-            | Action::Resume { who }
-            | Action::Compromise { who }
-            | Action::SkewClock { who, .. } => vec![*who],
-            Action::Partition { sides } => sides.concat(),
-            _ => Vec::new(),
-        };
-        if let Some(who) =
-            named.iter().find(|who| !matches!(who, Who::Device(_) | Who::Producer(_) | Who::Basalt))
+        if let Action::Wipe { .. }
+        | Action::StaleDisk { .. }
+        | Action::Corrupt { .. }
+        | Action::FillDisk { .. } = event.action
         {
+            bail!("events[{index}]: faults of disks cannot be played over several machines")
+        }
+        if let Some(who) = event.action.targets().iter().find(|who| matches!(who, Who::Member(_))) {
             bail!("events[{index}]: machines could differ on who {who} is; name a device or a producer");
         }
     }
@@ -77,6 +66,7 @@ pub async fn host(
     for _ in 0..FOLLOWERS {
         followers.spawn(follow(network.clone()));
     }
+    lead::spawn(&network, scenario, &mut followers);
     let tally = Tally::open(&options.out, &network);
     let mut machine = Machine { cluster, network, tally, next_roll_call: Instant::now() };
     tokio::select! {

@@ -194,6 +194,26 @@ pub struct Funding {
     pub bystander: Sats,
 }
 
+impl Action {
+    /// The processes that a fault names.
+    pub(crate) fn targets(&self) -> Vec<Who> {
+        match *self {
+            Self::Kill { who }
+            | Self::Restart { who }
+            | Self::Pause { who }
+            | Self::Resume { who }
+            | Self::Wipe { who }
+            | Self::StaleDisk { who, .. }
+            | Self::Corrupt { who }
+            | Self::FillDisk { who }
+            | Self::Compromise { who }
+            | Self::SkewClock { who, .. } => vec![who],
+            Self::Partition { ref sides } => sides.concat(),
+            _ => Vec::new(),
+        }
+    }
+}
+
 impl Scenario {
     /// The `withdraw` events, in order.
     pub fn orders(&self) -> impl Iterator<Item = Order> + '_ {

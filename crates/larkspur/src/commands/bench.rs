@@ -70,6 +70,12 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
         line("recycle_blocks", recycle.blocks_to_last_sweep);
         line("recycle_blocks_to_90_percent", recycle.blocks_to_90_percent);
     }
+    if let Some(waits) = figures.during_recycle {
+        line("recycle_withdrawals", Some(waits.withdrawals));
+        line("recycle_p99_signing_wait_ms", Some(waits.signing_wait_ms.p99));
+        line("recycle_first_block_percent", decimal(Some(waits.share_in_first_block * 100.0)));
+        line("recycle_p99_wait_blocks", Some(waits.wait_blocks.p99));
+    }
     if let Some(cpu) = figures.recycle_cpu {
         line("recycle_signers_cpu_seconds", decimal(Some(cpu.signers_seconds)));
         line("recycle_following_cpu_seconds", decimal(Some(cpu.following_seconds)));

@@ -42,6 +42,9 @@ pub(super) struct Setup {
     /// Seeds the keys, the first committee, Basalt's miner and the clients.
     #[arg(long, value_name = "S", default_value_t = 1)]
     pub(super) seed: u64,
+    /// Run the nodes from another `larkspur`, such as an older one. Basalt, the clients and the checks stay this one's.
+    #[arg(long, value_name = "FILE")]
+    node_binary: Option<PathBuf>,
 }
 
 pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
@@ -58,8 +61,19 @@ pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
 impl Setup {
     pub(super) fn options(&self, out: &Path, measured: Option<Range<ChainTime>>) -> anyhow::Result<Options> {
         let binary = std::env::current_exe().context("finding this program")?;
-        let &Self { nodes, speed, seed } = self;
-        Ok(Options { binary, out: out.into(), nodes: nodes.into(), speed, seed, front_door: None, measured })
+        let find = |path: &Path| path.canonicalize().with_context(|| format!("finding {}", path.display()));
+        let node_binary = self.node_binary.as_deref().map(find).transpose()?;
+        let &Self { nodes, speed, seed, .. } = self;
+        Ok(Options {
+            binary,
+            node_binary,
+            out: out.into(),
+            nodes: nodes.into(),
+            speed,
+            seed,
+            front_door: None,
+            measured,
+        })
     }
 }
 

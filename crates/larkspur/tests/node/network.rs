@@ -57,6 +57,7 @@ impl Network {
         let directory = TempDir::new().unwrap();
         let options = Options {
             binary: BINARY.into(),
+            node_binary: None,
             dir: directory.path().into(),
             nodes: 3,
             speed: 200,

@@ -66,6 +66,7 @@ pub(crate) async fn run(Args { seconds, seed }: Args) -> anyhow::Result<ExitCode
     let dir = tempfile::Builder::new().prefix("larkspur-demo-").tempdir()?;
     let options = Options {
         binary: std::env::current_exe().context("finding this program")?,
+        node_binary: None,
         out: dir.path().into(),
         nodes: size.nodes,
         speed: size.speed,

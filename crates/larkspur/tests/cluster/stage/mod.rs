@@ -69,6 +69,7 @@ impl Stage {
         let logs = Logs(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
         let options = lab::run::Options {
             binary: env!("CARGO_BIN_EXE_larkspur").into(),
+            node_binary: None,
             out: logs.0.path().into(),
             nodes: play.pools.len(),
             speed: speed(),
