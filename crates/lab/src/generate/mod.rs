@@ -60,7 +60,7 @@ pub enum Preset {
     /// An idle network, and then one recycle.
     #[display("recycle")]
     Recycle,
-    /// Peak load for twelve epochs, with a restart and an empty disk in each.
+    /// Peak load for many epochs, with a restart and an empty disk in each.
     #[display("long-run")]
     LongRun,
     /// The usual load and a burst across every boundary, for this many epochs.
@@ -79,6 +79,8 @@ pub struct Scale {
     pub accounts: u64,
     /// Larkspur blocks in an epoch.
     pub epoch_blocks: u32,
+    /// Epochs in a long run.
+    pub epochs: u32,
     /// Multiplies every rate of withdrawals and deposits.
     pub load: f64,
 }
@@ -86,7 +88,7 @@ pub struct Scale {
 impl Default for Scale {
     /// The full-size network, but for an epoch of four hours: the rest of a day would only be waited out.
     fn default() -> Self {
-        Self { outputs: 8_000, keys: 2_000, accounts: 50_000, epoch_blocks: 480, load: 1.0 }
+        Self { outputs: 8_000, keys: 2_000, accounts: 50_000, epoch_blocks: 480, epochs: 12, load: 1.0 }
     }
 }
 
@@ -193,7 +195,7 @@ mod tests {
 
     #[test]
     fn every_preset_is_a_valid_scenario_at_any_scale() {
-        let tiny = Scale { outputs: 1, keys: 1, accounts: 1, epoch_blocks: 5, load: 1.0 };
+        let tiny = Scale { outputs: 1, keys: 1, accounts: 1, epoch_blocks: 5, epochs: 1, load: 1.0 };
         for preset in [Preset::TwoRecycles, Preset::HardHour, Preset::Quiet, Preset::RandomFaults] {
             for scale in [tiny, Scale::default(), Scale { load: 10.0, ..Scale::default() }] {
                 generate(preset, scale, 1).scenario.validate().unwrap();

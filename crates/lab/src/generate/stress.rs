@@ -15,8 +15,6 @@ const FLOOD_PER_HOUR: f64 = 10.0 * PEAK_PER_HOUR;
 /// A little under what Basalt's blocks hold.
 const COINS_SWEPT_PER_HOUR: f64 = 7_500.0;
 const POOLS: usize = 20;
-/// Epochs in a long run.
-const MANY_EPOCHS: u32 = 12;
 
 /// Kills and hangs take turns. Half come just as a block arrives, which is in the middle of a seal and a payout.
 pub(super) fn failover(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
@@ -61,7 +59,7 @@ pub(super) fn recycle(traffic: &mut Traffic, scale: Scale, producers: &[f64]) ->
 pub(super) fn long_run(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
     let (epoch, devices) = (epoch_seconds(scale), FederationSize::default().n);
     let (restarted, wiped) = (Who::Device(devices - 1), Who::Device(devices - 2));
-    for start in (0..MANY_EPOCHS).map(|number| f64::from(number) * epoch) {
+    for start in (0..scale.epochs).map(|number| f64::from(number) * epoch) {
         traffic.event(start + 0.5 * epoch, Action::Kill { who: restarted });
         traffic.event(start + 0.5 * epoch, Action::Restart { who: restarted });
         for action in
@@ -70,7 +68,7 @@ pub(super) fn long_run(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
             traffic.event(start + 0.7 * epoch, action);
         }
     }
-    peak(traffic, scale, 0.0..f64::from(MANY_EPOCHS) * epoch)
+    peak(traffic, scale, 0.0..f64::from(scale.epochs) * epoch)
 }
 
 fn peak(traffic: &mut Traffic, scale: Scale, span: Range<f64>) -> Range<f64> {

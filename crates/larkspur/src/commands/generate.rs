@@ -46,6 +46,9 @@ pub(super) struct Size {
     /// Larkspur blocks in an epoch. A real network has 2,880.
     #[arg(long, default_value_t = Scale::default().epoch_blocks, value_parser = value_parser!(u32).range(1..=100_000))]
     epoch_blocks: u32,
+    /// Epochs in `long-run`.
+    #[arg(long, default_value_t = Scale::default().epochs, value_parser = value_parser!(u32).range(1..=1_000))]
+    epochs: u32,
     /// Multiplies every rate of withdrawals and deposits.
     #[arg(long, default_value_t = Scale::default().load, value_parser = load)]
     load: f64,
@@ -69,7 +72,7 @@ pub(super) enum Kind {
     Capacity,
     /// An idle network and then one recycle, to tell what the recycle costs.
     Recycle,
-    /// 2,500 an hour for twelve epochs, with a restart and an empty disk in each.
+    /// 2,500 an hour for many epochs, with a restart and an empty disk in each.
     LongRun,
 }
 
@@ -92,8 +95,9 @@ impl Size {
             Kind::Recycle => Preset::Recycle,
             Kind::LongRun => Preset::LongRun,
         };
-        let &Self { outputs, keys, accounts, epoch_blocks, load } = self;
-        let scale = Scale { outputs: outputs as usize, keys: keys as usize, accounts, epoch_blocks, load };
+        let &Self { outputs, keys, accounts, epoch_blocks, epochs, load } = self;
+        let scale =
+            Scale { outputs: outputs as usize, keys: keys as usize, accounts, epoch_blocks, epochs, load };
         let generated = generate(preset, scale, seed);
         generated.scenario.validate().context("these settings make no scenario")?;
         Ok(generated)

@@ -48,8 +48,13 @@ impl Size {
 
     fn scenario(&self, seconds: u64, seed: u64) -> Scenario {
         let epoch_blocks = (EPOCH_SECONDS * u64::from(self.speed) / BLOCK_SECONDS) as u32;
-        let scale =
-            Scale { outputs: self.outputs, keys: self.keys, accounts: 2_000, epoch_blocks, load: 1.0 };
+        let scale = Scale {
+            outputs: self.outputs,
+            keys: self.keys,
+            accounts: 2_000,
+            epoch_blocks,
+            ..Scale::default()
+        };
         let epochs = Preset::Epochs((seconds / EPOCH_SECONDS + 1) as u32);
         Scenario {
             name: "demo".into(),
