@@ -29,41 +29,42 @@ impl Cluster {
 
     /// Deletes everything but a node's keys and settings.
     pub fn wipe(&mut self, node: NodeId) -> anyhow::Result<()> {
-        Ok(self.host_mut(node)?.service.replace_disk(None)?)
+        Ok(self.managed_mut(node)?.service.replace_disk(None)?)
     }
 
     /// Copies a node's disk as a crash at this instant would leave it.
     pub fn snapshot(&mut self, node: NodeId, name: Snapshot) -> anyhow::Result<()> {
-        Ok(self.host_mut(node)?.service.snapshot(name)?)
+        Ok(self.managed_mut(node)?.service.snapshot(name)?)
     }
 
     /// Puts back a disk that [`snapshot`](Self::snapshot) copied.
     pub fn stale_disk(&mut self, node: NodeId, name: Snapshot) -> anyhow::Result<()> {
-        let service = &mut self.host_mut(node)?.service;
+        let service = &mut self.managed_mut(node)?.service;
         ensure!(service.has_snapshot(name), "no copy of {node}'s disk was taken then");
         Ok(service.replace_disk(Some(name))?)
     }
 
     /// Flips bits all over a dead node's store.
     pub fn corrupt(&mut self, node: NodeId) -> anyhow::Result<()> {
-        let service = &mut self.host_mut(node)?.service;
+        let service = &mut self.managed_mut(node)?.service;
         ensure!(service.condition() == Condition::Dead, "{node} is not dead");
         Ok(service.corrupt()?)
     }
 
     /// Makes a running node's writes to its store fail, until the process ends.
     pub fn fill_disk(&mut self, node: NodeId) -> anyhow::Result<()> {
-        Ok(self.host_mut(node)?.service.fill_disk()?)
+        Ok(self.managed_mut(node)?.service.fill_disk()?)
     }
 
     /// Cuts the sides off from each other, in place of any earlier partition. A node on no side joins the first,
     /// and one on several joins the last of them.
     pub fn partition(&mut self, sides: Vec<Vec<NodeId>>) -> anyhow::Result<()> {
         self.sides = sides;
-        let places: Vec<_> = self.hosts.iter().map(|host| (self.side_of(host.id), host.identity)).collect();
-        for (host, &(own, _)) in self.hosts.iter_mut().zip(&places) {
+        let places: Vec<_> =
+            self.nodes.iter().map(|managed| (self.side_of(managed.id), managed.identity)).collect();
+        for (managed, &(own, _)) in self.nodes.iter_mut().zip(&places) {
             let others = places.iter().filter(|(side, _)| *side != own).map(|&(_, identity)| identity);
-            host.change(|config| config.faults.cut_off = others.collect())?;
+            managed.change(|config| config.faults.cut_off = others.collect())?;
         }
         Ok(())
     }
@@ -80,19 +81,19 @@ impl Cluster {
 
     /// Turns a node hostile for good.
     pub fn compromise(&mut self, node: NodeId) -> anyhow::Result<()> {
-        self.host_mut(node)?.change(|config| config.faults.compromised = true)
+        self.managed_mut(node)?.change(|config| config.faults.compromised = true)
     }
 
     /// Puts a node's wall clock ahead, or behind if `millis` is negative.
     pub fn skew_clock(&mut self, node: NodeId, millis: i64) -> anyhow::Result<()> {
-        self.host_mut(node)?.change(|config| config.faults.clock_offset_ms = millis)
+        self.managed_mut(node)?.change(|config| config.faults.clock_offset_ms = millis)
     }
 
     /// Sets the hashrate of producer key number `key`, in the scenario's units. It cannot pass the highest share
     /// that the scenario gives that key.
     pub fn set_share(&mut self, key: usize, share: f64) -> anyhow::Result<()> {
         let hashrate = Some(self.shares.hashrate(share).0);
-        self.host_mut(self.holder(key))?.change(|config| {
+        self.managed_mut(self.holder(key))?.change(|config| {
             config
                 .rigs
                 .iter_mut()
@@ -103,8 +104,8 @@ impl Cluster {
 
     /// Waits until every running node obeys the partition, the compromises, the clocks and the shares set so far.
     pub async fn faults_in_force(&self) {
-        for host in self.hosts.iter().filter(|host| host.service.condition() == Condition::Running) {
-            host.has_heard().await;
+        for managed in self.nodes.iter().filter(|managed| managed.service.condition() == Condition::Running) {
+            managed.has_heard().await;
         }
     }
 

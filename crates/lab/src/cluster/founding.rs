@@ -1,4 +1,4 @@
-//! From a scenario to the two chains' starting points: keys, rigs, the first committee and the balances.
+//! From a scenario to the two chains' starting points: the rigs, the first committee and the balances.
 
 use std::collections::BTreeMap;
 
@@ -9,56 +9,10 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use vault::{BasaltHeight, Federation, Key, Member, Sats, SecretKey, VBytes, Weight};
+use vault::{BasaltHeight, Federation, Key, Member, Sats, VBytes, Weight};
 
-use super::NodeId;
-use crate::scenario::{AccountId, BLOCK_SECONDS, Scenario, WITHDRAWAL_FEE};
-
-/// Every secret of a cluster. They follow from its seed, so they protect nothing.
-#[derive(Clone, Copy, Debug)]
-pub struct Keyring {
-    pub(crate) seed: u64,
-}
-
-impl Keyring {
-    /// A device's signing key.
-    pub fn device(self, number: usize) -> SecretKey {
-        self.derive("device", number)
-    }
-
-    /// A producer's signing key.
-    pub fn producer(self, number: usize) -> SecretKey {
-        self.derive("producer", number)
-    }
-
-    /// The key that replaces a producer's.
-    pub fn successor(self, number: usize) -> SecretKey {
-        self.derive("successor", number)
-    }
-
-    /// The key that owns a rig. Rig I mines for producer I, and the last rig is the spare.
-    pub fn rig(self, rig: RigId) -> SecretKey {
-        self.derive("rig", rig.0)
-    }
-
-    /// A client's key.
-    pub fn account(self, account: AccountId) -> SecretKey {
-        self.derive("account", account.0)
-    }
-
-    /// The key of the account that holds whatever no other account and not the reserve does.
-    pub fn bystander(self) -> SecretKey {
-        self.derive("bystander", 0)
-    }
-
-    pub(super) fn identity(self, node: NodeId) -> SecretKey {
-        self.derive("identity", node)
-    }
-
-    fn derive(self, role: &str, which: impl std::fmt::Display) -> SecretKey {
-        SecretKey::from_seed(format!("lab/{}/{role}/{which}", self.seed).as_bytes())
-    }
-}
+use super::Keyring;
+use crate::scenario::{BLOCK_SECONDS, Scenario, WITHDRAWAL_FEE};
 
 /// Turns a file's relative hashrates into the lottery's. The opening ones add up to one block in 30 seconds.
 #[derive(Clone, Copy, Debug)]

@@ -4,9 +4,10 @@
 
 mod faults;
 pub(crate) mod founding;
-mod host;
-mod keys;
+mod keyring;
 mod layout;
+mod managed;
+mod operators;
 mod ports;
 mod process;
 mod service;
@@ -23,13 +24,13 @@ use derive_more::{Display, From};
 use serde::Serialize;
 use vault::Key;
 
-pub use founding::Keyring;
+pub use keyring::Keyring;
 pub use layout::Layout;
 pub use node::Usage;
 pub use service::{Condition, Snapshot};
 
 use founding::Shares;
-use host::Host;
+use managed::ManagedNode;
 use ports::Ports;
 use service::Service;
 
@@ -94,7 +95,7 @@ pub struct Cluster {
     keyring: Keyring,
     shares: Shares,
     /// The devices, then the producers, then any twins.
-    hosts: Vec<Host>,
+    nodes: Vec<ManagedNode>,
     basalt: Service,
     basalt_address: SocketAddr,
     control: basalt::control::Client,
@@ -118,12 +119,12 @@ impl Cluster {
 
     /// The devices, then the producers, then any twins.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.hosts.iter().map(|host| host.id)
+        self.nodes.iter().map(|managed| managed.id)
     }
 
     /// A client of one node's public API. It stays good across restarts.
     pub fn client(&self, node: NodeId) -> anyhow::Result<&api::Client> {
-        Ok(&self.host(node)?.client)
+        Ok(&self.managed(node)?.client)
     }
 
     /// Basalt's RPC and test controls.
@@ -157,18 +158,21 @@ impl Cluster {
     pub fn condition(&self, process: impl Into<ProcessId>) -> Condition {
         match process.into() {
             ProcessId::Basalt => self.basalt.condition(),
-            ProcessId::Node(node) => self.host(node).map_or(Condition::Dead, |host| host.service.condition()),
+            ProcessId::Node(node) => {
+                self.managed(node).map_or(Condition::Dead, |managed| managed.service.condition())
+            }
         }
     }
 
     /// Whether a node is this machine's to run.
     pub fn is_here(&self, node: NodeId) -> bool {
-        self.host(node).is_ok_and(|host| host.service.is_here())
+        self.managed(node).is_ok_and(|managed| managed.service.is_here())
     }
 
     /// Whether a node is running and honest.
     pub fn is_working(&self, node: NodeId) -> bool {
-        self.condition(node) == Condition::Running && self.host(node).is_ok_and(|host| !host.is_compromised())
+        self.condition(node) == Condition::Running
+            && self.managed(node).is_ok_and(|managed| !managed.is_compromised())
     }
 
     /// The processes that have ended by themselves since the last call, each with its last words.
@@ -198,7 +202,7 @@ impl Cluster {
     }
 
     fn services(&mut self) -> impl Iterator<Item = (ProcessId, &mut Service)> {
-        let nodes = self.hosts.iter_mut().map(|host| (host.id.into(), &mut host.service));
+        let nodes = self.nodes.iter_mut().map(|managed| (managed.id.into(), &mut managed.service));
         nodes.chain([(ProcessId::Basalt, &mut self.basalt)])
     }
 
@@ -208,12 +212,12 @@ impl Cluster {
             .with_context(|| absent(process))
     }
 
-    fn host(&self, node: NodeId) -> anyhow::Result<&Host> {
-        self.hosts.iter().find(|host| host.id == node).with_context(|| absent(node.into()))
+    fn managed(&self, node: NodeId) -> anyhow::Result<&ManagedNode> {
+        self.nodes.iter().find(|managed| managed.id == node).with_context(|| absent(node.into()))
     }
 
-    fn host_mut(&mut self, node: NodeId) -> anyhow::Result<&mut Host> {
-        self.hosts.iter_mut().find(|host| host.id == node).with_context(|| absent(node.into()))
+    fn managed_mut(&mut self, node: NodeId) -> anyhow::Result<&mut ManagedNode> {
+        self.nodes.iter_mut().find(|managed| managed.id == node).with_context(|| absent(node.into()))
     }
 }
 

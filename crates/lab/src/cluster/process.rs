@@ -94,7 +94,7 @@ impl Process {
     }
 
     /// Whether it was there to be signalled. Once a child is reaped, its id may be another process's.
-    pub(super) fn signal(&mut self, signal: Signal) -> io::Result<bool> {
+    fn signal(&mut self, signal: Signal) -> io::Result<bool> {
         let alive = self.exit_status().is_none();
         if alive {
             kill_process(Pid::from_child(&self.child), signal)?;

@@ -16,8 +16,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
 use super::founding::{Founding, Shares};
-use super::host::{self, Host, Wiring};
 use super::layout::{Layout, Site};
+use super::managed::{self, ManagedNode, Wiring};
 use super::process::Group;
 use super::service::{DATA_DIR, Service};
 use super::{ACCEPTANCE_LOG, CREDENTIAL, Cluster, GENESIS_FILE, Keyring, NodeId, Options, Ports};
@@ -33,7 +33,7 @@ impl Cluster {
     pub async fn start(scenario: &Scenario, options: &Options) -> anyhow::Result<Self> {
         make_room(&options.dir).with_context(|| format!("preparing {}", options.dir.display()))?;
         let mut cluster = Self::found(scenario, options, None).await?;
-        for Host { id, client, service, .. } in &mut cluster.hosts {
+        for ManagedNode { id, client, service, .. } in &mut cluster.nodes {
             wait_until_up(&id.to_string(), service, async || client.status().await.is_ok()).await?;
         }
         cluster.begin().await?;
@@ -87,27 +87,27 @@ impl Cluster {
 
         let (shares, node_binary) =
             (Shares::of(scenario), options.node_binary.as_ref().unwrap_or(&options.binary));
-        let mut hosts = Vec::new();
+        let mut nodes = Vec::new();
         for (id, at, wiring) in wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, site)
         {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
-            let service = service(node_binary, "node", &host::dir_name(id), at)?;
-            hosts.push(Host::new(id, service, wiring, keyring, (&keys, shares))?);
+            let service = service(node_binary, "node", &managed::dir_name(id), at)?;
+            nodes.push(ManagedNode::new(id, service, wiring, keyring, (&keys, shares))?);
         }
-        let soon = crate::now() + time_to_start(scenario, &genesis, hosts.len()).into();
+        let soon = crate::now() + time_to_start(scenario, &genesis, nodes.len()).into();
         genesis.start_ms = layout.map_or(soon, |layout| layout.start);
         if basalt.is_here() {
-            write_for_clients(&dir, keyring, &hosts)?;
+            write_for_clients(&dir, keyring, &nodes)?;
         }
         fs::write(dir.join(GENESIS_FILE), serde_json::to_vec(&genesis)?)?;
-        hosts.iter_mut().try_for_each(|host| host.service.start())?;
+        nodes.iter_mut().try_for_each(|managed| managed.service.start())?;
 
         Ok(Self {
             genesis: Arc::new(genesis),
             keyring,
             shares,
-            hosts,
+            nodes,
             basalt,
             basalt_address: site.address,
             control,
@@ -140,9 +140,10 @@ async fn start_basalt(
 }
 
 /// What a client outside the lab needs: an account with money, and where the nodes are.
-fn write_for_clients(dir: &Path, keyring: Keyring, hosts: &[Host]) -> anyhow::Result<()> {
+fn write_for_clients(dir: &Path, keyring: Keyring, nodes: &[ManagedNode]) -> anyhow::Result<()> {
     node::keys::write(&dir.join("bystander.key"), &[keyring.bystander()])?;
-    let urls: String = hosts.iter().map(|host| format!("{}={}\n", host.id, host.client.url())).collect();
+    let urls: String =
+        nodes.iter().map(|managed| format!("{}={}\n", managed.id, managed.client.url())).collect();
     Ok(fs::write(dir.join("nodes.txt"), urls)?)
 }
 
@@ -205,7 +206,7 @@ fn wire(
     let federation: Vec<_> =
         devices.map(|&(id, [_, p2p])| node::keys::peer_address(&keyring.identity(id), p2p.address)).collect();
     let wiring = |(place, &(id, [api, p2p])): (usize, &(NodeId, [Site; 2]))| {
-        let bootstrap = host::bootstrap(place, &federation);
+        let bootstrap = managed::bootstrap(place, &federation);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
         (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt: basalt.address })
     };

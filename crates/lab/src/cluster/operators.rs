@@ -14,9 +14,9 @@ impl Cluster {
     pub fn add_twin(&mut self, node: NodeId) -> anyhow::Result<NodeId> {
         let id = NodeId::Twin(self.nodes().filter(|node| matches!(node, NodeId::Twin(_))).count());
         let (api, p2p) = (self.ports.take()?, self.ports.take()?);
-        let mut twin = self.host(node)?.twin(id, &self.keyring.identity(id), api, p2p)?;
+        let mut twin = self.managed(node)?.twin(id, &self.keyring.identity(id), api, p2p)?;
         twin.service.start()?;
-        self.hosts.push(twin);
+        self.nodes.push(twin);
         self.partition(self.sides.clone())?;
         Ok(id)
     }
@@ -29,7 +29,7 @@ impl Cluster {
         let (holder, new) = (self.holder_of(&old.key()).context("no such key")?, self.keyring.successor(key));
         let was_alive = self.condition(holder) != Condition::Dead;
         self.kill(holder)?;
-        self.host_mut(holder)?.replace_key(old.key(), &new)?;
+        self.managed_mut(holder)?.replace_key(old.key(), &new)?;
         if was_alive {
             self.restart(holder)?;
         }

@@ -34,7 +34,8 @@ pub(super) struct Wiring {
     pub(super) basalt: SocketAddr,
 }
 
-pub(super) struct Host {
+/// A node as the lab runs it.
+pub(super) struct ManagedNode {
     pub(super) id: NodeId,
     pub(super) identity: Identity,
     pub(super) client: api::Client,
@@ -45,7 +46,7 @@ pub(super) struct Host {
     messenger: Option<JoinHandle<()>>,
 }
 
-impl Host {
+impl ManagedNode {
     /// Writes the node's own keys, and no other's. `producers` are its producer keys, with their opening shares.
     pub(super) fn new(
         id: NodeId,
@@ -155,14 +156,14 @@ impl Host {
     }
 }
 
-impl Drop for Host {
+impl Drop for ManagedNode {
     fn drop(&mut self) {
         self.messenger.iter().for_each(JoinHandle::abort);
     }
 }
 
 /// A cluster's keys follow from its seed, so nothing is lost with a file that is replaced.
-pub(super) fn write_keys(file: &Path, keys: &[SecretKey]) -> anyhow::Result<()> {
+fn write_keys(file: &Path, keys: &[SecretKey]) -> anyhow::Result<()> {
     if file.exists() {
         fs::remove_file(file)?;
     }
