@@ -45,7 +45,7 @@ struct Desk {
     /// Each account's key and its next nonce.
     accounts: BTreeMap<AccountId, (SecretKey, u64)>,
     /// The requests that still need attention.
-    open: HashMap<RequestId, Errand>,
+    open: HashMap<RequestId, OpenRequest>,
     /// When each is next due. Ties go by event, so that an account's nonces go out in order.
     due: BinaryHeap<Reverse<(Instant, usize, RequestId)>>,
     asked: BTreeMap<usize, Asked>,
@@ -54,7 +54,7 @@ struct Desk {
     guests: BTreeMap<Seq, (Asked, TxOut)>,
 }
 
-struct Errand {
+struct OpenRequest {
     order: Order,
     request: Request,
     /// Whether some node is thought to have it, so that asking is enough.
@@ -197,7 +197,7 @@ impl Clients {
     }
 
     fn refused(&self, desk: &mut Desk, id: RequestId, error: &api::Error) {
-        let Some(Errand { order, request, .. }) = desk.open.remove(&id) else { return };
+        let Some(OpenRequest { order, request, .. }) = desk.open.remove(&id) else { return };
         if !is_final(error.code) {
             let event = order.event;
             self.network
@@ -255,7 +255,7 @@ impl Desk {
     fn open(&mut self, order: Order, request: Request) {
         let id = request.id();
         self.due.push(Reverse((Instant::now(), order.event, id)));
-        self.open.insert(id, Errand { order, request, taken: false, setbacks: 0, refusals: 0 });
+        self.open.insert(id, OpenRequest { order, request, taken: false, setbacks: 0, refusals: 0 });
     }
 
     /// One call's worth of requests to submit, and of requests to look up.
@@ -267,8 +267,8 @@ impl Desk {
         {
             self.due.pop();
             match self.open.get(&id) {
-                Some(errand) if errand.taken => lookups.push(id),
-                Some(errand) => submissions.push(errand.request.clone()),
+                Some(open) if open.taken => lookups.push(id),
+                Some(open) => submissions.push(open.request.clone()),
                 None => {}
             }
         }
@@ -277,17 +277,17 @@ impl Desk {
 
     /// Comes back to a request after `first`, doubled for each time that it has been left in the same state.
     fn postpone(&mut self, id: RequestId, taken: bool, first: Duration, longest: Duration) {
-        let Some(errand) = self.open.get_mut(&id) else { return };
-        errand.setbacks = if errand.taken == taken { errand.setbacks + 1 } else { 0 };
-        errand.taken = taken;
-        let wait = first.saturating_mul(2u32.saturating_pow(errand.setbacks)).min(longest);
-        self.due.push(Reverse((Instant::now() + wait, errand.order.event, id)));
+        let Some(open) = self.open.get_mut(&id) else { return };
+        open.setbacks = if open.taken == taken { open.setbacks + 1 } else { 0 };
+        open.taken = taken;
+        let wait = first.saturating_mul(2u32.saturating_pow(open.setbacks)).min(longest);
+        self.due.push(Reverse((Instant::now() + wait, open.order.event, id)));
     }
 
     fn believes(&mut self, id: RequestId, error: &api::Error) -> bool {
-        let Some(errand) = self.open.get_mut(&id).filter(|_| !error.retryable) else { return false };
-        errand.refusals += 1;
-        is_final(error.code) || errand.refusals >= REFUSALS_TO_BELIEVE
+        let Some(open) = self.open.get_mut(&id).filter(|_| !error.retryable) else { return false };
+        open.refusals += 1;
+        is_final(error.code) || open.refusals >= REFUSALS_TO_BELIEVE
     }
 }
 

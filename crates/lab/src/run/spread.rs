@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use api::Standing;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout_at};
 
@@ -23,12 +22,6 @@ use super::{Options, lead, watcher};
 use crate::cluster::{Cluster, Layout};
 use crate::scenario::{Action, Scenario, Who};
 
-/// Several nodes are followed at once, so that one that hangs or is cut off does not hold up the event clock.
-const FOLLOWERS: usize = 3;
-/// A follower moves to another node after this many answers.
-const ANSWERS_PER_NODE: usize = 50;
-const LONG_POLL: Duration = Duration::from_millis(200);
-const BREATHER: Duration = Duration::from_millis(15);
 const ROLL_CALL: Duration = Duration::from_secs(2);
 
 /// Refuses a scenario that machines cannot play without talking to each other, or play twice without harm.
@@ -63,9 +56,7 @@ pub async fn host(
     let cluster = Cluster::start_share(scenario, &setup, layout).await?;
     let network = Arc::new(Network::new(&cluster, history, rand::random())?);
     let mut followers = JoinSet::new();
-    for _ in 0..FOLLOWERS {
-        followers.spawn(follow(network.clone()));
-    }
+    watcher::spawn_for_height(&network, &mut followers);
     lead::spawn(&network, scenario, &mut followers);
     let tally = Tally::open(&options.out, &network);
     let mut machine = Machine { cluster, network, tally, next_roll_call: Instant::now() };
@@ -133,17 +124,4 @@ impl Machine {
 fn is_done_to_processes(action: &Action) -> bool {
     use Action::{Deposit, Feerate, Pin, Reorg, TopUp, Withdraw};
     !matches!(action, Withdraw { .. } | Deposit { .. } | TopUp { .. } | Feerate { .. } | Reorg { .. } | Pin)
-}
-
-async fn follow(network: Arc<Network>) {
-    while let Some(endpoint) = network.any_node() {
-        let mut status = network.status(&endpoint).await;
-        for _ in 0..ANSWERS_PER_NODE {
-            sleep(BREATHER).await;
-            let Some(last) = status.filter(|status| status.standing == Standing::Ready) else { break };
-            watcher::learn_committees(&network, &endpoint, &last).await;
-            status = endpoint.api.status_after(last.tip.hash, LONG_POLL).await.ok();
-            network.heard(endpoint.node, status.as_ref());
-        }
-    }
 }

@@ -5,21 +5,24 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use api::{BlockRef, MAX_PAGE, PageQuery, Status};
+use api::{BlockRef, MAX_PAGE, PageQuery, Standing, Status};
 use futures::StreamExt;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::network::{Endpoint, Network};
 
-/// Several nodes are followed at once, so that one that hangs does not hold up the event clock.
+/// Several nodes are followed at once, so that one that hangs or is cut off does not hold up the event clock.
 const FOLLOWERS: usize = 3;
+/// A follower that wants only the height moves to another node after this many answers.
+const ANSWERS_PER_NODE: usize = 50;
 const LONG_POLL: Duration = Duration::from_millis(200);
 const BREATHER: Duration = Duration::from_millis(15);
 /// Every node is asked for its status in turn: this often, or more slowly if there are many.
 const CENSUS: Duration = Duration::from_secs(1);
 const CENSUS_PER_NODE: Duration = Duration::from_millis(20);
 
+/// Follows everything that the check will need.
 pub(super) fn spawn(network: &Arc<Network>, tasks: &mut JoinSet<()>) {
     for follower in 0..FOLLOWERS {
         tasks.spawn(follow(network.clone(), follower == 0));
@@ -32,6 +35,13 @@ pub(super) fn spawn(network: &Arc<Network>, tasks: &mut JoinSet<()>) {
             sleep(CENSUS.max(CENSUS_PER_NODE * network.endpoints.len() as u32)).await;
         }
     });
+}
+
+/// Follows only the height and the committees, for a machine that plays faults and checks nothing.
+pub(super) fn spawn_for_height(network: &Arc<Network>, tasks: &mut JoinSet<()>) {
+    for _ in 0..FOLLOWERS {
+        tasks.spawn(follow_height(network.clone()));
+    }
 }
 
 /// Asks every node for its status, and for its committees if it has a new one.
@@ -76,6 +86,19 @@ async fn follow(network: Arc<Network>, the_leader: bool) {
     }
 }
 
+async fn follow_height(network: Arc<Network>) {
+    while let Some(endpoint) = network.any_node() {
+        let mut status = network.status(&endpoint).await;
+        for _ in 0..ANSWERS_PER_NODE {
+            sleep(BREATHER).await;
+            let Some(last) = status.filter(|status| status.standing == Standing::Ready) else { break };
+            learn_committees(&network, &endpoint, &last).await;
+            status = endpoint.api.status_after(last.tip.hash, LONG_POLL).await.ok();
+            network.heard(endpoint.node, status.as_ref());
+        }
+    }
+}
+
 /// Reads the node's chain up to `tip`, going as far back as it takes to join the blocks already known.
 pub(super) async fn learn_blocks(network: &Network, endpoint: &Endpoint, tip: BlockRef) {
     let mut from = tip.height.0.min(network.view().blocks.height().0 + 1).max(1);
@@ -95,7 +118,7 @@ pub(super) async fn learn_blocks(network: &Network, endpoint: &Endpoint, tip: Bl
     }
 }
 
-pub(super) async fn learn_committees(network: &Network, endpoint: &Endpoint, status: &Status) {
+async fn learn_committees(network: &Network, endpoint: &Endpoint, status: &Status) {
     let known = network.view().committees.get(&endpoint.node).and_then(|list| Some(list.last()?.epoch));
     if known != Some(status.office) {
         ask_committees(network, endpoint).await;
