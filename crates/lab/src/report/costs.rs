@@ -6,7 +6,7 @@ use std::time::Instant;
 use serde::Serialize;
 use vault::{Digest, Epoch, SecretKey};
 
-use super::figures::Roles;
+use super::roles::Roles;
 use super::{Recycle, Spread};
 use crate::check::{Audit, Evidence, Fate, Reading};
 use crate::cluster::Usage;

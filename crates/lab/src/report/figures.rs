@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chain::Millis;
 use serde::Serialize;
-use vault::{BasaltHeight, Epoch, Sats};
+use vault::{BasaltHeight, Sats};
 
-use super::{NetworkFigures, RecycleCpu, Term, costs};
-use crate::check::{Audit, Comeback, Evidence, Fate, Meters, Spend, Trail};
-use crate::cluster::{NodeId, ProcessId, Usage};
+use super::roles::{Roles, usage_by_role};
+use super::{NetworkFigures, Recycle, RecycleCpu, RoleUsage, Term, costs, ratio};
+use crate::check::{Audit, Comeback, Evidence, Fate, Spend};
 
 /// The figures of one run.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -77,49 +76,6 @@ pub struct Spread {
     pub max: i64,
 }
 
-/// The move of the coins that older addresses held when a signer set took office. Spans are in Basalt blocks from
-/// then, and are missing if the run ended first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Recycle {
-    /// The set that took office.
-    pub epoch: Epoch,
-    /// Basalt's height then.
-    pub in_office_basalt_height: BasaltHeight,
-    /// How many coins there were to move.
-    pub coins: usize,
-    /// Their value.
-    pub value: Sats,
-    /// Until the baton was handed over.
-    pub blocks_to_handover: Option<u32>,
-    /// Until nine tenths of the value had moved.
-    pub blocks_to_90_percent: Option<u32>,
-    /// Until the last coin that moved at all had moved.
-    pub blocks_to_last_sweep: Option<u32>,
-    /// How many never moved.
-    pub coins_left: usize,
-}
-
-/// The cost of the processes in one role.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct RoleUsage {
-    /// `device`, `member` (a producer that was ever in office), `producer` or `basalt`.
-    pub role: &'static str,
-    /// How many had it.
-    pub processes: usize,
-    /// The most memory that any of them ever held.
-    pub peak_mib: f64,
-    /// Their CPU time together.
-    pub cpu_seconds: f64,
-    /// That of the busiest.
-    pub most_cpu_seconds: f64,
-    /// The part of a core that one of them used, on average over the run.
-    pub cores_each: f64,
-    /// What one of them sent to its peers in a real second, on average. Only those that answered at the end count.
-    pub sent_kib_per_second: Option<f64>,
-    /// What it received.
-    pub received_kib_per_second: Option<f64>,
-}
-
 impl Spread {
     pub(super) fn of(mut samples: Vec<i64>) -> Option<Self> {
         samples.sort_unstable();
@@ -183,7 +139,7 @@ impl Figures {
         }
         let accepted = || measured.iter().filter_map(|fate| fate.accepted);
         let accepting = accepted().max().unwrap_or_default().since(accepted().min().unwrap_or_default());
-        let recycles = Vec::from_iter(offices(evidence).into_iter().skip(1).map(|it| Recycle::of(trail, it)));
+        let recycles = Recycle::all(evidence, trail);
         let roles = Roles::new(evidence, nodes);
         Self {
             accepted_per_real_hour: ratio(measured.len() as f64 * 3_600_000.0, accepting.0 as f64),
@@ -211,119 +167,12 @@ impl Figures {
     }
 }
 
-impl Recycle {
-    fn of(trail: &Trail, (epoch, began): (Epoch, BasaltHeight)) -> Self {
-        let handover =
-            trail.spends.iter().find(|spend| spend.baton_to >= Some(epoch)).map(|spend| spend.height);
-        // Deposits go to the old address until the handover is mined, so the coins are counted then.
-        let counted = handover.unwrap_or(BasaltHeight::MAX);
-        let old = trail.coins.values().filter(|coin| coin.epoch < epoch && coin.made <= counted);
-        let old = old.map(|coin| (trail.spender(coin).map(|spend| spend.height), coin.value));
-        let (mut moved, left): (Vec<_>, Vec<_>) = old
-            .filter(|(spent, _)| spent.is_none_or(|spent| spent >= counted))
-            .partition(|(spent, _)| spent.is_some());
-        moved.sort_unstable();
-
-        let value: Sats = moved.iter().chain(&left).map(|(_, value)| value).sum();
-        let mut so_far = Sats::ZERO;
-        let most = moved.iter().find(|(_, coin)| {
-            so_far += *coin;
-            so_far.saturating_mul(10) >= value.saturating_mul(9)
-        });
-        let blocks = |height: Option<BasaltHeight>| Some(height?.0.saturating_sub(began.0));
-        Self {
-            epoch,
-            in_office_basalt_height: began,
-            coins: moved.len() + left.len(),
-            value,
-            blocks_to_handover: blocks(handover),
-            blocks_to_90_percent: blocks(most.and_then(|coin| coin.0)),
-            blocks_to_last_sweep: blocks(moved.last().and_then(|coin| coin.0)),
-            coins_left: left.len(),
-        }
-    }
-
-    /// From when its election was at depth 12, or from the last Basalt block before it took office if that is
-    /// later, to the block of its last sweep or else to the end of the run.
-    pub(super) fn span(&self, evidence: &Evidence, audit: &Audit) -> Option<(Millis, Millis)> {
-        let mined = |blocks| Some(audit.timeline.mined(self.in_office_basalt_height.plus(blocks))?.0);
-        let elected = evidence.depth12.get(&evidence.genesis.params.closing_height(self.epoch)).copied();
-        Some((mined(0).max(elected)?, self.blocks_to_last_sweep.and_then(mined).unwrap_or(evidence.ended)))
-    }
-}
-
-fn offices(evidence: &Evidence) -> BTreeMap<Epoch, BasaltHeight> {
-    evidence
-        .committees
-        .values()
-        .flatten()
-        .map(|office| (office.epoch, office.in_office_basalt_height))
-        .collect()
-}
-
 fn over_market<'a>(audit: &Audit, spends: impl Iterator<Item = &'a Spend>) -> Option<f64> {
     let priced =
         spends.filter_map(|spend| Some((spend.fee, audit.timeline.mined(spend.height)?.1.fee(spend.size.0))));
     let (paid, market) = priced
         .fold((Sats::ZERO, Sats::ZERO), |(paid, market), (fee, price)| (paid + fee, market + price.into()));
     ratio(paid.0 as f64, market.0 as f64)
-}
-
-/// Tells the producer processes that ever held a member's key from the others.
-pub(super) struct Roles {
-    members: BTreeSet<usize>,
-}
-
-impl Roles {
-    fn new(evidence: &Evidence, nodes: usize) -> Self {
-        let members: BTreeSet<_> =
-            evidence.committees.values().flatten().flat_map(|c| &c.members).map(|m| m.key).collect();
-        let keys = evidence.genesis.advertised.iter().enumerate().filter(|(_, key)| members.contains(key));
-        Self { members: keys.map(|(number, _)| number % nodes.max(1)).collect() }
-    }
-
-    pub(super) fn of(&self, process: ProcessId) -> &'static str {
-        match process {
-            ProcessId::Basalt => "basalt",
-            ProcessId::Node(NodeId::Device(_)) => "device",
-            ProcessId::Node(NodeId::Producer(number)) if self.members.contains(&number) => "member",
-            ProcessId::Node(NodeId::Producer(_)) => "producer",
-            ProcessId::Node(NodeId::Twin(_)) => "twin",
-        }
-    }
-}
-
-fn usage_by_role(evidence: &Evidence, roles: &Roles) -> Vec<RoleUsage> {
-    let mut by_role = BTreeMap::<&str, (Vec<Usage>, Vec<&Meters>)>::new();
-    for &(process, usage) in &evidence.usage {
-        let (usages, meters) = by_role.entry(roles.of(process)).or_default();
-        usages.push(usage);
-        if let ProcessId::Node(node) = process {
-            meters.extend(evidence.meters.get(&node));
-        }
-    }
-    let run_seconds = evidence.ended.since(evidence.genesis.start_ms).0 as f64 / 1000.0;
-    let sum_up = |(role, (usages, meters)): (&'static str, (Vec<Usage>, Vec<&Meters>))| {
-        let rate = |bytes: fn(&&Meters) -> u64| {
-            ratio(meters.iter().map(bytes).sum::<u64>() as f64 / 1024.0, meters.len() as f64 * run_seconds)
-        };
-        let seconds = usages.iter().map(|usage| usage.cpu.as_secs_f64());
-        RoleUsage {
-            role,
-            processes: usages.len(),
-            peak_mib: usages.iter().map(|usage| usage.peak_kib).max().unwrap_or(0) as f64 / 1024.0,
-            cpu_seconds: seconds.clone().sum(),
-            most_cpu_seconds: seconds.clone().fold(0.0, f64::max),
-            cores_each: ratio(seconds.sum(), usages.len() as f64 * run_seconds).unwrap_or(0.0),
-            sent_kib_per_second: rate(|it| it.bytes_sent),
-            received_kib_per_second: rate(|it| it.bytes_received),
-        }
-    };
-    by_role.into_iter().map(sum_up).collect()
-}
-
-fn ratio(over: f64, under: f64) -> Option<f64> {
-    (under > 0.0).then(|| over / under)
 }
 
 #[cfg(test)]

@@ -6,6 +6,8 @@ mod files;
 mod html;
 mod network;
 mod plot;
+mod recycles;
+mod roles;
 
 use std::fs;
 use std::path::Path;
@@ -14,8 +16,10 @@ use chain::Millis;
 use serde::Serialize;
 
 pub use costs::{RecycleCpu, Term};
-pub use figures::{Figures, Recycle, RoleUsage, Spread, Waits};
+pub use figures::{Figures, Spread, Waits};
 pub use network::NetworkFigures;
+pub use recycles::Recycle;
+pub use roles::RoleUsage;
 
 use crate::check::{Audit, Evidence, Fate, Promise, Verdict};
 use crate::run::Options;
@@ -122,4 +126,8 @@ impl Report {
 /// A span of real time, in hours of chain time.
 fn chain_hours(evidence: &Evidence, span: Millis) -> f64 {
     span.0 as f64 * f64::from(evidence.genesis.speed) / 3_600_000.0
+}
+
+fn ratio(over: f64, under: f64) -> Option<f64> {
+    (under > 0.0).then(|| over / under)
 }
