@@ -125,9 +125,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
 
 /// Below the ports that outgoing connections are given, so that none of them takes it before the node does.
 fn free_port() -> SocketAddr {
-    let candidates = std::iter::repeat_with(|| {
-        10_000 + u16::from_le_bytes([0, 1].map(|at| keys::generate().key().0[at])) % 20_000
-    });
+    let candidates = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
     let mut listeners = candidates.filter_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
     listeners.find_map(|listener| listener.local_addr().ok()).expect("the search has no end")
 }

@@ -94,7 +94,8 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     answers.push_back(rest.to_vec());
     script().answers = answers;
 
-    let request = requests()[usize::from(number) % 5].clone();
+    let requests = requests();
+    let request = requests[usize::from(number) % requests.len()].clone();
     let reply = RUNTIME.block_on(LazyLock::force(&IMPOSTOR).serve(request.clone()));
     let taken = match (&request, &reply) {
         (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Unreachable),

@@ -104,11 +104,6 @@ pub enum Error {
     Faucet(#[from] faucet::Dry),
 }
 
-/// Runs a server until its disk or socket fails.
-pub async fn run(config: Config) -> Result<(), Error> {
-    Server::bind(config).await?.serve().await
-}
-
 /// A server that has loaded its chain and holds its port.
 pub struct Server {
     service: Arc<Service>,

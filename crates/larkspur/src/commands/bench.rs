@@ -4,10 +4,9 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use lab::report::{Figures, Report};
 
-use super::generate::{self, Recipe};
+use super::generate::Recipe;
 use super::scenario::{self, Setup};
 
 #[derive(clap::Args)]
@@ -25,9 +24,6 @@ pub(crate) fn run(Args { recipe, setup, out }: Args) -> anyhow::Result<ExitCode>
     let generated = recipe.generate(setup.seed)?;
     let mut scratch = tempfile::Builder::new().prefix("larkspur-bench-").tempdir()?;
     let dir = out.clone().unwrap_or_else(|| scratch.path().into());
-    std::fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
-    generate::save(&generated.scenario, &dir.join("scenario.json"))?;
-
     let report = scenario::play(generated.scenario, &dir, &setup, Some(generated.measured), None)?;
     scratch.disable_cleanup(out.is_none() && !report.passed);
     print_over_time(&report.figures);

@@ -113,7 +113,7 @@ pub(crate) fn run(Args { recipe, seed, out }: Args) -> anyhow::Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-pub(super) fn save(scenario: &Scenario, path: &Path) -> anyhow::Result<()> {
+fn save(scenario: &Scenario, path: &Path) -> anyhow::Result<()> {
     let written = File::create(path).and_then(|file| scenario.write(BufWriter::new(file)));
     written.with_context(|| format!("writing {}", path.display()))
 }
