@@ -136,7 +136,8 @@ impl Replica {
         }
     }
 
-    pub(crate) fn add_seal(&mut self, seal: Seal) -> Result<(), SealError> {
+    /// Takes a seal as if a peer had sent it, without passing it on.
+    pub fn add_seal(&mut self, seal: Seal) -> Result<(), SealError> {
         let knew_of_conflict = self.chain.conflict().is_some();
         let outcome = self.chain.add_seal(seal).map(|update| self.moved(update));
         // Nodes on either side of a conflict must stop, so both seals are shown to everyone.

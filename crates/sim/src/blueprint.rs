@@ -78,6 +78,12 @@ impl Blueprint {
         }
     }
 
+    /// How many devices a seal can do without.
+    pub(crate) fn spare_devices(&self) -> usize {
+        let (devices, threshold, _) = self.federation;
+        devices - threshold
+    }
+
     /// The rig that nobody runs, and its owner. It is strong enough to mine a fork in no time.
     pub fn spare_rig(&self) -> (RigId, SecretKey) {
         (RigId(self.producers.len() as u32), SecretKey::from_seed(b"spare rig"))

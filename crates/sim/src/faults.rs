@@ -2,6 +2,7 @@
 //!
 //! Faults overlap freely, within the limits of `docs/security.md`: one lost disk at a time, or else one gang of
 //! hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block.
+//! Devices that are traitors throughout use up that allowance.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use store::MemoryStore;
 
-use crate::{Cluster, Dice, HostId, Users, Weather};
+use crate::handicaps::{Handicaps, draw_devices, draw_lags};
+use crate::{Cluster, Dice, HostId, Users, Weather, forgery};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
@@ -27,15 +29,17 @@ enum Kind {
     Compromise,
     Heckle,
     HideBasalt,
+    SlowBlocks,
     BasaltReorg,
     LarkspurReorg,
     FeeJump,
     Pin,
+    ForgeBaton,
     Steer,
 }
 
 /// Each kind, and how often it is drawn.
-const KINDS: [(Kind, u32); 17] = [
+const KINDS: [(Kind, u32); 19] = [
     (Kind::Crash, 8),
     (Kind::Blackout, 1),
     (Kind::Outage, 1),
@@ -48,10 +52,12 @@ const KINDS: [(Kind, u32); 17] = [
     (Kind::Compromise, 4),
     (Kind::Heckle, 2),
     (Kind::HideBasalt, 2),
+    (Kind::SlowBlocks, 5),
     (Kind::BasaltReorg, 4),
     (Kind::LarkspurReorg, 5),
     (Kind::FeeJump, 4),
-    (Kind::Pin, 2),
+    (Kind::Pin, 3),
+    (Kind::ForgeBaton, 2),
     (Kind::Steer, 3),
 ];
 
@@ -65,11 +71,13 @@ enum Remedy {
     Clear,
     SetClock(HostId),
     ShowBasalt,
+    SpeedUpBlocks,
     LowerFees,
 }
 
 pub(crate) struct Faults {
     dice: Dice,
+    handicaps: Handicaps,
     /// Each run leaves some kinds out, so that the others get room to meet in odd ways.
     kinds: Vec<(Kind, u32)>,
     mean_gap: Millis,
@@ -83,18 +91,31 @@ pub(crate) struct Faults {
 
 impl Faults {
     /// With `deadline_in_reach`, long outages are common, so that the emergency comes.
-    pub(crate) fn new(mut dice: Dice, deadline_in_reach: bool) -> Self {
+    pub(crate) fn new(mut dice: Dice, cluster: &mut Cluster, deadline_in_reach: bool) -> Self {
+        let handicaps = Handicaps::draw(&mut dice, cluster);
+        tracing::info!(?handicaps);
+        handicaps.impose(cluster);
         let mut kinds: Vec<_> = KINDS.into_iter().filter(|_| dice.random_ratio(2, 3)).collect();
         kinds.extend(deadline_in_reach.then_some((Kind::Outage, 6)));
         let mean_gap = Millis(dice.random_range(500..=3_000));
         let (remedies, backups) = (Vec::new(), BTreeMap::new());
-        Self { dice, kinds, mean_gap, next_at: mean_gap, remedies, backups, unsound: Vec::new(), count: 0 }
+        Self {
+            dice,
+            handicaps,
+            kinds,
+            mean_gap,
+            next_at: mean_gap,
+            remedies,
+            backups,
+            unsound: Vec::new(),
+            count: 0,
+        }
     }
 
     /// Causes and ends the faults that are due.
-    pub(crate) fn act(&mut self, cluster: &mut Cluster, users: &Users) {
+    pub(crate) fn act(&mut self, cluster: &mut Cluster, users: &mut Users) {
         let now = cluster.now();
-        self.remedies.extract_if(.., |(at, _)| *at <= now).for_each(|(_, remedy)| apply(cluster, remedy));
+        self.remedy(cluster, now);
         self.unsound.retain(|&host| !cluster.is_ready(host) || cluster.is_hostile(host));
         if now < self.next_at {
             return;
@@ -115,10 +136,24 @@ impl Faults {
 
     /// Ends every fault.
     pub(crate) fn relent(&mut self, cluster: &mut Cluster) {
-        self.remedies.drain(..).for_each(|(_, remedy)| apply(cluster, remedy));
+        self.remedy(cluster, Millis::MAX);
     }
 
-    fn cause(&mut self, kind: Kind, host: HostId, cluster: &mut Cluster, users: &Users) -> Option<Remedy> {
+    /// Ends the faults that were to last no longer than `until`.
+    fn remedy(&mut self, cluster: &mut Cluster, until: Millis) {
+        for (_, remedy) in self.remedies.extract_if(.., |(at, _)| *at <= until) {
+            remedy.apply(cluster, &self.handicaps);
+        }
+        self.handicaps.traitors.iter().for_each(|&host| cluster.compromise(host));
+    }
+
+    fn cause(
+        &mut self,
+        kind: Kind,
+        host: HostId,
+        cluster: &mut Cluster,
+        users: &mut Users,
+    ) -> Option<Remedy> {
         let dice = &mut self.dice;
         let some_hosts: Vec<_> =
             cluster.hosts().filter(|&other| other == host || dice.random_ratio(1, 3)).collect();
@@ -167,6 +202,11 @@ impl Faults {
                 cluster.hide_basalt(&if dice.random() { some_hosts } else { cluster.hosts().collect() });
                 return Some(Remedy::ShowBasalt);
             }
+            Kind::SlowBlocks => {
+                let longest = Millis([300, 1_500, 8_000][dice.random_range(0..3)]);
+                cluster.slow_blocks(&draw_lags(dice, cluster, longest));
+                return Some(Remedy::SpeedUpBlocks);
+            }
             Kind::FeeJump => {
                 cluster.set_market_rate([5, 30, 200, 1_500][dice.random_range(0..4)]);
                 return Some(Remedy::LowerFees);
@@ -175,6 +215,7 @@ impl Faults {
             Kind::BasaltReorg => cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH)),
             Kind::LarkspurReorg => _ = fork(cluster, host, dice.random_range(1..=16), dice),
             Kind::Pin => _ = users.pin(cluster),
+            Kind::ForgeBaton => _ = users.forge_baton(cluster),
             Kind::Steer => {
                 let (throttle, target) =
                     (dice.random_range(0.1..0.6), cluster.keys(host).choose(dice).copied());
@@ -191,7 +232,10 @@ impl Faults {
                 self.backups.insert(other, cluster.backup(other));
             }
         }
-        if !self.unsound.is_empty() {
+        let is_one_device_too_many = kind != Kind::Compromise
+            && !self.handicaps.traitors.is_empty()
+            && cluster.devices().any(|device| device == host);
+        if !self.unsound.is_empty() || is_one_device_too_many {
             return None;
         }
         self.unsound = if kind == Kind::Compromise { self.gang(cluster) } else { vec![host] };
@@ -205,13 +249,10 @@ impl Faults {
 
     /// A minority of the devices, often those that lead, with any number of producers: at times the whole committee.
     fn gang(&mut self, cluster: &Cluster) -> Vec<HostId> {
-        let (dice, (devices, threshold, _)) = (&mut self.dice, cluster.blueprint().federation);
-        let count = dice.random_range(0..=devices - threshold);
-        let mut gang = if dice.random() {
-            cluster.devices().take(count).collect()
-        } else {
-            cluster.devices().choose_multiple(dice, count)
-        };
+        let dice = &mut self.dice;
+        let count =
+            dice.random_range(0..=cluster.blueprint().spare_devices() - self.handicaps.traitors.len());
+        let mut gang = draw_devices(dice, cluster, count);
         let share = dice.random_range(0.0..=1.0);
         gang.extend(cluster.producers().filter(|_| dice.random_bool(share)));
         gang
@@ -223,35 +264,28 @@ fn crash(cluster: &mut Cluster, hosts: Vec<HostId>) -> Remedy {
     Remedy::Start(hosts)
 }
 
-fn apply(cluster: &mut Cluster, remedy: Remedy) {
-    match remedy {
-        Remedy::Start(hosts) => hosts.into_iter().for_each(|host| cluster.start(host)),
-        Remedy::Resume(host) => cluster.resume(host),
-        Remedy::Reinstall(hosts) => {
-            let restart = crash(cluster, hosts);
-            apply(cluster, restart);
+impl Remedy {
+    fn apply(self, cluster: &mut Cluster, handicaps: &Handicaps) {
+        match self {
+            Self::Start(hosts) => hosts.into_iter().for_each(|host| cluster.start(host)),
+            Self::Resume(host) => cluster.resume(host),
+            Self::Reinstall(hosts) => crash(cluster, hosts).apply(cluster, handicaps),
+            Self::Heal => cluster.heal(),
+            Self::Clear => cluster.set_weather(Weather::FAIR),
+            Self::SetClock(host) => cluster.skew_clock(host, 0),
+            Self::ShowBasalt => cluster.hide_basalt(&[]),
+            Self::SpeedUpBlocks => cluster.slow_blocks(&handicaps.block_lags),
+            Self::LowerFees => cluster.set_market_rate(handicaps.market_rate),
         }
-        Remedy::Heal => cluster.heal(),
-        Remedy::Clear => cluster.set_weather(Weather::FAIR),
-        Remedy::SetClock(host) => cluster.skew_clock(host, 0),
-        Remedy::ShowBasalt => cluster.hide_basalt(&[]),
-        Remedy::LowerFees => cluster.set_market_rate(1),
     }
 }
 
 /// Offers `host` a longer branch in place of its newest `depth` blocks, with freshly drawn producers.
 fn fork(cluster: &mut Cluster, host: HostId, depth: u64, dice: &mut Dice) -> Option<()> {
-    let (genesis, (rig, owner)) = (cluster.genesis().clone(), cluster.blueprint().spare_rig());
+    let blueprint = cluster.blueprint().clone();
     cluster.call(host, |replica, now| {
-        let (chain, lottery) = (replica.chain(), replica.chain().lottery().clone());
-        let mut parent = chain.header_at(chain.tip().height.minus(depth))?;
-        for _ in 0..=depth {
-            let ticket =
-                lottery.next_win(rig, Hashrate::MAX, parent.slot.next()..=genesis.slot_at(now.wall))?;
-            let block = lottery.mine(&parent, ticket, *genesis.advertised.choose(dice)?, &owner);
-            parent = block.header;
-            replica.submit_block(block, now).ok()?;
-        }
-        Some(())
+        let shape = (replica.chain().tip().height.minus(depth), depth + 1);
+        let branch = forgery::branch(&blueprint, replica.chain(), shape, now, dice)?;
+        branch.into_iter().try_for_each(|block| replica.submit_block(block, now).ok())
     })?
 }

@@ -8,7 +8,9 @@
 //! | [`Blueprint`] | founds a network |
 //! | [`Cluster`] | runs real replicas and Basalt's real ledger, and can break them |
 //! | [`Users`] | withdraw, deposit and ask |
-//! | `faults.rs` | draws what goes wrong |
+//! | `faults.rs` | draws what goes wrong for a while |
+//! | `handicaps.rs` | draws what is wrong throughout |
+//! | `treason.rs` | ends a run with a seal that no node may follow |
 //! | [`Checker`] | judges what users were told, and Basalt's blocks, against the promises |
 //! | [`run`] | puts these together |
 
@@ -16,7 +18,10 @@ mod blueprint;
 mod check;
 mod cluster;
 mod faults;
+mod forgery;
+mod handicaps;
 mod run;
+mod treason;
 mod users;
 
 pub use blueprint::Blueprint;

@@ -1,4 +1,4 @@
-//! One run: faults under load, then a calm in which the work must get done, then the audit.
+//! One run: faults under load, then a calm in which the work must get done, then the audit, and last a treason.
 
 use chain::{Height, Millis};
 use rand::seq::IteratorRandom;
@@ -8,7 +8,7 @@ use vault::{Epoch, Sats, Vault};
 use crate::blueprint::ACCOUNTS;
 use crate::cluster::Signed;
 use crate::faults::Faults;
-use crate::{Blueprint, Checker, Cluster, Dice, HostId, Users, Violation};
+use crate::{Blueprint, Checker, Cluster, Dice, HostId, Users, Violation, treason};
 
 /// How often users and faults get their turn.
 const BEAT: Millis = Millis(50);
@@ -59,7 +59,8 @@ pub fn run(seed: u64) -> Result<Summary, Failure> {
     tracing::info!(blueprint = ?trial.cluster.blueprint());
     let deadline_in_reach = trial.cluster.blueprint().emergency_delay_blocks < 100;
     let length = Millis(dice.random_range(15_000..=if deadline_in_reach { 100_000 } else { 50_000 }));
-    let outcome = trial.suffer(Faults::new(dice, deadline_in_reach), length);
+    let faults = Faults::new(dice, &mut trial.cluster, deadline_in_reach);
+    let outcome = trial.suffer(faults, length);
     outcome.map_err(|violation| Failure { seed, at: trial.cluster.now(), violation })
 }
 
@@ -124,12 +125,14 @@ impl Trial {
 
     fn suffer(&mut self, mut faults: Faults, length: Millis) -> Result<Summary, Violation> {
         while self.cluster.now() < length {
-            faults.act(&mut self.cluster, &self.users);
+            faults.act(&mut self.cluster, &mut self.users);
             self.work_for(BEAT)?;
         }
         tracing::info!(at = self.cluster.now().0, "calm");
         faults.relent(&mut self.cluster);
-        Ok(Summary { faults: faults.count, ..self.finish()? })
+        let summary = Summary { faults: faults.count, ..self.finish()? };
+        treason::commit(&mut self.cluster, &mut self.dice)?;
+        Ok(summary)
     }
 
     fn any_host(&mut self) -> HostId {

@@ -3,7 +3,7 @@
 use basalt::faucet::Faucet;
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::opcodes::all::OP_DROP;
-use bitcoin::script::Builder;
+use bitcoin::script::{Builder, PushBytesBuf};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use chain::testing::account;
 use chain::{GenesisHash, Request};
@@ -17,6 +17,9 @@ const VBYTES_PER_PIN_OUTPUT: u64 = 50;
 const PIN_OUTPUT: Amount = Amount::from_sat(330);
 /// For each output: just over 1 sat/vB.
 const PIN_FEE: Amount = Amount::from_sat(48);
+
+/// Enough to be worth sweeping.
+const FORGED_BATON: Amount = Amount::from_sat(5_000_000);
 
 /// Everyone who has money on Larkspur.
 pub struct Users {
@@ -111,6 +114,26 @@ impl Users {
             })
         });
         child.is_some_and(|child| cluster.broadcast(child).is_ok())
+    }
+
+    /// A stranger pays the vault in a transaction that is a copy of the newest payout in all but its inputs: a baton,
+    /// a mark, and one payment more. Only its descent tells it from a real one. False if there is nothing to copy.
+    pub fn forge_baton(&mut self, cluster: &mut Cluster) -> bool {
+        let custody = cluster.hosts().find_map(|host| Some(cluster.replica(host)?.custody()));
+        let Some(baton) = custody.and_then(|custody| custody.baton()) else { return false };
+        // The payment is the faucet's change.
+        let mut mark = b"LKB".to_vec();
+        mark.extend(baton.paid.next().0.to_le_bytes());
+        mark.extend(baton.relies_on.height.0.to_le_bytes());
+        mark.extend(baton.relies_on.hash.0);
+        let Ok(mark) = PushBytesBuf::try_from(mark) else { return false };
+        let payout = cluster.ledger().coins().into_iter().find(|&(coin, _)| coin == baton.outpoint);
+        let Some((_, home)) = payout else { return false };
+        let outputs = [
+            TxOut { value: FORGED_BATON, script_pubkey: home.output.script_pubkey.clone() },
+            TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return(mark) },
+        ];
+        self.faucet.pay(cluster.ledger(), &outputs, None).is_ok_and(|tx| cluster.broadcast(tx).is_ok())
     }
 
     /// What each opening account must hold once every request is recorded.

@@ -27,7 +27,8 @@ impl Checker {
         if held < owed {
             return Err(Violation::Insolvent { held, owed });
         }
-        for (host, replica) in cluster.hosts().filter_map(|host| Some((host, cluster.replica(host)?))) {
+        for (host, replica) in cluster.honest_hosts().filter_map(|host| Some((host, cluster.replica(host)?)))
+        {
             for &(account, due) in &balances {
                 let found = replica.chain().account(account).balance;
                 if found != due {

@@ -22,6 +22,10 @@ use crate::{Cluster, HostId, Users};
 pub enum Violation {
     #[error("{host} calls {theirs} final, and clients were told that {told} is")]
     SavedTakenBack { host: HostId, theirs: BlockId, told: BlockId },
+    #[error("{0} took a seal for a block below that of its last")]
+    SealWentBack(HostId),
+    #[error("{0} has seen two seals that conflict, and goes on signing")]
+    IgnoredConflict(HostId),
     #[error("{0} says that it is ready, and has been behind the others for seconds")]
     Stale(HostId),
     #[error("request {0} is recorded twice")]
@@ -165,7 +169,7 @@ impl Checker {
         let credits: usize = self.blocks.iter().map(|block| block.body.credits.len()).sum();
         let uncredited = users.deposits.len().saturating_sub(credits);
         let unready = cluster
-            .hosts()
+            .honest_hosts()
             .filter_map(|host| cluster.standing(host))
             .filter(|it| *it != Standing::Ready)
             .count();

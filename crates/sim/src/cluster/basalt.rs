@@ -28,6 +28,8 @@ pub(super) struct Basalt {
     polls: BTreeMap<u64, (Caller, BasaltHeight)>,
     /// The hosts that cannot reach it.
     unreachable_from: BTreeSet<HostId>,
+    /// How long each host takes to fetch a block.
+    block_lags: BTreeMap<HostId, Millis>,
 }
 
 /// One run of one host.
@@ -39,7 +41,8 @@ pub(super) struct Caller {
 
 impl Basalt {
     pub(super) fn new(ledger: Ledger) -> Self {
-        Self { ledger, template: None, polls: BTreeMap::new(), unreachable_from: BTreeSet::new() }
+        let (polls, unreachable_from, block_lags) = Default::default();
+        Self { ledger, template: None, polls, unreachable_from, block_lags }
     }
 }
 
@@ -69,6 +72,12 @@ impl Cluster {
     /// From now on exactly these hosts cannot reach Basalt.
     pub fn hide_basalt(&mut self, from: &[HostId]) {
         self.basalt.unreachable_from = from.iter().copied().collect();
+    }
+
+    /// From now on a block takes each host, in order, up to this long to fetch, and at least half of it. Surveys and
+    /// broadcasts stay quick, so a host sees a mempool that is blocks ahead of its books.
+    pub fn slow_blocks(&mut self, lags: &[Millis]) {
+        self.basalt.block_lags = self.hosts().zip(lags.iter().copied()).collect();
     }
 
     pub(super) fn basalt_delay(&mut self) -> Millis {
@@ -137,7 +146,9 @@ impl Cluster {
     }
 
     fn reply(&mut self, caller: Caller, reply: Reply) {
-        let delay = self.basalt_delay();
+        let is_block = matches!(reply, Reply::Block(Fetched::Block { .. }));
+        let lag = self.basalt.block_lags.get(&caller.host).filter(|_| is_block).copied().unwrap_or_default();
+        let delay = self.basalt_delay() + Millis(self.dice.random_range(lag.0 / 2..=lag.0));
         self.plan(delay, Happening::Return(caller, Event::Basalt(reply)));
     }
 }

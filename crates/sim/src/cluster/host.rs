@@ -75,6 +75,11 @@ impl Cluster {
         (0..self.hosts.len() as u8).map(HostId)
     }
 
+    /// The machines that are not hostile now.
+    pub fn honest_hosts(&self) -> impl Iterator<Item = HostId> {
+        self.hosts().filter(|&host| !self.is_hostile(host))
+    }
+
     /// The devices' machines.
     pub fn devices(&self) -> impl Iterator<Item = HostId> + use<> {
         self.hosts().take(self.blueprint.federation.0)

@@ -30,6 +30,19 @@ fn a_rig_pointed_at_a_new_key_gets_it_advertised_and_elected() {
 }
 
 #[test]
+fn the_chain_goes_on_when_every_rig_is_pointed_at_a_key_that_is_not_advertised_yet() {
+    let mut trial = busy_network(Blueprint::default());
+    let cluster = &mut trial.cluster;
+    let new_keys: Vec<_> = cluster.producers().map(|host| cluster.keys(host)[1]).collect();
+    assert!(new_keys.iter().all(|&key| chain(cluster, PRODUCER).candidacy(key).is_none()));
+
+    cluster.producers().zip(&new_keys).for_each(|(host, &key)| cluster.steer(host, None, Some(key)));
+
+    run_until(cluster, |cluster| new_keys.contains(&chain(cluster, PRODUCER).tip_header().producer));
+    trial.finish().unwrap();
+}
+
+#[test]
 fn an_idle_rig_mines_nothing() {
     let mut trial = busy_network(Blueprint::default());
     trial.cluster.steer(PRODUCER, Some(Hashrate::ZERO), None);

@@ -18,8 +18,3 @@ fn a_seed_replays_message_for_message() {
     assert_eq!(first, again);
     assert_ne!(first.fingerprint, other.fingerprint);
 }
-
-#[test]
-fn the_chain_goes_on_when_every_rig_is_pointed_at_a_key_that_is_not_advertised_yet() {
-    sim::run(307_418).unwrap();
-}

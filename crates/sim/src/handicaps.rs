@@ -1,0 +1,53 @@
+//! What is wrong with a network for the whole of a run. The calm does not end it, and all the work must still get done.
+
+use chain::Millis;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use crate::{Cluster, Dice, HostId};
+
+/// A third of the time between two Basalt blocks, so that a host which has fallen behind still catches up.
+const LONGEST_BLOCK_LAG: Millis = Millis(500);
+
+#[derive(Debug)]
+pub(crate) struct Handicaps {
+    /// How long each host takes to fetch a Basalt block.
+    pub(crate) block_lags: Vec<Millis>,
+    /// Devices that turn hostile again whenever they start.
+    pub(crate) traitors: Vec<HostId>,
+    /// Where Basalt's market rate returns to after a jump, in sat/vB.
+    pub(crate) market_rate: u64,
+}
+
+impl Handicaps {
+    pub(crate) fn draw(dice: &mut Dice, cluster: &Cluster) -> Self {
+        let longest = if dice.random() { LONGEST_BLOCK_LAG } else { Millis::ZERO };
+        let count = if dice.random_ratio(1, 4) { cluster.blueprint().spare_devices() } else { 0 };
+        Self {
+            block_lags: draw_lags(dice, cluster, longest),
+            traitors: draw_devices(dice, cluster, count),
+            market_rate: if dice.random() { 1 } else { dice.random_range(2..=40) },
+        }
+    }
+
+    pub(crate) fn impose(&self, cluster: &mut Cluster) {
+        cluster.slow_blocks(&self.block_lags);
+        cluster.set_market_rate(self.market_rate);
+        self.traitors.iter().for_each(|&host| cluster.compromise(host));
+    }
+}
+
+/// For each host a time up to `longest`. Some hosts are hardly slowed at all.
+pub(crate) fn draw_lags(dice: &mut Dice, cluster: &Cluster, longest: Millis) -> Vec<Millis> {
+    let mut lag = || if dice.random_ratio(1, 4) { 0 } else { dice.random_range(0..=longest.0) };
+    cluster.hosts().map(|_| Millis(lag())).collect()
+}
+
+/// As often as not, the devices that lead at first.
+pub(crate) fn draw_devices(dice: &mut Dice, cluster: &Cluster, count: usize) -> Vec<HostId> {
+    if dice.random() {
+        cluster.devices().take(count).collect()
+    } else {
+        cluster.devices().choose_multiple(dice, count)
+    }
+}
