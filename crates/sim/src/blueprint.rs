@@ -23,8 +23,8 @@ const RESERVE: Sats = Sats(2_000_000_000);
 /// A small network in a hurry: a Larkspur block every 300 ms and a Basalt block every 1.5 s.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Blueprint {
-    /// How many devices there are, how many a seal needs, and how many an emergency payout.
-    pub federation: (usize, usize, usize),
+    /// The devices.
+    pub federation: FederationSize,
     /// Each producer's hashrate, in proportion. Each is a process with one rig, a key and a spare key.
     pub producers: Vec<u32>,
     /// How many processes hold no key at all.
@@ -41,6 +41,31 @@ pub struct Blueprint {
     pub cramped: bool,
 }
 
+/// How many devices there are, and how many of them it takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FederationSize {
+    /// All of them.
+    pub devices: usize,
+    /// For a seal or a normal spend.
+    pub threshold: usize,
+    /// For a spend after the deadline.
+    pub emergency_threshold: usize,
+}
+
+impl FederationSize {
+    /// The smallest that can do without a device.
+    pub const FOUR: Self = Self { devices: 4, threshold: 3, emergency_threshold: 2 };
+    /// The smallest that can do without two.
+    pub const SEVEN: Self = Self { devices: 7, threshold: 5, emergency_threshold: 4 };
+    /// That of a real network.
+    pub const FIFTEEN: Self = Self { devices: 15, threshold: 11, emergency_threshold: 8 };
+
+    /// How many devices a seal can do without.
+    pub(crate) fn spare(self) -> usize {
+        self.devices - self.threshold
+    }
+}
+
 /// What one process is started with.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Outfit {
@@ -51,7 +76,7 @@ pub(crate) struct Outfit {
 impl Default for Blueprint {
     fn default() -> Self {
         Self {
-            federation: (4, 3, 2),
+            federation: FederationSize::FOUR,
             producers: vec![4, 3, 2, 1],
             followers: 2,
             committee_size: 3,
@@ -67,7 +92,7 @@ impl Blueprint {
     pub(crate) fn draw(dice: &mut Dice) -> Self {
         let producers = (0..dice.random_range(2..=6)).map(|_| dice.random_range(1..=10)).collect();
         Self {
-            federation: if dice.random_ratio(1, 8) { (7, 5, 4) } else { (4, 3, 2) },
+            federation: if dice.random_ratio(1, 8) { FederationSize::SEVEN } else { FederationSize::FOUR },
             producers,
             followers: dice.random_range(0..=2),
             committee_size: dice.random_range(2..=5),
@@ -78,10 +103,9 @@ impl Blueprint {
         }
     }
 
-    /// How many devices a seal can do without.
-    pub(crate) fn spare_devices(&self) -> usize {
-        let (devices, threshold, _) = self.federation;
-        devices - threshold
+    /// Whether a run is long enough for an outage to last beyond an address's deadline.
+    pub(crate) fn has_deadline_in_reach(&self) -> bool {
+        self.emergency_delay_blocks < 100
     }
 
     /// The rig that nobody runs, and its owner. It is strong enough to mine a fork in no time.
@@ -91,7 +115,7 @@ impl Blueprint {
 
     /// Both chains at their start. The name decides the lottery, so each seed has its own.
     pub(crate) fn found(&self, name: String) -> (Arc<Genesis>, Ledger) {
-        let (devices, threshold, emergency_threshold) = self.federation;
+        let FederationSize { devices, threshold, emergency_threshold } = self.federation;
         let federation = federation(devices, threshold, emergency_threshold);
         let (limits, rules) = self.limits();
         let params = Params {
@@ -161,7 +185,7 @@ impl Blueprint {
     pub(crate) fn outfits(&self) -> Vec<Outfit> {
         let total: u32 = self.producers.iter().sum();
         let devices =
-            (0..self.federation.0).map(|index| Outfit { keys: vec![device(index)], rigs: Vec::new() });
+            (0..self.federation.devices).map(|index| Outfit { keys: vec![device(index)], rigs: Vec::new() });
         let producers = self.producers.iter().enumerate().map(|(index, &share)| {
             let (owner, spare_key) = (producer(index), producer(self.producers.len() + index));
             let throttle = Hashrate::from_share(f64::from(share) / f64::from(total));

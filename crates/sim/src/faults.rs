@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use store::MemoryStore;
 
 use crate::handicaps::{Handicaps, draw_devices, draw_lags};
-use crate::{Cluster, Dice, HostId, Users, Weather, forgery};
+use crate::{Cluster, Dice, FederationSize, HostId, Users, Weather, forgery};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
@@ -39,7 +39,7 @@ enum Kind {
 }
 
 /// Each kind, and how often it is drawn.
-const KINDS: [(Kind, u32); 19] = [
+const KINDS: &[(Kind, u32)] = &[
     (Kind::Crash, 8),
     (Kind::Blackout, 1),
     (Kind::Outage, 1),
@@ -90,13 +90,14 @@ pub(crate) struct Faults {
 }
 
 impl Faults {
-    /// With `deadline_in_reach`, long outages are common, so that the emergency comes.
-    pub(crate) fn new(mut dice: Dice, cluster: &mut Cluster, deadline_in_reach: bool) -> Self {
+    /// Draws the run's handicaps too, and imposes them.
+    pub(crate) fn new(mut dice: Dice, cluster: &mut Cluster) -> Self {
         let handicaps = Handicaps::draw(&mut dice, cluster);
         tracing::info!(?handicaps);
         handicaps.impose(cluster);
-        let mut kinds: Vec<_> = KINDS.into_iter().filter(|_| dice.random_ratio(2, 3)).collect();
-        kinds.extend(deadline_in_reach.then_some((Kind::Outage, 6)));
+        let mut kinds: Vec<_> = KINDS.iter().copied().filter(|_| dice.random_ratio(2, 3)).collect();
+        // Long outages are then common, so that the emergency comes.
+        kinds.extend(cluster.blueprint().has_deadline_in_reach().then_some((Kind::Outage, 6)));
         let mean_gap = Millis(dice.random_range(500..=3_000));
         let (remedies, backups) = (Vec::new(), BTreeMap::new());
         Self {
@@ -163,13 +164,7 @@ impl Faults {
             // One at a time, or there would never be enough signers left for the emergency leaf.
             Kind::Outage if cluster.hosts().filter(|&host| cluster.replica(host).is_none()).count() > 1 => {}
             Kind::Outage => {
-                let (devices, _, emergency) = cluster.blueprint().federation;
-                let members = cluster.producers().choose_multiple(dice, cluster.producers().count() / 2);
-                let down = if dice.random() {
-                    cluster.devices().choose_multiple(dice, devices - emergency)
-                } else {
-                    members
-                };
+                let down = draw_outage(dice, cluster);
                 return Some(crash(cluster, down));
             }
             Kind::Pause => {
@@ -183,14 +178,7 @@ impl Faults {
                 return Some(Remedy::Heal);
             }
             Kind::Storm => {
-                let mut share = || dice.random_range(0.0..0.3);
-                let (loss, duplication, reordering) = (share(), share(), share());
-                cluster.set_weather(Weather {
-                    delay: Millis(dice.random_range(5..=400)),
-                    loss,
-                    duplication,
-                    reordering,
-                });
+                cluster.set_weather(draw_storm(dice));
                 return Some(Remedy::Clear);
             }
             Kind::Skew => {
@@ -208,7 +196,7 @@ impl Faults {
                 return Some(Remedy::SpeedUpBlocks);
             }
             Kind::FeeJump => {
-                cluster.set_market_rate([5, 30, 200, 1_500][dice.random_range(0..4)]);
+                cluster.set_market_rate([1, 5, 30, 200, 1_500][dice.random_range(0..5)]);
                 return Some(Remedy::LowerFees);
             }
             Kind::Heckle => cluster.heckle(host, 100),
@@ -251,12 +239,27 @@ impl Faults {
     fn gang(&mut self, cluster: &Cluster) -> Vec<HostId> {
         let dice = &mut self.dice;
         let count =
-            dice.random_range(0..=cluster.blueprint().spare_devices() - self.handicaps.traitors.len());
+            dice.random_range(0..=cluster.blueprint().federation.spare() - self.handicaps.traitors.len());
         let mut gang = draw_devices(dice, cluster, count);
         let share = dice.random_range(0.0..=1.0);
         gang.extend(cluster.producers().filter(|_| dice.random_bool(share)));
         gang
     }
+}
+
+/// As many devices as the emergency leaf can do without, or half the producers.
+fn draw_outage(dice: &mut Dice, cluster: &Cluster) -> Vec<HostId> {
+    let FederationSize { devices, emergency_threshold, .. } = cluster.blueprint().federation;
+    if dice.random() {
+        cluster.devices().choose_multiple(dice, devices - emergency_threshold)
+    } else {
+        cluster.producers().choose_multiple(dice, cluster.producers().count() / 2)
+    }
+}
+
+fn draw_storm(dice: &mut Dice) -> Weather {
+    let [loss, duplication, reordering] = std::array::from_fn(|_| dice.random_range(0.0..0.3));
+    Weather { delay: Millis(dice.random_range(5..=400)), loss, duplication, reordering }
 }
 
 fn crash(cluster: &mut Cluster, hosts: Vec<HostId>) -> Remedy {

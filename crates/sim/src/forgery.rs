@@ -41,9 +41,9 @@ pub(crate) fn seal(blueprint: &Blueprint, chain: &Chain, block: BlockId) -> Seal
     let precommit = |secret: vault::SecretKey| {
         Some((chain.genesis().federation.index_of(&secret.key())?, secret.sign(&digest)))
     };
-    let commit = (0..blueprint.federation.0).map(device).filter_map(precommit).collect();
+    let commit = (0..blueprint.federation.devices).map(device).filter_map(precommit).collect();
     let producers =
-        blueprint.outfits().into_iter().skip(blueprint.federation.0).flat_map(|outfit| outfit.keys);
+        blueprint.outfits().into_iter().skip(blueprint.federation.devices).flat_map(|outfit| outfit.keys);
     let attestations = producers.map(|secret| Attestation::sign(network, &secret, block, last)).collect();
     Seal { statement, round: 0, commit, attestations }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Handicaps {
 impl Handicaps {
     pub(crate) fn draw(dice: &mut Dice, cluster: &Cluster) -> Self {
         let longest = if dice.random() { LONGEST_BLOCK_LAG } else { Millis::ZERO };
-        let count = if dice.random_ratio(1, 4) { cluster.blueprint().spare_devices() } else { 0 };
+        let count = if dice.random_ratio(1, 4) { cluster.blueprint().federation.spare() } else { 0 };
         Self {
             block_lags: draw_lags(dice, cluster, longest),
             traitors: draw_devices(dice, cluster, count),

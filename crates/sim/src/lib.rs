@@ -24,7 +24,7 @@ mod run;
 mod treason;
 mod users;
 
-pub use blueprint::Blueprint;
+pub use blueprint::{Blueprint, FederationSize};
 pub use check::{Checker, Violation};
 pub use cluster::{Cluster, HostId, Weather};
 pub use run::{Failure, Summary, Trial, run};

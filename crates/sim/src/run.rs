@@ -13,6 +13,9 @@ use crate::{Blueprint, Checker, Cluster, Dice, HostId, Users, Violation, treason
 /// How often users and faults get their turn.
 const BEAT: Millis = Millis(50);
 
+/// Finding out whether the work is done means reading all of Basalt, so it is not done at every beat.
+const BEATS_BETWEEN_LOOKS: u32 = 10;
+
 /// A user sends a withdrawal again this often, until told that it is saved.
 const RESEND_PERIOD: Millis = Millis(10_000);
 
@@ -57,9 +60,9 @@ pub fn run(seed: u64) -> Result<Summary, Failure> {
     let mut dice = stream(seed, 1);
     let mut trial = Trial::new(Blueprint::draw(&mut dice), seed);
     tracing::info!(blueprint = ?trial.cluster.blueprint());
-    let deadline_in_reach = trial.cluster.blueprint().emergency_delay_blocks < 100;
-    let length = Millis(dice.random_range(15_000..=if deadline_in_reach { 100_000 } else { 50_000 }));
-    let faults = Faults::new(dice, &mut trial.cluster, deadline_in_reach);
+    let longest = if trial.cluster.blueprint().has_deadline_in_reach() { 100_000 } else { 50_000 };
+    let length = Millis(dice.random_range(15_000..=longest));
+    let faults = Faults::new(dice, &mut trial.cluster);
     let outcome = trial.suffer(faults, length);
     outcome.map_err(|violation| Failure { seed, at: trial.cluster.now(), violation })
 }
@@ -99,21 +102,24 @@ impl Trial {
 
     /// Waits until all that users have asked for is done, and audits it.
     pub fn finish(&mut self) -> Result<Summary, Violation> {
-        let (began, epoch) =
-            (self.cluster.now(), self.checker.offices().next_back().map_or(Epoch::ZERO, Vault::epoch));
+        let began = self.cluster.now();
+        let epoch = self.checker.offices().next_back().map_or(Epoch::ZERO, Vault::epoch);
         while let Some(left) = self.checker.work_left(&self.cluster, &self.users, epoch) {
             if self.cluster.now().since(began) > LONGEST_CALM {
                 self.describe();
+                // A wrong payment is worse than a late one, and may be its cause.
+                self.ask_everyone()?;
+                self.checker.check_payments(self.cluster.signed(), &self.cluster, &self.users)?;
                 return Err(Violation::Unfinished(left));
             }
-            (0..10).try_for_each(|_| self.beat())?;
+            (0..BEATS_BETWEEN_LOOKS).try_for_each(|_| self.beat())?;
         }
-        self.cluster.hosts().try_for_each(|host| self.checker.ask(&mut self.cluster, host))?;
+        self.ask_everyone()?;
         self.checker.audit(&self.cluster, &self.users)?;
         let is_emergency = |signed: &&Signed| signed.tx.lock_time.to_consensus_u32() > 0;
         Ok(Summary {
             withdrawals: self.users.withdrawals.len(),
-            deposits: self.users.deposits.len(),
+            deposits: self.users.mined_deposits(&self.cluster).count(),
             faults: 0,
             recycles: self.checker.offices().count().saturating_sub(1),
             emergency_payouts: self.cluster.signed().iter().filter(is_emergency).count(),
@@ -133,6 +139,10 @@ impl Trial {
         let summary = Summary { faults: faults.count, ..self.finish()? };
         treason::commit(&mut self.cluster, &mut self.dice)?;
         Ok(summary)
+    }
+
+    fn ask_everyone(&mut self) -> Result<(), Violation> {
+        self.cluster.hosts().try_for_each(|host| self.checker.ask(&mut self.cluster, host))
     }
 
     fn any_host(&mut self) -> HostId {

@@ -28,7 +28,7 @@ pub struct Users {
     /// Each opening account's next nonce, and what it has left once all that it asked for is recorded.
     accounts: Vec<(u64, Sats)>,
     pub(crate) withdrawals: Vec<Withdrawal>,
-    pub(crate) deposits: Vec<Deposit>,
+    deposits: Vec<Deposit>,
     faucet: Faucet,
 }
 
@@ -134,6 +134,11 @@ impl Users {
             TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return(mark) },
         ];
         self.faucet.pay(cluster.ledger(), &outputs, None).is_ok_and(|tx| cluster.broadcast(tx).is_ok())
+    }
+
+    /// The deposits that Basalt has mined. One that the market has left behind is its sender's problem.
+    pub(crate) fn mined_deposits<'a>(&'a self, cluster: &'a Cluster) -> impl Iterator<Item = &'a Deposit> {
+        self.deposits.iter().filter(|deposit| cluster.ledger().locate(&deposit.coin.txid).is_some())
     }
 
     /// What each opening account must hold once every request is recorded.

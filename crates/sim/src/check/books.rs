@@ -19,7 +19,7 @@ impl Checker {
     pub(super) fn check_books(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         let mut balances: Vec<_> = users.balances().collect();
         let due = self.credits_due(cluster, users);
-        for deposit in &users.deposits {
+        for deposit in users.mined_deposits(cluster) {
             balances.push((deposit.account, self.check_credit(deposit, due[&deposit.coin])?));
         }
         let owed: Sats = balances.iter().map(|(_, balance)| balance).sum();
@@ -50,7 +50,7 @@ impl Checker {
     fn credits_due(&self, cluster: &Cluster, users: &Users) -> BTreeMap<OutPoint, Sats> {
         let fee = cluster.genesis().params.deposit_fee;
         let mut due: BTreeMap<_, _> =
-            users.deposits.iter().map(|it| (it.coin, it.amount.saturating_sub(fee))).collect();
+            users.mined_deposits(cluster).map(|it| (it.coin, it.amount.saturating_sub(fee))).collect();
         let (mut baton, mut home) = (cluster.genesis().basalt.baton, Epoch::ZERO);
         // The coins that are away from the baton, with their addresses and the deposits in them.
         let mut away: BTreeMap<OutPoint, (Epoch, Vec<OutPoint>)> = BTreeMap::new();

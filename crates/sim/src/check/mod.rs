@@ -167,7 +167,7 @@ impl Checker {
         let unsaved = users.withdrawals.iter().filter(|it| !self.is_saved(it.request.id())).count();
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
         let credits: usize = self.blocks.iter().map(|block| block.body.credits.len()).sum();
-        let uncredited = users.deposits.len().saturating_sub(credits);
+        let uncredited = users.mined_deposits(cluster).count().abs_diff(credits);
         let unready = cluster
             .honest_hosts()
             .filter_map(|host| cluster.standing(host))
@@ -177,7 +177,7 @@ impl Checker {
             (unready, "hosts are not ready"),
             (unsaved, "withdrawals are not saved"),
             (unpaid, "withdrawals are not paid"),
-            (uncredited, "deposits are not credited"),
+            (uncredited, "deposits are mined and not credited, or the reverse"),
         ];
         let stranded = || {
             let coins = self.vault_coins(cluster).filter(|&(home, _)| home < epoch).count();

@@ -20,7 +20,7 @@ pub(super) fn count_mined(cluster: &Cluster, users: &Users) -> usize {
 }
 
 impl Checker {
-    pub(super) fn check_payments(
+    pub(crate) fn check_payments(
         &self,
         signed: &[Signed],
         cluster: &Cluster,

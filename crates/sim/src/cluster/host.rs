@@ -82,12 +82,12 @@ impl Cluster {
 
     /// The devices' machines.
     pub fn devices(&self) -> impl Iterator<Item = HostId> + use<> {
-        self.hosts().take(self.blueprint.federation.0)
+        self.hosts().take(self.blueprint.federation.devices)
     }
 
     /// The producers' machines.
     pub fn producers(&self) -> impl Iterator<Item = HostId> + use<> {
-        self.hosts().skip(self.blueprint.federation.0).take(self.blueprint.producers.len())
+        self.hosts().skip(self.blueprint.federation.devices).take(self.blueprint.producers.len())
     }
 
     /// The machines that hold no key.

@@ -189,7 +189,7 @@ impl Cluster {
 
     fn wants_link(&self, a: HostId, b: HostId) -> bool {
         let apart = usize::from(b.0 - a.0);
-        let is_device = usize::from(a.0) < self.blueprint.federation.0;
+        let is_device = usize::from(a.0) < self.blueprint.federation.devices;
         apart.min(self.hosts.len() - apart) <= NEIGHBOURS_EACH_SIDE
             || (is_device && self.network.joined.contains(&b))
     }

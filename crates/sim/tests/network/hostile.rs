@@ -2,7 +2,7 @@
 
 use chain::Millis;
 use cosign::hostile::Trick;
-use sim::{Blueprint, Cluster, HostId, Trial, Weather};
+use sim::{Blueprint, Cluster, FederationSize, HostId, Trial, Weather};
 use vault::Sats;
 
 use crate::{chain, run_until, seconds};
@@ -22,7 +22,7 @@ fn accepted(cluster: &Cluster) -> usize {
 /// From depth 12 to Basalt's mempool, shortest first, for ten withdrawals a second over links of 40 ms.
 fn signing_waits(seed: u64, is_attacked: bool) -> Vec<u64> {
     let producers = vec![28, 18, 12, 10, 8, 7, 6, 5, 4, 2];
-    let (federation, committee_size, epoch_blocks) = ((15, 11, 8), producers.len(), 100_000);
+    let (federation, committee_size, epoch_blocks) = (FederationSize::FIFTEEN, producers.len(), 100_000);
     let blueprint = Blueprint { federation, producers, committee_size, epoch_blocks, ..Blueprint::default() };
     let mut trial = Trial::new(blueprint, seed);
     let Trial { cluster, users, .. } = &mut trial;

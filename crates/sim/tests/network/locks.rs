@@ -1,7 +1,7 @@
 //! A seal that was begun and can never be finished does not freeze the funds.
 
 use chain::Hashrate;
-use sim::{Blueprint, Cluster, HostId};
+use sim::{Blueprint, Cluster, FederationSize, HostId};
 
 use crate::{busy_network, chain, run_until, seconds};
 
@@ -26,7 +26,8 @@ fn fork_at_the_seal(cluster: &mut Cluster) {
 
 #[test]
 fn producers_return_to_the_block_that_a_surviving_device_is_locked_on() {
-    let blueprint = Blueprint { federation: (3, 3, 2), emergency_delay_blocks: 10, ..Blueprint::default() };
+    let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
+    let blueprint = Blueprint { federation, emergency_delay_blocks: 10, ..Blueprint::default() };
     let mut trial = busy_network(blueprint);
     let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().lock();
     run_until(&mut trial.cluster, |cluster| {

@@ -1,7 +1,7 @@
 //! Splits and outages cost time, and stop only what they must.
 
 use chain::{RequestStatus, SAVED_DEPTH};
-use sim::{Blueprint, Cluster, HostId};
+use sim::{Blueprint, Cluster, FederationSize, HostId};
 use vault::Sats;
 
 use crate::{busy_network, chain, run_until, run_while, seconds};
@@ -53,7 +53,8 @@ fn larkspur_goes_on_answering_and_sealing_while_basalt_is_down() {
 
 #[test]
 fn eight_of_fifteen_devices_restart_by_themselves_and_pay_after_the_deadline() {
-    let blueprint = Blueprint { federation: (15, 11, 8), emergency_delay_blocks: 20, ..Blueprint::default() };
+    let blueprint =
+        Blueprint { federation: FederationSize::FIFTEEN, emergency_delay_blocks: 20, ..Blueprint::default() };
     let mut trial = busy_network(blueprint);
     trial.cluster.hosts().for_each(|host| trial.cluster.crash(host));
     trial.cluster.hosts().skip(7).for_each(|host| trial.cluster.start(host));
