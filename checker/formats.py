@@ -79,10 +79,12 @@ def elect(genesis, blocks):
 
     first = {member["key"]: member["weight"] for member in genesis["committee"]}
     sets = [SignerSet(0, federation, ranked(first), genesis["basalt"]["height"] + delay)]
+    replaced = set()
     for epoch in range(1, len(blocks) // length + 1):
         counted = blocks[(epoch - 1) * length : epoch * length]
-        tally = Counter(block["producer"] for block in counted)
-        sets.append(SignerSet(epoch, federation, ranked(tally), counted[-1]["basalt_height"] + delay))
+        replaced.update(key for block in counted for key in block.get("replaced", []))
+        if tally := Counter(block["producer"] for block in counted if block["producer"] not in replaced):
+            sets.append(SignerSet(epoch, federation, ranked(tally), counted[-1]["basalt_height"] + delay))
     return sets
 
 

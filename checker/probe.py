@@ -229,6 +229,7 @@ def collect(out, nodes, basalt):
     blocks = ready[0].pages("/v1/blocks", 1)
     for block in blocks:
         block["produced_ms"] = block.pop("time_ms")
+        block["replaced"] = [request["replaces"] for request in block["requests"] if "replaces" in request]
         block["ids"] = [request["id"] for request in block.pop("requests") if request["kind"] == "withdraw"]
     write("larkspur-blocks.jsonl", blocks)
     queue = [(each["id"], each["withdrawal"]) for each in ready[0].pages("/v1/withdrawals", 0)]

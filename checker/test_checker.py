@@ -18,7 +18,7 @@ import taproot
 from basalt import Block, Input, Outpoint, Output, Transaction, hash256, merkle_root
 from check import judge
 from evidence import Evidence
-from formats import Mark
+from formats import Mark, elect
 from promises import CHECKS
 
 SCENARIO = {
@@ -184,6 +184,13 @@ class PlantedFaults(unittest.TestCase):
     def test_a_node_with_other_weights(self):
         self.run_.committees[-1]["members"][0][1] += 1
         self.assert_reasons_once_paid("not the elected committee")
+
+    def test_a_replaced_key_loses_its_seat_in_the_election_that_is_open_and_in_no_earlier_one(self):
+        (gone, _), *others = elect(self.real.genesis, self.real.larkspur)[1].members
+        self.run_.larkspur[SCENARIO["epoch_blocks"]]["replaced"] = [gone.hex()]
+        self.assertEqual(elect(self.run_.genesis, self.run_.larkspur)[1].members[0][0], gone)
+        self.run_.larkspur[SCENARIO["epoch_blocks"] - 1]["replaced"] = [gone.hex()]
+        self.assertEqual(elect(self.run_.genesis, self.run_.larkspur)[1].members, others)
 
     def test_a_node_that_missed_a_change_of_office(self):
         line = next(line for line in self.run_.committees if line["epoch"] == 1)

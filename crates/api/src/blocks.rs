@@ -48,6 +48,9 @@ pub struct Recorded {
     pub id: RequestId,
     /// What it asks for.
     pub kind: RequestKind,
+    /// The producer key that it replaces. That key's blocks count in no election that closes from this block on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<Key>,
 }
 
 /// What a request asks for.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::OutPoint;
 use vault::{Key, Path, Sats, VBytes};
 
-use super::{Audit, Books, Coin, Evidence, Promise, Trail};
+use super::claims::Claims;
+use super::{Audit, Books, Coin, Evidence, Promise};
 
 /// No coin at an old address is worth more than the dearest input that could sweep it, at the closing market rate.
 pub(super) fn nothing_stranded(Audit { trail, timeline, .. }: &Audit, evidence: &Evidence) -> Promise {
@@ -42,9 +42,10 @@ pub(super) fn balanced(audit: &Audit, evidence: &Evidence) -> Promise {
     let unpaid: Sats = unpaid.map(|fate| Sats::from(fate.output.value) + fee).sum();
     let is_settled =
         evidence.books.as_ref().is_some_and(|books| books.vault.deposits == books.vault.deposits_credited);
-    let bounds = balances(audit, evidence, is_settled);
+    let claims = Claims::follow(trail, evidence.genesis.params.deposit_fee);
+    let bounds = balances(audit, evidence, &claims, is_settled);
     let least_owed = bounds.values().map(|bounds| bounds.least).sum::<Sats>() + unpaid;
-    let most_owed = bounds.values().map(|bounds| bounds.most).sum::<Sats>() + unpaid;
+    let most_owed = bounds.values().map(|bounds| bounds.most).sum::<Sats>() + claims.waiting + unpaid;
 
     let mut breaches = Vec::new();
     if held < least_owed && !evidence.basalt.is_empty() {
@@ -88,7 +89,7 @@ pub(super) fn balanced(audit: &Audit, evidence: &Evidence) -> Promise {
 }
 
 /// The bounds meet unless a deposit is still on its way to its account.
-fn balances(audit: &Audit, evidence: &Evidence, is_settled: bool) -> BTreeMap<Key, Bounds> {
+fn balances(audit: &Audit, evidence: &Evidence, claims: &Claims, is_settled: bool) -> BTreeMap<Key, Bounds> {
     let params = &evidence.genesis.params;
     let mut bounds: BTreeMap<Key, Bounds> = evidence
         .genesis
@@ -104,41 +105,16 @@ fn balances(audit: &Audit, evidence: &Evidence, is_settled: bool) -> BTreeMap<Ke
             *account = Bounds { least: left, most: left };
         }
     }
-    let credit = |coin: &Coin| coin.value.saturating_sub(params.deposit_fee);
-    let deposits = || audit.trail.coins.values().filter_map(|coin| Some((coin.deposit_for?, coin)));
-    let mut claims_by_spend = BTreeMap::<Option<usize>, Sats>::new();
-    for (_, coin) in deposits().filter(|(_, coin)| coin.epoch < coin.baton_then) {
-        *claims_by_spend.entry(coin.spent_by).or_default() += credit(coin);
+    // A depositor who has earned nothing yet must hold nothing.
+    for account in audit.trail.coins.values().filter_map(|coin| coin.deposit_for) {
+        bounds.entry(account).or_default();
     }
-    for (account, coin) in deposits() {
+    for &(account, credit) in &claims.earned {
         let account = bounds.entry(account).or_default();
-        account.most += credit(coin);
-        if is_settled && has_earned_its_credit(&audit.trail, coin, &claims_by_spend) {
-            account.least += credit(coin).saturating_sub(later_fees(&audit.trail, coin));
+        account.most += credit;
+        if is_settled {
+            account.least += credit;
         }
     }
     bounds
-}
-
-/// A deposit is credited once it stands with the baton, and a late one for no more than its sweep brought home.
-fn has_earned_its_credit(
-    trail: &Trail,
-    coin: &Coin,
-    claims_by_spend: &BTreeMap<Option<usize>, Sats>,
-) -> bool {
-    if coin.epoch >= coin.baton_then {
-        return coin.epoch == coin.baton_then || coin.epoch == trail.home;
-    }
-    let claims = claims_by_spend.get(&coin.spent_by).copied().unwrap_or_default();
-    trail.spender(coin).is_some_and(|sweep| sweep.kept >= claims)
-}
-
-/// The fees of a late deposit's sweeps after the first. It has more than one if the baton moves on before its sweep is
-/// mined, and each can take up to its fee from the credit.
-fn later_fees(trail: &Trail, deposit: &Coin) -> Sats {
-    let sweep_of = |coin: &Coin| trail.spender(coin).filter(|_| coin.epoch < coin.baton_then);
-    let sweeps = std::iter::successors(sweep_of(deposit), |sweep| {
-        sweep_of(trail.coins.get(&OutPoint::new(sweep.txid, 0))?)
-    });
-    sweeps.skip(1).map(|sweep| sweep.fee).sum()
 }

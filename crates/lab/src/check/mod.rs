@@ -1,6 +1,7 @@
 //! Judging a run from the two chains. What a node said is only ever something to be checked.
 
 mod books;
+mod claims;
 mod committees;
 mod evidence;
 mod layers;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use api::{BlockSummary, Candidate, Committee, Recorded, VaultSummary};
-use bitcoin::{Amount, Block};
+use bitcoin::{Amount, Block, OutPoint};
 use chain::{BlockHash, Genesis, Slot};
 use serde_json::json;
 use vault::testing::{forge_witness, spend};
@@ -58,7 +58,7 @@ impl Run {
         let mut first = block(1, 0, 0);
         for event in 0..3 {
             let id = RequestId([event as u8; 32]);
-            first.requests.push(Recorded { id, kind: RequestKind::Withdraw });
+            first.requests.push(Recorded { id, kind: RequestKind::Withdraw, replaces: None });
             let told_saved = vec![Seq(event as u64)];
             self.evidence.asked.insert(event, Asked { id, account, refused: None, told_saved });
         }
@@ -98,6 +98,14 @@ impl Run {
             addresses: Vec::new(),
         };
         self.evidence.books = Some(Books { vault, balances: [(KEYRING.bystander().key(), owed)].into() });
+    }
+
+    /// Mines an unsigned transaction, and returns its first output.
+    fn mine(&mut self, coins: &[OutPoint], outputs: Vec<TxOut>) -> OutPoint {
+        let tx = spend(self.vault.leaf(Path::Normal), coins.iter().copied(), outputs);
+        let first = OutPoint::new(tx.compute_txid(), 0);
+        self.evidence.basalt.push(Block { header: self.evidence.basalt[0].header, txdata: vec![tx] });
+        first
     }
 
     fn with(&self, verdict: Verdict) -> Vec<&'static str> {
@@ -215,6 +223,39 @@ fn one_satoshi_too_many_in_an_account_is_caught() {
     let mut run = Run::honest();
     run.evidence.books.as_mut().unwrap().balances.insert(KEYRING.account(AccountId(0)).key(), Sats(1));
     assert_eq!(run.broken(), ["books"]);
+}
+
+#[test]
+fn late_deposits_that_are_swept_twice_are_credited_to_the_satoshi() {
+    let mut run = Run::honest();
+    let params = &mut Arc::make_mut(&mut run.evidence.genesis).params;
+    (params.epoch_blocks, params.deposit_fee) = (5, Sats(1_000));
+    let vaults: Vec<_> = committees::elections(&run.evidence).into_values().collect();
+    let Books { vault: before, balances } = run.evidence.books.clone().unwrap();
+    let [alice, bob] = [1, 2].map(|number| KEYRING.account(AccountId(number)).key());
+
+    let baton = OutPoint::new(run.evidence.basalt[1].txdata[0].compute_txid(), 0);
+    let baton = run.mine(&[baton], vec![vaults[1].output(before.holdings)]);
+    let deposits = [(alice, 31_000), (bob, 11_000)].map(|(account, sats)| {
+        let memo = TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(account) };
+        run.mine(&[OutPoint::null()], vec![vaults[0].output(Sats(sats)), memo])
+    });
+    // The baton moves on before their sweep is mined. Claims of 40,000 shrink to 36,000, and then to 35,000.
+    run.mine(&[baton], vec![vaults[2].output(before.holdings)]);
+    let swept = run.mine(&deposits, vec![vaults[1].output(Sats(36_000))]);
+    run.mine(&[swept], vec![vaults[2].output(Sats(35_000))]);
+
+    let mut books_pass_with = |credits: [u64; 2]| {
+        let (holdings, owed) = (before.holdings + Sats(35_000), before.owed + Sats(credits.iter().sum()));
+        let vault = VaultSummary { holdings, owed, reserve: holdings.saturating_sub(owed), ..before.clone() };
+        let balances = balances.clone().into_iter().chain([alice, bob].into_iter().zip(credits.map(Sats)));
+        run.evidence.books = Some(Books { vault, balances: balances.collect() });
+        run.with(Verdict::Held).contains(&"books")
+    };
+    assert!(books_pass_with([26_250, 8_750]));
+    for wrong in [[26_249, 8_750], [26_250, 8_751], [26_251, 8_749]] {
+        assert!(!books_pass_with(wrong), "{wrong:?}");
+    }
 }
 
 #[test]

@@ -41,6 +41,7 @@ fn larkspur_blocks(evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = V
             "basalt_height": block.basalt_height,
             "withdrawals": events,
             "ids": ids,
+            "replaced": Vec::from_iter(block.requests.iter().filter_map(|request| request.replaces)),
         })
     })
 }

@@ -44,6 +44,10 @@ pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Heigh
             Action::Withdraw { .. } => RequestKind::Withdraw,
             Action::Advertise { .. } => RequestKind::Advertise,
         },
+        replaces: match request.action {
+            Action::Advertise { replaces } => replaces.map(|old| old.key),
+            Action::Transfer { .. } | Action::Withdraw { .. } => None,
+        },
     };
     let header = &block.header;
     BlockSummary {

@@ -1,0 +1,69 @@
+//! What each deposit is worth to its account, to the satoshi.
+//!
+//! A deposit is a claim on its amount less the deposit fee. The claim travels with its coin, through as many sweeps as
+//! it takes, and is credited when that coin and the baton stand at one address.
+
+use std::collections::BTreeMap;
+
+use bitcoin::OutPoint;
+use vault::{Key, Sats};
+
+use super::{Coin, Trail};
+
+/// An account, and what one deposit has left for it.
+type Claim = (Key, Sats);
+
+#[derive(Default)]
+pub(super) struct Claims {
+    /// Those that have met the baton.
+    pub(super) earned: Vec<Claim>,
+    /// The sum of those that are still at other addresses.
+    pub(super) waiting: Sats,
+    /// Those that go into a sweep, by its place in [`Trail::spends`].
+    swept: BTreeMap<usize, Vec<Claim>>,
+}
+
+impl Claims {
+    pub(super) fn follow(trail: &Trail, deposit_fee: Sats) -> Self {
+        let mut claims = Self::default();
+        for (account, coin) in trail.coins.values().filter_map(|coin| Some((coin.deposit_for?, coin))) {
+            claims.place(trail, coin, vec![(account, coin.value.saturating_sub(deposit_fee))]);
+        }
+        // A sweep comes after all that feed it, so it has all its claims by its turn.
+        while let Some((place, carried)) = claims.swept.pop_first() {
+            let sweep = trail.spends.get(place);
+            if let Some(output) = sweep.and_then(|sweep| trail.coins.get(&OutPoint::new(sweep.txid, 0))) {
+                claims.place(trail, output, shrink(carried, output.value));
+            }
+        }
+        claims
+    }
+
+    fn place(&mut self, trail: &Trail, coin: &Coin, carried: Vec<Claim>) {
+        match coin.spent_by {
+            _ if meets_the_baton(trail, coin) => self.earned.extend(carried),
+            Some(sweep) => self.swept.entry(sweep).or_default().extend(carried),
+            None => self.waiting += total(&carried),
+        }
+    }
+}
+
+/// The baton only moves to later epochs. A coin can get ahead of it in a reorg, and then waits for it.
+fn meets_the_baton(trail: &Trail, coin: &Coin) -> bool {
+    let mut while_unspent = trail.spends.iter().take(coin.spent_by.unwrap_or(usize::MAX));
+    coin.epoch == coin.baton_then
+        || coin.epoch > coin.baton_then && while_unspent.any(|spend| spend.baton_to == Some(coin.epoch))
+}
+
+/// If a sweep delivers less than its claims are worth together, they all shrink alike, rounded down.
+fn shrink(mut claims: Vec<Claim>, delivered: Sats) -> Vec<Claim> {
+    let claimed = total(&claims);
+    for (_, claim) in claims.iter_mut().filter(|_| delivered < claimed) {
+        *claim = Sats((u128::from(claim.0) * u128::from(delivered.0) / u128::from(claimed.0)) as u64);
+    }
+    claims
+}
+
+fn total(claims: &[Claim]) -> Sats {
+    claims.iter().map(|&(_, claim)| claim).sum()
+}
