@@ -49,32 +49,6 @@ def play(binary, file, out, speed, seed):
     return lab.returncode
 
 
-def is_out_of_reach(node, faults):
-    """Whether, after these faults, Basalt is down and the node is on a side that has no producer."""
-    basalt = [fault["do"] for fault in faults if "basalt" in fault["processes"]]
-    splits = [fault for fault in faults if fault["do"] in ("partition", "heal")]
-    sides = [side.split() for side in splits[-1]["processes"]] if splits and splits[-1]["do"] == "partition" else []
-    alone = any(node in side and not any(peer.startswith("producer:") for peer in side) for side in sides)
-    return alone and basalt[-1:] in (["kill"], ["pause"])
-
-
-def had_nothing_to_write(out, node, fault):
-    """Whether no block of either chain could reach a node while its disk was full, and it answered to the end."""
-    faults = [line for line in lines(out / "history.jsonl") if line["type"] == "fault"]
-    kills = (line["ms"] for line in faults if line["do"] == "kill" and node in line["processes"])
-    killed_ms = next((ms for ms in kills if ms >= fault["ms"]), None)
-    if fault["do"] != "fill_disk" or killed_ms is None:
-        return False
-    moments = [count for count, line in enumerate(faults, 1) if fault["ms"] <= line["ms"] <= killed_ms]
-    if not all(is_out_of_reach(node, faults[:count]) for count in moments):
-        return False
-    statuses = [line for line in lines(out / "probe.jsonl") if line["type"] == "status" and line["node"] == node]
-    before = [status for status in statuses if status["ms"] <= fault["ms"]][-1:]
-    during = [status for status in statuses if fault["ms"] < status["ms"] <= killed_ms]
-    states = {(status["tip"], *status["sealed"], status["basalt_height"]) for status in before + during}
-    return bool(before and during) and len(states) == 1 and killed_ms - during[-1]["ms"] < 2_000
-
-
 def mishaps(out):
     """What the checker cannot see: faults that were not done, and processes that ended for no good reason."""
     logs = {log.parent.name.replace("-", ":"): log.read_text() for log in out.glob("cluster/*/log")}
@@ -84,7 +58,7 @@ def mishaps(out):
             yield f"{line['do']} was {line['outcome']}"
         elif line["type"] == "fault" and line["do"] in TRACES:
             silent = (node for node in line["processes"] if TRACES[line["do"]] not in logs[node])
-            yield from (f"{node} did not report {line['do']}" for node in silent if not had_nothing_to_write(out, node, line))
+            yield from (f"{node} did not report {line['do']}" for node in silent)
         elif line["type"] == "warning" and "ended by itself" in line["message"] and TRACES["fill_disk"] not in line["message"]:
             yield line["message"]
 

@@ -13,6 +13,8 @@ use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Who};
 /// Seconds of chain time from one fault to the next, and for which one lasts. About four hold at once.
 const GAP: Range<u32> = 30..200;
 const DURATION: Range<u32> = 60..900;
+/// A full disk shows only when there is something to write. So it stays full for three blocks with no partition.
+const TIME_TO_BITE: f64 = 90.0;
 /// The pools that are worth hitting.
 const POOLS: usize = 8;
 
@@ -43,6 +45,7 @@ pub(super) fn draw(end: f64, devices: usize, keys: usize, seed: u64) -> Vec<(f64
         (0..devices).map(Who::Device).chain((0..keys.min(POOLS)).map(Who::Producer)).collect();
     let mut events = vec![(end / 2.0, Action::Compromise { who: Who::Device(rng.random_range(0..devices)) })];
     let (mut deck, mut busy_until, mut at) = (Vec::new(), BTreeMap::<Who, f64>::new(), 0.0);
+    let (mut split_until, mut whole_until) = (0.0, 0.0);
     while at < end {
         let Some(kind) = deck.pop() else {
             deck = vec![Crash, Crash, Wipe, StaleDisk, Corrupt, FullDisk, Pause, Pause, Skew, Partition];
@@ -57,10 +60,19 @@ pub(super) fn draw(end: f64, devices: usize, keys: usize, seed: u64) -> Vec<(f64
         idle.retain(|&who| (who == Who::Basalt) == matches!(kind, BasaltCrash | BasaltPause | BasaltReorg));
         idle.shuffle(&mut rng);
         let Some(&who) = idle.first() else { continue };
-        let until = at + f64::from(rng.random_range(DURATION));
+        let from = if matches!(kind, Partition) { at.max(whole_until) } else { at };
+        let mut until = from + f64::from(rng.random_range(DURATION));
+        match kind {
+            Partition => split_until = until.max(split_until),
+            FullDisk => {
+                whole_until = at.max(split_until) + TIME_TO_BITE;
+                until = until.max(whole_until);
+            }
+            _ => {}
+        }
         busy_until.insert(who, until);
         let (doing, undoing) = actions(kind, who, at, &idle, &mut rng);
-        events.extend(doing.into_iter().map(|action| (at, action)));
+        events.extend(doing.into_iter().map(|action| (from, action)));
         events.extend(undoing.into_iter().map(|action| (until, action)));
     }
     events
@@ -104,5 +116,32 @@ fn actions(
             vec![Action::Feerate { sat_per_vb: OPENING_MARKET_RATE }],
         ),
         Kind::Pin => (vec![Action::Pin], vec![]),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_full_disk_lasts_through_three_blocks_with_no_partition() {
+        for seed in 0..200 {
+            let mut events = draw(10_000.0, 15, 8, seed);
+            events.sort_by(|(a, _), (b, _)| a.total_cmp(b));
+            let (mut is_split, mut last, mut full) = (false, 0.0, BTreeMap::new());
+            for (at, action) in events {
+                full.values_mut().filter(|_| !is_split).for_each(|whole_for| *whole_for += at - last);
+                last = at;
+                match action {
+                    Action::Partition { .. } => is_split = true,
+                    Action::Heal => is_split = false,
+                    Action::FillDisk { who } => _ = full.insert(who, 0.0),
+                    Action::Kill { who } => {
+                        assert!(full.remove(&who).is_none_or(|time| time >= TIME_TO_BITE), "seed {seed}")
+                    }
+                    _ => {}
+                }
+            }
+        }
     }
 }
