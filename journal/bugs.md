@@ -101,7 +101,8 @@ reason is now worked out once for each state of the chains and the mempool.
 
 **A scenario with all devices hostile never gave up.** The lab counts hostile devices as absent and so waited for the deadline, but
 they went on sealing, and each new set brought a later one. Found by a hand-written scenario that was still running after 17 epochs.
-It now waits no longer than the deadline of the set that was in office at the last event.
+It now waits no longer than the emergency delay after the last event. Our first fix used the deadline of the set that the lab had last
+seen in office, and a review found that too early for a set that was just taking office.
 
 **A bump could be refused again and again after a Basalt reorg.** A replacement of several pending payouts was priced to beat the
 first. If it also needed the coins of a later, dearer one, Basalt refused it, and the queue waited for a block or for the market.
@@ -109,9 +110,9 @@ Found by reading the logs of `random-204` for another reason: one payout was rej
 each. The same can still happen against a sweep that a reorg has put back beside the baton, and costs a block.
 
 **A fault scenario demanded a report that could not come.** `random-204` filled a device's disk for 2.2 s while it was cut off from all
-producers and Basalt was down. It had nothing to write, so it had no failure to report; every promise held. The scenarios now excuse
-the silence only when the history of faults shows exactly that, and the node went on answering with both chains unchanged. Our first
-version asked for the last part alone; an independent review found that a node which hid the failure and stalled would have passed.
+producers and Basalt was down. It had nothing to write, so it had no failure to report; every promise held. We twice wrote a rule to excuse
+such a silence, and each time a review found a node that could hide behind it. Now nothing is excused: a random scenario keeps a full
+disk full until three blocks have passed with no partition.
 
 **Larkspur stopped for good when every rig was pointed at a new key.** A rig lost its tickets until its key was advertised, and an
 advertisement needs a block. Found by seed 307418, the one such failure in some 50,000. A rig now mines for another key of its node meanwhile.

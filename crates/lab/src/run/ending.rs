@@ -47,7 +47,8 @@ impl Player {
     pub(super) async fn finish(&mut self) -> Result<Closing, String> {
         let mut countdown = self.mark();
         // Hostile devices count as absent and may still let set after set take office, each with a later deadline.
-        let last_deadline = self.network.view().offices.last().map(|office| office.deadline);
+        // This is the latest that a set elected by now can have, whether or not it is known to be in office yet.
+        let last_deadline = countdown.basalt.plus(self.network.genesis.params.emergency_delay_blocks);
         let (mut last_block, mut done_since, mut halted_since) = (countdown, None, None);
         loop {
             self.keep_house();
@@ -72,7 +73,7 @@ impl Player {
             if now.height > last_block.height {
                 last_block = now;
             }
-            if Some(now.basalt) < last_deadline && self.awaits_the_deadline(now) {
+            if now.basalt < last_deadline && self.awaits_the_deadline(now) {
                 countdown = now;
             }
             halted_since = self.alarm().and(halted_since.or(Some(now.basalt)));
