@@ -123,6 +123,11 @@ knew of only one sweep. Found by `random-204`. It now allows each further sweep 
 An independent review confirmed that the old check was wrong, and found the new one looser than it need be: it should replay each
 sweep's shares, as the simulation and the checker do.
 
+**A cut-off node came back on an old lease.** A few nodes were cut off, and Basalt paused. They said `catching_up`, and when Basalt
+resumed they said `ready` again on what was left of their lease, up to 6.8 s behind. A node that comes back must know what was saved
+2 s before. Found by the independent checker in `random-14036` and `random-23704`. A node now begins to answer only on a lease that
+was granted at most 1.5 s before it came back, and otherwise waits for the next.
+
 ## Still open
 
 **Two runs with random faults failed at c755e43, and we do not know why.** In `random-204` the checker found six coins still at old

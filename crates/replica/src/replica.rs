@@ -11,6 +11,7 @@ use vault::Key;
 
 use crate::download::Download;
 use crate::hostile::Hostile;
+use crate::lease::Comeback;
 use crate::miner::Miner;
 use crate::outbox::Outbox;
 use crate::peer::{Peer, PeerView};
@@ -56,6 +57,7 @@ pub struct Replica {
     pub(crate) outbox: Outbox,
 
     pub(crate) readiness: Readiness,
+    pub(crate) comeback: Comeback,
     position: Position,
     /// Custody has reached Basalt's tip since the node woke. An outage after that stops only custody.
     pub(crate) has_read_basalt: bool,
@@ -100,6 +102,7 @@ impl Replica {
             download: Download::default(),
             offers: Offers::default(),
             outbox: Outbox::default(),
+            comeback: Comeback::default(),
             position: Position::Waking,
             has_read_basalt: false,
             lacks_payout_block: false,
@@ -249,6 +252,7 @@ impl Replica {
         self.position = self.readiness.judge(self.peers.values().map(Peer::witness), now.steady);
         self.has_read_basalt |= self.custody.follows_basalt(now);
         self.lacks_payout_block = self.missing_payout_block().is_some();
+        self.note_comeback(now);
     }
 
     fn last_standing(&self) -> Standing {

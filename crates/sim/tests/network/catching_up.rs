@@ -131,6 +131,46 @@ fn producers_that_hear_only_each_other_go_on_mining_but_know_that_they_are_out_o
     assert_eq!(in_touch(cluster, &everyone), everyone.len());
 }
 
+/// Four producers are cut off. One of them goes `away`, and comes `back` while the lease that they took along runs.
+fn expect_no_comeback_on_an_old_lease(away: fn(&mut Cluster, HostId), back: fn(&mut Cluster, HostId)) {
+    let mut trial = busy_network(Blueprint::default());
+    let cluster = &mut trial.cluster;
+    let island: Vec<_> = cluster.producers().take(4).collect();
+    let host = island[0];
+    let answers = |cluster: &mut Cluster, host| {
+        let is_current = |replica: &mut replica::Replica, now| {
+            replica.custody().follows_basalt(now) && replica.is_in_touch(now)
+        };
+        cluster.is_ready(host) && cluster.call(host, is_current).unwrap()
+    };
+
+    cluster.cut_off(&island, true);
+    away(cluster, host);
+    cluster.run_for(seconds(5));
+    assert!(!answers(cluster, host));
+    back(cluster, host);
+    cluster.run_for(seconds(1));
+    assert!(cluster.is_ready(host) && answers(cluster, island[1]));
+    assert!(!answers(cluster, host));
+
+    cluster.heal();
+    cluster.run_for(seconds(20));
+    assert!(answers(cluster, host));
+}
+
+#[test]
+fn a_cut_off_producer_that_finds_basalt_again_does_not_answer_on_its_old_lease() {
+    expect_no_comeback_on_an_old_lease(
+        |cluster, host| cluster.hide_basalt(&[host]),
+        |cluster, _| cluster.hide_basalt(&[]),
+    );
+}
+
+#[test]
+fn a_producer_that_wakes_among_the_cut_off_does_not_answer_on_their_old_lease() {
+    expect_no_comeback_on_an_old_lease(Cluster::pause, Cluster::resume);
+}
+
 #[test]
 fn a_fork_longer_than_a_batch_is_crossed() {
     let mut trial = busy_network(Blueprint::default());
