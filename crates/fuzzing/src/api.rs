@@ -80,7 +80,7 @@ async fn start() -> (SocketAddr, Network) {
     let origin = basalt::genesis_block(&outputs);
     genesis.basalt.block = origin.block_hash();
     genesis.basalt.baton = OutPoint::new(origin.txdata[0].compute_txid(), 0);
-    let basalt = http::start_basalt(outputs).await;
+    let (basalt, _) = http::start_basalt(outputs).await;
 
     let hosts = [device(0), device(1), producer(0)].map(|secret| (secret, free_port(), free_port()));
     let federation: Vec<_> =
@@ -118,7 +118,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         rigs: genesis.advertised.contains(&secret.key()).then_some(rig).into_iter().collect(),
         p2p,
         api: Api { listen: api, calls_per_second: NonZeroU32::new(10_000_000).expect("it is not zero") },
-        basalt: Basalt { url: format!("http://{basalt}") },
+        basalt: Basalt { url: format!("http://{basalt}"), p2p: None },
         faults: Default::default(),
     }
 }

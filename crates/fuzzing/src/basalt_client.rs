@@ -38,7 +38,7 @@ static IMPOSTOR: LazyLock<Client> = LazyLock::new(|| {
     let listener = RUNTIME.block_on(TcpListener::bind("127.0.0.1:0")).expect("a port is free");
     let url = format!("http://{}", listener.local_addr().expect("the port is bound"));
     RUNTIME.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
-    Client::new(&url).expect("the URL is sound")
+    Client::new(&url, None).expect("the URL is sound")
 });
 
 thread_local! {

@@ -15,6 +15,7 @@ use crate::mempool::{open_coin, spend};
 
 pub(crate) struct Stage {
     pub(crate) address: SocketAddr,
+    pub(crate) p2p_address: SocketAddr,
     pub(crate) genesis: Block,
     /// Each spends the coin of genesis with its own number. The first is mined, and the others are pending.
     pub(crate) spends: Vec<Transaction>,
@@ -26,7 +27,7 @@ pub(crate) static STAGE: LazyLock<Stage> = LazyLock::new(|| {
         let genesis = basalt::genesis_block(&outputs);
         let coins = (0..3).map(|vout| OutPoint::new(genesis.txdata[0].compute_txid(), vout));
         let spends: Vec<_> = coins.map(|coin| spend(coin, &[900_000])).collect();
-        let address = http::start_basalt(outputs).await;
+        let (address, p2p_address) = http::start_basalt(outputs).await;
         let control = basalt::control::Client::new(address, CREDENTIAL).expect("a client can be made");
         for (number, tx) in spends.iter().enumerate() {
             control
@@ -35,7 +36,7 @@ pub(crate) static STAGE: LazyLock<Stage> = LazyLock::new(|| {
                 .expect("it is accepted");
             control.mine((number == 0).into()).await.expect("Basalt mines");
         }
-        Stage { address, genesis, spends }
+        Stage { address, p2p_address, genesis, spends }
     })
 });
 

@@ -1,4 +1,4 @@
-//! What the three targets that go through a real socket share: a runtime, a client and a Basalt server.
+//! What the targets that go through a real socket share: a runtime, a client and a Basalt server.
 
 use std::net::SocketAddr;
 use std::sync::LazyLock;
@@ -38,11 +38,17 @@ pub(crate) fn scratch() -> std::path::PathBuf {
     tempfile::tempdir_in(program.with_file_name("")).expect("the build's directory is writable").keep()
 }
 
-pub(crate) async fn start_basalt(genesis_outputs: Vec<TxOut>) -> SocketAddr {
-    let config =
-        Config { data_dir: scratch(), credential: CREDENTIAL.into(), genesis_outputs, ..Config::default() };
+/// Gives the addresses of its RPC and of its port for peers.
+pub(crate) async fn start_basalt(genesis_outputs: Vec<TxOut>) -> (SocketAddr, SocketAddr) {
+    let config = Config {
+        data_dir: scratch(),
+        credential: CREDENTIAL.into(),
+        genesis_outputs,
+        p2p_listen: Some(([127, 0, 0, 1], 0).into()),
+        ..Config::default()
+    };
     let server = Server::bind(config).await.expect("Basalt starts");
-    let address = server.address();
+    let addresses = (server.address(), server.p2p_address().expect("the port is bound"));
     tokio::spawn(server.serve());
-    address
+    addresses
 }

@@ -6,6 +6,7 @@
 
 mod api;
 mod basalt_client;
+mod basalt_p2p;
 mod basalt_rpc;
 mod books;
 mod decoders;
@@ -56,6 +57,7 @@ pub const TARGETS: &[Target] = &[
     target!(api),
     target!(basalt_rpc),
     target!(basalt_client),
+    target!(basalt_p2p),
     target!(decoders),
     target!(files),
 ];

@@ -96,6 +96,8 @@ pub struct Api {
 pub struct Basalt {
     /// Such as `http://127.0.0.1:8332`. It may carry `user:password@`.
     pub url: String,
+    /// The same server's port for peers. Blocks are fetched there without their witnesses, which is far quicker.
+    pub p2p: Option<SocketAddr>,
 }
 
 /// What a test has done to this node.

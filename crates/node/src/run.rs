@@ -95,7 +95,7 @@ async fn run_on(
     stop: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let identity = keys::read_one(&config.keys.identity)?;
-    let basalt = basalt::Client::new(&config.basalt.url)?;
+    let basalt = basalt::Client::new(&config.basalt.url, config.basalt.p2p)?;
     let clock = Clock::new(config.faults.clock_offset_ms);
     let replica = open_replica(directory, config, genesis, &identity, &clock)?;
     let api = config.api.listen;

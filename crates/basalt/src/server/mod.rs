@@ -1,6 +1,7 @@
-//! Basalt as a process: the ledger on a disk, a miner on a clock, and Bitcoin Core's RPC on a socket.
+//! Basalt as a process: the ledger on a disk, a miner on a clock, and Bitcoin Core's RPC and peer protocol on sockets.
 
 mod controls;
+mod p2p;
 mod rpc;
 mod service;
 mod store;
@@ -38,6 +39,8 @@ const LISTEN_BACKLOG: u32 = 4096;
 pub struct Config {
     /// Where to listen. With port 0, find the port in [`ADDRESS_FILE`] or [`Server::address`].
     pub listen: SocketAddr,
+    /// Where to hand out blocks in Bitcoin's peer protocol, if anywhere.
+    pub p2p_listen: Option<SocketAddr>,
     /// Where the blocks are kept.
     pub data_dir: PathBuf,
     /// The bearer token of the test controls. While it is empty they are off.
@@ -62,6 +65,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            p2p_listen: None,
             data_dir: "basalt-data".into(),
             credential: String::new(),
             block_interval_ms: None,
@@ -104,11 +108,12 @@ pub enum Error {
     Faucet(#[from] faucet::Dry),
 }
 
-/// A server that has loaded its chain and holds its port.
+/// A server that has loaded its chain and holds its ports.
 pub struct Server {
     service: Arc<Service>,
     listener: TcpListener,
     address: SocketAddr,
+    p2p_listener: Option<TcpListener>,
     block_interval: Option<Duration>,
     seed: u64,
 }
@@ -116,26 +121,28 @@ pub struct Server {
 impl Server {
     /// Loads or creates the chain, then listens.
     pub async fn bind(config: Config) -> Result<Self, Error> {
-        let Config { listen, seed, .. } = config;
+        let Config { listen, p2p_listen, seed, .. } = config;
         let block_interval = config.block_interval_ms.map(Duration::from_millis);
         let address_file = config.data_dir.join(ADDRESS_FILE);
         let service =
             tokio::task::spawn_blocking(|| Service::open(config)).await.map_err(io::Error::from)??;
 
-        let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(listen)?;
-        let listener = socket.listen(LISTEN_BACKLOG)?;
+        let (listener, p2p_listener) = (listen_on(listen)?, p2p_listen.map(listen_on).transpose()?);
         let address = listener.local_addr()?;
         let draft = address_file.with_extension("new");
         fs::write(&draft, address.to_string())?;
         fs::rename(draft, address_file)?;
-        Ok(Self { service: Arc::new(service), listener, address, block_interval, seed })
+        Ok(Self { service: Arc::new(service), listener, address, p2p_listener, block_interval, seed })
     }
 
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Where it listens for peers.
+    pub fn p2p_address(&self) -> Option<SocketAddr> {
+        self.p2p_listener.as_ref()?.local_addr().ok()
     }
 
     /// Answers and mines until the disk or the socket fails.
@@ -152,9 +159,17 @@ impl Server {
         });
         tokio::select! {
             served = axum::serve(listener, routes).into_future() => Ok(served?),
+            never = p2p::serve(self.p2p_listener, self.service.clone()) => never,
             failed = mine_at_random(self.service, self.block_interval, self.seed) => failed,
         }
     }
+}
+
+fn listen_on(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 /// Blocks come as a Poisson process. It has no memory, so a pause can simply let its draws go by.

@@ -13,7 +13,7 @@ use bitcoin::{BlockHash, Transaction, TxOut, Txid};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard, Semaphore, watch};
 
 use super::store::{EncodedBlock, Store};
-use super::{Config, Error};
+use super::{Config, Error, p2p};
 use crate::faucet::{self, Faucet};
 use crate::log::{self, Event};
 use crate::scripts::MAX_INLINE_INPUTS;
@@ -132,6 +132,18 @@ impl Service {
             Some(bytes) => Ok(Some(bytes)),
             None => self.blocking(move |service| Ok(service.store.block(&hash)?)).await,
         }
+    }
+
+    /// The same as a message for a peer, and without witnesses.
+    pub(super) async fn stripped_block(self: &Arc<Self>, hash: BlockHash) -> Result<Option<Bytes>, Error> {
+        if let Some(recent) = self.recent.load().iter().find(|block| block.hash == hash) {
+            return Ok(recent.stripped.clone());
+        }
+        self.blocking(move |service| {
+            let block = service.store.block(&hash)?.map(|bytes| deserialize(&bytes)).transpose()?;
+            Ok(block.as_ref().and_then(p2p::stripped_block))
+        })
+        .await
     }
 
     pub(super) fn prepare(&self, tx: Transaction) -> Result<crate::Candidate, Reject> {

@@ -23,11 +23,17 @@ const CACHE_BYTES: usize = 64 << 20;
 pub(super) struct EncodedBlock {
     pub(super) hash: BlockHash,
     pub(super) bytes: Bytes,
+    /// The message that gives it to a peer without its witnesses, if it fits one. This is not stored.
+    pub(super) stripped: Option<Bytes>,
 }
 
 impl EncodedBlock {
     pub(super) fn new(block: &bitcoin::Block) -> Self {
-        Self { hash: block.block_hash(), bytes: bitcoin::consensus::serialize(block).into() }
+        Self {
+            hash: block.block_hash(),
+            bytes: bitcoin::consensus::serialize(block).into(),
+            stripped: super::p2p::stripped_block(block),
+        }
     }
 }
 

@@ -72,17 +72,22 @@ impl Layout {
         self.me.is_none()
     }
 
-    pub(super) fn basalt(&self) -> Site {
-        Site::open((self.basalt, self.first_port).into(), self.has_basalt())
+    /// Basalt's RPC, and its socket for peers.
+    pub(super) fn basalt(&self) -> anyhow::Result<[Site; 2]> {
+        Ok(self.ports(0)?.map(|port| Site::open((self.basalt, port).into(), self.has_basalt())))
     }
 
     /// The API and the peers' socket of the node at `place`, counting the devices first.
     pub(super) fn node(&self, place: usize) -> anyhow::Result<[Site; 2]> {
         let machine = place % self.others.len();
         let ip = *self.others.get(machine).context("no such host")?;
-        let last = u16::try_from(usize::from(self.first_port) + 2 * place + 2)
+        Ok(self.ports(1 + place)?.map(|port| Site::open((ip, port).into(), self.me == Some(machine))))
+    }
+
+    fn ports(&self, process: usize) -> anyhow::Result<[u16; 2]> {
+        let last = u16::try_from(usize::from(self.first_port) + 2 * process + 1)
             .with_context(|| format!("there are too few ports above {}", self.first_port))?;
-        Ok([last - 1, last].map(|port| Site::open((ip, port).into(), self.me == Some(machine))))
+        Ok([last - 1, last])
     }
 }
 
@@ -103,7 +108,7 @@ mod tests {
         let names: Vec<_> = (1..=40).map(|number| format!("127.0.0.{number}")).collect();
         let layout = |me: &String| Layout::new(&names, me, 9_000, Millis::ZERO, PathBuf::new()).unwrap();
         let layouts: Vec<_> = names.iter().map(layout).collect();
-        let mut ports = BTreeSet::from([layouts[0].basalt().address.port()]);
+        let mut ports = BTreeSet::from(layouts[0].basalt().unwrap().map(|site| site.address.port()));
         for place in 0..1_015 {
             let owners: Vec<_> = (0..40).filter(|&at| layouts[at].node(place).unwrap()[0].is_here).collect();
             assert_eq!(owners, [1 + place % 39]);

@@ -31,7 +31,7 @@ pub(super) struct Wiring {
     pub(super) api: SocketAddr,
     /// Where its API is reached, since `api` may stand for every address of its machine.
     pub(super) door: SocketAddr,
-    pub(super) basalt: SocketAddr,
+    pub(super) basalt: Basalt,
 }
 
 /// A node as the lab runs it.
@@ -88,7 +88,7 @@ impl ManagedNode {
             rigs,
             p2p: wiring.p2p,
             api: Api { listen: wiring.api, ..Api::default() },
-            basalt: Basalt { url: format!("http://{}", wiring.basalt) },
+            basalt: wiring.basalt,
             faults: Faults::default(),
         };
         Self::configured(id, &keyring.identity(id), service, config, wiring.door)

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bitcoin::TxOut;
 use chain::Genesis;
-use node::config::P2p;
+use node::config::{Basalt, P2p};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -79,16 +78,23 @@ impl Cluster {
         };
         let mut ports = Ports::default();
 
-        let site = layout.map_or_else(|| ports.take().map(Site::loopback), |layout| Ok(layout.basalt()))?;
+        let doors @ [site, for_peers] = match layout {
+            Some(layout) => layout.basalt()?,
+            None => [ports.take()?, ports.take()?].map(Site::loopback),
+        };
         let mut basalt = service(&options.binary, "basalt", BASALT_DIR, site)?;
-        let settings = basalt_settings(&basalt.dir, site.listen, basalt_outputs, &genesis, options.seed)?;
+        let settings = basalt_settings(&basalt.dir, doors, basalt_outputs, &genesis, options.seed)?;
         let control = basalt::control::Client::new(site.address, CREDENTIAL)?;
         start_basalt(&mut basalt, settings, &control).await?;
 
         let (shares, node_binary) =
             (Shares::of(scenario), options.node_binary.as_ref().unwrap_or(&options.binary));
+        // An older build would refuse the setting for Basalt's port for peers.
+        let p2p = (*node_binary == options.binary).then_some(for_peers.address);
+        let source = Basalt { url: format!("http://{}", site.address), p2p };
         let mut nodes = Vec::new();
-        for (id, at, wiring) in wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, site)
+        for (id, at, wiring) in
+            wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, &source)
         {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
@@ -149,7 +155,7 @@ fn write_for_clients(dir: &Path, keyring: Keyring, nodes: &[ManagedNode]) -> any
 
 fn basalt_settings(
     dir: &Path,
-    listen: SocketAddr,
+    [rpc, p2p]: [Site; 2],
     genesis_outputs: Vec<TxOut>,
     genesis: &Genesis,
     seed: u64,
@@ -163,7 +169,8 @@ fn basalt_settings(
         ..usual
     };
     Ok(basalt::server::Config {
-        listen,
+        listen: rpc.listen,
+        p2p_listen: Some(p2p.listen),
         data_dir: dir.join(DATA_DIR),
         credential: CREDENTIAL.into(),
         block_interval_ms: Some(genesis.real_time(genesis.params.basalt_block_seconds).0),
@@ -200,7 +207,7 @@ fn wire(
     scenario: &Scenario,
     sites: &[(NodeId, [Site; 2])],
     keyring: Keyring,
-    basalt: Site,
+    basalt: &Basalt,
 ) -> Vec<(NodeId, Site, Wiring)> {
     let devices = sites.iter().take(scenario.federation.n);
     let federation: Vec<_> =
@@ -208,7 +215,7 @@ fn wire(
     let wiring = |(place, &(id, [api, p2p])): (usize, &(NodeId, [Site; 2]))| {
         let bootstrap = managed::bootstrap(place, &federation);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
-        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt: basalt.address })
+        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt: basalt.clone() })
     };
     sites.iter().enumerate().map(wiring).collect()
 }

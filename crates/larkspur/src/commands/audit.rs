@@ -60,7 +60,7 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
         if args.basalt.contains("://") { args.basalt.clone() } else { format!("http://{}", args.basalt) };
     let sources = Sources {
         node: Client::new(&args.node),
-        basalt: node::basalt::Client::new(&url)?,
+        basalt: node::basalt::Client::new(&url, None)?,
         progress: ProgressBar::new_spinner(),
     };
     let genesis = Arc::new(match &args.genesis {

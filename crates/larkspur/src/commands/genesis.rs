@@ -83,6 +83,7 @@ fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
     let (genesis, genesis_outputs) = build().with_context(|| format!("plan {}", plan.display()))?;
     let basalt = basalt::server::Config {
         listen: ([127, 0, 0, 1], 8332).into(),
+        p2p_listen: Some(([127, 0, 0, 1], 8333).into()),
         block_interval_ms: Some(genesis.real_time(genesis.params.basalt_block_seconds).0),
         genesis_outputs,
         ..Default::default()

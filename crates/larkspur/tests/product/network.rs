@@ -65,6 +65,7 @@ pub(crate) struct Network {
     processes: BTreeMap<&'static str, Process>,
     pub(crate) directory: TempDir,
     basalt_port: u16,
+    basalt_p2p: std::net::SocketAddr,
     api_ports: BTreeMap<&'static str, u16>,
 }
 
@@ -86,6 +87,7 @@ impl Network {
             processes: BTreeMap::new(),
             directory: TempDir::new().unwrap(),
             basalt_port: free_port(),
+            basalt_p2p: ([127, 0, 0, 1], free_port()).into(),
             api_ports,
         };
         let keys = network.write_genesis().await;
@@ -93,6 +95,7 @@ impl Network {
 
         let mut basalt: basalt::server::Config = toml::from_str(&network.read("basalt.toml")).unwrap();
         basalt.listen.set_port(network.basalt_port);
+        basalt.p2p_listen = Some(network.basalt_p2p);
         (basalt.credential, basalt.block_interval_ms) = (CREDENTIAL.into(), Some(500));
         network.write("basalt.toml", &toml::to_string(&basalt).unwrap());
         let process = Process::start(
@@ -142,6 +145,7 @@ impl Network {
             config.p2p.listen.set_port(address.port);
             config.api.listen.set_port(self.api_ports[node]);
             config.basalt.url = format!("http://127.0.0.1:{}", self.basalt_port);
+            config.basalt.p2p = Some(self.basalt_p2p);
             self.write(&format!("{node}.toml"), &config.to_toml().unwrap());
         }
     }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bitcoin::BlockHash;
-use cosign::basalt::Fetched;
+use cosign::basalt::{BasaltBlock, Fetched};
 use serde::Deserialize;
 use serde_json::json;
 use vault::BasaltHeight;
 
 use super::decoder::Decoder;
+use super::peer::Peer;
 use super::rpc::{Error, Rpc};
 
 const WAIT_MS: u32 = 500;
@@ -27,6 +28,7 @@ struct Tip {
 
 pub(super) async fn fetch(
     rpc: &Rpc,
+    peer: Option<&Peer>,
     height: BasaltHeight,
     parent: Option<BlockHash>,
 ) -> Result<Fetched, Error> {
@@ -41,11 +43,17 @@ pub(super) async fn fetch(
         Err(Error::Refused { code: OUT_OF_RANGE, .. }) => return Ok(Fetched::NoneYet { tip: tip.hash }),
         hash => hash?,
     };
+    let block = Arc::new(download(rpc, peer, hash).await?);
+    Ok(Fetched::Block { block, tip: tip.height.max(height) })
+}
+
+async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) -> Result<BasaltBlock, Error> {
+    if let Some(peer) = peer
+        && let Some(block) = peer.block(hash).await
+    {
+        return Ok(block);
+    }
     let mut decoder = Decoder::default();
     rpc.block(hash, |bytes| decoder.feed(bytes).map_err(Error::unexpected)).await?;
-    let block = decoder.finish().map_err(Error::unexpected)?;
-    if block.hash != hash {
-        return Err(Error::unexpected("another block than the one asked for"));
-    }
-    Ok(Fetched::Block { block: Arc::new(block), tip: tip.height.max(height) })
+    decoder.finish(hash).map_err(Error::unexpected)
 }

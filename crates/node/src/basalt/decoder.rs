@@ -3,10 +3,12 @@
 //! A block of sweeps is 4 MB, nearly all of it witnesses, and every node reads it. This way none of them holds more
 //! than about one transaction of it at a time.
 
+use std::collections::BTreeSet;
+
 use bitcoin::block::Header;
 use bitcoin::consensus::Decodable;
 use bitcoin::consensus::encode::Error;
-use bitcoin::{Transaction, TxIn, VarInt, io, merkle_tree};
+use bitcoin::{BlockHash, Transaction, TxIn, VarInt, io, merkle_tree};
 use cosign::basalt::{BasaltBlock, BasaltTx};
 
 /// Where a transaction's count of inputs would be, this says that it has witnesses.
@@ -35,14 +37,22 @@ impl Decoder {
         Ok(())
     }
 
-    pub(super) fn finish(mut self) -> Result<BasaltBlock, Error> {
+    /// The block, if it is the one with this hash.
+    pub(super) fn finish(mut self, hash: BlockHash) -> Result<BasaltBlock, Error> {
         self.read()?;
         let Self { header, transactions, .. } = self;
         let root = merkle_tree::calculate_root(transactions.iter().map(|tx| tx.txid.to_raw_hash()));
         let (header, _) = header
             .filter(|(header, _)| root == Some(header.merkle_root.to_raw_hash()))
             .ok_or(Error::ParseFailed("the transactions are not those of the header"))?;
-        Ok(BasaltBlock { hash: header.block_hash(), parent: header.prev_blockhash, transactions })
+        if header.block_hash() != hash {
+            return Err(Error::ParseFailed("another block than the one asked for"));
+        }
+        // Repeating the last transactions can leave the merkle root as it was (CVE-2012-2459).
+        if transactions.iter().map(|tx| tx.txid).collect::<BTreeSet<_>>().len() < transactions.len() {
+            return Err(Error::ParseFailed("a transaction is repeated"));
+        }
+        Ok(BasaltBlock { hash, parent: header.prev_blockhash, transactions })
     }
 
     /// Takes all the whole parts off `unread`. Running out of bytes is an [`Error::Io`].
@@ -96,6 +106,7 @@ fn next<T: Decodable>(bytes: &mut &[u8]) -> Result<T, Error> {
 #[cfg(test)]
 mod tests {
     use bitcoin::consensus::serialize;
+    use bitcoin::hashes::Hash;
     use bitcoin::{Amount, Block, ScriptBuf, TxOut, Witness};
 
     use super::*;
@@ -113,8 +124,8 @@ mod tests {
     }
 
     fn decode(bytes: &[u8], piece: usize) -> Option<BasaltBlock> {
-        let mut decoder = Decoder::default();
-        bytes.chunks(piece).try_for_each(|piece| decoder.feed(piece)).and_then(|()| decoder.finish()).ok()
+        let (mut decoder, hash) = (Decoder::default(), BlockHash::hash(bytes.get(..Header::SIZE)?));
+        bytes.chunks(piece).try_for_each(|piece| decoder.feed(piece)).and_then(|()| decoder.finish(hash)).ok()
     }
 
     #[test]
@@ -131,6 +142,14 @@ mod tests {
         assert!((0..bytes.len()).all(|length| decode(&bytes[..length], 500).is_none()));
         *bytes.last_mut().unwrap() ^= 1;
         assert_eq!(decode(&bytes, 500), None);
+    }
+
+    #[test]
+    fn a_block_that_repeats_a_transaction_under_the_same_merkle_root_is_refused() {
+        let mut block = block(3);
+        block.txdata.push(block.txdata[2].clone());
+        assert!(block.check_merkle_root());
+        assert_eq!(decode(&serialize(&block), 500), None);
     }
 
     #[test]

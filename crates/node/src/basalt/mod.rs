@@ -2,9 +2,12 @@
 
 mod blocks;
 mod decoder;
+mod link;
+mod peer;
 mod rpc;
 mod survey;
 
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -14,6 +17,8 @@ use cosign::basalt::{BasaltTx, Fetched, Reply, Request, Survey};
 use serde_json::json;
 use tracing::{debug, info, warn};
 
+pub use link::Link;
+use peer::Peer;
 pub use rpc::Error;
 use rpc::Rpc;
 
@@ -23,6 +28,7 @@ const ALREADY_MINED: i64 = -27;
 /// Answers custody's requests, any number at once.
 pub struct Client {
     rpc: Rpc,
+    peer: Option<Peer>,
     /// The payouts that the last survey found. A payout can be 100 kB, and most surveys find the same ones.
     pending: Mutex<Vec<Arc<BasaltTx>>>,
     /// So that an outage is logged once, and not at every retry.
@@ -30,16 +36,21 @@ pub struct Client {
 }
 
 impl Client {
-    /// A client of the server at `url`. It connects on first use.
-    pub fn new(url: &str) -> Result<Self, Error> {
-        Ok(Self { rpc: Rpc::new(url)?, pending: Mutex::default(), failing: AtomicBool::new(false) })
+    /// A client of the server at `url`, whose port for peers is `p2p`. It connects on first use.
+    pub fn new(url: &str, p2p: Option<SocketAddr>) -> Result<Self, Error> {
+        Ok(Self {
+            rpc: Rpc::new(url)?,
+            peer: p2p.map(Peer::new),
+            pending: Mutex::default(),
+            failing: AtomicBool::new(false),
+        })
     }
 
     /// Every request gets its reply, within a bounded time.
     pub async fn serve(&self, request: Request) -> Reply {
         match request {
             Request::Block { height, parent } => {
-                let fetched = blocks::fetch(&self.rpc, height, parent).await;
+                let fetched = blocks::fetch(&self.rpc, self.peer.as_ref(), height, parent).await;
                 match (&fetched, self.failing.swap(fetched.is_err(), Ordering::Relaxed)) {
                     (Err(error), false) => warn!(%error, "lost sight of Basalt; will keep trying"),
                     (Ok(_), true) => info!("Basalt answers again"),

@@ -10,6 +10,8 @@ use vault::{BasaltHeight, Sats, VBytes};
 
 use super::*;
 
+mod short_cut;
+
 const COIN: u64 = 1_000_000;
 const FEE: u64 = 1000;
 
@@ -18,7 +20,7 @@ async fn start(directory: &tempfile::TempDir) -> (control::Client, Client, [OutP
     let config = Config { data_dir: directory.path().into(), credential: "test".into(), ..Config::default() };
     let server = Server::bind(config).await.unwrap();
     let controls = control::Client::new(server.address(), "test").unwrap();
-    let client = Client::new(&format!("http://{}", server.address())).unwrap();
+    let client = Client::new(&format!("http://{}", server.address()), None).unwrap();
     tokio::spawn(server.serve());
     let funding = controls.faucet(vec![output(COIN); 3], None).await.unwrap();
     controls.mine(1).await.unwrap();
@@ -115,7 +117,7 @@ async fn a_broadcast_may_be_repeated_and_a_refusal_gives_basalts_reason() {
 
 #[tokio::test]
 async fn an_outage_is_an_answer_that_does_not_give_away_the_password() {
-    let client = Client::new("http://operator:hunter2@127.0.0.1:1").unwrap();
+    let client = Client::new("http://operator:hunter2@127.0.0.1:1", None).unwrap();
 
     assert!(matches!(fetch(&client, 1, None).await, Fetched::Unreachable));
     assert!(!broadcast(&client, &spend(OutPoint::null(), 1)).await.unwrap_err().contains("hunter2"));
