@@ -1,6 +1,7 @@
 """What a run left behind: the two chains, and what clients sent and were told. No verdict of the run's is read."""
 
 import json
+import math
 from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
@@ -51,7 +52,10 @@ class Evidence:
         self.acceptance = lines(at / "acceptance.jsonl", at / "cluster/basalt/acceptance.jsonl")
         self.history = lines(at / "history.jsonl") or []
         hostile = {node for line in self.history if line.get("do") == "compromise" for node in line["processes"]}
-        self.probe = [line for line in lines(at / "probe.jsonl") or [] if line.get("node") not in hostile]
+        # The probe outlives the nodes, and another cluster may take over their ports at once.
+        stop_ms = next((line["ms"] for line in self.history if line["type"] == "stop"), math.inf)
+        probe = lines(at / "probe.jsonl") or []
+        self.probe = [line for line in probe if line.get("node") not in hostile and line["ms"] <= stop_ms]
         for name in ("larkspur", "withdrawals", "committees", "acceptance"):
             if getattr(self, name) is None:
                 raise FileNotFoundError(f"{at} has no record of {name}")

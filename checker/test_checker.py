@@ -6,6 +6,7 @@ LARKSPUR_BINARY names the binary that makes the run.
 
 import json
 import os
+import shutil
 import tempfile
 import unittest
 from dataclasses import replace
@@ -106,6 +107,15 @@ class PlantedFaults(unittest.TestCase):
         self.assertGreater(len(self.real.payouts), len(self.real.mined_payouts))
         self.assertTrue(any(line["type"] == "request" for line in self.real.probe))
         self.assertTrue(self.real.recorded("silence"))
+
+    def test_an_answer_from_another_network_counts_until_the_nodes_are_stopped(self):
+        (stop,), status = self.real.recorded("stop"), self.real.recorded("status")[-1]
+        for ms, reasons in (stop["ms"], ["sealed, then undone"]), (stop["ms"] + 1, []):
+            copy = shutil.copytree(self.out, Path(self.enterContext(tempfile.TemporaryDirectory())) / "out")
+            with open(copy / "probe.jsonl", "a") as probe:
+                print(json.dumps({**status, "ms": ms, "standing": "catching_up", "sealed": [0, "ee" * 32]}), file=probe)
+            self.run_ = Evidence(copy)
+            self.assert_reasons(*reasons)
 
     def test_a_forged_payout_with_nothing_wrong_passes(self):
         self.assert_reasons_once_paid()

@@ -125,8 +125,12 @@ sweep's shares, as the simulation and the checker do.
 
 **A cut-off node came back on an old lease.** A few nodes were cut off, and Basalt paused. They said `catching_up`, and when Basalt
 resumed they said `ready` again on what was left of their lease, up to 6.8 s behind. A node that comes back must know what was saved
-2 s before. Found by the independent checker in `random-14036` and `random-23704`. A node now begins to answer only on a lease that
+2 s before. Found by the independent checker with four seeds of the random faults, first 14036. A node now begins to answer only on a lease that
 was granted at most 1.5 s before it came back, and otherwise waits for the next.
+
+**The probe questioned the wrong network.** It runs until the lab exits, which is a moment after the lab has freed its ports. With
+several runs on one machine, the next cluster took them, and the checker called its block 0 a seal undone. Found by `random-4763`,
+five runs at a time. The history now records when the nodes are stopped, and the checker reads the probe up to there.
 
 ## Still open
 

@@ -51,6 +51,7 @@ impl Player {
             Err(_) => (last_word(&network).await, None),
         };
         let (log, replaced) = (self.cluster.acceptance_log(), self.cluster.replaced().clone());
+        history.record(Entry::Stop);
         self.cluster.stop().unwrap_or_else(|error| warn("stopping the cluster", error));
 
         let mut view = network.view();

@@ -92,6 +92,8 @@ pub(super) enum Entry<'a> {
         finished: bool,
         reason: Option<&'a str>,
     },
+    /// From here on, another cluster may listen at the nodes' addresses.
+    Stop,
 }
 
 /// What came of a submission.
