@@ -148,6 +148,10 @@ pub struct PendingSweep {
     pub coins: Vec<OutPoint>,
     /// Its size and fee.
     pub own: Load,
+    /// The same with all its descendants: what a replacement evicts.
+    pub with_descendants: Load,
+    /// Whether it spends a coin that is not mined. Only a reorg brings that about.
+    pub has_unmined_parent: bool,
 }
 
 /// What some transactions in the mempool add up to.

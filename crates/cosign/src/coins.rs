@@ -47,7 +47,7 @@ pub(crate) struct Claim {
 }
 
 impl Coin {
-    fn claimed(&self) -> Sats {
+    pub(crate) fn claimed(&self) -> Sats {
         self.claims.iter().map(|claim| claim.amount).sum()
     }
 }

@@ -46,11 +46,10 @@ impl Mempool {
                 .first()
                 .and_then(|new| bumped(&known.payouts, new, survey.urgent_rate))
                 .or(self.bump);
-            let same = (known.urgent_rate, &known.payouts) == (survey.urgent_rate, &survey.payouts);
-            self.version += u64::from(!same);
             if !lists_sweeps {
-                survey.sweeps = known.sweeps;
+                survey.sweeps.clone_from(&known.sweeps);
             }
+            self.version += u64::from(survey != known);
         }
         self.survey = Some(survey);
     }

@@ -93,7 +93,7 @@ impl Payout {
     pub(crate) fn is_progress(&self, view: &View) -> bool {
         let newest = view.newest_baton();
         let moves_on = self.paid > newest.paid || (self.paid == newest.paid && self.to != newest.address);
-        let is_bump = view.pending.iter().skip(self.kept).any(|(payout, _)| view.is_outbid(payout));
+        let is_bump = view.pending.iter().skip(self.kept).any(|(payout, _)| view.is_stuck(payout));
         view.pending.is_empty() || moves_on || is_bump
     }
 }

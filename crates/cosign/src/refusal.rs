@@ -52,6 +52,8 @@ pub enum Refusal {
     FeeEatsCoins,
     #[error("it sweeps coins that the reserve or the dust budget cannot pay for")]
     OverSweepBudget,
+    #[error("it makes a late deposit pay for sweeping dust")]
+    DustOnDeposit,
     #[error("its rate is above the cap")]
     AboveFeeCap,
     #[error("its rate is too low to be mined")]
@@ -85,12 +87,11 @@ impl Refusal {
             NotReady | Busy | AheadOnBasalt | UnknownEpoch | NotSealed | OffParentsChain | AgainstLock => {
                 Outlook::NotYet
             }
-            UnknownBaton | NothingNew | FeeTooLow | FeeTooHigh | NeedlessReplacement | OverPinBudget => {
-                Outlook::NotYetSurveyed
-            }
+            UnknownBaton | NothingNew | FeeTooLow | FeeTooHigh | NeedlessReplacement | OverPinBudget
+            | OverSweepBudget | DustOnDeposit => Outlook::NotYetSurveyed,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | Delayed(_) | BooksDoNotBalance | NotRetired | UnknownCoin | TooLarge
-            | FeeEatsCoins | OverSweepBudget | AboveFeeCap | DifferentTransaction => Outlook::Never,
+            | FeeEatsCoins | AboveFeeCap | DifferentTransaction => Outlook::Never,
         }
     }
 }

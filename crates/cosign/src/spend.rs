@@ -20,6 +20,14 @@ pub struct Shape {
     pub members: u8,
 }
 
+impl Shape {
+    /// As large as a witness of `vault` can be. Only a hostile coordinator fills every seat.
+    pub(crate) fn fullest(vault: &Vault) -> Self {
+        let (signers, path) = (vault.signers(), Path::Emergency);
+        Self { path, members: (signers.seats().count() - signers.devices_needed(path)) as u8 }
+    }
+}
+
 /// How a spend's fee follows from its size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Price {
@@ -34,9 +42,10 @@ impl Price {
         Self { rate, evicts: Sats::ZERO }
     }
 
-    /// The least price, at `rate` or more, at which Basalt lets a transaction replace `rival` and so evict `evicted`.
-    pub(crate) fn replacing(rate: FeeRate, rival: Load, evicted: Load) -> Self {
-        Self { rate: rate.max(rival.rate() + FeeRate::from_sat_per_kvb(1)), evicts: evicted.fee }
+    /// The least price, from this one up, at which Basalt also lets a transaction replace `rival` and so evict `evicted`.
+    pub(crate) fn replacing(self, rival: Load, evicted: Load) -> Self {
+        let rate = self.rate.max(rival.rate() + FeeRate::from_sat_per_kvb(1));
+        Self { rate, evicts: self.evicts + evicted.fee }
     }
 
     pub(crate) fn fee_for(self, size: VBytes, params: &Params) -> Sats {
@@ -82,6 +91,11 @@ impl Spend {
     /// What it spends.
     pub(crate) fn coins(&self) -> impl Iterator<Item = (OutPoint, Sats)> {
         self.tx.input.iter().map(|input| input.previous_output).zip(self.amounts.iter().copied())
+    }
+
+    /// What a payout spends after its first input.
+    pub(crate) fn beside_baton(&self) -> Vec<OutPoint> {
+        self.coins().skip(1).map(|(coin, _)| coin).collect()
     }
 
     pub(crate) fn sighashes(&self) -> Vec<Digest> {

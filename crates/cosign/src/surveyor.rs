@@ -1,5 +1,7 @@
 //! Decides when to survey Basalt's mempool: now and then, and whenever someone needs a fresher look.
 
+use std::collections::BTreeSet;
+
 use bitcoin::OutPoint;
 use chain::Millis;
 
@@ -20,7 +22,7 @@ pub(crate) struct Surveyor {
     finished: Ticket,
     wanted: Ticket,
     /// The coins whose sweeps the next survey is to look for.
-    coins_wanted: Vec<OutPoint>,
+    coins_wanted: BTreeSet<OutPoint>,
     /// The coins of the survey that is outstanding, if one is.
     outstanding: Option<Vec<OutPoint>>,
     recent: Timer,
@@ -35,8 +37,8 @@ impl Surveyor {
     }
 
     /// Asks for a fresh survey that also lists the sweeps of `coins`.
-    pub(crate) fn refresh_with_sweeps(&mut self, coins: Vec<OutPoint>) -> Ticket {
-        self.coins_wanted = coins;
+    pub(crate) fn refresh_with_sweeps(&mut self, coins: impl IntoIterator<Item = OutPoint>) -> Ticket {
+        self.coins_wanted.extend(coins);
         self.refresh()
     }
 
@@ -57,7 +59,7 @@ impl Surveyor {
         }
         self.begun.0 += 1;
         self.recent.start(now, every());
-        let coins = std::mem::take(&mut self.coins_wanted);
+        let coins = Vec::from_iter(std::mem::take(&mut self.coins_wanted));
         self.outstanding = Some(coins.clone());
         Some(Request::Survey { baton, coins })
     }
@@ -69,10 +71,7 @@ impl Surveyor {
     }
 
     pub(crate) fn failed(&mut self, now: Millis) {
-        let coins = self.outstanding.take().unwrap_or_default();
-        if self.coins_wanted.is_empty() {
-            self.coins_wanted = coins;
-        }
+        self.coins_wanted.extend(self.outstanding.take().unwrap_or_default());
         self.retry.start(now, RETRY_AFTER);
     }
 }

@@ -12,12 +12,15 @@ use chain::codec;
 use vault::{Epoch, FeeRate, Sats, VBytes, Vault};
 
 use crate::baton::SMALLEST_COIN;
+use crate::fees;
 use crate::refusal::Refusal;
 use crate::spend::{Price, Shape, Spend, VAULT_OUTPUT_BYTES, input_size};
 use crate::view::View;
 
 /// More than fit a standard transaction, however small the signer set.
 const MAX_SWEEP_COINS: usize = 2_000;
+/// Only this many of an address's largest coins may be swept at a time. It is over five blocks' worth.
+const COINS_IN_SIGHT: usize = 8_192;
 /// While there are coins that pay their way, dust takes at most this fraction of a sweep's inputs.
 const DUST_DIVISOR: usize = 8;
 
@@ -71,9 +74,19 @@ pub(crate) fn size(from: &Vault, shape: Shape, coins: usize) -> VBytes {
     from.leaf(shape.path).spend_size(coins, shape.members.into(), 1, VAULT_OUTPUT_BYTES)
 }
 
+/// What a coin costs in the worst case, which is a sweep of its own.
+pub(crate) fn dearest_per_coin(from: &Vault, shape: Shape, rate: FeeRate) -> Sats {
+    rate.fee_for(size(from, shape, 1))
+}
+
+/// The part of a coin that no depositor is waiting to be credited with.
+pub(crate) fn unclaimed(view: &View, coin: &OutPoint) -> Sats {
+    view.books.coin(coin).map_or(Sats::ZERO, |coin| coin.amount.saturating_sub(coin.claimed()))
+}
+
 /// The least that a coin must hold to pay for a sweep of its own.
 pub(crate) fn worth_sweeping(from: &Vault, shape: Shape, rate: FeeRate) -> Sats {
-    rate.fee_for(size(from, shape, 1)) + SMALLEST_COIN
+    dearest_per_coin(from, shape, rate) + SMALLEST_COIN
 }
 
 /// The coins at `from` that may be swept now at `rate`, largest first.
@@ -86,46 +99,47 @@ pub(crate) fn affordable<'a>(
     shape: Shape,
     rate: FeeRate,
 ) -> impl Iterator<Item = (OutPoint, Sats)> + use<'a> {
-    // The worst case, in which each coin goes in a sweep of its own.
-    let cost = rate.fee_for(size(from, shape, 1));
+    let cost = dearest_per_coin(from, shape, rate);
     let input_fee = rate.fee_for(input_size(from, shape));
     let budgets = (view.reserve_for_sweeps(), view.dust_allowance());
-    view.books.at(from.into()).largest_first().scan(budgets, move |(reserve, dust), (outpoint, amount)| {
+    let in_sight = view.books.at(from.into()).largest_first().take(COINS_IN_SIGHT);
+    in_sight.scan(budgets, move |(reserve, dust), (outpoint, amount)| {
         *reserve = reserve.checked_sub(cost)?;
         *dust = dust.checked_sub(input_fee.saturating_sub(amount))?;
         Some((outpoint, amount))
     })
 }
 
-/// Cuts `coins`, which come largest first, into sweeps.
+/// Cuts `coins`, which come largest first, into sweeps of at most `largest`.
 ///
-/// Dust cannot pay for a transaction and no other address may chip in, so it rides with the coins that can.
+/// Dust cannot pay for a transaction and no other address may chip in, so it rides with the coins that can, as long as
+/// the vault and not a late depositor pays for it.
 pub(crate) fn batches(
     view: &View,
     from: &Vault,
     shape: Shape,
-    rate: FeeRate,
-    coins: impl Iterator<Item = (OutPoint, Sats)>,
+    largest: VBytes,
+    coins: Vec<(OutPoint, Sats)>,
 ) -> impl Iterator<Item = Vec<(OutPoint, Sats)>> {
-    let params = &view.genesis.params;
-    let room = params.sweep_size.min(params.max_tx_size).saturating_sub(size(from, shape, 0));
+    let rate = fees::highest_sweep_rate(view.survey);
+    let room = largest.min(view.genesis.params.max_tx_size).saturating_sub(size(from, shape, 0));
     let capacity = ((room.0 / input_size(from, shape).0.max(1)) as usize).clamp(1, MAX_SWEEP_COINS);
     let input_fee = rate.fee_for(input_size(from, shape));
-    let (paying, dust): (Vec<_>, Vec<_>) = coins.partition(|&(_, amount)| amount > input_fee);
+    let (paying, dust): (Vec<_>, Vec<_>) = coins.into_iter().partition(|&(_, amount)| amount > input_fee);
     let (mut paying, mut dust) = (paying.into_iter(), dust.into_iter().peekable());
-    let pays_its_way =
-        move |value: Sats, coins| value >= rate.fee_for(size(from, shape, coins)) + SMALLEST_COIN;
+    let pays_for = move |funds: Sats, coins| funds >= rate.fee_for(size(from, shape, coins)) + SMALLEST_COIN;
 
     std::iter::from_fn(move || {
         let mut batch: Vec<_> =
             paying.by_ref().take(capacity - dust.len().min(capacity / DUST_DIVISOR)).collect();
-        let mut value: Sats = batch.iter().map(|&(_, amount)| amount).sum();
+        let mut spare: Sats = batch.iter().map(|(coin, _)| unclaimed(view, coin)).sum();
         while batch.len() < capacity
-            && let Some(rider) = dust.next_if(|&(_, amount)| pays_its_way(value + amount, batch.len() + 1))
+            && let Some(rider) =
+                dust.next_if(|(coin, _)| pays_for(spare + unclaimed(view, coin), batch.len() + 1))
         {
-            value += rider.1;
+            spare += unclaimed(view, &rider.0);
             batch.push(rider);
         }
-        pays_its_way(value, batch.len()).then_some(batch)
+        pays_for(batch.iter().map(|&(_, amount)| amount).sum(), batch.len()).then_some(batch)
     })
 }

@@ -1,10 +1,10 @@
 //! One node's own view of both chains at one moment. Plans are made from it and proposals are judged by it.
 
-use bitcoin::TxIn;
+use bitcoin::{OutPoint, TxIn};
 use chain::{Chain, Genesis};
 use vault::{Epoch, FeeRate, Path, Sats, Vault};
 
-use crate::basalt::{PendingPayout, Survey};
+use crate::basalt::{Load, PendingPayout, PendingSweep, Survey};
 use crate::baton::Baton;
 use crate::books::Books;
 use crate::coins::Address;
@@ -51,19 +51,35 @@ impl<'a> View<'a> {
 
     /// The least price, at `rate` or more, of a payout that keeps `kept` of the pending ones and replaces the rest.
     ///
-    /// Basalt wants a higher rate than that of each direct rival: the first, and any later one that has one of `inputs`.
+    /// Basalt wants a higher rate than that of each direct rival: the first, and whatever else has one of `inputs`.
+    /// That can be a sweep, once a reorg has taken the baton back to an address that was being emptied.
     pub(crate) fn price_keeping(&self, kept: usize, inputs: &[TxIn], rate: FeeRate) -> Price {
+        let shares_a_coin = |coins: &[OutPoint]| inputs.iter().any(|it| coins.contains(&it.previous_output));
         let mut replaced = self.pending.iter().skip(kept).map(|&(payout, _)| payout);
-        let Some(first) = replaced.next() else { return Price::at(rate) };
-        let direct = replaced
-            .filter(|later| inputs.iter().any(|input| later.tx.inputs.contains(&input.previous_output)));
-        let dearest = direct.chain([first]).max_by_key(|rival| rival.own.rate()).unwrap_or(first);
-        Price::replacing(rate, dearest.own, first.with_descendants)
+        let first = replaced.next().map(|first| (first.own, first.with_descendants));
+        let later = replaced.filter(|it| shares_a_coin(&it.tx.inputs)).map(|it| (it.own, Load::default()));
+        let sweeps =
+            self.sweeps().filter(|it| shares_a_coin(&it.coins)).map(|it| (it.own, it.with_descendants));
+        let rivals = first.into_iter().chain(later).chain(sweeps);
+        rivals.fold(Price::at(rate), |price, (rival, evicted)| price.replacing(rival, evicted))
     }
 
-    /// Whether a pending payout would miss the next Basalt block.
-    pub(crate) fn is_outbid(&self, payout: &PendingPayout) -> bool {
+    /// The sweeps that were last seen pending, less those that a pending payout has evicted since.
+    pub(crate) fn sweeps(&self) -> impl Iterator<Item = &'a PendingSweep> {
+        let is_taken = |coin| self.pending.iter().any(|(payout, _)| payout.tx.inputs.contains(coin));
+        self.survey.sweeps.iter().filter(move |sweep| !sweep.coins.iter().any(is_taken))
+    }
+
+    /// Whether a pending payout may never be mined: the market has left it behind, or a reorg has undone one of its
+    /// coins, whose own transaction may be under the market.
+    pub(crate) fn is_stuck(&self, payout: &PendingPayout) -> bool {
         payout.own.rate() < self.survey.urgent_rate
+            || payout.tx.inputs.iter().skip(1).any(|coin| self.books.coin(coin).is_none())
+    }
+
+    /// The same for a pending sweep.
+    pub(crate) fn is_stuck_sweep(&self, sweep: &PendingSweep) -> bool {
+        sweep.own.rate() < self.survey.patient_rate || sweep.has_unmined_parent
     }
 
     /// Whether Basalt accepts spends by the emergency leaf of `vault`.

@@ -152,11 +152,11 @@ impl Payouts {
         accepted: bool,
     ) -> Option<PendingPayout> {
         let place = self.sent.iter().position(|payout| payout.tx.txid == txid)?;
-        let payout = self.sent.drain(..=place).next_back();
+        let payout = self.sent.drain(..=place).next_back()?;
         if !accepted && self.sent.is_empty() {
-            self.stage = recover(cx);
+            self.stage = recover(cx, payout.tx.inputs.iter().skip(1).copied().collect());
         }
-        payout.filter(|_| accepted)
+        accepted.then_some(payout)
     }
 }
 
@@ -188,7 +188,7 @@ impl Round {
             roster.doubt(cx, first.absent());
         }
         if timed_out || hopeless {
-            return recover(cx);
+            return recover(cx, first.spend.beside_baton());
         }
         if let Some(members) = oversize {
             self.reprice(cx, view, own_key, members);
@@ -228,6 +228,7 @@ fn broadcast(cx: &mut Context, collection: &Collection, tx: Transaction) -> Stag
     Stage::Signed(payout)
 }
 
-fn recover(cx: &mut Context) -> Stage {
-    Stage::Recovering(cx.surveyor.refresh(), Timer::started(cx.now, PAUSE))
+/// `coins` are those of the payout that failed. A sweep that we know nothing of may hold one of them.
+fn recover(cx: &mut Context, coins: Vec<OutPoint>) -> Stage {
+    Stage::Recovering(cx.surveyor.refresh_with_sweeps(coins), Timer::started(cx.now, PAUSE))
 }

@@ -25,7 +25,7 @@ pub(crate) fn is_due(view: &View, relies_on: BlockId) -> bool {
     let newest = view.newest_baton();
     view.chain.recorded_at(relies_on).is_some_and(|recorded| recorded > newest.paid)
         || newest.address != (&view.chain.office().vault).into()
-        || view.pending.iter().any(|(payout, _)| view.is_outbid(payout))
+        || view.pending.iter().any(|(payout, _)| view.is_stuck(payout))
 }
 
 /// The payout that gets furthest, and of those the one that leaves the least in fees pending.
@@ -43,7 +43,7 @@ pub(crate) fn best(
         return Err(Some(Delay::MarketAboveCap { market, cap }));
     }
     // Nothing is built on a payout that will not be mined.
-    let sound = view.pending.iter().take_while(|(payout, _)| !view.is_outbid(payout)).count();
+    let sound = view.pending.iter().take_while(|(payout, _)| !view.is_stuck(payout)).count();
     let choices = BTreeSet::from([0, sound.saturating_sub(1), sound]);
     let (mut plans, mut delay) = (Vec::new(), None);
     for kept in choices {

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 use chain::Millis;
-use vault::{Epoch, Key, Sats, Vault};
+use vault::{Epoch, FeeRate, Key, Sats, VBytes, Vault};
 
 use super::collection::{Collection, Progress};
 use super::roster::Roster;
 use super::turn;
-use crate::basalt::{Load, Request};
+use crate::basalt::Request;
 use crate::context::Context;
 use crate::custody::Action;
 use crate::message::Terms;
@@ -24,10 +24,9 @@ use crate::timer::Timer;
 use crate::view::View;
 use crate::{fees, policy};
 
-/// About three blocks' worth. More would not be mined sooner, and would all have to be signed again if fees rose.
-const MAX_PENDING: usize = 64;
-/// A pass looks at this many of an address's largest coins, which is more than `MAX_PENDING` sweeps hold.
-const COINS_IN_SIGHT: usize = 8_192;
+/// Over three blocks' worth. More would not be mined sooner, and would all have to be signed again if fees rose. It is
+/// not a count, which a hostile coordinator could fill with sweeps of one coin.
+const MAX_PENDING: VBytes = VBytes(3_200_000);
 /// How many sweeps are being signed or broadcast at once.
 const MAX_UNDER_WAY: usize = 6;
 /// A sweep is in no hurry and takes a signature for each coin, so at first only one quorum is asked. After this
@@ -62,8 +61,8 @@ pub(super) struct Sweeps {
 struct Batch {
     from: Epoch,
     coins: Vec<(OutPoint, Sats)>,
-    /// The pending sweep of the same coins that the market has left behind.
-    replaces: Option<Load>,
+    /// What it takes to replace the stuck sweep that holds these coins, if one does.
+    least: Price,
 }
 
 impl Sweeps {
@@ -158,7 +157,7 @@ impl Batch {
         let (path, quorum) = roster.quorum(cx, from, view.open_paths(from))?;
         let shape = Shape { path, members: quorum.members() as u8 };
         let rate = fees::sweep_rate(view.survey, self.coins.first()?.1);
-        let price = self.replaces.map_or(Price::at(rate), |rival| Price::replacing(rate, rival, rival));
+        let price = Price { rate: rate.max(self.least.rate), ..self.least };
         let coins = self.coins.iter().map(|&(coin, _)| SweptCoin(coin)).collect();
         let terms = SweepTerms { from: self.from, coins, shape, price };
         let spend = policy::judge_sweep(view, &terms).ok()?;
@@ -175,49 +174,40 @@ fn reachable<'a>(cx: &Context, view: &View<'a>, roster: &Roster) -> Vec<(&'a Vau
 }
 
 fn in_sight(view: &View, from: &Vault, shape: Shape) -> Vec<(OutPoint, Sats)> {
-    sweep::affordable(view, from, shape, fees::highest_sweep_rate(view.survey)).take(COINS_IN_SIGHT).collect()
-}
-
-fn batches(
-    view: &View,
-    from: &Vault,
-    shape: Shape,
-    coins: Vec<(OutPoint, Sats)>,
-) -> Vec<Vec<(OutPoint, Sats)>> {
-    sweep::batches(view, from, shape, fees::highest_sweep_rate(view.survey), coins.into_iter()).collect()
+    sweep::affordable(view, from, shape, fees::highest_sweep_rate(view.survey)).collect()
 }
 
 /// Leaves out the addresses that hold nothing but dust, so that they cost no traffic.
 fn coins_to_survey(cx: &Context, view: &View, roster: &Roster) -> Vec<OutPoint> {
     let worthwhile = |(from, shape)| {
         let coins = in_sight(view, from, shape);
-        (!batches(view, from, shape, coins.clone()).is_empty()).then_some(coins)
+        sweep::batches(view, from, shape, view.genesis.params.sweep_size, coins.clone()).next().map(|_| coins)
     };
     reachable(cx, view, roster).into_iter().filter_map(worthwhile).flatten().map(|(coin, _)| coin).collect()
 }
 
-/// New sweeps for the coins that have none, and replacements for those that the market has left behind.
+/// New sweeps for the coins that have none, and replacements for those that are stuck.
 fn plan(cx: &Context, view: &View, roster: &Roster) -> Vec<Batch> {
-    let mut planned = Vec::new();
+    let (params, mut planned) = (&view.genesis.params, Vec::new());
     for (from, shape) in reachable(cx, view, roster) {
+        let batch = |coins, least| Batch { from: from.epoch(), coins, least };
         let mut free: BTreeMap<_, _> = in_sight(view, from, shape).into_iter().collect();
-        let mut pending = 0;
+        let mut room = MAX_PENDING;
         for sweep in &view.survey.sweeps {
             let coins = largest_first(sweep.coins.iter().filter_map(|coin| free.remove_entry(coin)));
-            pending += usize::from(!coins.is_empty());
-            if sweep.own.rate() < view.survey.patient_rate {
+            if !coins.is_empty() {
+                room = room.saturating_sub(sweep.own.size);
+            }
+            if view.is_stuck_sweep(sweep) {
                 // Each replacement has one rival, so that it pays for one. Coins that no longer fit wait for the next pass.
-                let coins = batches(view, from, shape, coins).into_iter().next();
-                planned.extend(coins.map(|coins| Batch {
-                    from: from.epoch(),
-                    coins,
-                    replaces: Some(sweep.own),
-                }));
+                let coins = sweep::batches(view, from, shape, params.max_tx_size, coins).next();
+                let least = Price::at(FeeRate::ZERO).replacing(sweep.own, sweep.with_descendants);
+                planned.extend(coins.map(|coins| batch(coins, least)));
             }
         }
-        let fresh = batches(view, from, shape, largest_first(free)).into_iter();
-        let fresh = fresh.take(MAX_PENDING.saturating_sub(pending));
-        planned.extend(fresh.map(|coins| Batch { from: from.epoch(), coins, replaces: None }));
+        let fresh = sweep::batches(view, from, shape, params.sweep_size, largest_first(free));
+        let fresh = fresh.take(room.0.div_ceil(params.sweep_size.0.max(1)) as usize);
+        planned.extend(fresh.map(|coins| batch(coins, Price::at(FeeRate::ZERO))));
     }
     planned.sort_by_key(|batch| std::cmp::Reverse(batch.coins.first().map(|&(_, amount)| amount)));
     planned

@@ -39,7 +39,7 @@ impl Goal {
         let newest = view.newest_baton();
         newest.paid >= self.paid
             && view.vault_at(newest.address).is_none_or(|vault| vault.epoch() >= self.to)
-            && !view.pending.iter().any(|(payout, _)| view.is_outbid(payout))
+            && !view.pending.iter().any(|(payout, _)| view.is_stuck(payout))
     }
 }
 

@@ -176,7 +176,8 @@ impl Traitor {
                 self.start(plot, &view, &mut deeds);
             }
         }
-        deeds.extend(self.plots.iter_mut().filter_map(Plot::finish).map(Arc::new).map(Deed::Broadcast));
+        let signed = self.plots.iter_mut().filter_map(|plot| plot.finish(now));
+        deeds.extend(signed.map(Arc::new).map(Deed::Broadcast));
         deeds
     }
 
@@ -194,7 +195,7 @@ impl Traitor {
         let is_device = self.keys.iter().any(|key| view.genesis.federation.index_of(&key.key()).is_some());
         if is_device && !self.after_waste.is_running(now) {
             let in_turn = wastes.iter().cycle().skip(self.wastes_tried % wastes.len().max(1));
-            let possible = in_turn.take(wastes.len()).filter(|&&trick| is_time || trick == Trick::SplitSweep);
+            let possible = in_turn.take(wastes.len()).filter(|&&trick| is_time || trick.is_sweep());
             if let Some(plot) =
                 possible.copied().find_map(|trick| waste::plot(view, trick, self.wastes_tried))
             {

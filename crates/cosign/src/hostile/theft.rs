@@ -44,15 +44,12 @@ pub(super) fn plots(view: &View, trick: Trick) -> Vec<Plot> {
 fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
     let (baton, shape) = (view.books.baton(), shape(home));
     let rate = fees::payout_rate(view.survey, &view.genesis.params);
-    let replacing = |(rival, _): &(&crate::basalt::PendingPayout, _)| {
-        Price::replacing(rate, rival.own, rival.with_descendants)
-    };
     let mut terms = PayoutTerms {
         parent: baton.outpoint,
         relies_on: view.chain.sealed(),
         to: view.chain.office().vault.epoch(),
         shape,
-        price: view.pending.first().map_or(Price::at(rate), replacing),
+        price: view.price_keeping(0, &[], rate),
     };
     // These two can be said in the terms themselves.
     match trick {

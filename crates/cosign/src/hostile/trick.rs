@@ -39,6 +39,8 @@ pub enum Trick {
     Withhold,
     /// Sweep a single coin, at the highest fee.
     SplitSweep,
+    /// Sweep many coins at a fair fee, and fill the witness with every signature so that Basalt will not mine it.
+    PadSweep,
 }
 
 impl Trick {
@@ -59,10 +61,15 @@ impl Trick {
     ];
 
     /// The tricks that pay the right people, but late or dearly. The policy can only bound them.
-    pub const WASTES: [Self; 5] = [Self::Pad, Self::Chain, Self::Underpay, Self::Withhold, Self::SplitSweep];
+    pub const WASTES: [Self; 6] =
+        [Self::Pad, Self::Chain, Self::Underpay, Self::Withhold, Self::SplitSweep, Self::PadSweep];
 
     pub(super) fn is_theft(self) -> bool {
         Self::THEFTS.contains(&self)
+    }
+
+    pub(super) fn is_sweep(self) -> bool {
+        matches!(self, Self::SplitSweep | Self::PadSweep)
     }
 }
 

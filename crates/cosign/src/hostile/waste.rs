@@ -11,9 +11,12 @@ use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::view::View;
 use crate::{fees, policy};
 
+/// As many as Basalt relays with every seat signed.
+const PADDED_COINS: usize = 100;
+
 /// The way to play `trick` now, if there is one. `nth` differs each time.
 pub(super) fn plot(view: &View, trick: Trick, nth: usize) -> Option<Plot> {
-    if trick == Trick::SplitSweep { split_sweep(view, nth) } else { payout(view, trick) }
+    if trick.is_sweep() { sweep(view, trick, nth) } else { payout(view, trick) }
 }
 
 fn payout(view: &View, trick: Trick) -> Option<Plot> {
@@ -24,7 +27,7 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
         Trick::Underpay => (view.pending.len(), fees::lowest_fair(estimate)),
         _ => (0, estimate),
     };
-    let (parent, rival) = (view.baton_after(kept), view.pending.get(kept));
+    let parent = view.baton_after(kept);
     let from = view.vault_at(parent.address)?;
     let members =
         if trick == Trick::Underpay { from.leaf(Path::Normal).fewest_members() } else { most(from) };
@@ -33,7 +36,7 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
         relies_on: view.chain.sealed(),
         to: view.chain.office().vault.epoch(),
         shape: Shape { path: Path::Normal, members: members as u8 },
-        price: rival.map_or(Price::at(rate), |(it, _)| Price::replacing(rate, it.own, it.with_descendants)),
+        price: view.price_keeping(kept, &[], rate),
     };
     let mut payout = Payout::build(view, &terms).ok()?;
     // It knows the policy as well as anyone, so where padding a replacement would be refused it builds on instead.
@@ -44,16 +47,20 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
     Some(Plot::new(trick, Terms::Payout(terms), payout.spend))
 }
 
-fn split_sweep(view: &View, nth: usize) -> Option<Plot> {
-    let from = *view.retired().first()?;
+fn sweep(view: &View, trick: Trick, nth: usize) -> Option<Plot> {
+    let (from, estimate) = (*view.retired().first()?, view.survey.patient_rate);
+    let (coins_each, rate) = match trick {
+        Trick::PadSweep => (PADDED_COINS, estimate),
+        _ => (1, fees::highest_fair(estimate)),
+    };
     let shape = Shape { path: Path::Normal, members: most(from) as u8 };
-    let price = Price::at(fees::highest_fair(view.survey.patient_rate));
-    let least = sweep::worth_sweeping(from, shape, price.rate);
-    let coins = || view.books.at(from.into()).largest_first().take_while(|&(_, amount)| amount >= least);
-    let (coin, _) = coins().nth(nth.checked_rem(coins().count())?)?;
-    let terms = SweepTerms { from: from.epoch(), coins: vec![SweptCoin(coin)], shape, price };
+    let least = sweep::worth_sweeping(from, shape, rate);
+    let worthwhile = view.books.at(from.into()).largest_first().take_while(|&(_, amount)| amount >= least);
+    let coins: Vec<_> = worthwhile.map(|(coin, _)| SweptCoin(coin)).collect();
+    let coins = coins.chunks(coins_each).nth(nth.checked_rem(coins.len().div_ceil(coins_each))?)?.to_vec();
+    let terms = SweepTerms { from: from.epoch(), coins, shape, price: Price::at(rate) };
     let spend = sweep::build(view, &terms).ok()?;
-    Some(Plot::new(Trick::SplitSweep, Terms::Sweep(terms), spend))
+    Some(Plot::new(trick, Terms::Sweep(terms), spend))
 }
 
 fn most(vault: &Vault) -> usize {

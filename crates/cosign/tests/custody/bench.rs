@@ -30,6 +30,8 @@ pub(crate) struct Bench {
     /// Signers that are known to be away, and signers that seem to be there and do nothing.
     pub(crate) down: BTreeSet<Key>,
     pub(crate) hung: BTreeSet<Key>,
+    /// Devices that sign, but whose own proposals are lost.
+    pub(crate) mute: BTreeSet<Key>,
     /// Signers whose shares arrive damaged.
     pub(crate) garbled: BTreeSet<Key>,
     /// Signers that keep back their share of the n-th proposal made so far, if this says so.
@@ -93,6 +95,7 @@ impl Bench {
             now: Now::default(),
             down: BTreeSet::new(),
             hung: BTreeSet::new(),
+            mute: BTreeSet::new(),
             garbled: BTreeSet::new(),
             withholds: |_, _| false,
             traitors: BTreeMap::new(),
@@ -294,6 +297,7 @@ impl Bench {
         match action {
             Action::Send { from, to, mut message } => {
                 match &mut message {
+                    Message::Proposal(_) if self.mute.contains(&from) => return,
                     Message::Proposal(proposal) => self.proposals.push(proposal.clone()),
                     Message::Answer { answer: Err(refusal), .. } => self.answers.push((from, Err(*refusal))),
                     Message::Answer { answer: Ok(share), txid } => {
@@ -353,7 +357,12 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
     for (&coin, entry) in coins.iter().filter_map(|coin| Some((coin, mempool.spender(coin)?))) {
         sweeps
             .entry(entry.txid)
-            .or_insert(PendingSweep { coins: Vec::new(), own: load(entry) })
+            .or_insert_with(|| PendingSweep {
+                coins: Vec::new(),
+                own: load(entry),
+                with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
+                has_unmined_parent: !mempool.parents(&entry.tx).is_empty(),
+            })
             .coins
             .push(coin);
     }

@@ -6,7 +6,7 @@ use cosign::hostile::{Traitor, Trick, loot};
 use cosign::{Delay, Message, Refusal};
 use vault::{Key, Sats, SecretKey};
 
-use crate::bench::{Bench, COIN};
+use crate::bench::{Bench, COIN, devices};
 use crate::paying::pin;
 
 /// Two members are a quorum, and so are the lightest nineteen.
@@ -165,6 +165,39 @@ fn a_coordinator_cannot_keep_a_signer_building_transactions() {
     bench.answers.clear();
     bench.save(&[50_000]);
     assert!(bench.answers.contains(&(judge, Ok(()))), "other coordinators are still served");
+}
+
+/// A recycle of `coins` whose first sweeper plays `trick`, up to the moment when the others have stepped in.
+fn spoilt_recycle(coins: usize, trick: Trick, head_start: Millis) -> Bench {
+    let mut bench = Bench::with_committee(&POOLS, &vec![COIN; coins], COIN, Params::default());
+    bench.set_market(20);
+    bench.elect();
+    bench.run(Millis(50));
+    compromise(&mut bench, [device(14)], &[trick]);
+    bench.mute = devices(0..14);
+    bench.mine(1);
+    bench.run(head_start);
+    assert!(bench.traitors[&device(14).key()].scores()[&trick].succeeded > 0);
+    bench.mute.clear();
+    bench.traitors.clear();
+    bench.down = devices([14]);
+    bench.run(Millis(8_000));
+    bench
+}
+
+#[test]
+fn many_sweeps_of_one_coin_do_not_keep_the_other_coins_waiting() {
+    let mut bench = spoilt_recycle(300, Trick::SplitSweep, Millis(12_000));
+    assert!(bench.mempool_len() > 64);
+    bench.mine(1);
+    assert_eq!(bench.coins_at(0).len(), 0);
+}
+
+#[test]
+fn sweeps_that_were_padded_until_basalt_would_not_mine_them_are_all_replaced_at_once() {
+    let mut bench = spoilt_recycle(300, Trick::PadSweep, Millis(1_000));
+    bench.mine(1);
+    assert_eq!(bench.coins_at(0).len(), 0);
 }
 
 /// A limit that `docs/security.md` admits to.

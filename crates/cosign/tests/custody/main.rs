@@ -11,3 +11,4 @@ mod paying;
 mod pledging;
 mod recycling;
 mod refusing;
+mod reorgs;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use chain::Millis;
+use chain::{Millis, Params};
 use vault::Sats;
 
 use crate::bench::{Bench, COIN, devices, members};
@@ -174,4 +174,35 @@ fn dust_is_swept_only_within_its_budget_and_the_rest_stays_listed() {
     assert_eq!(bench.witness().coins(&bench.vault(0)).count(), left.len());
     let honest_cost = 100 * 550 * 52;
     assert!(before - reserve(&bench) < honest_cost + bench.network.genesis.params.dust_budget.0);
+}
+
+#[test]
+fn a_coin_is_not_held_back_by_the_small_ones_that_shared_its_sweep_before_the_market_rose() {
+    let mut bench = Bench::with(&[COIN; 2], COIN, Params { dust_budget: Sats::ZERO, ..Params::default() });
+    bench.send(&vec![bench.vault(0).output(Sats(3_000)); 100]);
+    bench.mine(1);
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.run(Millis(600));
+    assert_eq!(bench.mempool_len(), 1);
+
+    bench.set_market(10);
+    bench.run(Millis(4_000));
+    bench.mine(1);
+    assert!(bench.coins_at(0).iter().all(|&sats| sats == 3_000));
+}
+
+#[test]
+fn a_late_deposit_does_not_pay_for_sweeping_other_people_s_dust() {
+    let mut bench = Bench::new(&[COIN; 3]);
+    bench.elect();
+    finish(&mut bench);
+    bench.send(&vec![bench.vault(0).output(Sats(400)); 100]);
+    bench.deposit(0, &chain::testing::account(1), COIN);
+    bench.mine(1);
+    let owed = |bench: &Bench| bench.witness().balance(&bench.chain).unwrap().owed;
+    let before = owed(&bench);
+    finish(&mut bench);
+    assert_eq!(owed(&bench), before + Sats(COIN - bench.network.genesis.params.deposit_fee.0));
 }

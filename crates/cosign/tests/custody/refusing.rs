@@ -3,10 +3,12 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use chain::Millis;
+use chain::testing::account;
 use cosign::{PayoutTerms, Proposal, Refusal, SweepTerms, SweptCoin, Terms};
 use vault::{Epoch, FeeRate, Path, Sats};
 
 use crate::bench::{Bench, COIN, members};
+use crate::recycling::finish;
 
 /// A vault with an honest proposal that nobody has managed to get signed.
 struct Case {
@@ -157,4 +159,40 @@ fn a_sweep_padded_with_dust_beyond_the_budget() {
     let mut case = Case::sweep(bench);
     let (last, _): (OutPoint, _) = case.bench.witness().coins(&case.bench.vault(0)).last().unwrap();
     assert_eq!(case.with_sweep(|terms| terms.coins.push(SweptCoin(last))), Refusal::OverSweepBudget);
+}
+
+#[test]
+fn a_sweep_that_makes_a_late_deposit_pay_for_dust() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.elect();
+    finish(&mut bench);
+    let mut case = Case::after(bench, |bench| {
+        bench.send(&vec![bench.vault(0).output(Sats(400)); 20]);
+        bench.deposit(0, &account(1), COIN);
+        bench.mine(1);
+        bench.run(Millis(600));
+    });
+    let all = case.bench.witness().coins(&case.bench.vault(0)).map(|(coin, _)| SweptCoin(coin)).collect();
+    assert_eq!(case.with_sweep(|terms| terms.coins = all), Refusal::DustOnDeposit);
+}
+
+#[test]
+fn a_sweep_of_one_coin_that_pays_for_a_stuck_sweep_of_many_unless_it_is_the_largest() {
+    let mut bench = Bench::new(&[COIN; 50]);
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.run(Millis(600));
+    let mut case = Case::after(bench, |bench| {
+        bench.set_market(6);
+        bench.run(Millis(4_000));
+    });
+    assert_eq!(case.with_sweep(|terms| terms.coins = vec![terms.coins[1]]), Refusal::FeeTooHigh);
+    // The terms pass, and only the id is that of the honest sweep.
+    assert_eq!(case.with_sweep(|terms| terms.coins.truncate(1)), Refusal::DifferentTransaction);
+    let overpay = |terms: &mut SweepTerms| {
+        terms.coins.truncate(1);
+        terms.price.evicts += Sats(1_000);
+    };
+    assert_eq!(case.with_sweep(overpay), Refusal::FeeTooHigh);
 }

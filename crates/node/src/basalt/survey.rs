@@ -49,6 +49,8 @@ struct Spend {
 #[derive(Deserialize)]
 struct Entry {
     vsize: VBytes,
+    /// Both counts include the transaction itself.
+    ancestorcount: u64,
     descendantcount: u64,
     descendantsize: VBytes,
     fees: Fees,
@@ -119,7 +121,16 @@ async fn sweeps(rpc: &Rpc, swept: BTreeMap<Txid, Vec<OutPoint>>) -> Result<Vec<P
         return Ok(Vec::new());
     }
     let entries = rpc.batch(swept.keys().map(|txid| ("getmempoolentry", json!([txid]))).collect()).await?;
-    let sweep = |(coins, entry): (_, Answer)| Ok(PendingSweep { coins, own: entry.parse::<Entry>()?.own() });
+    let sweep = |(coins, entry): (_, Answer)| {
+        let entry: Entry = entry.parse()?;
+        let has_unmined_parent = entry.ancestorcount > 1;
+        Ok(PendingSweep {
+            coins,
+            own: entry.own(),
+            with_descendants: entry.with_descendants(),
+            has_unmined_parent,
+        })
+    };
     swept.into_values().zip(entries).map(sweep).collect()
 }
 

@@ -187,7 +187,12 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
     for (coin, entry) in coins.iter().filter_map(|coin| Some((*coin, mempool.spender(coin)?))) {
         sweeps
             .entry(entry.txid)
-            .or_insert(PendingSweep { coins: Vec::new(), own: load(entry) })
+            .or_insert_with(|| PendingSweep {
+                coins: Vec::new(),
+                own: load(entry),
+                with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
+                has_unmined_parent: !mempool.parents(&entry.tx).is_empty(),
+            })
             .coins
             .push(coin);
     }

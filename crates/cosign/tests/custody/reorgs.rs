@@ -1,0 +1,101 @@
+//! A Basalt reorg can put a cheap transaction back in the mempool, and nothing that descends from it is mined.
+
+use chain::Millis;
+use chain::testing::account;
+use vault::Sats;
+
+use crate::bench::{Bench, COIN, members};
+
+/// Gives the signers ten blocks, with time for a pass of sweeps before each.
+fn wait(bench: &mut Bench) {
+    for _ in 0..10 {
+        bench.run(Millis(4_000));
+        bench.mine(1);
+    }
+}
+
+/// The old address holds `coins` and `cheap` deposits, which a reorg undoes once a sweep of them all is pending.
+fn undo_deposits_under_a_sweep(coins: usize, cheap: usize) -> Bench {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.elect();
+    wait(&mut bench);
+    let old = bench.vault(0);
+    bench.down = members(0..4);
+    bench.send(&vec![old.output(Sats(COIN)); coins]);
+    bench.mine(1);
+    bench.set_market(1);
+    bench.send(&vec![old.output(Sats(COIN / 2)); cheap]);
+    bench.mine(1);
+    bench.set_market(5);
+    bench.down.clear();
+    bench.run(Millis(4_000));
+    assert_eq!(bench.signed.last().unwrap().input.len(), coins + cheap);
+    bench.ledger.reorg(1).unwrap();
+    bench
+}
+
+fn mined_coins_at(bench: &Bench, epoch: usize) -> usize {
+    bench.witness().coins(&bench.vault(epoch)).count()
+}
+
+#[test]
+fn a_sweep_that_waits_for_an_undone_deposit_gives_up_its_other_coins() {
+    let mut bench = undo_deposits_under_a_sweep(50, 1);
+    wait(&mut bench);
+    assert_eq!(mined_coins_at(&bench, 0), 0);
+}
+
+#[test]
+fn it_gives_them_up_even_if_they_are_the_smaller_part_of_it() {
+    let mut bench = undo_deposits_under_a_sweep(2, 20);
+    wait(&mut bench);
+    assert_eq!(mined_coins_at(&bench, 0), 0);
+}
+
+#[test]
+fn an_undone_sweep_under_the_market_is_replaced_although_another_spends_its_output() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.elect();
+    wait(&mut bench);
+    bench.send(&vec![bench.vault(1).output(Sats(COIN)); 60]);
+    bench.set_market(1);
+    bench.deposit(0, &account(1), 300_000);
+    bench.mine(1);
+    bench.run(Millis(4_000));
+    bench.elect();
+    bench.run(Millis(600));
+    bench.mine(1);
+    bench.set_market(5);
+    bench.run(Millis(4_000));
+    bench.ledger.reorg(1).unwrap();
+    wait(&mut bench);
+    assert_eq!((mined_coins_at(&bench, 0), mined_coins_at(&bench, 1)), (0, 0));
+}
+
+#[test]
+fn a_payout_that_waits_for_an_undone_deposit_is_replaced() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.set_market(1);
+    bench.deposit(0, &account(1), 10 * COIN);
+    bench.mine(1);
+    bench.set_market(5);
+    bench.save(&[2 * COIN]);
+    bench.ledger.reorg(1).unwrap();
+    wait(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_handover_that_is_undone_and_outbid_is_replaced_although_sweeps_hold_the_coins_that_it_now_needs() {
+    let mut bench = Bench::new(&[COIN; 100]);
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.run(Millis(600));
+    bench.save(&[5 * COIN]);
+    bench.ledger.reorg(1).unwrap();
+    bench.set_market(6);
+    wait(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!(mined_coins_at(&bench, 0), 0);
+}
