@@ -44,9 +44,17 @@ pub(crate) struct Inbox(Arc<(Mutex<Queues>, Condvar)>);
 
 #[derive(Default)]
 struct Queues {
-    waiting: [VecDeque<(Input, Option<Charge>)>; 4],
+    waiting: [VecDeque<Waiting>; 4],
+    pushed: u64,
     last_batch_was_prompt: bool,
     closed: bool,
+}
+
+struct Waiting {
+    /// Its place among all inputs, whichever queue they went to.
+    number: u64,
+    input: Input,
+    _charge: Option<Charge>,
 }
 
 impl Inbox {
@@ -54,7 +62,9 @@ impl Inbox {
     pub(crate) fn push(&self, priority: Priority, input: Input, charge: Option<Charge>) {
         let mut queues = self.lock();
         if !queues.closed {
-            queues.waiting[priority as usize].push_back((input, charge));
+            queues.pushed += 1;
+            let waiting = Waiting { number: queues.pushed, input, _charge: charge };
+            queues.waiting[priority as usize].push_back(waiting);
             drop(queues);
             self.0.1.notify_one();
         }
@@ -66,25 +76,11 @@ impl Inbox {
     }
 
     /// The next batch, which is empty if none came within `patience`. `None` once the inbox is closed.
-    ///
-    /// Prompt inputs go first and in a batch of their own, so that their answers do not wait for the rest. They
-    /// never get two turns in a row while others wait, so they cannot starve the blocks that they depend on.
     pub(crate) fn take(&self, patience: Duration) -> Option<Vec<Input>> {
         let idle = |queues: &mut Queues| !queues.closed && queues.waiting.iter().all(VecDeque::is_empty);
         let (mut queues, _) =
             self.0.1.wait_timeout_while(self.lock(), patience, idle).unwrap_or_else(PoisonError::into_inner);
-        let others_wait = queues.waiting[1..].iter().any(|queue| !queue.is_empty());
-        let gives_way =
-            others_wait && queues.last_batch_was_prompt && !queues.waiting[0].iter().any(is_arrival);
-        let prompt = !queues.waiting[0].is_empty() && !gives_way;
-        queues.last_batch_was_prompt = prompt;
-
-        let mut batch = Vec::new();
-        for priority in if prompt { 0..1 } else { 1..BATCH.len() } {
-            let queue = &mut queues.waiting[priority];
-            batch.extend(queue.drain(..queue.len().min(BATCH[priority])).map(|(input, _charge)| input));
-        }
-        (!queues.closed).then_some(batch)
+        (!queues.closed).then(|| queues.next_batch())
     }
 
     /// Drops everything that waits, now and from now on.
@@ -98,9 +94,27 @@ impl Inbox {
     }
 }
 
-/// The replica ignores a peer that it has not been told of, so nothing may overtake the news of a connection.
-fn is_arrival((input, _): &(Input, Option<Charge>)) -> bool {
-    matches!(input, Input::Event(Event::Connected(_)))
+impl Queues {
+    /// Prompt inputs go first and in a batch of their own, so that their answers do not wait for the rest. They
+    /// never get two turns in a row while others can go, so they cannot starve the blocks that they depend on.
+    fn next_batch(&mut self) -> Vec<Input> {
+        let [prompt, others @ ..] = &mut self.waiting;
+        let mut batch = Vec::new();
+        if prompt.is_empty() || self.last_batch_was_prompt {
+            // The replica ignores a peer that it has not been told of, so nothing may overtake the news of a connection.
+            let news = prompt.iter().find(|it| matches!(it.input, Input::Event(Event::Connected(_))));
+            let bar = news.map_or(u64::MAX, |it| it.number);
+            for (queue, &most) in others.iter_mut().zip(&BATCH[1..]) {
+                let free = queue.partition_point(|it| it.number < bar);
+                batch.extend(queue.drain(..free.min(most)).map(|it| it.input));
+            }
+        }
+        self.last_batch_was_prompt = batch.is_empty() && !prompt.is_empty();
+        if self.last_batch_was_prompt {
+            batch.extend(prompt.drain(..prompt.len().min(BATCH[0])).map(|it| it.input));
+        }
+        batch
+    }
 }
 
 #[cfg(test)]
@@ -139,5 +153,17 @@ mod tests {
         inbox.push(Priority::Prompt, Input::Event(Event::Connected(PeerId([9; 32]))), None);
         push(&inbox, Priority::Gossip, 2);
         assert!(matches!(inbox.take(Duration::ZERO).unwrap()[..], [Input::Event(Event::Connected(_))]));
+    }
+
+    #[test]
+    fn strangers_who_keep_connecting_do_not_starve_the_gossip_that_came_before_them() {
+        let inbox = Inbox::default();
+        push(&inbox, Priority::Gossip, 1);
+
+        let gets_its_turn = (0..10).any(|stranger| {
+            inbox.push(Priority::Prompt, Input::Event(Event::Connected(PeerId([stranger; 32]))), None);
+            marks(&inbox).contains(&1)
+        });
+        assert!(gets_its_turn);
     }
 }
