@@ -10,6 +10,7 @@ mod budget;
 mod clock;
 pub mod config;
 pub mod disk;
+mod doors;
 mod driver;
 mod handle;
 mod http;

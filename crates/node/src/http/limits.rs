@@ -1,9 +1,8 @@
 //! How much one client may take. Every answer costs time on the replica's thread, which signing needs too.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use api::{ErrorCode, MAX_PAGE};
@@ -13,6 +12,7 @@ use axum::response::Response;
 use governor::{DefaultKeyedRateLimiter, Quota};
 
 use super::failure::{Failure, Result};
+use crate::doors::{Doors, subscriber};
 
 /// The largest block, in hex.
 pub(super) const MAX_BODY_BYTES: usize = 2 * chain::MAX_BLOCK_BYTES + 1024;
@@ -89,74 +89,11 @@ pub(super) async fn admit(
     answer.map_err(|_| Failure::new(ErrorCode::Busy, "the call took too long"))
 }
 
-/// Counts open connections, in all and by client.
-pub(super) struct Doors {
-    open: Arc<Mutex<BTreeMap<IpAddr, usize>>>,
-    most: usize,
-    most_each: usize,
-}
-
-/// One open connection.
-pub(super) struct Place {
-    open: Arc<Mutex<BTreeMap<IpAddr, usize>>>,
-    client: IpAddr,
-}
-
-impl Doors {
-    pub(super) fn new(testing: bool) -> Self {
-        let (most, most_each) = if testing {
-            (MAX_TEST_CONNECTIONS, MAX_TEST_CONNECTIONS)
-        } else {
-            (MAX_CONNECTIONS, MAX_CONNECTIONS_EACH)
-        };
-        Self { open: Arc::default(), most, most_each }
-    }
-
-    pub(super) fn enter(&self, client: IpAddr) -> Option<Place> {
-        let (client, mut open) = (subscriber(client), lock(&self.open));
-        let has_room = open.values().sum::<usize>() < self.most && open.get(&client) < Some(&self.most_each);
-        has_room.then(|| {
-            *open.entry(client).or_default() += 1;
-            Place { open: self.open.clone(), client }
-        })
-    }
-}
-
-impl Drop for Place {
-    fn drop(&mut self) {
-        let mut open = lock(&self.open);
-        if let Some(others @ 1..) = open.remove(&self.client).map(|count| count - 1) {
-            open.insert(self.client, others);
-        }
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// Whoever has one IPv6 address has its whole /64.
-fn subscriber(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_client_that_takes_all_its_connections_leaves_room_for_others_and_gets_one_back_by_closing_one() {
-        let doors = Doors::new(false);
-        let greedy = |host: usize| IpAddr::from([0x2001, 0xdb8, 0, 0, 0, 0, 0, host as u16]);
-        let mut held: Vec<_> =
-            (0..MAX_CONNECTIONS_EACH).map(|host| doors.enter(greedy(host)).unwrap()).collect();
-
-        assert!(doors.enter(greedy(999)).is_none());
-        assert!(doors.enter([192, 0, 2, 1].into()).is_some());
-        held.pop();
-        assert!(doors.enter(greedy(999)).is_some());
+/// The bound on open connections.
+pub(super) fn doors(testing: bool) -> Doors {
+    if testing {
+        Doors::new(MAX_TEST_CONNECTIONS, MAX_TEST_CONNECTIONS)
+    } else {
+        Doors::new(MAX_CONNECTIONS, MAX_CONNECTIONS_EACH)
     }
 }

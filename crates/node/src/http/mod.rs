@@ -21,9 +21,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
 use self::failure::Result;
-use self::limits::{Doors, Rates};
+use self::limits::Rates;
 use self::monitor::Monitor;
 use self::view::View;
+use crate::doors::Doors;
 use crate::{Handle, config};
 
 /// How long a connection may sit without sending a whole request head.
@@ -52,7 +53,11 @@ pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::A
         .layer(middleware::from_fn_with_state(rates.clone(), limits::admit))
         .layer(middleware::map_response(failure::in_one_format))
         .with_state(app.clone());
-    tokio::join!(accept(listener, router, Doors::new(testing)), app.monitor.watch(&app), rates.forget_idle());
+    tokio::join!(
+        accept(listener, router, limits::doors(testing)),
+        app.monitor.watch(&app),
+        rates.forget_idle()
+    );
 }
 
 async fn accept(listener: TcpListener, router: Router, doors: Doors) {

@@ -1,30 +1,25 @@
 //! The libp2p stack: TCP, Noise and Yamux, carrying gossipsub and the lanes.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use libp2p::allow_block_list::{self, BlockedPeers};
 use libp2p::connection_limits::{self, ConnectionLimits};
 use libp2p::core::upgrade::Version;
-use libp2p::multiaddr::Protocol;
-use libp2p::{Multiaddr, Swarm, Transport, noise, swarm, tcp, yamux};
+use libp2p::{Swarm, Transport, noise, swarm, tcp, yamux};
 use vault::SecretKey;
 
 use super::gossip::Gossip;
 use super::lanes::Lanes;
 use super::meter::Metered;
+use super::porter::Porter;
 use super::traffic::Counters;
 use crate::Identity;
 
 pub use derived::{Behaviour, BehaviourEvent};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Above all that the roster admits, so that a newcomer can still be heard and pointed elsewhere.
-const MAX_INBOUND_CONNECTIONS: u32 = 512;
-const MAX_INBOUND_HANDSHAKES: u32 = 256;
 
 #[expect(missing_docs, reason = "the derived event type has none")]
 mod derived {
@@ -34,6 +29,7 @@ mod derived {
     #[derive(swarm::NetworkBehaviour)]
     pub struct Behaviour {
         pub barred: allow_block_list::Behaviour<BlockedPeers>,
+        pub porter: Porter,
         pub limits: connection_limits::Behaviour,
         pub gossip: Gossip,
         pub lanes: Lanes,
@@ -54,29 +50,14 @@ pub(super) fn metered_swarm(identity: &SecretKey, counters: Arc<Counters>) -> io
         .multiplex(yamux::Config::default())
         .timeout(HANDSHAKE_TIMEOUT)
         .boxed();
-    let limits = ConnectionLimits::default()
-        .with_max_established_per_peer(Some(1))
-        .with_max_established_incoming(Some(MAX_INBOUND_CONNECTIONS))
-        .with_max_pending_incoming(Some(MAX_INBOUND_HANDSHAKES));
+    let limits = ConnectionLimits::default().with_max_established_per_peer(Some(1));
     let behaviour = Behaviour {
         barred: allow_block_list::Behaviour::default(),
+        porter: Porter::default(),
         limits: connection_limits::Behaviour::new(limits),
         gossip: Gossip::new()?,
         lanes: Lanes::default(),
     };
     let config = swarm::Config::with_tokio_executor().with_max_negotiating_inbound_streams(8);
     Ok(Swarm::new(transport, behaviour, keypair.public().to_peer_id(), config))
-}
-
-/// A socket, as libp2p names it.
-pub fn multiaddr(socket: SocketAddr) -> Multiaddr {
-    Multiaddr::from(socket.ip()).with(Protocol::Tcp(socket.port()))
-}
-
-pub(super) fn ip_of(address: &Multiaddr) -> Option<IpAddr> {
-    match address.iter().next()? {
-        Protocol::Ip4(ip) => Some(ip.into()),
-        Protocol::Ip6(ip) => Some(ip.to_canonical()),
-        _ => None,
-    }
 }

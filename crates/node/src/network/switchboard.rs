@@ -24,6 +24,7 @@ use vault::SecretKey;
 use super::bars::Bars;
 use super::link::{Link, News, Notice, Outlets};
 use super::roster::{Roster, Step};
+use super::socket::{ip_of, multiaddr};
 use super::traffic::Counters;
 use super::{Behaviour, BehaviourEvent, Command, Frame, GossipEvent, Lane, Opened, stack, topic};
 use crate::Identity;
@@ -60,7 +61,7 @@ impl Switchboard {
         // libp2p would silently share a port that is taken, and each process would get half of the callers.
         let config = P2p { listen: TcpListener::bind(config.listen)?.local_addr()?, ..config.clone() };
         let mut swarm = stack::metered_swarm(identity, counters.clone())?;
-        swarm.listen_on(stack::multiaddr(config.listen)).map_err(io::Error::other)?;
+        swarm.listen_on(multiaddr(config.listen)).map_err(io::Error::other)?;
         let identity = Identity::of(identity);
         info!(address = %format_args!("{identity}@{}", config.listen), "listening for peers");
 
@@ -165,8 +166,7 @@ impl Switchboard {
     }
 
     fn on_connection(&mut self, peer: &libp2p::PeerId, connection: ConnectionId, endpoint: &ConnectedPoint) {
-        let (Some(peer), Some(ip)) =
-            (Identity::from_libp2p(peer), stack::ip_of(endpoint.get_remote_address()))
+        let (Some(peer), Some(ip)) = (Identity::from_libp2p(peer), ip_of(endpoint.get_remote_address()))
         else {
             self.swarm.close_connection(connection);
             return;
@@ -244,7 +244,7 @@ impl Switchboard {
         // From the listening port, two nodes that dial each other at once would both think that they had dialled.
         let options = DialOpts::peer_id(target)
             .condition(PeerCondition::Disconnected)
-            .addresses(sockets.into_iter().map(stack::multiaddr).collect())
+            .addresses(sockets.into_iter().map(multiaddr).collect())
             .allocate_new_port();
         if let Err(error) = self.swarm.dial(options.build()) {
             self.dial_failed(peer, &error);

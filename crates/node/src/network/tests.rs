@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
+use libp2p::swarm::{ConnectionId, NetworkBehaviour};
 use replica::Event;
 
 use super::*;
@@ -182,4 +183,17 @@ fn a_port_that_is_taken_is_refused_rather_than_shared() {
     let second = start(&SecretKey::from_seed(b"second"), &config, BTreeSet::new(), Inbox::default());
 
     assert_eq!(second.err().unwrap().kind(), io::ErrorKind::AddrInUse);
+}
+
+#[tokio::test]
+async fn a_stranger_who_opens_connections_and_says_nothing_does_not_lock_the_door_for_others() {
+    let mut node = swarm(&SecretKey::from_seed(b"host")).unwrap();
+    let mut knock = |number, ip: [u8; 4]| {
+        let (connection, caller) = (ConnectionId::new_unchecked(number), multiaddr((ip, 1).into()));
+        node.behaviour_mut().handle_pending_inbound_connection(connection, &caller, &caller).is_ok()
+    };
+
+    let let_in = (0..10_000).filter(|&number| knock(number, [192, 0, 2, 1])).count();
+    assert!(let_in < 1_000);
+    assert!(knock(10_000, [192, 0, 2, 2]));
 }
