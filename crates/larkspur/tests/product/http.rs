@@ -211,3 +211,23 @@ async fn an_event_stream_that_is_resumed_at_another_node_misses_and_repeats_noth
         .unwrap();
     assert_eq!((page.items[0].id, page.items.len(), page.next), (requests[300].id(), 150, Some(450)));
 }
+
+#[tokio::test]
+async fn an_event_stream_that_is_resumed_just_after_a_payment_does_not_tell_it_again() {
+    let network = Network::running().await;
+    let (node, sign) = (network.client("device-1"), signer(&network).await);
+    // While any stream is open, the node keeps a status for all of them, which is a moment old.
+    let _dashboard = answer(async || node.events(None).await).await.unwrap();
+
+    for nonce in 0..5 {
+        answer(async || node.submit(&sign(nonce, recipient(), 1_000)).await).await.unwrap();
+        network.until("device-1", "it is paid", |status| status.withdrawals.paid > nonce).await;
+        let cursor = Some(Cursor { saved: nonce + 1, paid: nonce + 1 });
+        let mut stream = answer(async || node.events(cursor).await).await.unwrap();
+        for _ in 0..3 {
+            let event = stream.next().await.unwrap().unwrap();
+            assert!(matches!(event, Event::Status(_)), "told again: {event:?}");
+            assert_eq!(stream.cursor(), cursor);
+        }
+    }
+}

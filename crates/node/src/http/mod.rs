@@ -1,5 +1,6 @@
 //! The HTTP API and the dashboard. `view` reads the replica, `routes` speaks HTTP, and the rest guards the door.
 
+mod bookmark;
 mod failure;
 mod limits;
 mod monitor;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use api::{Counts, Cursor, ErrorCode, Event, RequestStatus, Standing, Status};
+use api::{ErrorCode, Event, RequestStatus, Standing, Status};
 use axum::Extension;
 use axum::extract::{Query, State};
 use axum::http::HeaderMap;
@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use utoipa::IntoParams;
 
 use crate::http::App;
+use crate::http::bookmark::{self, Bookmark};
 use crate::http::failure::{Failure, Result};
 use crate::http::limits::Allowance;
 use crate::http::view::View;
@@ -41,12 +42,12 @@ pub(super) async fn events(
     let asked =
         headers.get("last-event-id").map(|id| id.to_str().unwrap_or_default()).or(start.cursor.as_deref());
     let asked = asked.map(str::parse).transpose().map_err(|why| Failure::new(ErrorCode::Malformed, why))?;
-    let now = app.read(|view| end(view.counts())).await?;
+    let now = app.read(|view| bookmark::end(view.counts())).await?;
 
     let mut statuses = app.monitor.subscribe();
     statuses.mark_changed();
-    let cursor = asked.unwrap_or(now);
-    let reader = Reader { app, allowance, statuses, cursor, end: now, unsent: VecDeque::new() };
+    let bookmark = Bookmark::new(asked.unwrap_or(now), now);
+    let reader = Reader { app, allowance, statuses, bookmark, must_read: true, unsent: VecDeque::new() };
     let stream = futures::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
     Ok(Sse::new(stream).keep_alive(KeepAlive::default()))
 }
@@ -55,72 +56,53 @@ struct Reader {
     app: App,
     allowance: Allowance,
     statuses: watch::Receiver<Option<Status>>,
-    /// After the last event that was sent.
-    cursor: Cursor,
-    /// How far there is to read.
-    end: Cursor,
+    bookmark: Bookmark,
+    /// Whether the queue may hold something that has not been read.
+    must_read: bool,
     unsent: VecDeque<Event>,
 }
 
 impl Reader {
     async fn next(&mut self) -> Option<std::result::Result<sse::Event, axum::Error>> {
         while self.unsent.is_empty() {
-            self.refill().await?;
+            if self.must_read { self.read().await } else { self.await_status().await? }
         }
         let event = self.unsent.pop_front()?;
-        match event {
-            Event::Saved(_) => self.cursor.saved += 1,
-            Event::Paid(_) => self.cursor.paid += 1,
-            Event::Status(_) => {}
-        }
-        Some(sse::Event::default().id(self.cursor.to_string()).json_data(event))
+        self.bookmark.pass(&event);
+        Some(sse::Event::default().id(self.bookmark.cursor().to_string()).json_data(event))
     }
 
-    async fn refill(&mut self) -> Option<()> {
-        let cursor = self.cursor;
-        if cursor.saved >= self.end.saved && cursor.paid >= self.end.paid {
-            self.statuses.changed().await.ok()?;
-            let status = self.statuses.borrow_and_update().clone();
-            status.into_iter().for_each(|status| self.note(status));
-        } else if let Ok((end, events)) = self.app.read(move |view| page(view, cursor)).await {
-            while self.allowance.spend_on(events.len()).is_err() {
-                tokio::time::sleep(BACK_OFF).await;
-            }
-            self.unsent = events.into();
-            self.move_end(end);
-        } else {
-            // Wait for a status that says the node is ready again.
-            self.end = cursor;
-            tokio::time::sleep(BACK_OFF).await;
-            self.statuses.mark_changed();
+    /// A status can be older than the last read, so it only prompts a read and never moves the bookmark.
+    async fn await_status(&mut self) -> Option<()> {
+        self.statuses.changed().await.ok()?;
+        if let Some(status) = self.statuses.borrow_and_update().clone() {
+            self.must_read = status.standing == Standing::Ready && !self.bookmark.is_level_with(&status);
+            self.unsent.push_back(Event::Status(status));
         }
         Some(())
     }
 
-    fn note(&mut self, status: Status) {
-        if status.standing == Standing::Ready {
-            self.move_end(end(status.withdrawals));
+    async fn read(&mut self) {
+        let bookmark = self.bookmark.clone();
+        let Ok((bookmark, events)) = self.app.read(|view| page(view, bookmark)).await else {
+            // Wait for a status that says the node is ready again.
+            self.must_read = false;
+            tokio::time::sleep(BACK_OFF).await;
+            return self.statuses.mark_changed();
+        };
+        while self.allowance.spend_on(events.len()).is_err() {
+            tokio::time::sleep(BACK_OFF).await;
         }
-        self.unsent.push_back(Event::Status(status));
-    }
-
-    /// The end moves back only in a Basalt reorg. Those payments are told again once they are mined again.
-    fn move_end(&mut self, end: Cursor) {
-        if end.paid < self.end.paid {
-            self.cursor.paid = self.cursor.paid.min(end.paid);
-        }
-        self.end = end;
+        (self.bookmark, self.must_read, self.unsent) = (bookmark, events.len() >= PAGE, events.into());
     }
 }
 
-/// In an emergency a payout is mined before it makes its withdrawals saved. A reader still hears `saved` first.
-fn end(counts: Counts) -> Cursor {
-    Cursor { saved: counts.saved, paid: counts.paid.min(counts.saved) }
-}
-
-fn page(view: &View, cursor: Cursor) -> (Cursor, Vec<Event>) {
+fn page(view: &View, mut bookmark: Bookmark) -> (Bookmark, Vec<Event>) {
     let queue = view.queue();
-    let end = end(queue.counts);
+    let end = bookmark::end(queue.counts);
+    bookmark.review(end, view.basalt_height(), |seq| queue.payment(seq));
+
+    let cursor = bookmark.cursor();
     let read = |from: u64, end: u64, event: fn(RequestStatus) -> Event| {
         let length = end.saturating_sub(from).min(PAGE as u64) as usize;
         queue.withdrawals(Seq(from), length).into_iter().map(event).collect::<Vec<_>>()
@@ -128,5 +110,5 @@ fn page(view: &View, cursor: Cursor) -> (Cursor, Vec<Event>) {
     let mut events = read(cursor.saved, end.saved, Event::Saved);
     let told_saved = cursor.saved.saturating_add(events.len() as u64);
     events.extend(read(cursor.paid, end.paid.min(told_saved), Event::Paid));
-    (end, events)
+    (bookmark, events)
 }

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use api::{Counts, Delay, DelayCause, Payment, RequestStatus, State, WithdrawalStatus};
 use chain::{RequestId, SAVED_DEPTH, Seq, Withdrawal};
 use cosign::{Baton, PayoutRecord};
+use vault::BasaltHeight;
 
 use super::View;
 
@@ -39,6 +40,10 @@ impl View<'_> {
         let paid = self.custody.baton().copied().map_or(0, agreed);
         let pending = self.custody.pending_baton().map_or(0, agreed);
         Counts { recorded, saved, accepted: pending.max(paid), paid }
+    }
+
+    pub(in crate::http) fn basalt_height(&self) -> Option<BasaltHeight> {
+        self.custody.basalt_height()
     }
 
     pub(in crate::http) fn queue(&self) -> Queue<'_> {
@@ -101,7 +106,7 @@ impl Queue<'_> {
         reached.into_iter().find(|&(count, _)| seq < count).map_or(State::Recorded, |(_, state)| state)
     }
 
-    fn payment(&self, seq: Seq) -> Option<Payment> {
+    pub(in crate::http) fn payment(&self, seq: Seq) -> Option<Payment> {
         let mut last = self.last_payout.borrow_mut();
         *last =
             last.take().filter(|it| it.payment(seq).is_some()).or_else(|| self.view.custody.payout_of(seq));

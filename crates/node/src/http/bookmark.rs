@@ -1,0 +1,129 @@
+//! How far an event stream has come, and how far back a Basalt reorg sends it.
+
+use std::collections::VecDeque;
+
+use api::{Counts, Cursor, Event, Payment, Status};
+use bitcoin::Txid;
+use chain::Seq;
+use vault::BasaltHeight;
+
+/// Far more than the blocks that a reorg may undo usually hold.
+const PAYOUTS_KEPT: usize = 64;
+
+#[derive(Clone)]
+pub(super) struct Bookmark {
+    /// After the last event that was sent.
+    cursor: Cursor,
+    /// How far there was to read at the last review.
+    end: Cursor,
+    basalt_height: Option<BasaltHeight>,
+    /// The newest payouts that the reader was told of, each with the first payment of it that was told.
+    told: VecDeque<(Seq, Mined)>,
+}
+
+/// A payout, and where it was mined.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Mined(Txid, Option<BasaltHeight>);
+
+/// In an emergency a payout is mined before it makes its withdrawals saved. A reader still hears `saved` first.
+pub(super) fn end(counts: Counts) -> Cursor {
+    Cursor { saved: counts.saved, paid: counts.paid.min(counts.saved) }
+}
+
+impl Bookmark {
+    pub(super) fn new(cursor: Cursor, end: Cursor) -> Self {
+        Self { cursor, end, basalt_height: None, told: VecDeque::new() }
+    }
+
+    pub(super) fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// Whether a node with this status has nothing to tell.
+    pub(super) fn is_level_with(&self, status: &Status) -> bool {
+        let has_read_all = self.cursor.saved >= self.end.saved && self.cursor.paid >= self.end.paid;
+        has_read_all && end(status.withdrawals) == self.end && status.basalt_height == self.basalt_height
+    }
+
+    /// Moves past an event that is being sent.
+    pub(super) fn pass(&mut self, event: &Event) {
+        match event {
+            Event::Status(_) => {}
+            Event::Saved(_) => self.cursor.saved += 1,
+            Event::Paid(request) => self.pass_payment(request.withdrawal.as_ref().and_then(|it| it.payment)),
+        }
+    }
+
+    fn pass_payment(&mut self, payment: Option<Payment>) {
+        let is_new = |payout: &Mined| self.told.back().is_none_or(|(_, last)| last != payout);
+        if let Some(payout) = payment.map(Mined::from).filter(is_new) {
+            self.told.push_back((Seq(self.cursor.paid), payout));
+        }
+        if self.told.len() > PAYOUTS_KEPT {
+            self.told.pop_front();
+        }
+        self.cursor.paid += 1;
+    }
+
+    /// Goes back to the first payment that Basalt has undone since the last review. It may be mined again by now,
+    /// so the count alone does not tell. Each payout spends the one before, so one that stands vouches for the rest.
+    pub(super) fn review(
+        &mut self,
+        end: Cursor,
+        basalt_height: Option<BasaltHeight>,
+        payment: impl Fn(Seq) -> Option<Payment>,
+    ) {
+        if end.paid < self.end.paid {
+            self.cursor.paid = self.cursor.paid.min(end.paid);
+        }
+        let is_undone = |(seq, payout): &mut (Seq, Mined)| payment(*seq).map(Mined::from) != Some(*payout);
+        while let Some((seq, _)) = self.told.pop_back_if(is_undone) {
+            self.cursor.paid = self.cursor.paid.min(seq.0);
+        }
+        (self.end, self.basalt_height) = (end, basalt_height);
+    }
+}
+
+impl From<Payment> for Mined {
+    fn from(payment: Payment) -> Self {
+        Self(payment.txid, payment.basalt_height)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+
+    use super::*;
+
+    const ALL: Cursor = Cursor { saved: 4, paid: 4 };
+
+    /// Four payments, each in the payout that `payouts` names.
+    fn paid_by(payouts: [u8; 4]) -> impl Fn(Seq) -> Option<Payment> {
+        move |seq| {
+            let txid = Txid::from_byte_array([payouts[seq.0 as usize]; 32]);
+            Some(Payment { txid, vout: 1, basalt_height: Some(BasaltHeight(9)), confirmations: 1 })
+        }
+    }
+
+    #[test]
+    fn payments_that_a_reorg_has_moved_to_another_payout_are_told_again_though_their_count_never_fell() {
+        let mut bookmark = Bookmark::new(Cursor { saved: 4, paid: 0 }, ALL);
+        (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| bookmark.pass_payment(payment));
+
+        bookmark.review(ALL, None, paid_by([1, 2, 2, 3]));
+        assert_eq!(bookmark.cursor(), ALL);
+        bookmark.review(ALL, None, paid_by([1, 7, 7, 7]));
+        assert_eq!(bookmark.cursor().paid, 1);
+    }
+
+    #[test]
+    fn a_cursor_goes_back_when_the_count_falls_but_not_because_this_node_lags_the_last() {
+        let mut bookmark = Bookmark::new(ALL, Cursor { saved: 4, paid: 3 });
+
+        bookmark.review(Cursor { saved: 4, paid: 3 }, None, |_| None);
+        assert_eq!(bookmark.cursor(), ALL);
+        bookmark.review(Cursor { saved: 4, paid: 2 }, None, |_| None);
+        assert_eq!(bookmark.cursor().paid, 2);
+    }
+}
