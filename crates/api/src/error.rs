@@ -53,6 +53,8 @@ pub enum ErrorCode {
     InvalidRequest,
     /// The block breaks a rule of the chain.
     InvalidBlock,
+    /// The node does not have the block's parent yet, or its clock has not reached the block's slot.
+    BlockTooEarly,
     /// Anything else, such as a code that is newer than this client.
     #[serde(other)]
     Other,
@@ -84,12 +86,16 @@ impl ErrorCode {
             | Self::NonStandardRecipient
             | Self::RecipientIsVault
             | Self::InvalidRequest
-            | Self::InvalidBlock => 422,
+            | Self::InvalidBlock
+            | Self::BlockTooEarly => 422,
         }
     }
 
     const fn is_retryable(self) -> bool {
-        matches!(self, Self::RateLimited | Self::NotReady | Self::Busy | Self::NonceTooFar)
+        matches!(
+            self,
+            Self::RateLimited | Self::NotReady | Self::Busy | Self::NonceTooFar | Self::BlockTooEarly
+        )
     }
 
     const fn advice(self) -> &'static str {
@@ -117,6 +123,7 @@ impl ErrorCode {
             }
             Self::InvalidRequest => "Correct the request and sign it again.",
             Self::InvalidBlock => "Do not send this block again.",
+            Self::BlockTooEarly => "Send the blocks before it, then this one again once its slot has begun.",
             Self::Other => "If it happens again, tell the node's operator.",
         }
     }

@@ -114,9 +114,10 @@ async fn every_node_refuses_a_much_longer_branch_that_begins_below_the_seal() {
 
     let below = stage.forge(stage.header(sealed.minus(1)).await, usurper).await;
     for node in stage.running() {
-        for block in &below {
-            let answer = stage.api(node).submit_block(block).await;
-            assert!(answer.err().is_none_or(|error| error.code() == Some(ErrorCode::InvalidBlock)));
+        let refusal = async |block| stage.api(node).submit_block(block).await.unwrap_err().code();
+        assert_eq!(refusal(&below[0]).await, Some(ErrorCode::InvalidBlock), "{node}");
+        for block in &below[1..] {
+            assert!(matches!(refusal(block).await, Some(ErrorCode::InvalidBlock | ErrorCode::BlockTooEarly)));
         }
         assert_eq!(stage.api(node).status().await.unwrap().tip, tip, "{node}");
     }

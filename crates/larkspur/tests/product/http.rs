@@ -7,7 +7,7 @@ use reqwest::Method;
 use serde_json::Value;
 use vault::Sats;
 
-use crate::network::{Network, RECIPIENT, until};
+use crate::network::{NODES, Network, RECIPIENT, until};
 
 pub(crate) async fn call(method: Method, url: String, body: impl Into<reqwest::Body>) -> (u16, String) {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
@@ -230,4 +230,21 @@ async fn an_event_stream_that_is_resumed_just_after_a_payment_does_not_tell_it_a
             assert_eq!(stream.cursor(), cursor);
         }
     }
+}
+
+#[tokio::test]
+async fn a_good_block_that_comes_before_its_parent_is_not_called_invalid() {
+    let mut network = Network::running().await;
+    network.until("device-1", "it has two blocks", |status| status.tip.height.0 >= 2).await;
+    let source = network.client("device-1");
+    let blocks = answer(async || source.raw_blocks(PageQuery::default()).await).await.unwrap().items;
+    NODES.into_iter().for_each(|node| network.kill(node));
+    std::fs::remove_dir_all(network.path("device-2")).unwrap();
+    network.start("device-2");
+    network.until("device-2", "anything", |_| true).await;
+
+    let node = network.client("device-2");
+    assert!(node.submit_block(&blocks[1]).await.unwrap_err().is_retryable());
+    node.submit_block(&blocks[0]).await.unwrap();
+    node.submit_block(&blocks[1]).await.unwrap();
 }

@@ -5,7 +5,7 @@ use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use chain::Refusal;
+use chain::{BlockError, Refusal};
 
 use super::view::Unready;
 use crate::Stopped;
@@ -60,6 +60,16 @@ impl From<Refusal> for Failure {
             | Refusal::Overflow => ErrorCode::InvalidRequest,
         };
         Self::new(code, refusal)
+    }
+}
+
+impl From<BlockError> for Failure {
+    fn from(error: BlockError) -> Self {
+        let code = match error {
+            BlockError::UnknownParent(_) | BlockError::FromTheFuture => ErrorCode::BlockTooEarly,
+            BlockError::BelowSeal | BlockError::Invalid(_) => ErrorCode::InvalidBlock,
+        };
+        Self::new(code, error)
     }
 }
 

@@ -56,7 +56,6 @@ pub(super) async fn submit_block(
     let block: Block = block.decode().map_err(|why| Failure::new(ErrorCode::Malformed, why))?;
     allowance.spend_on(block.body.requests.len().min(api::MAX_PAGE))?;
     let id = block.id();
-    let outcome = app.node.call(|replica, now| replica.submit_block(block, now)).await?;
-    outcome.map_err(|why| Failure::new(ErrorCode::InvalidBlock, why))?;
+    app.node.call(|replica, now| replica.submit_block(block, now)).await??;
     Ok(Json(id.into()))
 }
