@@ -18,6 +18,22 @@ Basalt says "paid up to 95". On the losing side of a split, a node's own chain h
 that one paid would be a wrong answer. So payments count only up to the sealed block, unless the block that the baton relies on is
 on this node's chain.
 
+## Two nodes are never level
+
+A client could be told `saved` by one node and then `recorded`, `not_found` or even `insufficient_balance` by another: for a moment
+in a healthy network, and for up to 8 s at a node that was just cut off, or for as long as a lying peer renews that node's lease.
+Behind a load balancer that is dangerous. The wallet concludes from two calls that a request will never be recorded, and if the
+second went to a lagging node, its user would withdraw twice.
+
+- **A shorter lease** narrows the gap and does not close it, and makes distant nodes flap.
+- **Ask the devices before each answer.** Every read would cost round trips through the graph and load on the signers, and still
+  race with a seal that a device has voted for and not yet assembled.
+- **Say `saved` only once every older lease has run out.** That adds 8 s to every withdrawal's status.
+- **Let the client carry what it has seen.** It is the one party that knows. This costs a header, and needs no trust in any peer.
+
+We built only the last. Its price is that a client must send the header; one that does not is where it was. The lab's clients
+do not, on purpose: the checkers should see what a node says unprompted.
+
 ## Running a command again
 
 A wallet that asks for the next nonce and signs makes a second withdrawal whenever the first got through unseen. Asking the user

@@ -55,7 +55,8 @@ accounts, the recycle finished) the peaks were 48, 52 and 65 MiB.
 
 ## Not defended
 
-Identities are free and there is no limit by IP address, so an attacker with many connections can take a node's inbound places or its
-256 handshakes in progress. It cannot take the place of a signer that has proved its key, or the connections that a node has made
+Identities are free. Beyond 640 inbound connections, 128 more are kept for addresses that hold fewer than four, so it takes 33 addresses
+to keep a newcomer from being heard. But one address can still take a node's 12 places for inbound gossip, and can make the node hold up
+to 16 MiB of unread messages for each of its connections. It cannot take the place of a signer that has proved its key, or the connections that a node has made
 itself, though it can offer addresses for the next ones. A message on a false topic is counted and ignored, and does not by itself get its
 sender dropped.

@@ -5,15 +5,19 @@ use std::time::Duration;
 use chain::{BlockHash, Genesis, Height, RequestId, Seq};
 use reqwest::{RequestBuilder, Response};
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+use tokio::time::timeout;
 use vault::{Epoch, Key};
 
 use crate::{
     Account, BlockRef, BlockSummary, Coin, Committee, Cursor, DepositAddress, Election, Encoded, Error,
-    ErrorCode, Event, Fault, Lookup, Outcome, Page, PageQuery, Quote, QuoteQuery, RequestStatus, Signers,
-    Status, StatusQuery, Submitted, VaultSummary,
+    ErrorCode, Event, Fault, Lookup, Outcome, Page, PageQuery, Quote, QuoteQuery, RequestStatus, SEEN_HEADER,
+    Seen, Signers, Status, StatusQuery, Submitted, VaultSummary,
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node with no event to send still shows that it is there, every 15 s.
+const STREAM_SILENCE: Duration = Duration::from_secs(45);
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 const MAX_EVENT_BYTES: usize = 1 << 20;
 
@@ -23,6 +27,8 @@ pub struct Client {
     http: reqwest::Client,
     url: String,
     timeout: Duration,
+    /// How far the answers so far have reached, if this client holds nodes to that.
+    seen: Option<watch::Sender<Seen>>,
 }
 
 /// Why a call gave no result.
@@ -34,6 +40,9 @@ pub enum ClientError {
     /// The node did not answer. It may or may not have acted on the call.
     #[error("no answer from {}", .0.url().map_or("the node".into(), |url| url.origin().ascii_serialization()))]
     Unreachable(#[from] reqwest::Error),
+    /// An event stream does not open, or has gone quiet. Resume it at another node.
+    #[error("the node has gone silent")]
+    Silent,
     /// Whatever answered does not speak this API.
     #[error("the answer cannot be read: {0}")]
     Garbled(String),
@@ -56,12 +65,20 @@ impl ClientError {
 impl Client {
     /// A client for the node at `url`, such as `http://127.0.0.1:7780`. The scheme may be left out.
     pub fn new(url: impl Into<String>) -> Self {
-        let url = url.into();
-        let scheme = if url.contains("://") { "" } else { "http://" };
-        let url = format!("{scheme}{}", url.trim_end_matches('/'));
         let http =
             reqwest::Client::builder().no_proxy().build().expect("a client without TLS has nothing to fail");
-        Self { http, url, timeout: DEFAULT_TIMEOUT }
+        Self { http, url: base_url(&url.into()), timeout: DEFAULT_TIMEOUT, seen: None }
+    }
+
+    /// The same client, which from now on takes no answer that is older than one it has had. A node that is behind
+    /// answers [`NotReady`](ErrorCode::NotReady) instead. Clones, and clients made by [`at`](Self::at), are one client in this.
+    pub fn never_backwards(self) -> Self {
+        Self { seen: Some(self.seen.unwrap_or_default()), ..self }
+    }
+
+    /// The same client, talking to another node.
+    pub fn at(&self, url: &str) -> Self {
+        Self { url: base_url(url), ..self.clone() }
     }
 
     /// The same client, giving up on each call after `timeout` rather than ten seconds.
@@ -76,73 +93,73 @@ impl Client {
 
     /// Where the node stands. It answers even when it is not ready.
     pub async fn status(&self) -> Result<Status> {
-        json(self.get("status")).await
+        self.json(self.get("status")).await
     }
 
     /// The status, as soon as the tip is not `tip`, or after `wait`.
     pub async fn status_after(&self, tip: BlockHash, wait: Duration) -> Result<Status> {
         let query = StatusQuery { after_tip: Some(tip), wait: u64::try_from(wait.as_millis()).ok() };
-        json(self.get("status").query(&query).timeout(self.timeout.saturating_add(wait))).await
+        self.json(self.get("status").query(&query).timeout(self.timeout.saturating_add(wait))).await
     }
 
     /// The network's genesis.
     pub async fn genesis(&self) -> Result<Genesis> {
-        json(self.get("genesis")).await
+        self.json(self.get("genesis")).await
     }
 
     /// Submits a signed request. Submitting it again is harmless.
     pub async fn submit(&self, request: &chain::Request) -> Result<Submitted> {
-        json(self.post("requests").json(request)).await
+        self.json(self.post("requests").json(request)).await
     }
 
     /// Submits up to [`MAX_PAGE`](crate::MAX_PAGE) requests in order, and says what became of each.
     pub async fn submit_batch(&self, requests: &[chain::Request]) -> Result<Vec<Outcome>> {
-        json(self.post("requests/batch").json(requests)).await
+        self.json(self.post("requests/batch").json(requests)).await
     }
 
     /// Hands the node a block, as a peer would.
     pub async fn submit_block(&self, block: &chain::Block) -> Result<BlockRef> {
-        json(self.post("blocks").json(&Encoded::of(block))).await
+        self.json(self.post("blocks").json(&Encoded::of(block))).await
     }
 
     /// Where a request is, if the node knows it.
     pub async fn request(&self, id: RequestId) -> Result<Option<RequestStatus>> {
-        optional(json(self.get(&format!("requests/{id}"))).await)
+        optional(self.json(self.get(&format!("requests/{id}"))).await)
     }
 
     /// Where up to [`MAX_PAGE`](crate::MAX_PAGE) requests are, in the order asked.
     pub async fn requests(&self, ids: Vec<RequestId>) -> Result<Vec<Option<RequestStatus>>> {
-        json(self.post("requests/lookup").json(&Lookup { ids })).await
+        self.json(self.post("requests/lookup").json(&Lookup { ids })).await
     }
 
     /// The withdrawal at one place in the queue, if the queue is that long.
     pub async fn withdrawal(&self, seq: Seq) -> Result<Option<RequestStatus>> {
-        optional(json(self.get(&format!("withdrawals/{}", seq.0))).await)
+        optional(self.json(self.get(&format!("withdrawals/{}", seq.0))).await)
     }
 
     /// The queue, by `seq`.
     pub async fn withdrawals(&self, page: PageQuery) -> Result<Page<RequestStatus>> {
-        json(self.get("withdrawals").query(&page)).await
+        self.json(self.get("withdrawals").query(&page)).await
     }
 
     /// An account's balance and nonce.
     pub async fn account(&self, key: Key) -> Result<Account> {
-        json(self.get(&format!("accounts/{key}"))).await
+        self.json(self.get(&format!("accounts/{key}"))).await
     }
 
     /// How to deposit to an account.
     pub async fn deposit_address(&self, key: Key) -> Result<DepositAddress> {
-        json(self.get(&format!("accounts/{key}/deposit-address"))).await
+        self.json(self.get(&format!("accounts/{key}/deposit-address"))).await
     }
 
     /// What a withdrawal costs, and how long it should take.
     pub async fn quote(&self, query: &QuoteQuery) -> Result<Quote> {
-        json(self.get("quote").query(query)).await
+        self.json(self.get("quote").query(query)).await
     }
 
     /// The best chain, by height. It starts at 1, since genesis is no block.
     pub async fn blocks(&self, page: PageQuery) -> Result<Page<BlockSummary>> {
-        json(self.get("blocks").query(&page)).await
+        self.json(self.get("blocks").query(&page)).await
     }
 
     /// The block of the best chain at `height`, if the chain is that long.
@@ -153,12 +170,12 @@ impl Client {
 
     /// The best chain's whole blocks, by height.
     pub async fn raw_blocks(&self, page: PageQuery) -> Result<Page<chain::Block>> {
-        decoded(json(self.get("blocks/raw").query(&page)).await?)
+        decoded(self.json(self.get("blocks/raw").query(&page)).await?)
     }
 
     /// The seals that changed the office, then the newest: all that it takes to check the sealed block.
     pub async fn raw_seals(&self, page: PageQuery) -> Result<Page<chain::Seal>> {
-        decoded(json(self.get("seals/raw").query(&page)).await?)
+        decoded(self.json(self.get("seals/raw").query(&page)).await?)
     }
 
     /// Every committee that took office, oldest first.
@@ -166,7 +183,7 @@ impl Client {
         let (mut committees, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {
             let page: Page<Committee> =
-                json(self.get("committees").query(&PageQuery::starting_at(from))).await?;
+                self.json(self.get("committees").query(&PageQuery::starting_at(from))).await?;
             next = page.next.filter(|next| *next > from);
             committees.extend(page.items);
         }
@@ -175,41 +192,63 @@ impl Client {
 
     /// The election under way.
     pub async fn election(&self) -> Result<Election> {
-        json(self.get("election")).await
+        self.json(self.get("election")).await
     }
 
     /// Each layer's live weight against its threshold.
     pub async fn signers(&self) -> Result<Signers> {
-        json(self.get("signers")).await
+        self.json(self.get("signers")).await
     }
 
     /// The books.
     pub async fn vault(&self) -> Result<VaultSummary> {
-        json(self.get("vault")).await
+        self.json(self.get("vault")).await
     }
 
     /// The coins at one epoch's address.
     pub async fn coins(&self, epoch: Epoch, page: PageQuery) -> Result<Page<Coin>> {
-        json(self.get(&format!("vault/{}/coins", epoch.0)).query(&page)).await
+        self.json(self.get(&format!("vault/{}/coins", epoch.0)).query(&page)).await
     }
 
     /// Follows the queue from `cursor`, or from now.
     pub async fn events(&self, cursor: Option<Cursor>) -> Result<EventStream> {
         let query = cursor.map(|cursor| [("cursor", cursor.to_string())]);
-        let response = send(self.http.get(format!("{}/v1/events", self.url)).query(&query)).await?;
+        // A timeout on the call itself would end the whole stream.
+        let opening = self.send(self.http.get(format!("{}/v1/events", self.url)).query(&query));
+        let response = timeout(self.timeout, opening).await.map_err(|_| ClientError::Silent)??;
         Ok(EventStream { response, unread: Vec::new(), cursor })
     }
 
     /// The node's metrics, in Prometheus's text format.
     pub async fn metrics(&self) -> Result<String> {
         let call = self.http.get(format!("{}/metrics", self.url)).timeout(self.timeout);
-        String::from_utf8(body(send(call).await?).await?).map_err(garbled)
+        String::from_utf8(body(self.send(call).await?).await?).map_err(garbled)
     }
 
     /// Injects a fault into a node that was started with `testing = true`.
     pub async fn inject(&self, fault: &Fault) -> Result<()> {
         let call = self.http.post(format!("{}/test/fault", self.url)).timeout(self.timeout);
-        send(call.json(fault)).await.map(drop)
+        self.send(call.json(fault)).await.map(drop)
+    }
+
+    async fn json<T: DeserializeOwned>(&self, call: RequestBuilder) -> Result<T> {
+        serde_json::from_slice(&body(self.send(call).await?).await?).map_err(garbled)
+    }
+
+    async fn send(&self, mut call: RequestBuilder) -> Result<Response> {
+        if let Some(seen) = &self.seen {
+            call = call.header(SEEN_HEADER, seen.borrow().to_string());
+        }
+        let response = call.send().await?;
+        let shown = response.headers().get(SEEN_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        if let (Some(seen), Some(shown)) = (&self.seen, shown) {
+            seen.send_modify(|seen| *seen = seen.and(shown));
+        }
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        Err(serde_json::from_slice(&body(response).await?).map_or_else(|_| garbled(status), ClientError::Api))
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
@@ -246,7 +285,9 @@ impl EventStream {
             if self.unread.len() > MAX_EVENT_BYTES {
                 return Err(garbled("an event is too long"));
             }
-            let Some(chunk) = self.response.chunk().await? else { return Ok(None) };
+            let chunk =
+                timeout(STREAM_SILENCE, self.response.chunk()).await.map_err(|_| ClientError::Silent)?;
+            let Some(chunk) = chunk? else { return Ok(None) };
             self.unread.extend_from_slice(&chunk);
         }
     }
@@ -257,13 +298,9 @@ impl EventStream {
     }
 }
 
-async fn send(call: RequestBuilder) -> Result<Response> {
-    let response = call.send().await?;
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response);
-    }
-    Err(serde_json::from_slice(&body(response).await?).map_or_else(|_| garbled(status), ClientError::Api))
+fn base_url(url: &str) -> String {
+    let scheme = if url.contains("://") { "" } else { "http://" };
+    format!("{scheme}{}", url.trim_end_matches('/'))
 }
 
 async fn body(mut response: Response) -> Result<Vec<u8>> {
@@ -275,10 +312,6 @@ async fn body(mut response: Response) -> Result<Vec<u8>> {
         }
     }
     Ok(body)
-}
-
-async fn json<T: DeserializeOwned>(call: RequestBuilder) -> Result<T> {
-    serde_json::from_slice(&body(send(call).await?).await?).map_err(garbled)
 }
 
 fn optional<T>(result: Result<T>) -> Result<Option<T>> {
@@ -295,4 +328,19 @@ fn decoded<T: borsh::BorshDeserialize>(page: Page<Encoded>) -> Result<Page<T>> {
 
 fn garbled(why: impl ToString) -> ClientError {
     ClientError::Garbled(why.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_event_stream_gives_up_on_a_node_that_hangs() {
+        let hung = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let client =
+            Client::new(hung.local_addr().unwrap().to_string()).with_timeout(Duration::from_millis(10));
+
+        let outcome = timeout(Duration::from_secs(60), client.events(None)).await.unwrap();
+        assert!(matches!(outcome, Err(ClientError::Silent)));
+    }
 }

@@ -14,6 +14,7 @@ mod money;
 mod paging;
 mod requests;
 pub mod schema;
+mod seen;
 mod signers;
 mod status;
 
@@ -29,6 +30,7 @@ pub use money::{
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use requests::{Lookup, Outcome, Payment, RequestStatus, State, Submitted, WithdrawalStatus};
+pub use seen::{SEEN_HEADER, Seen};
 pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
 pub use status::{
     Alarm, Bump, BumpCause, Counts, Delay, DelayCause, HistoryQuery, Sample, Standing, Status, StatusQuery,

@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use api::Seen;
 use replica::{Action, Event, Replica, Report, Standing};
 use tokio::runtime;
 use tracing::{debug, error, info};
@@ -74,11 +75,18 @@ impl Driver {
             commands.extend(self.act(action)?);
         }
         self.node.network.command(commands).map_err(|_| Error::Crashed("network"))?;
+        self.show_progress();
         if !answers.is_empty() {
             self.replica.sync()?;
             answers.into_iter().for_each(|answer| answer());
         }
         Ok(())
+    }
+
+    fn show_progress(&self) {
+        let basalt = self.replica.custody().basalt_height().unwrap_or_default();
+        let seen = Seen { sealed: self.replica.chain().sealed().height, basalt };
+        self.node.seen.send_if_modified(|old| std::mem::replace(old, seen) != seen);
     }
 
     /// Starts an action, unless it is one for the network.

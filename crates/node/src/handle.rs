@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use api::Seen;
 use chain::{Genesis, Hashrate, Now, RigId};
 use replica::{Replica, Report};
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::Identity;
 use crate::arrivals::Arrivals;
@@ -22,6 +23,8 @@ pub struct Handle {
     pub(crate) calls: Budget,
     pub(crate) inbox: Inbox,
     pub(crate) reports: broadcast::Sender<Report>,
+    /// At least as far as any answer that has been given.
+    pub(crate) seen: watch::Sender<Seen>,
     pub(crate) network: network::Remote,
     pub(crate) clock: Clock,
     pub(crate) arrivals: Arrivals,

@@ -10,7 +10,7 @@ use chain::{Genesis, Hashrate, RigId};
 use replica::{OpenError, Replica};
 use store::StoreError;
 use tokio::net::TcpListener;
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::{broadcast, oneshot, watch};
 use tracing::{error, info};
 use vault::SecretKey;
 
@@ -112,6 +112,7 @@ async fn run_on(
         calls: Budget::new(MAX_CALLS, MAX_CALLS),
         inbox: inbox.clone(),
         reports: broadcast::Sender::new(MAX_REPORTS),
+        seen: watch::Sender::default(),
         network,
         clock,
         arrivals: Arrivals::new(),

@@ -4,5 +4,6 @@
 
 mod bad_disk;
 mod bad_peers;
+mod lagging;
 mod network;
 mod stranger;

@@ -5,6 +5,7 @@ mod failure;
 mod limits;
 mod monitor;
 mod routes;
+mod seen;
 mod view;
 
 use std::net::SocketAddr;
@@ -51,6 +52,7 @@ pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::A
     let app = App { monitor: Arc::new(Monitor::new(node.genesis())), node };
     let router = routes::all(testing)
         .layer(DefaultBodyLimit::max(limits::MAX_BODY_BYTES))
+        .layer(middleware::from_fn_with_state(app.node.seen.subscribe(), seen::keep_up))
         .layer(middleware::from_fn_with_state(rates.clone(), limits::admit))
         .layer(middleware::map_response(failure::in_one_format))
         .with_state(app.clone());

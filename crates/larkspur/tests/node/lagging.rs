@@ -1,0 +1,33 @@
+//! A node that has just been cut off does not know it yet. A client that has seen more is still not sent back.
+
+use api::{ErrorCode, Fault, State};
+use lab::cluster::NodeId;
+
+use crate::network::{Network, eventually};
+
+#[tokio::test]
+async fn a_client_that_was_told_saved_hears_nothing_older_from_a_node_that_has_just_been_cut_off() {
+    let network = Network::start().await;
+    let plain = |node| network.cluster.client(node).unwrap();
+    let (lagging, request) = (NodeId::Device(3), network.withdrawal());
+    let here = plain(NodeId::Device(0)).clone().never_backwards();
+    let there = here.at(plain(lagging).url());
+
+    let mut blocked = Vec::new();
+    for node in network.cluster.nodes().filter(|&node| node != lagging) {
+        blocked.push(plain(node).status().await.unwrap().node);
+    }
+    plain(lagging).inject(&Fault::Partition { blocked }).await.unwrap();
+    eventually("the withdrawal is taken", async || here.submit(&request).await.ok()).await;
+    let state = async |node: &api::Client| Some(node.request(request.id()).await.ok()??.state);
+    eventually("it is saved", async || state(&here).await.filter(|&it| it >= State::Saved)).await;
+
+    // The status is given in any standing, so this part does not depend on how soon the node notices.
+    assert_eq!(plain(lagging).status().await.unwrap().withdrawals.saved, 0);
+    assert_eq!(there.status().await.unwrap_err().code(), Some(ErrorCode::NotReady));
+    assert_eq!(there.request(request.id()).await.unwrap_err().code(), Some(ErrorCode::NotReady));
+
+    plain(lagging).inject(&Fault::Partition { blocked: Vec::new() }).await.unwrap();
+    let answer = eventually("it answers", async || there.request(request.id()).await.ok()).await;
+    assert!(answer.unwrap().state >= State::Saved);
+}
