@@ -19,7 +19,7 @@ const PAYOUT_THREADS: usize = 4;
 const SWEEP_THREADS: usize = 2;
 
 /// How often the network is told which of its peers are signers.
-const VOUCH_EVERY: Duration = Duration::from_secs(2);
+const NAME_SIGNERS_EVERY: Duration = Duration::from_secs(2);
 
 /// Members of older signer sets may have to dial again when a host is crowded.
 const RECENT_OFFICES: usize = 4;
@@ -31,7 +31,7 @@ pub(crate) struct Driver {
     runtime: runtime::Handle,
     payouts: Pool,
     sweeps: Pool,
-    vouched_at: Instant,
+    named_signers_at: Instant,
 }
 
 impl Driver {
@@ -41,16 +41,16 @@ impl Driver {
         node: Handle,
         basalt: basalt::Client,
         runtime: runtime::Handle,
-    ) -> Self {
-        Self {
+    ) -> Result<Self, Error> {
+        Ok(Self {
             replica,
             node,
             basalt: Arc::new(basalt),
             runtime,
-            payouts: Pool::new("payouts", PAYOUT_THREADS),
-            sweeps: Pool::new("sweeps", SWEEP_THREADS),
-            vouched_at: Instant::now(),
-        }
+            payouts: Pool::new("payouts", PAYOUT_THREADS).map_err(Error::System)?,
+            sweeps: Pool::new("sweeps", SWEEP_THREADS).map_err(Error::System)?,
+            named_signers_at: Instant::now(),
+        })
     }
 
     /// Runs until the inbox is closed, or until the node cannot safely go on.
@@ -70,10 +70,9 @@ impl Driver {
                 Input::Call(call) => answers.extend(call(&mut self.replica, self.node.now())),
             }
         }
-        let mut commands = Vec::from_iter(self.vouch());
-        for action in self.replica.flush(self.node.now())? {
-            commands.extend(self.act(action)?);
-        }
+        let mut commands = Vec::from_iter(self.name_signers());
+        let actions = self.replica.flush(self.node.now())?;
+        commands.extend(actions.into_iter().filter_map(|action| self.act(action)));
         self.node.network.command(commands).map_err(|_| Error::Crashed("network"))?;
         self.show_progress();
         if !answers.is_empty() {
@@ -89,33 +88,33 @@ impl Driver {
         self.node.seen.send_if_modified(|old| std::mem::replace(old, seen) != seen);
     }
 
-    /// Starts an action, unless it is one for the network.
-    fn act(&mut self, action: Action) -> Result<Option<Command>, Error> {
+    /// Starts an action, or turns it into a command if it is the network's to do.
+    fn act(&self, action: Action) -> Option<Command> {
         match action {
-            Action::Publish(bytes) => return Ok(Some(Command::Publish(bytes))),
-            Action::Verdict(id, verdict) => return Ok(Some(Command::Verdict(id, verdict))),
+            Action::Publish(bytes) => return Some(Command::Publish(bytes)),
+            Action::Verdict(id, verdict) => return Some(Command::Verdict(id, verdict)),
             Action::Send { to, bytes, bulk } => {
-                return Ok(Some(Command::Send {
-                    to,
-                    bytes,
-                    lane: if bulk { Lane::Bulk } else { Lane::Prompt },
-                }));
+                let lane = if bulk { Lane::Bulk } else { Lane::Prompt };
+                return Some(Command::Send { to, bytes, lane });
             }
-            Action::Drop(peer, offence) => return Ok(Some(Command::Ban(peer.into(), offence))),
-            Action::JoinFederation(joined) => return Ok(Some(Command::JoinFederation(joined))),
+            Action::Drop(peer, offence) => return Some(Command::Ban(peer.into(), offence)),
+            Action::JoinFederation(joined) => return Some(Command::JoinFederation(joined)),
             Action::Basalt(request) => self.ask_basalt(request),
-            Action::Work(job) => self.work(job)?,
-            Action::Report(Report::Seen(slot)) => {
-                let now = self.node.now();
-                let delay = now.wall.since(self.node.genesis.start_of(slot));
-                self.node.arrivals.note((self.replica.standing(now) == Standing::Ready).then_some(delay));
-            }
-            Action::Report(report) => {
-                log(&report);
-                drop(self.node.reports.send(report));
-            }
+            Action::Work(job) => self.work(job),
+            Action::Report(report) => self.report(report),
         }
-        Ok(None)
+        None
+    }
+
+    fn report(&self, report: Report) {
+        if let Report::Seen(slot) = report {
+            let now = self.node.now();
+            let delay = now.wall.since(self.node.genesis.start_of(slot));
+            self.node.arrivals.note((self.replica.standing(now) == Standing::Ready).then_some(delay));
+        } else {
+            log(&report);
+            drop(self.node.reports.send(report));
+        }
     }
 
     fn ask_basalt(&self, request: cosign::basalt::Request) {
@@ -126,23 +125,23 @@ impl Driver {
         });
     }
 
-    fn work(&mut self, job: cosign::Job) -> Result<(), Error> {
+    fn work(&self, job: cosign::Job) {
         let inbox = self.node.inbox.clone();
-        let pool = if job.is_urgent() { &mut self.payouts } else { &mut self.sweeps };
+        let pool = if job.is_urgent() { &self.payouts } else { &self.sweeps };
         let task = move || match catch_unwind(AssertUnwindSafe(|| job.run())) {
             Ok(done) => inbox.push(Priority::Prompt, Input::Event(Event::Done(done)), None),
             // The replica would wait for this job for ever. A node that stops is restarted; one that limps is not.
             Err(_) => inbox.close(),
         };
-        pool.run(task).map_err(Error::System)
+        pool.run(task);
     }
 
     /// Tells a device's network which peers hold a key that counts. Any stranger can prove a key that does not.
-    fn vouch(&mut self) -> Option<Command> {
-        if !self.replica.is_device() || self.vouched_at.elapsed() < VOUCH_EVERY {
+    fn name_signers(&mut self) -> Option<Command> {
+        if !self.replica.is_device() || self.named_signers_at.elapsed() < NAME_SIGNERS_EVERY {
             return None;
         }
-        self.vouched_at = Instant::now();
+        self.named_signers_at = Instant::now();
         let chain = self.replica.chain();
         let recent = chain.offices().iter().rev().take(RECENT_OFFICES).map(|office| &office.vault);
         let vaults = recent.chain(chain.newest_election(chain.tip()));

@@ -117,9 +117,10 @@ async fn run_on(
         clock,
         arrivals: Arrivals::new(),
     };
-    let driver = Driver::new(replica, node.clone(), basalt, tokio::runtime::Handle::current());
+    let (handle, runtime) = (node.clone(), tokio::runtime::Handle::current());
     let (finish, mut finished) = oneshot::channel();
-    let drive = move || drop(finish.send(driver.run()));
+    let drive =
+        move || drop(finish.send(Driver::new(replica, handle, basalt, runtime).and_then(Driver::run)));
     thread::Builder::new().name("replica".into()).spawn(drive).map_err(Error::System)?;
     info!(network = genesis.name, %api, testing = config.testing, "the node is running");
 
