@@ -2,38 +2,54 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use chain::{Millis, Now};
+use rustix::time::{ClockId, clock_gettime};
+
+/// A clock that goes on while the machine is suspended. [`std::time::Instant`] does not, so a node would wake after
+/// hours with its peers' word still fresh, and answer from the past.
+#[cfg(target_os = "linux")]
+const STEADY: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const STEADY: ClockId = ClockId::Monotonic;
 
 /// The machine's clocks, with the wall clock shifted if a test says so. Clones share the shift.
 #[derive(Clone)]
 pub(crate) struct Clock {
-    started: Instant,
+    started: Duration,
     offset_ms: Arc<AtomicI64>,
 }
 
 impl Clock {
     pub(crate) fn new(offset_ms: i64) -> Self {
-        Self { started: Instant::now(), offset_ms: Arc::new(offset_ms.into()) }
+        Self { started: uptime(), offset_ms: Arc::new(offset_ms.into()) }
     }
 
     pub(crate) fn now(&self) -> Now {
         let wall = millis(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
         Now {
             wall: Millis(wall.saturating_add_signed(self.offset_ms.load(Ordering::Relaxed))),
-            steady: Millis(millis(self.started.elapsed())),
+            steady: Millis(millis(self.elapsed())),
         }
     }
 
     /// How long it is until the steady clock reads `moment`.
     pub(crate) fn until(&self, moment: Millis) -> Duration {
-        Duration::from_millis(moment.0).saturating_sub(self.started.elapsed())
+        Duration::from_millis(moment.0).saturating_sub(self.elapsed())
     }
 
     pub(crate) fn set_offset(&self, offset_ms: i64) {
         self.offset_ms.store(offset_ms, Ordering::Relaxed);
     }
+
+    fn elapsed(&self) -> Duration {
+        uptime().saturating_sub(self.started)
+    }
+}
+
+fn uptime() -> Duration {
+    clock_gettime(STEADY).try_into().unwrap_or_default()
 }
 
 fn millis(duration: Duration) -> u64 {

@@ -61,7 +61,9 @@ pub fn write(path: &Path, keys: &[SecretKey]) -> Result<(), KeyFileError> {
     let create = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        // Money may be sent to the key from now on, so a power cut must not lose the file's name either.
+        File::open(path.with_file_name("."))?.sync_all()
     };
     create().map_err(|error| KeyFileError { path: path.into(), problem: error.into() })
 }
