@@ -92,3 +92,10 @@ pub struct Signer {
     /// Whether it was heard from lately.
     pub live: bool,
 }
+
+impl Signers {
+    /// The least weight of one of its layers that can sign now.
+    pub fn needed(&self, layer: &Layer) -> Weight {
+        if self.emergency { layer.needed_in_emergency } else { layer.needed }
+    }
+}

@@ -12,11 +12,18 @@ pub(crate) struct Budget {
     least_cost: u32,
 }
 
+/// The size of a [`Budget`].
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    pub(crate) bytes: u32,
+    pub(crate) messages: u32,
+}
+
 /// Travels with a message, and gives its cost back when it is dropped.
 pub(crate) type Charge = OwnedSemaphorePermit;
 
 impl Budget {
-    pub(crate) fn new(bytes: u32, messages: u32) -> Self {
+    pub(crate) fn new(Room { bytes, messages }: Room) -> Self {
         Self { left: Arc::new(Semaphore::new(bytes as usize)), total: bytes, least_cost: bytes / messages }
     }
 

@@ -16,7 +16,7 @@ use crate::network::{self, Traffic};
 
 /// A running node. Cheap to clone.
 #[derive(Clone)]
-pub struct Handle {
+pub(crate) struct Handle {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) identity: Identity,
     pub(crate) testing: bool,
@@ -33,16 +33,16 @@ pub struct Handle {
 /// The node is shutting down, or its disk has failed. The call may or may not have taken effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the node is stopping")]
-pub struct Stopped;
+pub(crate) struct Stopped;
 
 /// The fault controls. Only a node with `testing = true` hands them out.
-pub struct Controls<'a>(&'a Handle);
+pub(crate) struct Controls<'a>(&'a Handle);
 
 impl Handle {
     /// Runs `call` on the replica's thread, and answers once everything that it saw is on disk.
     ///
     /// Signing waits while it runs, so it should copy out what it needs and leave formatting to the caller.
-    pub async fn call<T: Send + 'static>(
+    pub(crate) async fn call<T: Send + 'static>(
         &self,
         call: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
@@ -74,44 +74,44 @@ impl Handle {
     }
 
     /// Changes of tip, seal and standing from now on. A receiver that falls behind is told how many it missed.
-    pub fn subscribe(&self) -> broadcast::Receiver<Report> {
+    pub(crate) fn subscribe(&self) -> broadcast::Receiver<Report> {
         self.reports.subscribe()
     }
 
     /// The network.
-    pub fn genesis(&self) -> &Arc<Genesis> {
+    pub(crate) fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
 
     /// This node, as its peers know it.
-    pub fn identity(&self) -> Identity {
+    pub(crate) fn identity(&self) -> Identity {
         self.identity
     }
 
     /// The node's clock.
-    pub fn now(&self) -> Now {
+    pub(crate) fn now(&self) -> Now {
         self.clock.now()
     }
 
     /// What has crossed the peer-to-peer network since the start.
-    pub fn traffic(&self) -> Traffic {
+    pub(crate) fn traffic(&self) -> Traffic {
         self.network.traffic()
     }
 
     /// The fault controls, on a test node.
-    pub fn controls(&self) -> Option<Controls<'_>> {
+    pub(crate) fn controls(&self) -> Option<Controls<'_>> {
         self.testing.then_some(Controls(self))
     }
 }
 
 impl Controls<'_> {
     /// Drops these peers and refuses them until the next call. An empty list heals.
-    pub async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), Stopped> {
+    pub(crate) async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), Stopped> {
         self.0.network.cut_off(peers).await
     }
 
     /// Changes a rig's hashrate, its target or both. False if this node does not run that rig.
-    pub async fn steer(
+    pub(crate) async fn steer(
         &self,
         rig: u32,
         hashrate: Option<u64>,
@@ -121,13 +121,13 @@ impl Controls<'_> {
     }
 
     /// Puts the wall clock this far ahead of the machine's, or behind if negative.
-    pub async fn set_clock_offset(&self, millis: i64) -> Result<(), Stopped> {
+    pub(crate) async fn set_clock_offset(&self, millis: i64) -> Result<(), Stopped> {
         let clock = self.0.clock.clone();
         self.0.call(move |_, _| clock.set_offset(millis)).await
     }
 
     /// Makes the node hostile until it is restarted.
-    pub async fn compromise(&self) -> Result<(), Stopped> {
+    pub(crate) async fn compromise(&self) -> Result<(), Stopped> {
         self.0.call(|replica, _| replica.compromise()).await
     }
 }

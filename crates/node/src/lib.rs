@@ -23,8 +23,7 @@ mod run;
 mod usage;
 
 pub use config::Config;
-pub use handle::{Controls, Handle, Stopped};
-pub use network::Traffic;
+use handle::{Handle, Stopped};
 pub use peer_address::{Host, Identity, InvalidPeerAddress, PeerAddress};
 pub use run::{Error, run};
 pub use usage::Usage;

@@ -15,7 +15,7 @@ use tracing::{error, info};
 use vault::SecretKey;
 
 use crate::arrivals::Arrivals;
-use crate::budget::Budget;
+use crate::budget::{Budget, Room};
 use crate::clock::Clock;
 use crate::disk::{DataDir, DataDirError};
 use crate::driver::Driver;
@@ -109,7 +109,7 @@ async fn run_on(
         genesis: genesis.clone(),
         identity: Identity::of(&identity),
         testing: config.testing,
-        calls: Budget::new(MAX_CALLS, MAX_CALLS),
+        calls: Budget::new(Room { bytes: MAX_CALLS, messages: MAX_CALLS }),
         inbox: inbox.clone(),
         reports: broadcast::Sender::new(MAX_REPORTS),
         seen: watch::Sender::default(),

@@ -20,7 +20,7 @@ use super::frame::{Control, Frame};
 use super::lanes::Lane;
 use super::traffic::Counters;
 use crate::Identity;
-use crate::budget::{Budget, Charge};
+use crate::budget::{Budget, Charge, Room};
 use crate::inbox::{Inbox, Input, Priority};
 
 /// The longest that the prompt lane stays quiet.
@@ -31,6 +31,15 @@ const SILENCE: Duration = Duration::from_secs(10);
 
 /// An honest peer sends a few control frames at the start and one every [`STILL_HERE_EVERY`].
 const SPARE_CONTROLS: u64 = 16;
+
+/// What may wait on one lane for the peer to take it. Anything more is lost.
+const UNSENT: Room = Room { bytes: 8 << 20, messages: 4096 };
+
+/// What may wait from one lane for the replica. Until there is room, the lane is not read.
+const UNREAD: Room = Room { bytes: 1 << 20, messages: 64 };
+
+/// Gossip cannot be left unread for one peer alone, so anything more than this is ignored.
+const UNJUDGED_GOSSIP: Room = Room { bytes: 4 << 20, messages: 1024 };
 
 /// What a lane's task tells the network's loop.
 pub(super) struct Notice {
@@ -84,9 +93,9 @@ impl Link {
             let (stream, opened) = oneshot::channel();
             let (queue, queued) = mpsc::unbounded_channel();
             tasks.spawn(LaneTask { peer, connection, lane, outlets: outlets.clone() }.run(opened, queued));
-            LaneEnd { stream: Some(stream), queue, budget: Budget::new(8 << 20, 4096) }
+            LaneEnd { stream: Some(stream), queue, budget: Budget::new(UNSENT) }
         });
-        Self { connection, gossip: Budget::new(4 << 20, 1024), lanes, _tasks: tasks }
+        Self { connection, gossip: Budget::new(UNJUDGED_GOSSIP), lanes, _tasks: tasks }
     }
 
     pub(super) fn open(&mut self, lane: Lane, stream: Stream) {
@@ -121,12 +130,11 @@ impl LaneTask {
             Lane::Prompt => (SILENCE, Priority::Prompt),
             Lane::Bulk => (Duration::MAX, Priority::Bulk),
         };
-        let budget = Budget::new(1 << 20, 64);
+        let budget = Budget::new(UNREAD);
         let (started, mut controls) = (Instant::now(), 0);
         loop {
             match timeout(patience, Frame::read(&mut reader)).await {
                 Ok(Ok(Frame::Message(bytes))) => {
-                    self.outlets.counters.received();
                     // While this waits the lane is not read, so flow control slows the sender and nobody else.
                     let charge = budget.charge(bytes.len()).await;
                     let event = Event::Direct { from: self.peer.into(), bytes };

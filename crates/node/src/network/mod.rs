@@ -32,7 +32,7 @@ pub use gossip::{Gate, Gossip, GossipEvent, topic};
 pub use lanes::{Lane, Opened};
 pub use socket::multiaddr;
 pub use stack::{Behaviour, BehaviourEvent, swarm};
-pub use traffic::Traffic;
+pub(crate) use traffic::Traffic;
 
 use crate::config::P2p;
 use crate::inbox::Inbox;

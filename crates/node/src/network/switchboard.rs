@@ -101,9 +101,8 @@ impl Switchboard {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Publish(bytes) => {
-                match self.swarm.behaviour_mut().gossip.inner.publish(topic(), &*bytes) {
-                    Ok(_) => self.outlets.counters.sent(),
-                    Err(error) => debug!(%error, "could not publish"),
+                if let Err(error) = self.swarm.behaviour_mut().gossip.inner.publish(topic(), &*bytes) {
+                    debug!(%error, "could not publish");
                 }
             }
             Command::Verdict(id, verdict) => {
@@ -113,9 +112,7 @@ impl Switchboard {
             }
             Command::Send { to, lane, bytes } => {
                 for link in to.into_iter().filter_map(|peer| self.links.get(&peer.into())) {
-                    if link.send(lane, Frame::Message(bytes.clone())) {
-                        self.outlets.counters.sent();
-                    } else {
+                    if !link.send(lane, Frame::Message(bytes.clone())) {
                         self.outlets.counters.dropped();
                     }
                 }
@@ -183,7 +180,6 @@ impl Switchboard {
     }
 
     fn on_gossip(&mut self, relay: libp2p::PeerId, message: MessageId, bytes: Vec<u8>) {
-        self.outlets.counters.received();
         let room = |peer| Some((peer, self.links.get(&peer)?.gossip.try_charge(bytes.len())?));
         let Some((from, charge)) = Identity::from_libp2p(&relay).and_then(room) else {
             self.outlets.counters.dropped();
@@ -267,7 +263,6 @@ impl Switchboard {
     }
 
     fn announce(&self, change: Event) {
-        self.outlets.counters.set_peers(self.links.len());
         self.outlets.inbox.push(Priority::Prompt, Input::Event(change), None);
     }
 

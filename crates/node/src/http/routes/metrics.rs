@@ -11,10 +11,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use crate::Usage;
 use crate::arrivals::Arrivals;
 use crate::http::App;
 use crate::http::failure::{Failure, Result};
-use crate::{Traffic, Usage};
+use crate::network::Traffic;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -126,7 +127,6 @@ impl Sheet {
         if !signers.hears_all {
             return;
         }
-        let needed = |layer: &Layer| if signers.emergency { layer.needed_in_emergency } else { layer.needed };
         let each = |weight: &dyn Fn(&Layer) -> vault::Weight| {
             [("devices", &signers.devices), ("members", &signers.members)]
                 .map(|(name, layer)| (name, weight(layer).0.into()))
@@ -137,7 +137,12 @@ impl Sheet {
             "layer",
             each(&|layer| layer.live),
         );
-        self.gauges("weight_needed", "The least weight that can sign", "layer", each(&needed));
+        self.gauges(
+            "weight_needed",
+            "The least weight that can sign",
+            "layer",
+            each(&|layer| signers.needed(layer)),
+        );
         self.gauges("weight_in_office", "All of a layer's weight", "layer", each(&|layer| layer.total));
     }
 

@@ -60,17 +60,17 @@ impl View<'_> {
 
     /// Members make themselves known to devices alone, so only a device can tell.
     pub(super) fn missing_quorum(&self) -> Option<Delay> {
-        let Signers { emergency, devices, members, .. } = self.replica.is_device().then(|| self.signers())?;
-        let needed = |layer: &Layer| if emergency { layer.needed_in_emergency } else { layer.needed };
-        if devices.live < needed(&devices) {
-            let (live, total, needed) = (devices.live.0, devices.total.0, needed(&devices).0);
+        let signers = self.replica.is_device().then(|| self.signers())?;
+        let Signers { emergency, devices, members, .. } = &signers;
+        if devices.live < signers.needed(devices) {
+            let (live, total, needed) = (devices.live.0, devices.total.0, signers.needed(devices).0);
             let message =
                 format!("the federation has {live} of its {total} devices online and needs {needed}");
             return Some(Delay { cause: DelayCause::DevicesBelowQuorum, message });
         }
-        (members.live < needed(&members)).then(|| {
+        (members.live < signers.needed(members)).then(|| {
             let percent = u64::from(members.live.0) * 100 / u64::from(members.total.0.max(1));
-            let needed = if emergency { "a third" } else { "50%" };
+            let needed = if *emergency { "a third" } else { "50%" };
             let message =
                 format!("the committee has {percent}% of its weight online and needs over {needed}");
             Delay { cause: DelayCause::CommitteeBelowQuorum, message }
