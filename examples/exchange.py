@@ -20,6 +20,8 @@ from embit.script import address_to_scriptpubkey
 NODE = os.environ.get("LARKSPUR_NODE", "http://127.0.0.1:7780")
 RECIPIENT = address_to_scriptpubkey("bcrt1qzyg3zyg3zyg3zyg3zyg3zyg3zyg3zyg3lgth6c").data
 
+seen = (0, 0)  # How far the answers so far have reached. No node gives us an older one.
+
 
 def fetch(url, body=None, headers={}):
     data = None if body is None else json.dumps(body).encode()
@@ -28,9 +30,12 @@ def fetch(url, body=None, headers={}):
 
 def call(path, body=None):
     """Every call may be repeated, a submission included, so a timeout is no reason to wonder."""
+    global seen
     while True:
         try:
-            return json.load(fetch(f"{NODE}/v1/{path}", body))
+            answer = fetch(f"{NODE}/v1/{path}", body, {"Larkspur-Seen": "%d-%d" % seen})
+            seen = tuple(map(max, seen, map(int, answer.headers["Larkspur-Seen"].split("-"))))
+            return json.load(answer)
         except HTTPError as answer:
             error = json.load(answer)
             if not error["retryable"]:

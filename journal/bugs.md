@@ -131,6 +131,31 @@ was granted at most 1.5 s before it came back, and otherwise waits for the next.
 **The probe questioned the wrong network.** It runs until the lab exits, which is a moment after the lab has freed its ports. With
 several runs on one machine, the next cluster took them, and the checker called its block 0 a seal undone. Found by `random-4763`,
 five runs at a time. The history now records when the nodes are stopped, and the checker reads the probe up to there.
+**An event stream could tell a payment twice.** All streams share one status, which is up to 100 ms old. A stream that had read further
+took that status's lower count for a Basalt reorg and went back. Found by reading, and shown by resuming a stream just after a payment.
+Only the stream's own reads now move it. The same reading showed the opposite: a payment that a reorg moved to another payout was not told
+again unless its count was seen to fall. A stream now remembers the payouts that it has told of, and checks that the last still stands.
+
+**A client that changed nodes could see `saved` taken back,** for up to 8 s at a node that had just been cut off, and behind a load balancer
+the wallet could have concluded that a saved request would never be recorded. Found by reading the lease against promise 6. No node can
+close this alone, so each answer now says how far it reaches, and a node refuses a client that has seen further (`api.md`).
+
+**One address could lock every new peer out of a node,** with 256 sockets that never began their handshake, and eight could do the same to
+the API. A member that restarted could then reach no device. Found by reading the limits as a stranger. Spare places are now kept for
+addresses that hold hardly any.
+
+**Callers could starve gossip, downloads and the API.** After the fix for gossip that overtook its sender's connection, nothing else ran
+while any new connection waited in the prompt queue, and a stranger can keep one there. Found by reading that fix. Only what came after the
+connection now waits for it.
+
+**A good block was called invalid, with "do not send this block again",** if it reached the API before its parent or its slot. Found by
+reading. It is now `block_too_early`, and may be sent again.
+
+**The client waited for ever on an event stream whose node hung.** Found by reading. It now gives up after three missed signs of life.
+
+**Two faults found by reading that no test here can stage.** The steady clock stood still while a machine was suspended, so a node woke with
+its peers' word still fresh and could answer from hours ago; it now counts that time, and so notices a pause. And a new key file was synced but
+its directory was not, so a power cut could lose a key whose account had already been shown.
 
 ## Still open
 

@@ -233,6 +233,30 @@ async fn an_event_stream_that_is_resumed_just_after_a_payment_does_not_tell_it_a
 }
 
 #[tokio::test]
+async fn a_payment_that_basalt_undoes_and_mines_again_is_told_again() {
+    let network = Network::running().await;
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    let request = signer(&network).await(0, recipient(), 1_000);
+    let mut stream = answer(async || node.events(None).await).await.unwrap();
+    let mut mined_at = async || loop {
+        let event = tokio::time::timeout(crate::network::PATIENCE, stream.next()).await;
+        if let Event::Paid(request) = event.unwrap().unwrap().unwrap() {
+            return request.withdrawal.unwrap().payment.unwrap().basalt_height;
+        }
+    };
+    basalt.pause().await.unwrap();
+    answer(async || node.submit(&request).await).await.unwrap();
+    network.until("device-1", "it is pending", |status| status.withdrawals.accepted == 1).await;
+    basalt.mine(1).await.unwrap();
+    let first = mined_at().await;
+
+    // Back to back, so the stream may never see the count of payments fall.
+    basalt.reorg(1).await.unwrap();
+    basalt.mine(1).await.unwrap();
+    assert!(mined_at().await > first);
+}
+
+#[tokio::test]
 async fn a_good_block_that_comes_before_its_parent_is_not_called_invalid() {
     let mut network = Network::running().await;
     network.until("device-1", "it has two blocks", |status| status.tip.height.0 >= 2).await;
