@@ -18,7 +18,9 @@ use crate::{Cluster, Dice, FederationSize, HostId, Users, Weather, forgery};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Crash,
+    /// Every host crashes.
     Blackout,
+    /// A layer may fall below quorum, and for long.
     Outage,
     Pause,
     Wipe,
@@ -33,8 +35,11 @@ enum Kind {
     BasaltReorg,
     LarkspurReorg,
     FeeJump,
+    /// The market rises for good during a reorg, so that some of what was mined never is again.
+    Squeeze,
     Pin,
     ForgeBaton,
+    /// A rig changes its hashrate, and perhaps its key.
     Steer,
 }
 
@@ -56,6 +61,7 @@ const KINDS: &[(Kind, u32)] = &[
     (Kind::BasaltReorg, 4),
     (Kind::LarkspurReorg, 5),
     (Kind::FeeJump, 4),
+    (Kind::Squeeze, 2),
     (Kind::Pin, 3),
     (Kind::ForgeBaton, 2),
     (Kind::Steer, 3),
@@ -198,6 +204,11 @@ impl Faults {
             Kind::FeeJump => {
                 cluster.set_market_rate([1, 5, 30, 200, 1_500][dice.random_range(0..5)]);
                 return Some(Remedy::LowerFees);
+            }
+            Kind::Squeeze => {
+                self.handicaps.market_rate += dice.random_range(2..=10);
+                cluster.set_market_rate(self.handicaps.market_rate);
+                cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH));
             }
             Kind::Heckle => cluster.heckle(host, 100),
             Kind::BasaltReorg => cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH)),
