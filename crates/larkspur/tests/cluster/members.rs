@@ -112,5 +112,5 @@ async fn a_replaced_key_is_absent_from_its_address_and_the_new_key_earns_the_nex
     stage.kill(pools([1]));
     stage.pays(10).await;
     stage.revive(pools([1]));
-    stage.close().await;
+    stage.close_for_the_checker().await;
 }

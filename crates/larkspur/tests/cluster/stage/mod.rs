@@ -7,7 +7,8 @@ mod play;
 mod queue;
 
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -86,14 +87,30 @@ impl Stage {
 
     /// Lets Basalt run until all the work is done, and requires that every promise held and no process crashed.
     pub(crate) async fn close(self) -> Outcome {
-        let Self { session, logs: _logs, _turn, .. } = self;
+        self.close_keeping_logs().await.0
+    }
+
+    /// Closes, and has the independent checker judge the run as well.
+    pub(crate) async fn close_for_the_checker(self) {
+        let (_, logs) = self.close_keeping_logs().await;
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        let exit = Command::new(root.join(".venv/bin/python"))
+            .arg(root.join("checker/check.py"))
+            .arg(logs.0.path())
+            .output()
+            .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");
+        assert!(exit.status.success(), "{}", String::from_utf8_lossy(&[exit.stdout, exit.stderr].concat()));
+    }
+
+    async fn close_keeping_logs(self) -> (Outcome, Logs) {
+        let Self { session, logs, _turn, .. } = self;
         session.cluster().basalt().resume().await.unwrap();
         let outcome = session.finish().await.unwrap();
         let report = &outcome.report;
         assert!(report.passed, "{}\n{:#?}", report.headline(), report.promises);
         assert_eq!(outcome.evidence.notes.warnings, [""; 0]);
         assert!(outcome.audit.fates.iter().all(|fate| fate.mined.is_some()), "a withdrawal was refused");
-        outcome
+        (outcome, logs)
     }
 
     pub(crate) fn cluster(&self) -> &Cluster {
