@@ -1,9 +1,11 @@
 //! Blocks by way of Basalt's port for peers, and by REST when that fails.
 
 use std::net::Ipv4Addr;
+use std::sync::atomic::AtomicUsize;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, watch};
 
 use super::*;
 
@@ -21,47 +23,72 @@ async fn start_with(coins: usize, directory: &tempfile::TempDir) -> (String, Soc
     addresses
 }
 
-/// The next caller at `door`, and a connection to `server` on its behalf.
-async fn let_through(door: &TcpListener, server: SocketAddr) -> (TcpStream, TcpStream) {
-    (door.accept().await.unwrap().0, TcpStream::connect(server).await.unwrap())
+/// Stands before a server's port for peers, and does to it what a network might.
+struct Wire {
+    /// While this is off, connections are accepted and stay open, but nothing passes.
+    carries: watch::Sender<bool>,
+    cut: Notify,
+    from_server: AtomicUsize,
 }
 
-/// Carries bytes both ways until `work` is done, and gives the number that came from the server.
-async fn relay_during((caller, server): &mut (TcpStream, TcpStream), work: impl Future) -> usize {
-    let (mut work, mut carried) = (std::pin::pin!(work), 0);
-    let (mut up, mut down) = ([0; 4096], [0; 4096]);
-    loop {
-        tokio::select! {
-            _ = &mut work => return carried,
-            Ok(length) = caller.read(&mut up) => server.write_all(&up[..length]).await.unwrap(),
-            Ok(length) = server.read(&mut down) => {
-                carried += length;
-                caller.write_all(&down[..length]).await.unwrap();
+impl Wire {
+    async fn to(server: SocketAddr) -> (Arc<Self>, SocketAddr) {
+        let door = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let wire =
+            Arc::new(Self { carries: watch::Sender::new(false), cut: Notify::new(), from_server: 0.into() });
+        let handle = (wire.clone(), door.local_addr().unwrap());
+        tokio::spawn(async move {
+            while let Ok((caller, _)) = door.accept().await {
+                tokio::spawn(wire.clone().join(caller, TcpStream::connect(server).await.unwrap()));
             }
+        });
+        handle
+    }
+
+    async fn join(self: Arc<Self>, mut caller: TcpStream, mut server: TcpStream) {
+        let ((mut asked, mut told), (mut answered, mut passed_on)) = (caller.split(), server.split());
+        let answers = async {
+            let mut bytes = [0; 4096];
+            while let Ok(length @ 1..) = answered.read(&mut bytes).await {
+                self.carries.subscribe().wait_for(|carries| *carries).await.unwrap();
+                self.from_server.fetch_add(length, Ordering::Relaxed);
+                _ = told.write_all(&bytes[..length]).await;
+            }
+        };
+        tokio::select! {
+            _ = tokio::io::copy(&mut asked, &mut passed_on) => {}
+            () = answers => {}
+            () = self.cut.notified() => {}
         }
     }
 }
 
 #[tokio::test]
-async fn blocks_come_by_the_port_for_peers_and_by_rest_while_it_is_mute_hung_or_closed() {
+async fn blocks_come_by_the_port_for_peers_and_by_rest_while_it_is_mute_hung_or_cut() {
     let directory = tempfile::tempdir().unwrap();
     let (url, port) = start_with(1000, &directory).await;
-    let door = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-    let client = Client::new(&url, door.local_addr().ok()).unwrap();
-    let peer = client.peer.as_ref().unwrap();
+    let (wire, door) = Wire::to(port).await;
+    let client = Client::new(&url, Some(door)).unwrap();
     let genesis = basalt::genesis_block(&vec![output(COIN); 1000]);
-    let fetch_genesis = async || assert_eq!(*block(&client, 0, None).await, BasaltBlock::from(&genesis));
+    let comes_by_the_port = async || {
+        wire.from_server.store(0, Ordering::Relaxed);
+        assert_eq!(*block(&client, 0, None).await, BasaltBlock::from(&genesis));
+        wire.from_server.load(Ordering::Relaxed) > genesis.total_size()
+    };
+    let mend = async || {
+        wire.carries.send_replace(true);
+        client.peer.as_ref().unwrap().connected().await;
+        assert!(comes_by_the_port().await);
+    };
 
-    // Nobody has answered the handshake yet.
-    fetch_genesis().await;
-    for closes in [false, true] {
-        let mut wire = let_through(&door, port).await;
-        relay_during(&mut wire, peer.connected()).await;
-        assert!(relay_during(&mut wire, fetch_genesis()).await > genesis.total_size());
-
-        let _hung = (!closes).then_some(wire);
-        fetch_genesis().await;
-    }
+    assert!(!comes_by_the_port().await, "the handshake has had no answer");
+    mend().await;
+    wire.carries.send_replace(false);
+    assert!(!comes_by_the_port().await, "the connection hangs");
+    mend().await;
+    wire.cut.notify_waiters();
+    assert!(!comes_by_the_port().await, "the connection is closed");
+    mend().await;
 }
 
 #[tokio::test]
