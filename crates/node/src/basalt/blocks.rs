@@ -1,11 +1,13 @@
 //! Following Basalt's chain: one round trip to learn of a block, and one to fetch it.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bitcoin::BlockHash;
 use cosign::basalt::{BasaltBlock, Fetched};
 use serde::Deserialize;
 use serde_json::json;
+use tracing::debug;
 use vault::BasaltHeight;
 
 use super::decoder::Decoder;
@@ -43,7 +45,9 @@ pub(super) async fn fetch(
         Err(Error::Refused { code: OUT_OF_RANGE, .. }) => return Ok(Fetched::NoneYet { tip: tip.hash }),
         hash => hash?,
     };
+    let began = Instant::now();
     let block = Arc::new(download(rpc, peer, hash).await?);
+    debug!(%height, took_ms = began.elapsed().as_millis(), "fetched a Basalt block");
     Ok(Fetched::Block { block, tip: tip.height.max(height) })
 }
 
