@@ -212,9 +212,9 @@ impl Faults {
             }
             Kind::Heckle => cluster.heckle(host, 100),
             Kind::BasaltReorg => cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH)),
-            Kind::LarkspurReorg => _ = fork(cluster, host, dice.random_range(1..=16), dice),
-            Kind::Pin => _ = users.pin(cluster),
-            Kind::ForgeBaton => _ = users.forge_baton(cluster),
+            Kind::LarkspurReorg => note(kind, fork(cluster, host, dice.random_range(1..=16), dice).is_some()),
+            Kind::Pin => note(kind, users.pin(cluster)),
+            Kind::ForgeBaton => note(kind, users.forge_baton(cluster)),
             Kind::Steer => {
                 let (throttle, target) =
                     (dice.random_range(0.1..0.6), cluster.keys(host).choose(dice).copied());
@@ -273,6 +273,11 @@ fn draw_storm(dice: &mut Dice) -> Weather {
     Weather { delay: Millis(dice.random_range(5..=400)), loss, duplication, reordering }
 }
 
+/// For the faults that need the right moment.
+fn note(kind: Kind, took_effect: bool) {
+    tracing::info!(?kind, took_effect);
+}
+
 fn crash(cluster: &mut Cluster, hosts: Vec<HostId>) -> Remedy {
     hosts.iter().for_each(|&host| cluster.crash(host));
     Remedy::Start(hosts)
@@ -298,8 +303,8 @@ impl Remedy {
 fn fork(cluster: &mut Cluster, host: HostId, depth: u64, dice: &mut Dice) -> Option<()> {
     let blueprint = cluster.blueprint().clone();
     cluster.call(host, |replica, now| {
-        let shape = (replica.chain().tip().height.minus(depth), depth + 1);
-        let branch = forgery::branch(&blueprint, replica.chain(), shape, now, dice)?;
+        let base = replica.chain().tip().height.minus(depth);
+        let branch = forgery::branch(&blueprint, replica.chain(), base, depth + 1, now, dice)?;
         branch.into_iter().try_for_each(|block| replica.submit_block(block, now).ok())
     })?
 }

@@ -10,7 +10,8 @@ use crate::{Blueprint, Dice};
 pub(crate) fn branch(
     blueprint: &Blueprint,
     chain: &Chain,
-    (base, length): (Height, u64),
+    base: Height,
+    length: u64,
     now: Now,
     dice: &mut Dice,
 ) -> Option<Vec<Block>> {

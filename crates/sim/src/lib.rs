@@ -10,6 +10,7 @@
 //! | [`Users`] | withdraw, deposit and ask |
 //! | `faults.rs` | draws what goes wrong for a while |
 //! | `handicaps.rs` | draws what is wrong throughout |
+//! | `forgery.rs` | makes blocks and seals that no process made |
 //! | `treason.rs` | ends a run with a seal that no node may follow |
 //! | [`Checker`] | judges what users were told, and Basalt's blocks, against the promises |
 //! | [`run`] | puts these together |

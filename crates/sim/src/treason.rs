@@ -4,63 +4,65 @@
 //! It is beyond what the promises assume, and it ends the network, so it comes after the audit. What is promised even
 //! then is that a node keeps what it has sealed, and stops signing if the two seals conflict.
 
-use chain::Height;
+use chain::{Block, Now};
 use rand::Rng;
-use replica::Standing;
+use replica::{Replica, Standing};
 
-use crate::{Cluster, Dice, HostId, Violation, forgery};
+use crate::{Blueprint, Cluster, Dice, HostId, Violation, forgery};
 
 /// How far below the sealed block the treason reaches.
 const DEEPEST: u64 = 30;
 
 /// Shows each honest host such a seal, one of its own.
 pub(crate) fn commit(cluster: &mut Cluster, dice: &mut Dice) -> Result<(), Violation> {
-    let is_rival: bool = dice.random();
+    let (blueprint, is_rival) = (cluster.blueprint().clone(), dice.random());
     for host in cluster.honest_hosts().collect::<Vec<_>>() {
         let depth = dice.random_range(1..=DEEPEST);
-        let verdict = if is_rival {
-            seal_a_rival(cluster, host, depth, dice)
-        } else {
-            seal_an_ancestor(cluster, host, depth)
+        let betray = |replica: &mut Replica, now| {
+            let victim = Victim { blueprint: &blueprint, host, replica, now };
+            if is_rival { victim.seal_a_rival(depth, dice) } else { victim.seal_an_ancestor(depth) }
         };
-        verdict.unwrap_or(Ok(()))?;
+        if let Some(violation) = cluster.call(host, betray).flatten() {
+            return Err(violation);
+        }
     }
     Ok(())
 }
 
-/// `None` if the host has no seal to betray.
-fn seal_an_ancestor(cluster: &mut Cluster, host: HostId, depth: u64) -> Option<Result<(), Violation>> {
-    let blueprint = cluster.blueprint().clone();
-    cluster.call(host, |replica, _| {
-        let (chain, last) = (replica.chain(), replica.chain().last_seal()?.clone());
-        let seal = forgery::seal(&blueprint, chain, chain.id_at(last.block().height.minus(depth))?);
-        _ = replica.add_seal(seal);
-        Some((replica.chain().last_seal() == Some(&last)).then_some(()).ok_or(Violation::SealWentBack(host)))
-    })?
+/// Each treason returns the promise that the victim then breaks. One that has sealed nothing yet breaks none.
+struct Victim<'a> {
+    blueprint: &'a Blueprint,
+    host: HostId,
+    replica: &'a mut Replica,
+    now: Now,
 }
 
-/// The rival may be shorter than the sealed chain or longer. `None` if the host has sealed nothing.
-fn seal_a_rival(
-    cluster: &mut Cluster,
-    host: HostId,
-    depth: u64,
-    dice: &mut Dice,
-) -> Option<Result<(), Violation>> {
-    let blueprint = cluster.blueprint().clone();
-    cluster.call(host, |replica, now| {
-        let told = Some(replica.chain().sealed()).filter(|sealed| sealed.height > Height::ZERO)?;
-        let shape = (told.height.minus(depth), dice.random_range(1..=2 * depth));
-        let branch = forgery::branch(&blueprint, replica.chain(), shape, now, dice)?;
-        // The spare rig may have mined these very blocks before, in a fork that won.
-        branch.first().filter(|first| !replica.chain().on_best_chain(first.id()))?;
-        let theirs = branch.last()?.id();
-        let seal = forgery::seal(&blueprint, replica.chain(), theirs);
+impl Victim<'_> {
+    fn seal_an_ancestor(self, depth: u64) -> Option<Violation> {
+        let Self { blueprint, host, replica, .. } = self;
+        let last = replica.chain().last_seal()?.clone();
+        let ancestor = replica.chain().id_at(last.block().height.minus(depth))?;
+        _ = replica.add_seal(forgery::seal(blueprint, replica.chain(), ancestor));
+        (replica.chain().last_seal() != Some(&last)).then_some(Violation::SealWentBack(host))
+    }
+
+    /// The rival may be shorter than the sealed chain or longer.
+    fn seal_a_rival(self, depth: u64, dice: &mut Dice) -> Option<Violation> {
+        let Self { blueprint, host, replica, now } = self;
+        let (chain, told) = (replica.chain(), replica.chain().sealed());
+        let length = dice.random_range(1..=2 * depth);
+        let branch = forgery::branch(blueprint, chain, told.height.minus(depth), length, now, dice)?;
+        // The spare rig may have mined this very block before, in a fork that won.
+        let is_rival = |first: &&Block| first.id().height <= told.height && !chain.on_best_chain(first.id());
+        let theirs = branch.first().filter(is_rival).and(branch.last())?.id();
+        let seal = forgery::seal(blueprint, chain, theirs);
+
         branch.into_iter().for_each(|block| _ = replica.submit_block(block, now));
         _ = replica.add_seal(seal);
-        Some(match replica.standing(now) {
-            _ if replica.chain().sealed() != told => Err(Violation::SavedTakenBack { host, theirs, told }),
-            Standing::Halted(_) => Ok(()),
-            _ => Err(Violation::IgnoredConflict(host)),
-        })
-    })?
+
+        if replica.chain().sealed() != told {
+            return Some(Violation::SavedTakenBack { host, theirs, told });
+        }
+        (!matches!(replica.standing(now), Standing::Halted(_))).then_some(Violation::IgnoredConflict(host))
+    }
 }
