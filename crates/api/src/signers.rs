@@ -56,8 +56,8 @@ pub struct Signers {
     pub deadline: BasaltHeight,
     /// Whether Basalt has reached it.
     pub emergency: bool,
-    /// Whether this node would hear from every signer that is up. If not, `live` is only a lower bound:
-    /// ask one of the federation's hosts.
+    /// Whether this node would hear from every signer that is up. If not, `live` is only a lower bound,
+    /// which takes in the signers of the newest seal while that is recent. For all of them, ask one of the federation's hosts.
     pub hears_all: bool,
     /// The federation. Each device weighs 1.
     pub devices: Layer,

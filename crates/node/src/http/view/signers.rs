@@ -1,6 +1,9 @@
 //! The committees, the election, and who is online.
 
+use std::collections::BTreeSet;
+
 use api::{Candidate, Committee, Delay, DelayCause, Election, Layer, Page, PageQuery, Signer, Signers};
+use chain::SAVED_DEPTH;
 use vault::{Key, Member, Path, Weight};
 
 use super::View;
@@ -41,6 +44,7 @@ impl View<'_> {
     pub(in crate::http) fn signers(&self) -> Signers {
         let vault = &self.chain.office().vault;
         let set = vault.signers();
+        let live = self.live.iter().copied().chain(self.recent_sealers()).collect();
         let devices = set.devices().iter().map(|&key| (key, Weight(1)));
         let members = set.members().iter().map(|member| (member.key, member.weight));
         Signers {
@@ -48,17 +52,32 @@ impl View<'_> {
             deadline: set.deadline(),
             emergency: self.is_emergency(),
             hears_all: self.replica.is_device(),
-            devices: self.layer(devices, |path| Weight(set.devices_needed(path) as u32)),
-            members: self.layer(members, |path| set.weight_needed(path)),
+            devices: layer(devices, &live, |path| Weight(set.devices_needed(path) as u32)),
+            members: layer(members, &live, |path| set.weight_needed(path)),
             fewest_members: vault.leaf(Path::Normal).fewest_members(),
         }
+    }
+
+    /// Members make themselves known to devices alone. To any other node, the newest seal shows that a quorum is up.
+    fn recent_sealers(&self) -> impl Iterator<Item = Key> {
+        let devices = self.chain.office().vault.signers().devices();
+        let patience = self.genesis.real_time(self.genesis.params.block_seconds.saturating_mul(SAVED_DEPTH));
+        let is_recent = self.age(&self.chain.tip_header()) < patience
+            && self.missing_seal().is_none()
+            && !self.is_emergency();
+        let seal = self.chain.last_seal().filter(|_| is_recent && !self.replica.is_device());
+        seal.into_iter().flat_map(|seal| {
+            let voters =
+                seal.commit.iter().filter_map(|(device, _)| devices.get(usize::from(*device)).copied());
+            voters.chain(seal.attestations.iter().map(|attestation| attestation.key))
+        })
     }
 
     pub(super) fn is_emergency(&self) -> bool {
         self.custody.basalt_height() >= Some(self.chain.office().vault.signers().deadline())
     }
 
-    /// Members make themselves known to devices alone, so only a device can tell.
+    /// Only a device hears every signer, so only it can tell.
     pub(super) fn missing_quorum(&self) -> Option<Delay> {
         let signers = self.replica.is_device().then(|| self.signers())?;
         let Signers { emergency, devices, members, .. } = &signers;
@@ -76,17 +95,21 @@ impl View<'_> {
             Delay { cause: DelayCause::CommitteeBelowQuorum, message }
         })
     }
+}
 
-    fn layer(&self, seats: impl Iterator<Item = (Key, Weight)>, needed: impl Fn(Path) -> Weight) -> Layer {
-        let signers: Vec<_> =
-            seats.map(|(key, weight)| Signer { key, weight, live: self.live.contains(&key) }).collect();
-        Layer {
-            live: signers.iter().filter(|signer| signer.live).map(|signer| signer.weight).sum(),
-            needed: needed(Path::Normal),
-            needed_in_emergency: needed(Path::Emergency),
-            total: signers.iter().map(|signer| signer.weight).sum(),
-            signers,
-        }
+fn layer(
+    seats: impl Iterator<Item = (Key, Weight)>,
+    live: &BTreeSet<Key>,
+    needed: impl Fn(Path) -> Weight,
+) -> Layer {
+    let signers: Vec<_> =
+        seats.map(|(key, weight)| Signer { key, weight, live: live.contains(&key) }).collect();
+    Layer {
+        live: signers.iter().filter(|signer| signer.live).map(|signer| signer.weight).sum(),
+        needed: needed(Path::Normal),
+        needed_in_emergency: needed(Path::Emergency),
+        total: signers.iter().map(|signer| signer.weight).sum(),
+        signers,
     }
 }
 

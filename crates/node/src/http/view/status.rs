@@ -96,7 +96,7 @@ impl View<'_> {
         self.missing_quorum().or_else(|| self.missing_seal()).or_else(|| self.missing_payout(counts))
     }
 
-    fn missing_seal(&self) -> Option<Delay> {
+    pub(super) fn missing_seal(&self) -> Option<Delay> {
         let deepened = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))?;
         // In an emergency, payments do not wait for seals.
         (self.age(&deepened) > GRACE && !self.is_emergency()).then(|| Delay {
@@ -158,7 +158,7 @@ impl View<'_> {
         self.chain.header_at(withdrawal.height.plus(SAVED_DEPTH - 1))
     }
 
-    fn age(&self, header: &Header) -> Millis {
+    pub(super) fn age(&self, header: &Header) -> Millis {
         self.now.wall.since(self.genesis.start_of(header.slot))
     }
 
