@@ -156,6 +156,13 @@ reading. It is now `block_too_early`, and may be sent again.
 **Two faults found by reading that no test here can stage.** The steady clock stood still while a machine was suspended, so a node woke with
 its peers' word still fresh and could answer from hours ago; it now counts that time, and so notices a pause. And a new key file was synced but
 its directory was not, so a power cut could lose a key whose account had already been shown.
+**A public dashboard showed a healthy committee as offline.** Members make themselves known to devices alone, and the runbook says to
+serve the public from a node without keys. On a producer the page said "43% of the weight online, needs over 50%" beside "payments are
+flowing". The demo and the browser test both looked at a device's host. Found by opening another node's page in the rehearsal. Such a node
+now counts the signers of the newest seal while seals keep coming, and the page says "at least".
+
+**A withdrawal's page ticked "Saved" for a payment made in an emergency without a seal.** It took the states for a ladder. Found by
+reading. The step now stays open until the withdrawal is sealed or settled.
 
 ## Still open
 

@@ -1,6 +1,6 @@
 // Reads the public API once a second, and shows the page that the address names.
 
-import { h, pill, render } from "./dom.js";
+import { card, h, pill, render } from "./dom.js";
 import { count, duration, plural, sentence } from "./format.js";
 import { overview } from "./overview.js";
 import { withdrawal } from "./withdrawal.js";
@@ -13,6 +13,7 @@ const STANDINGS = {
   catching_up: ["warn", "Catching up"],
   cut_off: ["bad", "Cut off"],
   halted: ["bad", "Halted"],
+  busy: ["warn", "Busy"],
   unreachable: ["bad", "No answer"],
 };
 
@@ -48,15 +49,23 @@ async function load() {
     const context = { get, history, status, genesis };
     return { status, content: await (id ? withdrawal(context, id) : overview(context)) };
   } catch (error) {
-    const answered = status && error.what_to_do;
-    return {
-      status: {
-        ...status,
-        standing: answered ? "catching_up" : "unreachable",
-        reason: answered ? error.message : "this node does not answer",
-      },
-    };
+    if (!error.what_to_do) return { status: { ...status, standing: "unreachable", reason: "this node does not answer" } };
+    return { status: { ...status, standing: error.code === "not_ready" ? "catching_up" : "busy", reason: error.message } };
   }
+}
+
+function nothingToShow({ standing }) {
+  const outlook =
+    standing === "halted"
+      ? "It signs nothing more until its operators have looked into the alarm."
+      : "The page will fill in by itself; meanwhile, try another node.";
+  return card(
+    "hero.full",
+    "No figures",
+    null,
+    h("p.answer", "This node cannot say"),
+    h("p.detail", `It shows nothing rather than what may be out of date. ${outlook}`),
+  );
 }
 
 function show({ status, content }) {
@@ -82,11 +91,10 @@ function show({ status, content }) {
     ),
   );
 
-  page.classList.toggle("stale", !content);
-  if (content) {
-    render(page, content);
-    shownAt = Date.now();
-  }
+  document.title = content ? "Larkspur" : `${word} · Larkspur`;
+  if (content) shownAt = Date.now();
+  if (content || !shownAt) render(page, content ?? nothingToShow(status));
+  page.classList.toggle("stale", !content && Boolean(shownAt));
 }
 
 // A newer round, begun by a change of address, ends the one before it.

@@ -35,7 +35,7 @@ export function chart(samples, layers, label) {
         h(
           `span.mark.${x(sample) > 96 ? "late" : ""}`,
           { style: `left:${x(sample)}%` },
-          offices.length <= 5 && h("b", `epoch ${sample.office}`),
+          (offices.length <= 5 || sample === offices.at(-1)) && h("b", `epoch ${sample.office}`),
         ),
       ),
     ),

@@ -3,9 +3,12 @@
 import { chart } from "./chart.js";
 import { card, figures, h, meter, pill, table } from "./dom.js";
 import { STATES, btc, count, duration, percent, plural, sentence, short } from "./format.js";
+import { whoCanSign } from "./signers.js";
 
 const LATEST = 6;
 const LEADERS = 6;
+// Of the time from an election to its deadline. It is the week's warning of `LarkspurDeadlineNear`.
+const NEAR_DEADLINE = 1 / 4;
 const ROLES = { current: ["good", "Current"], incoming: ["accent", "Incoming"], retired: ["plain", "Retired"] };
 
 export async function overview({ get, history, status, genesis }) {
@@ -21,7 +24,7 @@ export async function overview({ get, history, status, genesis }) {
     payments(status, samples.at(-1)),
     queue(samples),
     wait(samples),
-    layers(signers),
+    whoCanSign(signers),
     race(election, signers, genesis),
     addresses(vault, samples, status, genesis),
     newest(latest),
@@ -29,8 +32,9 @@ export async function overview({ get, history, status, genesis }) {
 }
 
 // Under load the end of the queue is all at depth 1, which shows nothing of how withdrawals move.
-async function newestByState(get, { withdrawals: { recorded, saved, paid } }) {
-  const wanted = new Set([recorded, saved, paid].flatMap((end) => [end - 1, end - 2]));
+async function newestByState(get, { withdrawals: { recorded, saved, accepted, paid } }) {
+  const newest = [1, 2].flatMap((back) => [recorded, saved, accepted, paid].map((end) => end - back));
+  const wanted = new Set([...new Set(newest.filter((seq) => seq >= 0))].slice(0, LATEST));
   for (let seq = recorded - 1; wanted.size < LATEST; seq--) wanted.add(seq);
   const numbers = [...wanted].filter((seq) => seq >= 0).sort((a, b) => b - a);
   const starts = numbers.filter((seq) => !numbers.includes(seq - 1));
@@ -124,50 +128,6 @@ function wait(samples) {
   );
 }
 
-function layers({ epoch, emergency, hears_all, devices, members, fewest_members }) {
-  const needed = (layer) => (emergency ? layer.needed_in_emergency : layer.needed);
-  const layer = (name, { signers, live, total }, least, text) => {
-    const [tone, word] =
-      live >= least ? ["good", "Quorum"] : hears_all ? ["bad", "Below quorum"] : ["plain", "Not heard here"];
-    const seats = signers
-      .toSorted((a, b) => b.live - a.live)
-      .map(({ key, weight, live }) =>
-        h(`i.${live ? tone : "off"}`, {
-          style: `width:${(100 * weight) / total}%`,
-          title: `${short(key)}: weight ${weight}, ${live ? "online" : "not heard"}`,
-        }),
-      );
-    return h(
-      "div.layer",
-      h("div.row", h("h3", name), h("span.muted", text), pill(tone, word)),
-      h("div.seats", seats, h("b.threshold", { style: `left:${(100 * least) / total}%`, title: "threshold" })),
-    );
-  };
-  const online = members.signers.filter((signer) => signer.live).length;
-  return card(
-    "",
-    "Who can sign",
-    emergency ? pill("warn", "Emergency thresholds") : `epoch ${epoch} is in office`,
-    layer(
-      "Federation",
-      devices,
-      needed(devices),
-      `${devices.live} of ${devices.total} devices online, needs ${needed(devices)}`,
-    ),
-    layer(
-      "Committee",
-      members,
-      needed(members),
-      `${percent(members.live, members.total)} of the weight online, needs over ${emergency ? "33%" : "50%"}`,
-    ),
-    figures(
-      ["Members online", `${online} of ${members.signers.length}`],
-      ["Fewest for a majority", plural(fewest_members, "member")],
-      ["Heaviest member", percent(members.signers[0].weight, members.total)],
-    ),
-  );
-}
-
 function race({ epoch, blocks_counted, epoch_blocks, seats, leaders }, signers, { params, speed }) {
   const sitting = new Set(signers.members.signers.map((signer) => signer.key));
   const left = ((epoch_blocks - blocks_counted) * params.block_seconds) / speed;
@@ -180,7 +140,7 @@ function race({ epoch, blocks_counted, epoch_blocks, seats, leaders }, signers, 
     h(
       "p.caption",
       h("span", `${count(blocks_counted)} of ${count(epoch_blocks)} blocks counted; not final`),
-      h("span", `${plural(newcomers, "newcomer")} so far`),
+      h("span", `${newcomers ? plural(newcomers, "newcomer") : "no newcomer"} so far`),
     ),
     h(
       "ol.leaders",
@@ -201,8 +161,9 @@ function race({ epoch, blocks_counted, epoch_blocks, seats, leaders }, signers, 
 function addresses(vault, samples, status, { params, speed }) {
   const deadline = (address) => {
     const blocks = address.deadline - status.basalt_height;
+    const matters = address.role === "current" || address.coins_worth_sweeping > 0;
     return h(
-      "span",
+      matters && blocks < NEAR_DEADLINE * params.emergency_delay_blocks ? "span.pill.warn" : "span",
       { title: `Basalt height ${address.deadline}` },
       blocks > 0 ? `in ${duration((blocks * params.basalt_block_seconds) / speed)}` : "passed",
     );
@@ -220,7 +181,7 @@ function addresses(vault, samples, status, { params, speed }) {
         ["Epoch", "", ({ epoch, role }) => [h("b.epoch", epoch), pill(...ROLES[role])]],
         ["Address", "wide", ({ address }) => h("code", { title: address }, short(address, 5))],
         ["Coins", "number", ({ coins }) => count(coins)],
-        ["Value", "number", ({ value }) => btc(value, value < 1e8 ? 8 : 2)],
+        ["Value", "number", ({ value }) => btc(value, value < 1e6 ? 8 : 2)],
         ["Deadline", "number", deadline],
       ],
       vault.addresses.toReversed(),

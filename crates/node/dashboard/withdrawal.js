@@ -5,11 +5,11 @@ import { STATES, btc, count, duration, plural, sentence } from "./format.js";
 
 const SAVED_DEPTH = 12;
 
-export async function withdrawal({ get, genesis }, id) {
+export async function withdrawal({ get, genesis, status }, id) {
   const back = h("a.back", { href: "#/" }, "← Overview");
   try {
     const request = await get(/^\d{1,15}$/.test(id) ? `withdrawals/${id}` : `requests/${encodeURIComponent(id)}`);
-    return [back, progress(request), details(request, genesis)];
+    return [back, progress(request, status), details(request, genesis)];
   } catch (error) {
     if (error.retryable !== false) throw error;
     const advice =
@@ -18,11 +18,14 @@ export async function withdrawal({ get, genesis }, id) {
   }
 }
 
-function progress(request) {
+function progress(request, { alarms, withdrawals }) {
   const { state, withdrawal } = request;
   const isWithdrawal = withdrawal || state === "submitted";
   const steps = Object.keys(STATES).slice(0, isWithdrawal ? 5 : 3);
   const reached = steps.indexOf(state);
+  // In an emergency a withdrawal can be paid before it is saved.
+  const unsealed = alarms.some(({ name }) => name === "emergency") && withdrawal?.seq >= withdrawals.saved;
+  const passed = (step) => steps.indexOf(step) <= reached && !(step === "saved" && state !== "saved" && unsealed);
   const done = reached === steps.length - 1;
   const tone = done ? "good" : withdrawal?.delay ? "warn" : "moving";
   return card(
@@ -33,12 +36,12 @@ function progress(request) {
     h("p.detail", outlook(request)),
     h(
       "ol.steps",
-      steps.map((step, index) =>
+      steps.map((step) =>
         h(
-          `li.${index <= reached ? "reached" : ""}`,
-          meter(filled(request, step, index <= reached)),
+          `li.${passed(step) ? "reached" : ""}`,
+          meter(filled(request, step, passed(step))),
           h("b", STATES[step]),
-          h("span.muted", note(request, step, index <= reached)),
+          h("span.muted", note(request, step, passed(step))),
         ),
       ),
     ),
@@ -51,23 +54,21 @@ function outlook({ state, withdrawal }) {
   if (state === "submitted") return "It waits for the next Larkspur block.";
   if (!withdrawal) return "This request is not a withdrawal, so nothing is paid on Basalt.";
   if (state === "paid") return `The recipient got exactly ${btc(withdrawal.amount)}.`;
-  if (withdrawal.delay) return `It is late. ${sentence(withdrawal.delay.message)} It keeps its place in the queue.`;
-  return `Expected in about ${duration(withdrawal.expected_seconds)}, with ${plural(withdrawal.ahead, "withdrawal")} ahead of it.`;
+  const place = withdrawal.ahead ? `with ${plural(withdrawal.ahead, "withdrawal")} ahead of it` : "first in the queue";
+  if (withdrawal.delay) return `It is late. ${sentence(withdrawal.delay.message)} It keeps its place, ${place}.`;
+  return `Expected in about ${duration(withdrawal.expected_seconds)}, ${place}.`;
 }
 
-function note({ state, height, depth, withdrawal }, step, reached) {
+function note({ height, depth, withdrawal }, step, reached) {
   const payment = withdrawal?.payment;
   return {
     submitted: "signed and checked",
-    recorded: reached ? `in block ${count(height)}` : "in a Larkspur block",
-    saved:
-      state === "saved"
-        ? "sealed; it cannot be undone"
-        : reached
-          ? `at depth ${count(depth)}`
-          : depth < SAVED_DEPTH
-            ? `depth ${depth} of ${SAVED_DEPTH}`
-            : "waiting for the seal",
+    recorded: reached ? `in block ${count(height)}, now ${count(depth)} deep` : "in a Larkspur block",
+    saved: reached
+      ? "sealed; it cannot be undone"
+      : depth < SAVED_DEPTH
+        ? `at depth ${SAVED_DEPTH}, once sealed`
+        : "waiting for the seal",
     pending: reached ? "signed by both layers" : "both layers sign",
     paid: reached && payment ? plural(payment.confirmations, "confirmation") : "mined on Basalt",
   }[step];

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use crate::network::{Network, RECIPIENT, until};
 
 /// Waits until Chromium, having run the page's scripts, shows every one of `words`.
-async fn shows(network: &Network, page: &str, words: &[&str]) {
+async fn shows(network: &Network, node: &str, page: &str, words: &[&str]) {
     let look = async || {
         let mut browser = network.program(std::env::var("CHROMIUM").unwrap_or("chromium".into()));
         browser.args([
@@ -24,12 +24,12 @@ async fn shows(network: &Network, page: &str, words: &[&str]) {
             // It will not start as root otherwise.
             browser.arg("--no-sandbox");
         }
-        browser.arg("--dump-dom").arg(network.url("device-1") + page);
+        browser.arg("--dump-dom").arg(network.url(node) + page);
         let (_, shown) = network.output(browser).await;
         network.write("shown.html", &shown);
         words.iter().all(|word| shown.contains(word)).then_some(())
     };
-    until(&format!("{page} shows {words:?}"), look).await;
+    until(&format!("{page} at {node} shows {words:?}"), look).await;
 }
 
 #[tokio::test]
@@ -38,15 +38,28 @@ async fn it_says_that_all_is_well_then_that_payments_are_late_then_that_its_node
     let paid = network.run(&["wallet", "withdraw", "1.5btc", RECIPIENT, "--wait"]).await.unwrap();
     let txid = paid["withdrawal"]["payment"]["txid"].as_str().unwrap();
 
-    shows(&network, "/", &["Yes, all of it", "Yes, in order", "4 of 4 devices online", "1.50000000 BTC"])
+    shows(
+        &network,
+        "device-1",
+        "/",
+        &["Yes, all of it", "Yes, in order", "4 of 4 devices online", "1.50000000 BTC"],
+    )
+    .await;
+    shows(&network, "device-1", "/#/withdrawal/0", &["The recipient got exactly 1.50 BTC", RECIPIENT, txid])
         .await;
-    shows(&network, "/#/withdrawal/0", &["The recipient got exactly 1.50 BTC", RECIPIENT, txid]).await;
-    shows(&network, "/#/withdrawal/7", &["Not found"]).await;
+    shows(&network, "device-1", "/#/withdrawal/7", &["Not found"]).await;
+    shows(&network, "producer-3", "/", &["Members heard", "more may be online"]).await;
 
     ["device-3", "device-4"].into_iter().for_each(|node| network.kill(node));
-    shows(&network, "/", &["they are late", "has 2 of its 4 devices online and needs 3", "Below quorum"])
-        .await;
+    shows(
+        &network,
+        "device-1",
+        "/",
+        &["they are late", "has 2 of its 4 devices online and needs 3", "Below quorum", "Missing:"],
+    )
+    .await;
 
     ["device-2", "producer-1", "producer-2", "producer-3"].into_iter().for_each(|node| network.kill(node));
-    shows(&network, "/", &["Cut off", "hears too few of its peers"]).await;
+    shows(&network, "device-1", "/", &["Cut off", "hears too few of its peers", "This node cannot say"])
+        .await;
 }
