@@ -28,6 +28,18 @@ pub(crate) struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     start_log(args.log_json);
+    match serve(&args).await {
+        Ok(()) => Ok(ExitCode::SUCCESS),
+        // Whatever reads a JSON log would drop a line of plain text, and this is the one that matters most.
+        Err(error) if args.log_json => {
+            tracing::error!(reason = format!("{error:#}"), "the node cannot run");
+            Ok(ExitCode::FAILURE)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+async fn serve(args: &Args) -> anyhow::Result<()> {
     let config = node::Config::load(&args.config)?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let stop = async {
@@ -37,8 +49,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
             () = stdin_closed(), if args.exit_with_stdin => {}
         }
     };
-    node::run(config, stop).await?;
-    Ok(ExitCode::SUCCESS)
+    Ok(node::run(config, stop).await?)
 }
 
 fn start_log(json: bool) {

@@ -3,11 +3,11 @@
 use std::fs;
 
 use reqwest::Method;
-use serde_json::json;
-use vault::Epoch;
+use serde_json::{Value, json};
+use vault::{Epoch, Weight};
 
 use crate::http::{answer, call};
-use crate::network::{Network, RECIPIENT, repository, until};
+use crate::network::{NODES, Network, RECIPIENT, repository, until};
 
 #[tokio::test]
 async fn anyone_with_the_plan_builds_the_same_genesis_and_neither_it_nor_a_key_is_ever_overwritten() {
@@ -44,6 +44,33 @@ async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
     assert_eq!(vault.owed.0, 1_000_000_000 + (200_000_000 - 5_000) - (100_000_000 + 2_000));
     let elected = answer(async || node.committees().await).await.unwrap().remove(1);
     assert_eq!(audit["committees"][1]["members"], json!(elected.members));
+}
+
+#[tokio::test]
+async fn a_node_that_hears_no_member_sees_their_quorum_in_the_seals_for_as_long_as_those_come() {
+    let mut network = Network::founded().await;
+    // Without its key, producer-3 still mines but only follows.
+    let mut config: node::Config = toml::from_str(&network.read("producer-3.toml")).unwrap();
+    config.keys.signing.clear();
+    network.write("producer-3.toml", &config.to_toml().unwrap());
+    NODES.into_iter().for_each(|node| network.start(node));
+    let follower = network.client("producer-3");
+    let members = async || follower.signers().await.ok().map(|signers| signers.members);
+
+    until("it sees a quorum", async || members().await.filter(|it| it.live >= it.needed)).await;
+    ["producer-1", "producer-2"].into_iter().for_each(|node| network.kill(node));
+    until("it sees no member", async || members().await.filter(|it| it.live == Weight(0))).await;
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_start_says_why_in_its_json_log() {
+    let network = Network::founded().await;
+
+    let (succeeded, log) =
+        network.output(network.command(&["node", "--log-json", "--config", "lost.toml"])).await;
+
+    let line: Value = serde_json::from_str(&log).expect(&log);
+    assert!(!succeeded && line["fields"]["reason"].as_str().unwrap().contains("lost.toml"), "{log}");
 }
 
 #[tokio::test]

@@ -24,7 +24,8 @@ impl FromStr for Name {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let seq = |_| text.trim_start_matches('#').parse().map(|seq| Self::Seq(Seq(seq)));
+        // The dashboard writes a number as #1,132.
+        let seq = |_| text.replace(['#', ','], "").parse().map(|seq| Self::Seq(Seq(seq)));
         text.parse().map(Self::Id).or_else(seq).map_err(|_| "give an id of 64 hex digits, or a number")
     }
 }
@@ -137,6 +138,9 @@ fn rows(status: &RequestStatus) -> Vec<(&'static str, String)> {
     let ahead =
         withdrawal.ahead.map(|ahead| format!(", with {ahead} ahead of it in the queue")).unwrap_or_default();
     rows.push(("number", format!("{}{ahead}", withdrawal.seq)));
+    rows.extend(
+        status.height.map(|height| ("recorded", format!("in block {}, now {} deep", height.0, status.depth))),
+    );
     rows.extend(outlook(status));
     let caveat = if status.state == State::Pending { " (a longer payout may replace it)" } else { "" };
     rows.extend(

@@ -17,7 +17,7 @@ use crate::output::{Output, advise, roughly};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Any node's API.
+    /// Any node's API, over plain HTTP.
     #[arg(
         long,
         global = true,
