@@ -86,7 +86,7 @@ def main():
     everything = [file.stem for file in sorted(SCENARIOS.glob("*.json"))] + ["random-1", "random-2", "random-3"]
     parser = argparse.ArgumentParser(prog="scripts/faults", description=__doc__)
     parser.add_argument("names", nargs="*", default=everything, help="files in scenarios/ without .json, or random-SEED")
-    parser.add_argument("--binary", type=Path, required=True, help="the larkspur binary")
+    parser.add_argument("--binary", type=Path, default=Path("target/release/larkspur"), help="the one that was just built, by default")
     parser.add_argument("--out", type=Path, default=Path("out/faults"), help="each run gets a directory here")
     parser.add_argument("--jobs", type=int, default=1, help="clusters at once; each wants about three cores")
     parser.add_argument("--speed", type=int, default=100)
