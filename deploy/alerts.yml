@@ -1,5 +1,6 @@
 # Example Prometheus rules, for a network at real speed whose nodes are scraped as the job "larkspur".
 # Scrape at least two of the federation's hosts: only they hear every signer. docs/runbook.md has a section for each.
+# After a change, run `promtool test rules deploy/alerts.test.yml`.
 
 groups:
   - name: larkspur
@@ -20,7 +21,7 @@ groups:
         expr: max by (layer) (larkspur_weight_live - larkspur_weight_needed) < 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "Too few {{ $labels.layer }} are online, so nothing is paid" }
+        annotations: { summary: "The {{ $labels.layer }} are below their quorum, so nothing is paid" }
 
       # With 11 of 15, this is one device to spare or none.
       - alert: LarkspurQuorumMarginThin
@@ -46,10 +47,10 @@ groups:
         expr: min(larkspur_reserve_sats) < 1e8
         for: 10m
         labels: { severity: warn }
-        annotations: { summary: "The fee reserve is down to {{ $value }} sat" }
+        annotations: { summary: "The fee reserve is down to {{ printf \"%.0f\" $value }} sat" }
 
       # A week's warning, at 144 blocks a day. Dust is left out.
       - alert: LarkspurDeadlineNear
         expr: min by (epoch) (larkspur_address_deadline_blocks and larkspur_address_sats > 1e6) < 1008
         labels: { severity: warn }
-        annotations: { summary: "The address of epoch {{ $labels.epoch }} still holds coins, {{ $value }} blocks before its deadline" }
+        annotations: { summary: "The address of epoch {{ $labels.epoch }} still holds coins; blocks left to its deadline: {{ $value }}" }
