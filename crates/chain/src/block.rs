@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use vault::{BasaltHeight, Digest, Key, SecretKey, Signature};
 
 use crate::lottery::{RigId, Ticket};
-use crate::{Action, BlockHash, BlockId, Credit, GenesisHash, Height, Request, Seq, Slot, codec};
+use crate::{BlockHash, BlockId, Credit, GenesisHash, Height, Request, Seq, Slot, codec};
 
 /// The most requests in a block on any network. A genesis file sets a lower limit.
 pub const MAX_BLOCK_REQUESTS: usize = 2_000;
@@ -108,8 +108,7 @@ impl Body {
 
     /// How many of the requests are withdrawals.
     pub fn withdrawal_count(&self) -> u64 {
-        self.requests.iter().filter(|request| matches!(request.action, Action::Withdraw { .. })).count()
-            as u64
+        self.requests.iter().filter(|request| request.is_withdrawal()).count() as u64
     }
 }
 

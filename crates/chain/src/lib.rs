@@ -29,6 +29,7 @@ mod refusal;
 mod request;
 mod seal;
 mod seal_error;
+mod spares;
 mod state;
 mod tables;
 pub mod testing;

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BinaryHeap};
 use vault::{Key, Sats};
 
 use crate::draft::{Draft, admit};
+use crate::spares::Spares;
 use crate::state::State;
-use crate::{Action, CheckedRequest, Genesis, Height, Refusal, Request, RequestId};
+use crate::{CheckedRequest, Genesis, Height, Refusal, Request, RequestId};
 
 /// How many requests the pool takes from users: eight hours of the heaviest load.
 pub const MAX_PENDING: usize = 20_000;
@@ -40,6 +41,7 @@ pub(crate) struct Pool {
     places: BTreeMap<RequestId, (Key, u64)>,
     advertisements: usize,
     arrivals: u64,
+    spares: Option<Spares>,
 }
 
 impl Pool {
@@ -92,7 +94,7 @@ impl Pool {
             }
             // The rival can no longer be recorded, and would hold up the account.
             Some(_) => {}
-            None => self.make_room(request, account.nonce)?,
+            None => self.make_room(request, genesis, tip, height)?,
         }
         self.insert(checked, height);
         Ok(())
@@ -112,7 +114,7 @@ impl Pool {
     pub(crate) fn remove(&mut self, account: Key, nonce: u64) {
         if let Some(entry) = self.entries.remove(&(account, nonce)) {
             self.places.remove(&entry.request.id());
-            self.advertisements -= usize::from(is_advertisement(entry.request.request()));
+            self.advertisements -= usize::from(entry.request.request().is_advertisement());
         }
     }
 
@@ -151,22 +153,37 @@ impl Pool {
         taken
     }
 
-    /// In a full pool, a request that can be recorded at once pushes out the last of the longest queue. So
-    /// neither one busy account nor requests parked behind gaps can shut others out.
-    fn make_room(&mut self, request: &Request, recorded: u64) -> Result<(), Refusal> {
-        if is_advertisement(request) && self.advertisements >= MAX_ADVERTISEMENTS {
-            return Err(Refusal::PoolFull);
-        }
-        if self.len() < MAX_PENDING {
+    /// In a full pool, a request with no gap before it may push out one of the [`Spares`].
+    fn make_room(
+        &mut self,
+        request: &Request,
+        genesis: &Genesis,
+        tip: &State,
+        height: Height,
+    ) -> Result<(), Refusal> {
+        let is_one_too_many = request.is_advertisement() && self.advertisements >= MAX_ADVERTISEMENTS;
+        if !is_one_too_many && self.len() < MAX_PENDING {
             return Ok(());
         }
-        if request.nonce != recorded || self.len() > MAX_PENDING {
+        let recorded = tip.account(&request.account).nonce;
+        if request.nonce != self.next_nonce(request.account, recorded) {
             return Err(Refusal::PoolFull);
         }
-        let queues = self.firsts().map(|first| self.queue(first.request.request().account));
-        let longest = queues.filter_map(|queue| queue.enumerate().last()).max_by_key(|&(index, _)| index);
-        let (_, last) = longest.filter(|&(index, _)| index > 0).ok_or(Refusal::PoolFull)?;
-        self.remove(last.account, last.nonce);
+        let ranked = self.spares.take().filter(|spares| spares.ranked_at == height);
+        let ranked =
+            ranked.unwrap_or_else(|| Spares::rank(&Vec::from_iter(self.requests()), genesis, tip, height));
+        let spares = self.spares.insert(ranked);
+        let take = || {
+            if is_one_too_many {
+                spares.take_advertisement_for(request)
+            } else {
+                spares.take_for(request, request.nonce == recorded)
+            }
+        };
+        // A reorg that left the height as it was may have recorded some of them.
+        let place = std::iter::from_fn(take).find(|place| self.entries.contains_key(place));
+        let (account, nonce) = place.ok_or(Refusal::PoolFull)?;
+        self.remove(account, nonce);
         Ok(())
     }
 
@@ -174,7 +191,7 @@ impl Pool {
         let place = (request.request().account, request.request().nonce);
         self.remove(place.0, place.1);
         self.arrivals = self.arrivals.saturating_add(1);
-        self.advertisements += usize::from(is_advertisement(request.request()));
+        self.advertisements += usize::from(request.request().is_advertisement());
         self.places.insert(request.id(), place);
         self.entries.insert(place, Entry { request, arrival: self.arrivals, arrived_at });
     }
@@ -191,8 +208,4 @@ impl Pool {
             move |&(&(account, _), _): &(&(Key, u64), &Entry)| previous.replace(account) != Some(account);
         self.entries.iter().filter(is_first).map(|(_, entry)| entry)
     }
-}
-
-fn is_advertisement(request: &Request) -> bool {
-    matches!(request.action, Action::Advertise { .. })
 }

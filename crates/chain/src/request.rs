@@ -122,6 +122,14 @@ impl Request {
         request_id(self.account, self.nonce, &self.action)
     }
 
+    pub(crate) fn is_withdrawal(&self) -> bool {
+        matches!(self.action, Action::Withdraw { .. })
+    }
+
+    pub(crate) fn is_advertisement(&self) -> bool {
+        matches!(self.action, Action::Advertise { .. })
+    }
+
     /// What the request takes from its account, unless that overflows.
     pub fn cost(&self, params: &Params) -> Option<Sats> {
         match self.action {

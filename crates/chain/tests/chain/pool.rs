@@ -2,7 +2,7 @@
 
 use chain::testing::{Network, Setup, account, producer};
 use chain::{MAX_PENDING, MAX_PENDING_PER_ACCOUNT, Refusal, Request, Submitted};
-use vault::Sats;
+use vault::{Sats, SecretKey};
 
 use crate::{last, run};
 
@@ -93,4 +93,53 @@ fn free_advertisements_leave_room_for_payments() {
 
     assert_eq!(first_refusal, Some(Refusal::PoolFull));
     assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Ok(Submitted::New));
+}
+
+#[test]
+fn requests_that_can_never_be_recorded_give_way_even_if_each_has_an_account_of_its_own() {
+    let net = Network::new(&Setup { accounts: MAX_PENDING + 1, ..Setup::default() });
+    let mut chain = net.chain();
+    for flooder in (1..=MAX_PENDING).map(account) {
+        chain.submit(Request::transfer(net.id(), &flooder, 1, flooder.key(), Sats(1))).unwrap();
+    }
+
+    let withdrawals = [0, 1, 2].map(|nonce| net.withdrawal(0, nonce, Sats(1_000)));
+    for withdrawal in &withdrawals {
+        assert_eq!(chain.submit(withdrawal.clone()), Ok(Submitted::New));
+    }
+    assert_eq!(chain.pending_count(), MAX_PENDING);
+    assert_eq!(last(&net.grow(&mut chain, [0])).body.requests, withdrawals);
+}
+
+#[test]
+fn a_flood_of_free_transfers_does_not_shut_out_withdrawals() {
+    let net = Network::new(&Setup { accounts: MAX_PENDING + 2, ..Setup::default() });
+    let mut chain = net.chain();
+    let transfer = |from: SecretKey| Request::transfer(net.id(), &from, 0, from.key(), Sats(1));
+    for flooder in (2..MAX_PENDING + 2).map(account) {
+        chain.submit(transfer(flooder)).unwrap();
+    }
+
+    assert_eq!(chain.submit(transfer(account(1))), Err(Refusal::PoolFull));
+    for nonce in 0..3 {
+        assert_eq!(chain.submit(net.withdrawal(0, nonce, Sats(1_000))), Ok(Submitted::New));
+    }
+    assert_eq!((chain.pending_count(), chain.next_nonce(account(0).key())), (MAX_PENDING, 3));
+}
+
+#[test]
+fn advertisements_that_can_never_be_recorded_keep_no_producer_out_of_the_election() {
+    let net = Network::default();
+    let behind_a_gap = |index| Request::advertise(net.id(), &producer(index), 1, None);
+    let for_one_seat = |index| Request::advertise(net.id(), &producer(index), 0, Some(&producer(3)));
+    for flood in [&behind_a_gap as &dyn Fn(_) -> _, &for_one_seat] {
+        let mut chain = net.chain();
+        (10..1_000).for_each(|index| _ = chain.submit(flood(index)));
+        net.grow(&mut chain, [0]);
+        chain.submit(behind_a_gap(1_000)).ok();
+
+        let newcomer = Request::advertise(net.id(), &producer(9), 0, None);
+        assert_eq!(chain.submit(newcomer.clone()), Ok(Submitted::New));
+        assert_eq!(last(&net.grow(&mut chain, [0])).body.requests, [newcomer]);
+    }
 }
