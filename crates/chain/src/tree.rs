@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use vault::Vault;
+use vault::{BasaltHeight, Vault};
 
 use crate::{BlockHash, BlockId, Header, Height, Slot, Ticket};
 
@@ -33,8 +33,8 @@ pub(crate) struct Tree {
     /// The best chain above the root.
     best: VecDeque<BlockHash>,
     by_ticket: BTreeSet<(Ticket, BlockId)>,
-    /// The parked blocks whose parents are not.
-    waiting: BTreeSet<BlockId>,
+    /// The parked blocks whose parents are not, each with the buried height at which its credits were last refused.
+    waiting: BTreeMap<BlockId, Option<BasaltHeight>>,
 }
 
 const LEAST_HASH: BlockHash = BlockHash([0; 32]);
@@ -43,7 +43,7 @@ impl Tree {
     pub(crate) fn new(root: Node) -> Self {
         let id = root.header.id();
         let nodes = BTreeMap::from([(id, root)]);
-        Self { root: id, nodes, best: VecDeque::new(), by_ticket: BTreeSet::new(), waiting: BTreeSet::new() }
+        Self { root: id, nodes, best: VecDeque::new(), by_ticket: BTreeSet::new(), waiting: BTreeMap::new() }
     }
 
     pub(crate) fn root(&self) -> BlockId {
@@ -68,8 +68,15 @@ impl Tree {
         self.get(id).is_some_and(|node| node.parked)
     }
 
-    pub(crate) fn waiting(&self) -> impl Iterator<Item = BlockId> {
-        self.waiting.iter().copied()
+    /// The waiting blocks, but for those whose credits were refused with Basalt buried as it is now.
+    pub(crate) fn waiting(&self, buried: Option<BasaltHeight>) -> impl Iterator<Item = BlockId> {
+        let is_due = move |refused_at: &Option<_>| refused_at.is_none() || *refused_at != buried;
+        self.waiting.iter().filter(move |(_, refused_at)| is_due(refused_at)).map(|(&id, _)| id)
+    }
+
+    /// Notes that a waiting block's credits are not those of a Basalt that is `buried` so far.
+    pub(crate) fn put_off(&mut self, id: BlockId, buried: Option<BasaltHeight>) {
+        self.waiting.entry(id).and_modify(|refused_at| *refused_at = buried);
     }
 
     pub(crate) fn rank(&self, id: BlockId) -> Option<Rank> {
@@ -142,7 +149,7 @@ impl Tree {
     /// Adds a child of a block in the tree.
     pub(crate) fn insert(&mut self, id: BlockId, node: Node) {
         if node.parked && !self.is_parked(node.header.parent_id()) {
-            self.waiting.insert(id);
+            self.waiting.insert(id, None);
         }
         self.by_ticket.insert((node.header.ticket(), id));
         self.nodes.insert(id, node);
@@ -154,7 +161,7 @@ impl Tree {
         self.nodes.entry(id).and_modify(|node| node.parked = false);
         let level = self.level(id.height.next());
         let children: Vec<_> = level.filter(|(_, parent)| *parent == id.hash).map(|(id, _)| id).collect();
-        self.waiting.extend(&children);
+        self.waiting.extend(children.iter().map(|&child| (child, None)));
         children
     }
 

@@ -84,16 +84,20 @@ impl Chain {
 
     /// Tries the parked blocks again. Call it as time passes and as Basalt grows; it is cheap when none is ready.
     pub fn retry(&mut self, now: Now, peg: &dyn Peg) -> Update {
-        let mut waiting: Vec<_> = self.tree.waiting().collect();
+        let buried = peg.buried();
+        let mut waiting: Vec<_> = self.tree.waiting(buried).collect();
         let mut freed = Vec::new();
         while let Some(id) = waiting.pop() {
-            let is_ready =
-                self.tree.get(id).is_some_and(|node| self.vouches_for_header(&node.header, now, peg))
-                    && tables::promised(&*self.store, &BLOCKS, id)
-                        .is_some_and(|block| vouches_for_credits(&block.body.credits, peg));
-            if is_ready {
+            if !self.tree.get(id).is_some_and(|node| self.vouches_for_header(&node.header, now, peg)) {
+                continue;
+            }
+            let block = tables::promised(&*self.store, &BLOCKS, id);
+            if block.is_some_and(|block| vouches_for_credits(&block.body.credits, peg)) {
                 waiting.extend(self.unpark(id));
                 freed.push(id);
+            } else {
+                // A block with an invented credit waits until a seal drops it, and is too long to read at every call.
+                self.tree.put_off(id, buried);
             }
         }
         self.consider(freed)

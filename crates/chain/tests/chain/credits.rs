@@ -1,7 +1,9 @@
 //! Deposits: credited once, and only on the word of the node's own Basalt.
 
+use std::cell::Cell;
+
 use chain::testing::{FixedPeg, Network, account};
-use chain::{Added, Body, Credit, Header, Invalid, deposit_memo, memo_account};
+use chain::{Added, Body, Credit, Header, Invalid, Peg, deposit_memo, memo_account};
 use vault::{BasaltHeight, Sats};
 
 use crate::{last, offer, run};
@@ -78,6 +80,34 @@ fn an_invented_deposit_is_never_credited_and_does_not_stop_the_mining() {
 
     assert_eq!(chain.tip(), last(&honest).id());
     assert_eq!([thief, account(8).key()].map(|key| chain.account(key).balance), [Sats::ZERO, Sats(70_000)]);
+}
+
+#[test]
+fn an_invented_deposit_is_looked_up_again_only_when_basalt_has_grown() {
+    struct Counting(FixedPeg, Cell<usize>);
+    impl Peg for Counting {
+        fn buried(&self) -> Option<BasaltHeight> {
+            self.0.buried()
+        }
+
+        fn credit(&self, number: u64) -> Option<Credit> {
+            self.1.update(|lookups| lookups + 1);
+            self.0.credit(number)
+        }
+    }
+    let net = Network::default().buried_at(1);
+    let mut chain = net.chain();
+    let credit = FixedPeg::default().deposit(account(9).key(), Sats(70_000));
+    let block = net.block(&chain.tip_header(), 1, crediting(&[&credit]));
+    net.feed(&mut chain, [&block]);
+
+    let peg = Counting(net.peg.clone(), Cell::new(0));
+    (0..100).for_each(|_| _ = chain.retry(Network::LATE, &peg));
+    assert_eq!(peg.1.get(), 1);
+
+    // It may have been this node's Basalt that was on a losing branch.
+    chain.retry(Network::LATE, &FixedPeg { credits: vec![credit], ..FixedPeg::at(2) });
+    assert_eq!(chain.tip(), block.id());
 }
 
 #[test]
