@@ -137,6 +137,11 @@ impl Seal {
     pub fn block(&self) -> BlockId {
         self.statement.block
     }
+
+    /// How many signatures it takes to check it.
+    pub fn signatures(&self) -> usize {
+        self.commit.len() + self.attestations.len()
+    }
 }
 
 impl Office {

@@ -33,14 +33,22 @@ pub(crate) enum Admission {
 impl Budget {
     /// Charges for a message of `bytes` bytes, read or not.
     pub(crate) fn admit(&mut self, bytes: usize, now: Millis) -> Admission {
-        self.debt = self.debt.saturating_sub(now.since(self.as_of).times(UNITS_PER_MILLI).0);
-        self.as_of = now;
+        (self.debt, self.as_of) = (self.debt_at(now), now);
         self.charge(1 + bytes / BYTES_PER_UNIT);
         match self.debt {
             debt if debt > DROP_ABOVE => Admission::Drop,
             debt if debt > IGNORE_ABOVE => Admission::Ignore,
             _ => Admission::Read,
         }
+    }
+
+    /// Whether the peer could be asked for something costly, and still be heard afterwards.
+    pub(crate) fn has_room(&self, now: Millis) -> bool {
+        self.debt_at(now) <= IGNORE_ABOVE / 2
+    }
+
+    fn debt_at(&self, now: Millis) -> u64 {
+        self.debt.saturating_sub(now.since(self.as_of).times(UNITS_PER_MILLI).0)
     }
 
     /// Charges for what a message turned out to ask for.

@@ -5,7 +5,7 @@
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use chain::{BlockError, BlockId, Millis, Now, Relation};
+use chain::{BlockError, BlockId, Height, Millis, Now, Relation, SAVED_DEPTH};
 
 use crate::peer::{Peer, Question};
 use crate::wire::{Batch, Direct, Fetch};
@@ -24,7 +24,7 @@ pub(crate) struct Download {
     turn: Option<PeerId>,
     /// Until then, nobody else is.
     turn_ends: Millis,
-    /// That peer sent a full batch within its turn.
+    /// That peer proved within its turn that this node is behind.
     keeps_turn: bool,
     /// The end of the last batch that brought new blocks.
     frontier: Option<BlockId>,
@@ -104,14 +104,17 @@ impl Replica {
         let Some(Question { toward, .. }) = question else { return Ok(()) };
         let was_in_time = self.download.end_turn(from, now.steady);
         let (is_full, last) = (batch.is_full(), batch.blocks.last().map(chain::Block::id));
+        let (proof, signatures) = (self.proof_of_lag(&batch), batch.signatures());
         let brought_news = self.absorb(batch, now)?;
+        if proof.is_some_and(|height| self.chain.tip().height >= height) {
+            self.readiness.lag_proven(now.steady);
+            self.download.keeps_turn = was_in_time;
+        } else {
+            self.charge(from, signatures);
+        }
         let last = last.filter(|&block| self.chain.knows(block));
         if brought_news {
             self.download.frontier = last.or(self.download.frontier);
-            if is_full {
-                self.readiness.lag_proven(now.steady);
-                self.download.keeps_turn = was_in_time;
-            }
         }
         self.match_claims();
         let (sealed, unreached) = (self.chain.sealed(), toward.filter(|&block| self.lacks(block)));
@@ -131,8 +134,20 @@ impl Replica {
         Ok(())
     }
 
+    /// The height to which `batch` must raise the tip to show that this node is behind, if it could show that.
+    ///
+    /// New blocks are no proof, since the owner of one ticket can sign any number. Nor is a tip that rises by one or
+    /// two, since any peer can be the first to bring those.
+    fn proof_of_lag(&self, batch: &Batch) -> Option<Height> {
+        let rise = SAVED_DEPTH.min(batch.blocks.len() as u64);
+        batch.is_full_of_blocks().then(|| self.chain.tip().height.plus(rise))
+    }
+
     /// Whether anything in the batch was new.
     fn absorb(&mut self, batch: Batch, now: Now) -> Result<bool, Offence> {
+        if !batch.is_one_branch() {
+            return Err(Offence::Malformed);
+        }
         let mut brought_news = false;
         for block in batch.blocks {
             match self.add_block(block, now) {

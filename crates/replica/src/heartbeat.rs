@@ -59,7 +59,7 @@ impl Replica {
         let changed = std::mem::replace(&mut self.footing_told, footing) != footing;
         let is_due = |peer: &Peer| {
             let period = match footing {
-                Footing::Firm if self.presence.is_signer() && peer.is_signer() => PERIOD_AMONG_SIGNERS,
+                Footing::Firm if self.presence.is_signer_to(peer) && peer.is_signer() => PERIOD_AMONG_SIGNERS,
                 Footing::Firm => PERIOD,
                 Footing::Unsure | Footing::Behind => PERIOD_WHILE_UNSURE,
             };
@@ -89,7 +89,7 @@ impl Replica {
             seal,
             footing,
             lease,
-            signer: self.presence.is_signer(),
+            signer: self.presence.is_signer_to(peer),
             knows_keys: peer.keys.is_some(),
         };
         self.outbox.send([to], &Direct::Status(status));

@@ -7,7 +7,7 @@
 //! | To learn about | Read |
 //! |---|---|
 //! | what a driver must do | `contract.rs`, then [`Replica::flush`] |
-//! | what peers say, and how much they may | `wire.rs`, `budget.rs` |
+//! | what peers say, and how much they may | `wire.rs`, `budget.rs`, `ration.rs` |
 //! | when a node may speak | `readiness.rs`, `heartbeat.rs` |
 //! | catching up | `download.rs`, `serve.rs` |
 //! | the way from a block to its payout | `relay.rs`, `signing.rs`, `presence.rs` |
@@ -24,6 +24,7 @@ mod outbox;
 mod peer;
 mod polka;
 mod presence;
+mod ration;
 mod readiness;
 mod relay;
 mod replica;

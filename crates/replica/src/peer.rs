@@ -93,7 +93,7 @@ impl Peer {
     pub(crate) fn is_worth_asking(&self, now: Millis) -> bool {
         let is_free =
             now >= self.rests_until && self.asked.as_ref().is_none_or(|question| question.is_overdue);
-        is_free && (self.ahead || self.wanted.is_some())
+        is_free && (self.ahead || self.wanted.is_some()) && self.budget.has_room(now)
     }
 
     /// A download from it brought something new.
@@ -126,7 +126,7 @@ impl Peer {
 
     pub(crate) fn witness(&self) -> Witness {
         Witness {
-            is_device: self.device.is_some(),
+            device: self.device,
             footing: self.status.map_or(Footing::Behind, |status| status.footing),
             echoed: self.echoed,
             matched: self.matched,

@@ -42,7 +42,7 @@ impl Replica {
     }
 
     pub(crate) fn on_polka(&mut self, from: PeerId, lock: &Lock, now: Now) -> Result<Verdict, Offence> {
-        self.charge(from, lock.polka.prevotes.len() + lock.candidate.attestations.len());
+        self.charge(from, lock.signatures());
         let is_favourite = self.polkas.favourite.hear(lock, &self.chain).map_err(|_| Offence::Forged)?;
         self.want(from, lock.candidate.statement.block);
         if !is_favourite || now.steady < self.polkas.relay_at {

@@ -1,7 +1,7 @@
 //! Which keys are behind which peer.
 //!
 //! A process proves a key by signing its own peer id, so the proof is worthless to anyone who copies it. Devices
-//! prove theirs to every peer. Members prove theirs only to devices, and so stay anonymous to everyone else.
+//! prove theirs to every peer. Members prove theirs only to devices, and tell nobody else that they sign.
 
 use std::collections::BTreeSet;
 
@@ -61,6 +61,11 @@ impl Presence {
     pub(crate) fn is_signer(&self) -> bool {
         self.signer_until.is_some()
     }
+
+    /// Whether this node is a signer, and `peer` may know that.
+    pub(crate) fn is_signer_to(&self, peer: &Peer) -> bool {
+        self.device.is_some() || (self.is_signer() && peer.device.is_some())
+    }
 }
 
 pub(crate) fn digest(network: GenesisHash, id: PeerId) -> Digest {
@@ -70,9 +75,8 @@ pub(crate) fn digest(network: GenesisHash, id: PeerId) -> Digest {
 impl Replica {
     /// Sends our proof to a peer that lacks it, if that peer has a use for it.
     pub(crate) fn prove_keys(&mut self, to: PeerId) {
-        let Presence { id, secrets, device, proof, signer_until, .. } = &mut self.presence;
-        let to_device = self.peers.get(&to).is_some_and(|peer| peer.device.is_some());
-        if device.is_some() || (to_device && signer_until.is_some()) {
+        if self.peers.get(&to).is_some_and(|peer| self.presence.is_signer_to(peer)) {
+            let Presence { id, secrets, proof, .. } = &mut self.presence;
             let proof = proof.get_or_insert_with(|| {
                 let digest = digest(self.chain.network(), *id);
                 Direct::Presence(

@@ -4,6 +4,8 @@
 //! claimed in the same breath. A claim to be ahead proves nothing, so it never takes readiness away, and it holds
 //! up a node that is not yet ready only while downloads bear it out.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use chain::Millis;
 use vault::Federation;
 
@@ -30,7 +32,8 @@ const PEERS_NEEDED: usize = 2;
 /// What one peer contributes to the judgement.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Witness {
-    pub(crate) is_device: bool,
+    /// The number of the device whose key it has proved.
+    pub(crate) device: Option<u8>,
     pub(crate) footing: Footing,
     /// The newest of our stamps that it has repeated.
     pub(crate) echoed: Option<Millis>,
@@ -58,6 +61,8 @@ pub(crate) enum Position {
 /// The little that has to be remembered for the judgement. All times here are steady times.
 #[derive(Debug)]
 pub(crate) struct Readiness {
+    /// This node's number in the federation.
+    device: Option<u8>,
     devices_needed: usize,
     /// The start, or the end of the last pause. Nothing that was asked before counts.
     awake_since: Millis,
@@ -67,13 +72,14 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub(crate) fn new(federation: &Federation, is_device: bool) -> Self {
+    pub(crate) fn new(federation: &Federation, device: Option<u8>) -> Self {
         // That many others include a signer of every seal. But the smallest group that can still spend in an
         // emergency must be able to start.
         let meets_every_seal = federation.devices().len() - federation.threshold() + 1;
         let others = meets_every_seal.min(federation.emergency_threshold() - 1);
         Self {
-            devices_needed: if is_device { others } else { 0 },
+            device,
+            devices_needed: if device.is_some() { others } else { 0 },
             awake_since: Millis::MAX,
             warm_at: Millis::MAX,
             patient_until: Millis::ZERO,
@@ -101,7 +107,7 @@ impl Readiness {
         }
         if count.ahead > 0 && now < self.patient_until {
             Position::Behind
-        } else if count.vouching >= PEERS_NEEDED && count.vouching_devices >= self.devices_needed {
+        } else if count.vouching >= PEERS_NEEDED && count.vouching_devices.len() >= self.devices_needed {
             (self.warm_at, self.patient_until) = (self.warm_at.min(now), Millis::ZERO);
             Position::Level
         } else if count.outrunning > count.vouching {
@@ -116,21 +122,30 @@ impl Readiness {
     /// The last moment at which this node held all that enough devices did.
     pub(crate) fn confirmed_at(&self, witnesses: impl Iterator<Item = Witness>, now: Millis) -> Millis {
         let Some(last_needed) = self.devices_needed.checked_sub(1) else { return now };
-        let mut matched: Vec<_> = witnesses.filter(|it| it.is_device).filter_map(|it| it.matched).collect();
+        let mut by_device = BTreeMap::new();
+        for (device, at) in witnesses.filter_map(|it| self.other_device(it.device).zip(it.matched)) {
+            by_device.entry(device).and_modify(|newest| *newest = at.max(*newest)).or_insert(at);
+        }
+        let mut matched: Vec<_> = by_device.into_values().collect();
         matched.sort_unstable();
         matched.into_iter().nth_back(last_needed).unwrap_or_default()
+    }
+
+    /// One key can stand behind any number of peers, so devices are counted by number. A twin of ours adds nothing.
+    fn other_device(&self, device: Option<u8>) -> Option<u8> {
+        device.filter(|_| device != self.device)
     }
 
     fn count(&self, witnesses: impl Iterator<Item = Witness>, now: Millis) -> Count {
         let recent =
             |at: Option<Millis>| at.is_some_and(|at| at >= self.awake_since && now.since(at) <= FRESH);
         let mut count = Count::default();
-        for Witness { is_device, footing, echoed, matched, seems_ahead } in witnesses {
+        for Witness { device, footing, echoed, matched, seems_ahead } in witnesses {
             let credible = footing == Footing::Firm || (footing == Footing::Unsure && now >= self.warm_at);
             let vouches = credible && recent(matched);
             count.heard += usize::from(recent(echoed));
             count.vouching += usize::from(vouches);
-            count.vouching_devices += usize::from(vouches && is_device);
+            count.vouching_devices.extend(self.other_device(device).filter(|_| vouches));
             count.ahead += usize::from(seems_ahead);
             count.outrunning += usize::from(seems_ahead && recent(echoed) && !recent(matched));
         }
@@ -142,7 +157,7 @@ impl Readiness {
 struct Count {
     heard: usize,
     vouching: usize,
-    vouching_devices: usize,
+    vouching_devices: BTreeSet<u8>,
     ahead: usize,
     /// Those ahead that we have not matched for some time.
     outrunning: usize,
@@ -154,11 +169,11 @@ mod tests {
 
     fn peer(footing: Footing, seems_ahead: bool, now: Millis) -> Witness {
         let matched = (!seems_ahead).then_some(now);
-        Witness { is_device: false, footing, echoed: Some(now), matched, seems_ahead }
+        Witness { device: None, footing, echoed: Some(now), matched, seems_ahead }
     }
 
     fn just_started() -> Readiness {
-        let mut readiness = Readiness::new(&vault::testing::federation(4, 3, 2), false);
+        let mut readiness = Readiness::new(&vault::testing::federation(4, 3, 2), None);
         readiness.wake(Millis::ZERO, false);
         readiness
     }

@@ -53,6 +53,26 @@ impl Replica {
         route: Route,
         now: Now,
     ) -> Result<Verdict, Offence> {
+        let (ticket, id) = (block.header.ticket(), block.id());
+        if !self.rations.allow(ticket, id) {
+            return Ok(Verdict::Ignore);
+        }
+        let verdict = self.relay_block(from, block, route, now)?;
+        if verdict == Verdict::Forward
+            && let Some(sealed) = self.chain.header(self.chain.sealed())
+        {
+            self.rations.spend(ticket, id, sealed.slot);
+        }
+        Ok(verdict)
+    }
+
+    fn relay_block(
+        &mut self,
+        from: PeerId,
+        block: Block,
+        route: Route,
+        now: Now,
+    ) -> Result<Verdict, Offence> {
         let id = block.id();
         if self.chain.knows(id) {
             // It came by a short cut or a download, and others may still be waiting for gossip.
@@ -99,8 +119,7 @@ impl Replica {
         route: Route,
         now: Now,
     ) -> Result<Verdict, Offence> {
-        let (number, block, signatures) =
-            (seal.number(), seal.block(), seal.commit.len() + seal.attestations.len());
+        let (number, block, signatures) = (seal.number(), seal.block(), seal.signatures());
         let outcome = self.add_seal(seal.clone());
         if outcome != Err(Never::Stale.into()) {
             self.charge(from, signatures);

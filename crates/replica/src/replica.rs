@@ -17,6 +17,7 @@ use crate::outbox::Outbox;
 use crate::peer::{Peer, PeerView};
 use crate::polka::Polkas;
 use crate::presence::Presence;
+use crate::ration::Rations;
 use crate::readiness::{PAUSE, Position, Readiness};
 use crate::requests::Offers;
 use crate::wire::{Footing, Stamp};
@@ -53,6 +54,7 @@ pub struct Replica {
     pub(crate) peers: BTreeMap<PeerId, Peer>,
     pub(crate) presence: Presence,
     pub(crate) download: Download,
+    pub(crate) rations: Rations,
     pub(crate) offers: Offers,
     pub(crate) outbox: Outbox,
 
@@ -97,9 +99,10 @@ impl Replica {
             polkas: Polkas::default(),
             miner: Miner::new(genesis.clone(), rigs, now.wall),
             peers: BTreeMap::new(),
-            readiness: Readiness::new(&genesis.federation, device.is_some()),
+            readiness: Readiness::new(&genesis.federation, device.map(|(number, _)| number)),
             presence: Presence::new(id, keys.clone(), device.map(|(number, _)| number)),
             download: Download::default(),
+            rations: Rations::default(),
             offers: Offers::default(),
             outbox: Outbox::default(),
             comeback: Comeback::default(),

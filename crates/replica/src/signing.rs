@@ -20,8 +20,9 @@ impl Replica {
 
     pub(crate) fn on_sealing(&mut self, from: PeerId, message: seal::Message) -> Result<(), Offence> {
         let Some(voter) = &mut self.voter else { return Ok(()) };
-        let named = named_block(&message);
+        let (named, signatures) = (named_block(&message), carried_signatures(&message));
         voter.receive(message, &self.chain).map_err(|_| Offence::Forged)?;
+        self.charge(from, signatures);
         if let Some(block) = named {
             self.want(from, block);
         }
@@ -59,7 +60,9 @@ impl Replica {
 
     /// Presence may still be on its way, so a message from a key that is not proved is lost, not an offence.
     pub(crate) fn on_cosign(&mut self, peer: PeerId, from: Key, message: cosign::Message, now: Now) {
-        if self.peers.get(&peer).is_some_and(|peer| peer.holds(&from)) {
+        // A member hears only devices: even a refusal would tell a stranger which seat it holds.
+        let is_heard = self.is_device() || self.genesis.federation.index_of(&from).is_some();
+        if is_heard && self.peers.get(&peer).is_some_and(|peer| peer.holds(&from)) {
             self.tell_custody(cosign::Event::Message { from, message }, now);
         }
     }
@@ -105,6 +108,17 @@ impl Replica {
             self.push_seal(&peers);
         }
         self.outbox.send(peers, &Direct::Cosign { from, message });
+    }
+}
+
+/// Those besides the sender's own. Anyone can replay them.
+fn carried_signatures(message: &seal::Message) -> usize {
+    match message {
+        seal::Message::Proposal(proposal) => {
+            proposal.candidate.attestations.len() + proposal.polka.as_ref().map_or(0, |it| it.prevotes.len())
+        }
+        seal::Message::Lock(lock) => lock.signatures(),
+        seal::Message::Attestation(_) | seal::Message::Vote(_) => 0,
     }
 }
 

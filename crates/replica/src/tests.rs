@@ -4,12 +4,13 @@
 
 use std::sync::Arc;
 
-use chain::testing::{Network, device, producer};
-use chain::{Attestation, Block, Chain, GenesisHash, Millis, Now, SealNumber};
+use chain::testing::{Network, account, device, producer};
+use chain::{Attestation, Block, Body, Chain, GenesisHash, Millis, Now, SealNumber};
+use cosign::{Price, Shape, SweepTerms, Terms};
 use store::{MemoryStore, Store, StoreError};
-use vault::{Sats, SecretKey, Signature};
+use vault::{BasaltHeight, Epoch, FeeRate, Path, Sats, SecretKey, Signature};
 
-use crate::wire::{Direct, Footing, Gossip, Stamp, Status};
+use crate::wire::{BATCH_BLOCKS, Batch, Direct, Footing, Gossip, Stamp, Status};
 use crate::{Action, Bytes, Config, Event, GossipId, Offence, PeerId, Replica, Standing, Verdict};
 
 const PEER: PeerId = PeerId([1; 32]);
@@ -64,6 +65,43 @@ impl Bench {
 
     fn feed(&mut self, blocks: Vec<Block>) {
         blocks.into_iter().for_each(|block| _ = self.gossip(Gossip::Block(block)));
+    }
+
+    /// A new peer for each number proves that device's key and vouches for the replica.
+    fn meet_devices(&mut self, numbers: impl IntoIterator<Item = usize>) {
+        for secret in numbers.into_iter().map(device) {
+            let peer = PeerId([10 + self.replica.peers.len() as u8; 32]);
+            let proof = secret.sign(&crate::presence::digest(self.network.id(), peer));
+            self.step(Event::Connected(peer));
+            self.direct(peer, &Direct::Presence(vec![(secret.key(), proof)]));
+            self.direct(peer, &Direct::Status(self.status()));
+        }
+        self.replica.has_read_basalt = true;
+    }
+
+    /// The `number`th of the endless blocks that producer 3 can sign on the peers' tip with one ticket.
+    fn equivocation(&self, number: u64) -> Block {
+        let requests = vec![self.network.withdrawal(3, 0, Sats(1_000 + number))];
+        self.network.block(&self.theirs.tip_header(), 3, Body { credits: vec![], requests })
+    }
+
+    /// Gives both sides a chain that leaves room in a batch for one more block, and returns it.
+    fn share_a_long_chain(&mut self) -> Vec<Block> {
+        let blocks = self.grow(BATCH_BLOCKS - 1);
+        self.feed(blocks.clone());
+        blocks
+    }
+
+    /// [`PEER`] claims to be far ahead.
+    fn boast(&mut self) -> Vec<Action> {
+        let boast = Status { seal: SealNumber(1_000), ..self.status() };
+        self.direct(PEER, &Direct::Status(boast))
+    }
+
+    /// [`PEER`] answers a fetch that was sent just now.
+    fn deliver(&mut self, blocks: Vec<Block>) -> Vec<Action> {
+        let batch = Batch { echo: self.replica.stamp(self.now), blocks, seals: vec![] };
+        self.direct(PEER, &Direct::Batch(batch))
     }
 
     fn status(&self) -> Status {
@@ -168,6 +206,29 @@ fn nonsense_another_network_and_a_copied_proof_each_drop_the_peer() {
 }
 
 #[test]
+fn a_member_does_not_show_a_stranger_that_it_is_one() {
+    let mut bench = Bench::new(vec![producer(0)]);
+    let stranger = account(0);
+    let proof = stranger.sign(&crate::presence::digest(bench.network.id(), PEER));
+    bench.direct(PEER, &Direct::Presence(vec![(stranger.key(), proof)]));
+
+    // A refusal would name the key that it comes from.
+    let (shape, price) =
+        (Shape { path: Path::Normal, members: 1 }, Price { rate: FeeRate::ZERO, evicts: Sats(0) });
+    let message = cosign::Message::Proposal(cosign::Proposal {
+        txid: bench.network.genesis.basalt.baton.txid,
+        basalt_block: bench.network.genesis.basalt.block,
+        basalt_height: BasaltHeight(0),
+        terms: Terms::Sweep(SweepTerms { from: Epoch(0), coins: vec![], shape, price }),
+    });
+    assert!(sent(&bench.direct(PEER, &Direct::Cosign { from: stranger.key(), message })).is_empty());
+
+    let question = Direct::Status(Status { prompt: true, signer: true, ..bench.status() });
+    let answers = sent(&bench.direct(PEER, &question));
+    assert!(matches!(answers[..], [(_, Direct::Status(Status { signer: false, .. }))]));
+}
+
+#[test]
 fn a_flood_of_sound_messages_drops_the_peer_in_the_end() {
     let mut bench = Bench::new(vec![]);
     let bytes = Direct::Status(bench.status()).encode();
@@ -194,20 +255,93 @@ fn a_peer_that_does_not_answer_is_passed_over_and_then_left_alone() {
 }
 
 #[test]
+fn one_device_under_many_names_vouches_only_once_and_a_device_never_for_itself() {
+    let mut bench = Bench::new(vec![device(0)]);
+    bench.meet_devices([1, 1, 1, 1, 1, 2, 3, 4, 0]);
+    assert_ne!(bench.replica.standing(bench.now), Standing::Ready);
+
+    bench.meet_devices([5]);
+    assert_eq!(bench.replica.standing(bench.now), Standing::Ready);
+}
+
+#[test]
+fn only_a_download_that_lengthens_the_chain_takes_readiness_away() {
+    let mut bench = Bench::new(vec![device(0)]);
+    let known = bench.share_a_long_chain();
+    bench.meet_devices(1..=5);
+    assert_eq!(fetches(&bench.boast()), [PEER]);
+
+    // A full batch with something new in it costs the owner of a single ticket nothing.
+    bench.deliver([known, vec![bench.equivocation(0)]].concat());
+    assert_eq!(bench.replica.standing(bench.now), Standing::Ready);
+
+    let missed = bench.grow(BATCH_BLOCKS);
+    bench.deliver(missed);
+    assert_eq!(bench.replica.standing(bench.now), Standing::CatchingUp);
+}
+
+#[test]
+fn a_peer_whose_batches_lead_nowhere_does_not_keep_the_others_from_being_asked() {
+    let mut bench = Bench::new(vec![]);
+    let known = bench.share_a_long_chain();
+    bench.boast();
+    bench.direct(OTHER_PEER, &Direct::Status(Status { seal: SealNumber(1), ..bench.status() }));
+
+    assert_eq!(fetches(&bench.deliver([known, vec![bench.equivocation(0)]].concat())), [OTHER_PEER]);
+}
+
+#[test]
+fn batches_that_lead_nowhere_use_up_their_peers_budget() {
+    let mut bench = Bench::new(vec![]);
+    let known = bench.share_a_long_chain();
+    bench.boast();
+
+    let asked_again = |&number: &u64| {
+        fetches(&bench.deliver([known.clone(), vec![bench.equivocation(number)]].concat())) == [PEER]
+    };
+    assert!((1..50).contains(&(0..50).take_while(asked_again).count()));
+}
+
+#[test]
+fn a_batch_that_leaps_between_branches_drops_the_peer() {
+    let mut bench = Bench::new(vec![]);
+    bench.boast();
+
+    let rivals = vec![bench.equivocation(0), bench.equivocation(1)];
+    assert_eq!(offence(&bench.deliver(rivals)), Some(Offence::Malformed));
+}
+
+#[test]
+fn only_a_few_blocks_of_one_ticket_are_passed_on_by_any_route() {
+    let mut bench = Bench::new(vec![]);
+    let mut passed_on = 0;
+    for number in 0..40 {
+        let block = bench.equivocation(number);
+        if number % 2 == 0 {
+            let actions = bench.direct(PEER, &Direct::Block(block.clone()));
+            passed_on += actions.iter().filter(|action| matches!(action, Action::Publish(_))).count();
+        } else {
+            passed_on += usize::from(bench.gossip(Gossip::Block(block)) == FORWARD);
+        }
+    }
+    assert_eq!(passed_on, 4);
+
+    // Any other can still be fetched, if somebody builds on it.
+    let parent = bench.equivocation(40);
+    let child = bench.network.branch(&parent.header, [0]).remove(0);
+    assert_eq!(fetches(&bench.direct(PEER, &Direct::Block(child.clone()))), [PEER]);
+    bench.deliver(vec![parent, child.clone()]);
+    assert_eq!(bench.replica.chain().tip(), child.id());
+}
+
+#[test]
 fn a_device_has_its_vote_on_disk_before_the_vote_leaves() {
     let mut bench = Bench::new(vec![device(0)]);
     // The clock stands still from here, so no routine sync can cover for a missing one.
     bench.replica.sync().unwrap();
     let blocks = bench.grow(12);
     bench.feed(blocks);
-    for index in 1..=5 {
-        let (peer, secret) = (PeerId([10 + index; 32]), device(index.into()));
-        let proof = secret.sign(&crate::presence::digest(bench.network.id(), peer));
-        bench.step(Event::Connected(peer));
-        bench.direct(peer, &Direct::Presence(vec![(secret.key(), proof)]));
-        bench.direct(peer, &Direct::Status(bench.status()));
-    }
-    bench.replica.has_read_basalt = true;
+    bench.meet_devices(1..=5);
     assert_eq!(bench.replica.standing(bench.now), Standing::Ready);
 
     let mut said = Vec::new();

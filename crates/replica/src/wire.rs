@@ -87,7 +87,7 @@ pub(crate) struct Status {
     pub(crate) footing: Footing,
     /// For how much longer the sender may take its seal to be the newest. See [`crate::lease`].
     pub(crate) lease: Millis,
-    /// The sender is a device or a member, and wants blocks and seals ahead of gossip.
+    /// The sender is a device or a member, and wants blocks and seals ahead of gossip. A member tells only devices.
     pub(crate) signer: bool,
     /// The sender has the receiver's [`Direct::Presence`].
     pub(crate) knows_keys: bool,
@@ -153,9 +153,22 @@ impl Direct {
 impl Batch {
     /// Whether its sender stopped for want of room, so that more may follow.
     pub(crate) fn is_full(&self) -> bool {
-        self.blocks.len() >= BATCH_BLOCKS
-            || self.seals.len() >= BATCH_SEALS
-            || encoded_len(&self.blocks) >= BATCH_BYTES
+        self.is_full_of_blocks() || self.seals.len() >= BATCH_SEALS
+    }
+
+    pub(crate) fn is_full_of_blocks(&self) -> bool {
+        self.blocks.len() >= BATCH_BLOCKS || encoded_len(&self.blocks) >= BATCH_BYTES
+    }
+
+    /// Whether each block is the child of the one before. Every leap to another branch costs a walk along the tree.
+    pub(crate) fn is_one_branch(&self) -> bool {
+        self.blocks.is_sorted_by(|parent, child| child.header.parent_id() == parent.id())
+    }
+
+    /// About how many signatures it takes to check all of it.
+    pub(crate) fn signatures(&self) -> usize {
+        let of_blocks = self.blocks.iter().map(|block| 1 + block.body.requests.len());
+        of_blocks.chain(self.seals.iter().map(Seal::signatures)).sum()
     }
 }
 

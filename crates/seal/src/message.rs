@@ -145,6 +145,11 @@ pub struct Lock {
 }
 
 impl Lock {
+    /// How many signatures it takes to check it.
+    pub fn signatures(&self) -> usize {
+        self.polka.prevotes.len() + self.candidate.attestations.len()
+    }
+
     pub(crate) fn verify(&self, network: GenesisHash, federation: &Federation) -> Result<(), Forged> {
         self.polka.verify(&self.candidate.statement, network, federation)
     }
