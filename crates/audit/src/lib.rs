@@ -1,11 +1,11 @@
 //! What an outsider can establish from genesis and the two chains, taking no node's word for anything.
 //!
-//! [`Statement`] reads Basalt: what the vault paid, and what it holds. [`Replay`] reads Larkspur with a node's own
+//! [`Passbook`] reads Basalt: what the vault paid, and what it holds. [`Replay`] reads Larkspur with a node's own
 //! rules, so it elects every committee again and checks the seals that put them in office. [`Replay::reconcile`]
 //! then holds the one against the other. Basalt's own rules are not checked again: use a Basalt that you trust.
 
+mod passbook;
 mod replay;
-mod statement;
 #[cfg(test)]
 mod tests;
 
@@ -13,8 +13,8 @@ use bitcoin::Txid;
 use chain::{BlockError, BlockId, SealError, SealNumber, Seq};
 use vault::{BasaltHeight, Sats};
 
+pub use passbook::Passbook;
 pub use replay::{Replay, Report};
-pub use statement::Statement;
 
 /// Why an audit does not pass.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -11,7 +11,7 @@ use serde::Serialize;
 use store::MemoryStore;
 use vault::{BasaltHeight, Key, Sats};
 
-use crate::{Finding, Statement};
+use crate::{Finding, Passbook};
 
 /// Larkspur, built again from genesis. It is kept in memory.
 pub struct Replay {
@@ -53,7 +53,7 @@ impl Replay {
     }
 
     /// Checks the next block, and any seal on it. `basalt` must have been read after the block was made.
-    pub fn enter(&mut self, block: Block, basalt: &Statement, now: Millis) -> Result<(), Finding> {
+    pub fn enter(&mut self, block: Block, basalt: &Passbook, now: Millis) -> Result<(), Finding> {
         let id = block.id();
         self.accounts.extend(block.body.credits.iter().map(|credit| credit.account));
         self.accounts.extend(block.body.requests.iter().filter_map(|request| match request.action {
@@ -83,7 +83,7 @@ impl Replay {
 
     /// Holds `basalt` against the chain. It must have been read before the seals were, or it may show a handover
     /// that they do not.
-    pub fn reconcile(&self, basalt: &Statement) -> Result<Report, Finding> {
+    pub fn reconcile(&self, basalt: &Passbook) -> Result<Report, Finding> {
         self.check_batons(basalt)?;
         self.check_payments(basalt)?;
         let balance = basalt.books.balance(self.offices().iter().map(|office| &office.vault));
@@ -108,7 +108,7 @@ impl Replay {
         })
     }
 
-    fn check_batons(&self, basalt: &Statement) -> Result<(), Finding> {
+    fn check_batons(&self, basalt: &Passbook) -> Result<(), Finding> {
         for &(height, baton) in &basalt.batons {
             if self.chain.recorded_at(baton.relies_on) < Some(baton.paid) {
                 return Err(Finding::Unfounded(baton.outpoint.txid, baton.relies_on));
@@ -121,7 +121,7 @@ impl Replay {
     }
 
     /// Each baton counts on from its parent, so the payouts cover the queue with no gap and no overlap.
-    fn check_payments(&self, basalt: &Statement) -> Result<(), Finding> {
+    fn check_payments(&self, basalt: &Passbook) -> Result<(), Finding> {
         for payout in &basalt.payouts {
             let mut recorded = self.chain.withdrawals(payout.first, payout.payments.len()).into_iter();
             for (index, payment) in (0..).zip(&payout.payments) {
@@ -135,7 +135,7 @@ impl Replay {
     }
 
     /// The debt by Larkspur's own accounts and queue, as of the deposits and payments that `basalt` shows.
-    fn claims(&self, basalt: &Statement) -> Sats {
+    fn claims(&self, basalt: &Passbook) -> Sats {
         let balances: Sats = self.accounts.iter().map(|&key| self.chain.account(key).balance).sum();
         let fee = self.chain.genesis().params.withdrawal_fee;
         let unpaid = self.chain.withdrawals(basalt.books.baton().paid, usize::MAX);
@@ -147,8 +147,8 @@ impl Replay {
         (balances + queued + on_the_way).saturating_sub(self.credited_since(basalt))
     }
 
-    /// What Larkspur has credited from Basalt blocks that came after the statement was closed.
-    fn credited_since(&self, basalt: &Statement) -> Sats {
+    /// What Larkspur has credited from Basalt blocks that came after the passbook was closed.
+    fn credited_since(&self, basalt: &Passbook) -> Sats {
         let newest_first =
             (1..=self.height().0).rev().map_while(|height| self.chain.block_at(Height(height)));
         let recent = newest_first.take_while(|block| block.header.basalt_height > basalt.height());

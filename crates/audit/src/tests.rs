@@ -9,7 +9,7 @@ use chain::{Block, BlockId, Body, Chain, Millis, Seal, Seq};
 use cosign::basalt::{BasaltBlock, BasaltTx};
 use vault::{BasaltHeight, Sats, Vault};
 
-use crate::{Finding, Replay, Report, Statement};
+use crate::{Finding, Passbook, Replay, Report};
 
 const RESERVE: Sats = Sats(1_000_000);
 const AMOUNTS: [Sats; 2] = [Sats(50_000), Sats(70_000)];
@@ -64,7 +64,7 @@ impl History {
         };
         let block = |hash, tx| BasaltBlock { hash, parent: BlockHash::all_zeros(), transactions: vec![tx] };
 
-        let mut basalt = Statement::open(genesis.clone(), &block(BlockHash::all_zeros(), grant))?;
+        let mut basalt = Passbook::open(genesis.clone(), &block(BlockHash::all_zeros(), grant))?;
         basalt.enter(&block(BlockHash::hash(b"next"), payout))?;
         let mut replay = Replay::new(genesis, self.seals.clone()).unwrap();
         self.blocks.iter().try_for_each(|block| replay.enter(block.clone(), &basalt, Millis(1 << 40)))?;

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use api::{Client, Committee, PageQuery};
-use audit::{Finding, Replay, Report, Statement};
+use audit::{Finding, Passbook, Replay, Report};
 use chain::{Genesis, Height, Office, Seal};
 use cosign::basalt::{BasaltBlock, Fetched, Reply, Request};
 use indicatif::ProgressBar;
@@ -72,16 +72,16 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
     let claimed = sources.node.committees().await?;
     let first =
         sources.basalt_block(genesis.basalt.height).await?.context("Basalt is shorter than genesis says")?;
-    let mut statement = Statement::open(genesis.clone(), &first)?;
-    sources.read_basalt(&mut statement).await?;
+    let mut passbook = Passbook::open(genesis.clone(), &first)?;
+    sources.read_basalt(&mut passbook).await?;
     let seals = sources.seals().await?;
-    let mut later = statement.clone();
+    let mut later = passbook.clone();
     sources.read_basalt(&mut later).await?;
 
-    let end = seals.iter().map(Seal::block).fold(statement.relies_on(), Ord::max).height;
+    let end = seals.iter().map(Seal::block).fold(passbook.relies_on(), Ord::max).height;
     let mut replay = Replay::new(genesis.clone(), seals)?;
     sources.read_larkspur(&mut replay, end, &later).await?;
-    let report = replay.reconcile(&statement)?;
+    let report = replay.reconcile(&passbook)?;
     let agrees =
         |(index, claim)| replay.offices().get(index).is_some_and(|office| is_the_same(claim, office));
     ensure!(
@@ -106,9 +106,9 @@ impl Sources {
         }
     }
 
-    async fn read_basalt(&self, statement: &mut Statement) -> anyhow::Result<()> {
-        while let Some(block) = self.basalt_block(statement.height().plus(1)).await? {
-            statement.enter(&block)?;
+    async fn read_basalt(&self, passbook: &mut Passbook) -> anyhow::Result<()> {
+        while let Some(block) = self.basalt_block(passbook.height().plus(1)).await? {
+            passbook.enter(&block)?;
         }
         Ok(())
     }
@@ -125,12 +125,7 @@ impl Sources {
         }
     }
 
-    async fn read_larkspur(
-        &self,
-        replay: &mut Replay,
-        end: Height,
-        basalt: &Statement,
-    ) -> anyhow::Result<()> {
+    async fn read_larkspur(&self, replay: &mut Replay, end: Height, basalt: &Passbook) -> anyhow::Result<()> {
         while replay.height() < end {
             let from = replay.height();
             self.progress.set_message(format!("replaying Larkspur: block {from} of {end}"));

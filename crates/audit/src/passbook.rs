@@ -12,7 +12,7 @@ use crate::Finding;
 
 /// Every deposit and payment up to some Basalt block, and the books after it.
 #[derive(Clone)]
-pub struct Statement {
+pub struct Passbook {
     genesis: Arc<Genesis>,
     pub(crate) books: Books,
     pub(crate) credits: Vec<Credit>,
@@ -28,7 +28,7 @@ pub(crate) struct Payout {
     pub(crate) payments: Vec<TxOut>,
 }
 
-impl Statement {
+impl Passbook {
     /// Starts with the Basalt block that `genesis` names.
     pub fn open(genesis: Arc<Genesis>, block: &BasaltBlock) -> Result<Self, Finding> {
         let books = Books::open(&genesis, block)?;
@@ -73,7 +73,7 @@ impl Payout {
     }
 }
 
-impl Peg for Statement {
+impl Peg for Passbook {
     fn buried(&self) -> Option<BasaltHeight> {
         Some(BasaltHeight(self.height().0.saturating_sub(BURIED_DEPTH - 1)).max(self.genesis.basalt.height))
     }
