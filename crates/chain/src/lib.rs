@@ -9,6 +9,7 @@
 //! |---|---|
 //! | who may make a block | [`lottery`] |
 //! | what makes one valid | `validate.rs`, then `request.rs` and `draft.rs` |
+//! | what waits for a block | `pool.rs`, `spares.rs` |
 //! | who is elected | `election.rs` |
 //! | which chain is best | `chain/fork_choice.rs`, `tree.rs` |
 //! | what makes a block final | `chain/seals.rs` |

@@ -76,9 +76,4 @@ impl Refusal {
             Self::BadSignature | Self::NothingToTransfer | Self::NonStandardRecipient | Self::Dust { .. }
         )
     }
-
-    /// Whether the same request may well be taken if it is sent again later.
-    pub fn is_temporary(&self) -> bool {
-        matches!(self, Self::PoolFull | Self::NonceAhead { .. })
-    }
 }

@@ -7,7 +7,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use chain::{BlockError, BlockId, Height, Millis, Now, Relation, SAVED_DEPTH};
 
-use crate::peer::{Peer, Question};
+use crate::peer::Question;
 use crate::wire::{Batch, Direct, Fetch};
 use crate::{Offence, PeerId, Replica};
 
@@ -118,7 +118,7 @@ impl Replica {
         }
         self.match_claims();
         let (sealed, unreached) = (self.chain.sealed(), toward.filter(|&block| self.lacks(block)));
-        self.peers.entry(from).and_modify(|peer: &mut Peer| {
+        self.peers.entry(from).and_modify(|peer| {
             // A locator's gaps are wide, so on a long fork whole batches can be known and still be progress.
             let advanced = last > peer.cursor.max(Some(sealed));
             peer.cursor = last;

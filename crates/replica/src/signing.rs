@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use chain::{BlockId, Now};
-use vault::{BasaltHeight, Key};
+use vault::Key;
 
 use crate::wire::Direct;
 use crate::{Action, Offence, PeerId, Replica};
@@ -41,7 +41,7 @@ impl Replica {
                 now,
                 ready: self.is_ready(),
                 must_agree: &must_agree,
-                basalt_height: self.custody.basalt_height().unwrap_or(BasaltHeight(0)),
+                basalt_height: self.custody.basalt_height().unwrap_or_default(),
             };
             for action in self.voter.as_mut().map(|voter| voter.step(&world)).unwrap_or_default() {
                 match action {

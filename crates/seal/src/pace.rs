@@ -53,7 +53,7 @@ impl Pace {
     }
 
     /// Whether `device` has voted in `round` or later.
-    pub(crate) fn has_reached(&self, device: u8, round: u32) -> bool {
+    fn has_reached(&self, device: u8, round: u32) -> bool {
         matches!(self.reached.get(usize::from(device)), Some(&Some((reached, _))) if reached >= round)
     }
 

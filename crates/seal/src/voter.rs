@@ -95,14 +95,8 @@ impl Voter {
     pub fn lock(&self) -> Option<BlockId> {
         let record = self.saved.as_ref().or(self.ballot.as_ref().map(Ballot::record))?;
         let own = record.lock.as_ref()?;
-        Some(
-            self.newest_polka()
-                .filter(|newest| newest.polka.round > own.polka.round)
-                .unwrap_or(own)
-                .candidate
-                .statement
-                .block,
-        )
+        let later = self.newest_polka().filter(|newest| newest.polka.round > own.polka.round);
+        Some(later.unwrap_or(own).candidate.statement.block)
     }
 
     /// The newest polka that this device knows for the undecided seal.
@@ -284,7 +278,10 @@ impl Voter {
         }
         let Some(best) = best.filter(|best| !self.waits_for_incoming(best, world.now.steady)) else { return };
         let number = ballot.number();
-        let heard = |device: u8| matches!(self.heard.get(usize::from(device)), Some(Some(heard)) if number.since(*heard) <= 1);
+        let heard = |device: u8| {
+            let last = self.heard.get(usize::from(device)).copied().flatten();
+            last.is_some_and(|last| number.since(last) <= 1)
+        };
         let statement = Statement {
             number,
             block: best.block,

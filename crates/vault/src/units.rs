@@ -135,11 +135,6 @@ impl BasaltHeight {
 }
 
 impl Sats {
-    /// The product, unless it overflows.
-    pub fn checked_mul(self, factor: u64) -> Option<Self> {
-        self.0.checked_mul(factor).map(Self)
-    }
-
     /// The product, or the greatest value.
     pub const fn saturating_mul(self, factor: u64) -> Self {
         Self(self.0.saturating_mul(factor))

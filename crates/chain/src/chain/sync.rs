@@ -15,13 +15,8 @@ const DENSE_STEPS: usize = 12;
 impl Chain {
     /// Blocks of the best chain, from the tip down in growing steps, ending with the sealed block and genesis.
     pub fn locator(&self) -> Vec<BlockId> {
-        self.locator_from(self.tip())
-    }
-
-    /// The same, from any block that this node holds.
-    pub fn locator_from(&self, top: BlockId) -> Vec<BlockId> {
-        let sealed = self.sealed().height.min(top.height);
-        let (mut locator, mut next, mut step) = (Vec::new(), Some(top), 1_u64);
+        let sealed = self.sealed().height;
+        let (mut locator, mut next, mut step) = (Vec::new(), Some(self.tip()), 1_u64);
         while let Some(id) = next.filter(|id| id.height > sealed) {
             locator.push(id);
             if locator.len() >= DENSE_STEPS {
@@ -32,11 +27,6 @@ impl Chain {
         locator.extend([sealed, Height::ZERO].into_iter().filter_map(|height| self.id_at(height)));
         locator.dedup();
         locator
-    }
-
-    /// The first block of a peer's locator that is on the best chain.
-    pub fn fork_point(&self, locator: &[BlockId]) -> Option<BlockId> {
-        locator.iter().take(MAX_LOCATOR).copied().find(|&id| self.on_best_chain(id))
     }
 
     /// The best chain's blocks from `height` up, each read when it is asked for.

@@ -276,7 +276,7 @@ fn a_node_on_a_fork_catches_up_by_locator_and_skips_all_seals_but_the_changes_of
         net.seal_deep(&mut ahead);
     }
 
-    let mut from = ahead.fork_point(&behind.locator()).unwrap().height;
+    let mut from = behind.locator().into_iter().find(|&id| ahead.on_best_chain(id)).unwrap().height;
     let mut seals_sent = 0;
     while from < ahead.tip().height {
         let batch: Vec<_> = ahead.blocks_from(from.next()).take(50).collect();
