@@ -163,6 +163,29 @@ now counts the signers of the newest seal while seals keep coming, and the page 
 
 **A withdrawal's page ticked "Saved" for a payment made in an emergency without a seal.** It took the states for a ladder. Found by
 reading. The step now stays open until the withdrawal is sealed or settled.
+**The owner of one ticket could stop every device.** A full batch with any new block in it counted as proof that a node was behind,
+which takes its readiness away for 3 s. One ticket signs any number of new blocks, and while nothing is sealed it never gets too old.
+The same peer also kept the turn to be asked, and was charged nothing for the work. Found, like the next five, by a second reading,
+and each shown by a test that failed first. A batch is now proof only if it lengthens the best chain, by 12 blocks or by all
+that it holds. Any other is charged to its peer.
+
+**Every block of one ticket was relayed.** The tree keeps four, but gossip passed on all 40 of the test's. Enough of them would use up
+honest nodes' budgets at each other, which their votes share. A node now relays four blocks of a ticket.
+
+**One device could vouch as five.** A device is ready once five others vouch for it, but they were counted by peer, and any number of
+peers can prove one key. So one liar, or a few live copies of an honest key, could make a stale device vote and grant leases. They
+are now counted by number, and a device's own twin not at all.
+
+**20,000 satoshis could shut every withdrawal out of the pool for a day.** A full pool gave up only the end of a long queue. One
+request behind a gap from each of 20,000 accounts left it none to give up, and each refusal cost a scan of the whole pool. Likewise 500
+free advertisements that could never be recorded kept every new producer out. A full pool now gives up first what cannot be recorded, and
+then free transfers for withdrawals, by a ranking that is made once a block.
+
+**A member told any peer which seat it held.** It refused a stranger's proposal in the name of each of its seated keys, and its status
+told everyone that it signs. Members now hear proposals from devices alone, and tell only devices.
+
+**A block with an invented credit was read from disk at every tick,** 40 times a second on a signer, until a seal dropped it. With seals
+stopped such blocks pile up. Each is now read once for each Basalt block.
 
 ## Still open
 

@@ -34,8 +34,9 @@ someone who knows better connects within 6 s. If nobody does, the baton still st
 
 ## Claims are tested by download
 
-A claim to be ahead never takes readiness away. It holds up a node that is not yet ready for 3 s, renewed by each full batch of new
-blocks and by each seal whose commit is good. We got this wrong twice, both times by letting a liar make nodes *say* that they were
+A claim to be ahead never takes readiness away. It holds up a node that is not yet ready for 3 s. A full batch that lengthens the
+best chain, or a seal whose commit is good, bears the claim out, and the node is then behind for 3 s more even if it was ready. We got
+this wrong three times, each time by letting a liar make nodes *say* that they were
 behind, since such nodes vouch for nobody (`bugs.md`).
 
 ## One download at a time, or several?
@@ -55,11 +56,13 @@ several peers at once.
 
 ## Gossip
 
-Gossip drops a message that it has seen, and blames whoever relays a bad one. Three things follow.
+Gossip drops a message that it has seen, and blames whoever relays a bad one. Four things follow.
 
 - Every device assembles its own copy of a seal. A node passes on the first that it gets, by whatever route, and ignores the rest
   unread. Forwarding a copy without checking it would get an honest node dropped.
 - A block's hash does not cover its signature, so a known block is forwarded only if it equals ours byte for byte.
+- A ticket's owner can sign blocks without end, so a node passes on four of each ticket. A block that is built on a fifth travels by
+  download instead, which is slower.
 - A request that missed someone cannot be gossiped again as it was. Each node offers what lingers in its pool to one peer a second,
   and that peer gossips what was new to it. Gossiping after a reorg would have every node on the losing side send every request.
 

@@ -33,6 +33,17 @@ those conflict on Basalt; if it could not, a payout that never completed would b
 The model check later found two ways in which this stalled for good, one of them a pledge that outlived a handover. See
 [model.md](model.md).
 
+## Why four liars are enough, and no rule of ours can change that
+
+We looked for a rule that would make a seal and an emergency payout as hard to set against each other as two seals. Split the eleven
+honest devices seven and four, on two forks, with four liars on both sides. The seven see eleven devices and cannot tell this from four
+being down, in which case they must seal. The four see eight and cannot tell it from seven being lost, in which case they must pay. The
+members are no help, since a half and a third of the weight need not overlap. No lock or pledge reaches across the split.
+
+That leaves raising a threshold, or the one thing that both sides see, Basalt: near a deadline a seal would count only once a buried payout
+relied on it. But then a seal could be taken back, and every node relies on that never happening. We built neither. The baton still lets
+only one history be paid, and the nodes halt.
+
 ## A wrong guess
 
 Coordinators first turned to depth 12 only when the seals were four blocks behind. A test with a single unsealed block of
