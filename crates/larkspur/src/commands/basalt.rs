@@ -20,7 +20,8 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let text = std::fs::read_to_string(&args.config).with_context(reading)?;
     let config: Config = toml::from_str(&text).with_context(reading)?;
     let server = Server::bind(config).await.context("starting Basalt")?;
-    println!("Basalt is listening on {}", server.address());
+    let for_peers = server.p2p_address().map(|address| format!(", and for peers on {address}"));
+    println!("Basalt is listening on {}{}", server.address(), for_peers.unwrap_or_default());
     server.serve().await?;
     Ok(ExitCode::SUCCESS)
 }

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import socket
 import sys
 
 import bitcoin
@@ -9,10 +10,12 @@ from bitcoin.core import (
     CheckBlock, CMutableTransaction, CMutableTxIn, COutPoint, CTxInWitness, CTxOut, CTxWitness, Hash160, b2lx, lx,
 )
 from bitcoin.core.script import SIGHASH_ALL, SIGVERSION_WITNESS_V0, CScript, CScriptWitness, SignatureHash
+from bitcoin.messages import MSG_BLOCK, MsgSerializable, msg_getdata, msg_verack, msg_version
+from bitcoin.net import CInv
 from bitcoin.rpc import Proxy, VerifyRejectedError
 from bitcoin.wallet import CKey, P2PKHBitcoinAddress
 
-address, credential = sys.argv[1:]
+address, p2p_port, credential = sys.argv[1:]
 bitcoin.SelectParams("regtest")
 node = Proxy(service_url=f"http://user:password@{address}")
 key = CKey(b"\x07" * 32)
@@ -53,6 +56,25 @@ def audit():
     return mined
 
 
+def as_a_peer(block_hash):
+    """Fetches a block in the peer protocol, without asking for its witnesses."""
+    peer = socket.create_connection(("127.0.0.1", int(p2p_port)), timeout=60).makefile("rwb")
+
+    def exchange(message, answer):
+        peer.write(message.to_bytes())
+        peer.flush()
+        while (heard := MsgSerializable.stream_deserialize(peer)).command != answer:
+            pass
+        return heard
+
+    exchange(msg_version(), b"verack")
+    peer.write(msg_verack().to_bytes())
+    request, wanted = msg_getdata(), CInv()
+    wanted.type, wanted.hash = MSG_BLOCK, block_hash
+    request.inv.append(wanted)
+    return exchange(request, b"block").block
+
+
 coin = faucet(50_000)
 assert node.gettxout(coin)["txout"] == CTxOut(50_000, ours)
 try:
@@ -67,3 +89,8 @@ assert txid == honest.GetTxid()
 while "blockhash" not in node.call("getrawtransaction", b2lx(txid), True):
     node.call("waitfornewblock")
 assert honest.serialize() in audit()
+
+block_hash = lx(node.call("getrawtransaction", b2lx(txid), True)["blockhash"])
+stripped = as_a_peer(block_hash)
+assert stripped.GetHash() == block_hash and stripped.calc_merkle_root() == stripped.hashMerkleRoot
+assert txid in [tx.GetTxid() for tx in stripped.vtx] and not any(tx.has_witness() for tx in stripped.vtx)

@@ -59,16 +59,22 @@ pub(crate) fn command(config: &Config) -> Command {
 pub(crate) struct Basalt {
     child: Child,
     pub(crate) address: SocketAddr,
+    pub(crate) p2p_port: Option<u16>,
     pub(crate) control: Client,
 }
 
 impl Basalt {
     pub(crate) fn start(config: &Config) -> Self {
         let mut child = command(config).stdout(Stdio::piped()).spawn().unwrap();
-        let ready = BufReader::new(child.stdout.take().unwrap()).lines().next();
-        assert!(ready.is_some(), "Basalt did not start");
+        let ready = BufReader::new(child.stdout.take().unwrap())
+            .lines()
+            .next()
+            .expect("Basalt did not start")
+            .unwrap();
+        let p2p_port =
+            ready.split_once("for peers on ").map(|(_, at)| at.parse::<SocketAddr>().unwrap().port());
         let address = std::fs::read_to_string(config.data_dir.join(ADDRESS_FILE)).unwrap().parse().unwrap();
-        Self { child, address, control: Client::new(address, CREDENTIAL).unwrap() }
+        Self { child, address, p2p_port, control: Client::new(address, CREDENTIAL).unwrap() }
     }
 
     pub(crate) async fn call(&self, method: &str, params: Value) -> Value {
