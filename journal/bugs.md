@@ -99,6 +99,10 @@ explain.
 thread, as soon as the queue was 3 s behind. Found by reading the code after a capacity run that never drained (`capacity.md`). The
 reason is now worked out once for each state of the chains and the mempool.
 
+**The Python checker called an honest committee wrong once a key had been replaced.** No output file said that a block replaced a key,
+so the checker went on counting that key's blocks. No scenario could replace one, so it was found by reading. Blocks now list their
+replacements, in the API and in `larkspur-blocks.jsonl`, and the checker judges the test that replaces a key.
+
 **A scenario with all devices hostile never gave up.** The lab counts hostile devices as absent and so waited for the deadline, but
 they went on sealing, and each new set brought a later one. Found by a hand-written scenario that was still running after 17 epochs.
 It now waits no longer than the emergency delay after the last event. Our first fix used the deadline of the set that the lab had last

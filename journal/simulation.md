@@ -19,7 +19,38 @@ clusters and blocks so small that three withdrawals a second run into their limi
 Faults stay within what the promises assume: one lost disk at a time, a minority of hostile devices, no Basalt reorg as deep as a buried
 block. Old disks on all signers at once are a test of their own (`crates/sim/tests/network`).
 
-## Does it catch bugs?
+Some things stay wrong through the calm, and all the work must get done in spite of them. In half the seeds each host takes its own
+time, up to half a second, to fetch a Basalt block, while its view of the mempool stays quick; as a passing fault that goes up to 8 s,
+or five blocks. In a quarter, as many devices as a seal can do without are hostile from start to end. In half, the market stays
+between 2 and 40 sat/vB.
+
+## Three rules, removed one at a time
+
+`scripts/remove-rules` applies each patch in `scripts/removals/` to a scratch copy, and fails unless seeds then fail with the
+complaint that the patch names. The patches only take a rule out: the attackers are those of every run. At commit `273023c`, seeds 0
+to 99, which all pass with nothing removed:
+
+| Removed | Seeds that fail | How |
+|---|---|---|
+| The baton check: a baton descends from genesis | 23 | a payout is signed that spends a stranger's look-alike, and no true baton |
+| The seal's ancestry check, with fork choice left alone | 100 | 46 go on signing beside a conflicting seal; 54 take a seal that goes backwards |
+| The retired-address rule | 57 | a deposit is credited while its coin is at a retired address |
+
+**The baton needed a new attacker.** A signer builds each payout itself, on the baton in its own books, so a proposal that names
+another coin has no line to slip past; our first plant, below, had to teach both the signers and the traitor to build on one. What
+decides which coin is the baton is the books. So a stranger now pays the vault with a transaction that differs from the next payout
+only in its inputs.
+
+**Within the promises' assumptions, the ancestry check is a second lock, and no fault shows its absence.** Every seal needs an honest
+device, which votes only on its own best chain, and fork choice ties that chain to the last seal. Even a forged seal cannot move a node
+without the check, because the node has thrown the rival branch away. What is lost is the alarm: the node takes the seal for one whose
+block it has yet to fetch, and goes on signing while both layers stand behind two histories. It also takes a seal for an older block
+as its newest. So each run ends, after its audit, with one of those two seals, signed with every key. That is a staged act and not a
+random fault, which is why every seed fails.
+
+## Other planted bugs
+
+These were planted by hand in an earlier simulation, and are not kept.
 
 The first 24 seeds passed at the first attempt, which said as much about the checker as about the code. So we planted bugs, one at a
 time, and ran seeds 0 to 199. With none planted, all 200 pass.
@@ -50,9 +81,7 @@ fork choice take the heaviest branch wherever it forks, and took the comparison 
 voter and the download. As a control, the same rebuilt tree with the rule left on passes all 200. No new fault was needed: the spare
 rig's forks are up to 16 deep, and in the control 74 of them, in 56 seeds, reached below the seal and were refused.
 
-With the rule taken from seals alone, nothing fails. A device votes only for a block that is deep on its own best chain, which fork
-choice still ties to the seal, and the simulation never has enough hostile devices to seal without honest ones. That half is guarded
-by `crates/chain/tests/chain/seals.rs`.
+With the rule taken from seals alone, nothing failed until runs ended with a forged seal (above).
 
 **A range hid an overcharge.** When late deposits began to share a sweep's fee, the checker went from an exact credit to anything
 between that and the deposit's share of the fee. But a deposit owes nothing while the sweep's other coins cover the fee. The checker
@@ -65,7 +94,19 @@ The fourth row is thin: 1 in 200. Deep forks during an emergency are rare here, 
 
 One unfairness in the first 1,000 seeds: the smallest late deposit paid for a whole sweep (`bugs.md`).
 
+**It missed the sweeps that hung on a cheap deposit,** which real processes found, because its calm always brought the market back to
+1 sat/vB and so mined everything. A lasting market rate was not enough: seeds 0 to 599 passed with it. With a fault that raises the
+market for good during a reorg, 3 of seeds 0 to 399 failed before the fix, and those three pass after it.
+
+Our first lasting market failed 9 of 400 seeds with a deposit that was never credited. The checker was wrong: it counted deposits that
+had been sent, and Basalt never mines one that the market has left behind. It now counts those that are mined.
+
+The stranger's look-alikes found that a plain payment to the vault is lost to the books if a reorg puts it ahead of the handover.
+That was the one failure in seeds 0 to 1,499 when they were first run with all of these faults.
+
 ## Ten thousand seeds
+
+A seed stands for another run whenever a kind of fault is added, so each of these numbers holds at its own commit.
 
 Seeds 0 to 9,999 at commit `4d90367` took 21 minutes on 8 threads of a busy machine. 9,994 passed: 1,211,193 withdrawals and 196,230
 deposits, through 281,835 faults and 25,876 recycles, with 52,521 payouts signed on the emergency leaf. Once the faults had ended, the
