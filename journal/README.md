@@ -11,6 +11,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [coordination](coordination.md): one device goes first, and the others step in.
 - [three-sites](three-sites.md): where the slowest signatures come from over long links.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
+- [stuck](stuck.md): paying again for a transaction that will never be mined.
 - [deposits](deposits.md): a log that Basalt alone determines.
 - [emergency](emergency.md): paying after the deadline, when nothing can be sealed.
 

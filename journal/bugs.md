@@ -191,6 +191,18 @@ told everyone that it signs. Members now hear proposals from devices alone, and 
 **A block with an invented credit was read from disk at every tick,** 40 times a second on a signer, until a seal dropped it. With seals
 stopped such blocks pile up. Each is now read once for each Basalt block.
 
+**Five more ways for a sweep or a payout to hold coins that it would never move.** Found by reading the planner for what could leave a coin
+unswept, and each shown by a test that fails without its fix. [stuck.md](stuck.md) has the reasoning.
+
+- 64 hostile sweeps of one coin each filled the limit on pending sweeps, and no honest one was made. The limit is now a size.
+- A hostile sweep, padded with signatures until it paid less than the market, cost more to replace than signers would pay.
+- So did an honest one, once a rising market had turned most of its coins into dust.
+- After a reorg undid a handover, its replacement could need a coin that a sweep held, and Basalt refused it again and again.
+- A late deposit paid for the dust that rode in its sweep, so its owner was credited with less.
+
+**A top-up that a reorg put ahead of the handover was never swept.** The journal had admitted it; simulation seeds 185 and 200 of 7536482
+showed it. The books now remember recent outputs to addresses that they do not know yet ([deposits.md](deposits.md)).
+
 ## Still open
 
 **Two runs with random faults failed at c755e43, and we do not know why.** In `random-204` the checker found six coins still at old

@@ -33,7 +33,13 @@ They need the blocks anyway to tell a user where a payment is.
 - It watched an address only from the handover on. A reorg can put a deposit or a sweep *ahead* of the handover that it
   followed, and those coins would have vanished from the books. Deposits and sweep outputs are now followed wherever they go.
 
+- It still lost a plain top-up, with no memo, that a reorg put ahead of the handover. We knew, and let it go because nobody is owed
+  that coin. But it is a coin at a vault address that is never swept, and the simulation said so once it had reorgs and strangers together.
+  Every node now remembers the 32,768 newest Taproot outputs that are not its own, and looks through them when the baton arrives.
+  Asking Basalt to scan its coins instead would have no such limit, but takes Bitcoin Core minutes and answers for its tip, not for our block.
+- A late deposit could pay for a hundred dust inputs that rode in its sweep. Dust now rides only at the vault's expense.
+
 ## What is left
 
-A plain top-up, with no memo, that is mined at a new address before the handover is not seen. It takes a reorg or a
-sender who did not wait for the address to be shown, and nobody is owed the coin.
+A plain payment is lost if it is mined more than 32,768 Taproot outputs before the handover, and so is a withdrawal to an address that
+has not been shown yet.

@@ -19,6 +19,7 @@ use crate::basalt::{BasaltBlock, BasaltTx};
 use crate::baton::{Baton, FIRST_PAYMENT};
 use crate::coins::{Address, Claim, Coin, Coins, Holding};
 use crate::status::{Alarm, Balance, PayoutRecord};
+use crate::strays::{Stray, Strays};
 
 /// How many blocks can be taken back. After a deeper reorg the books are read again from the start.
 const UNDO_DEPTH: usize = 24;
@@ -30,6 +31,7 @@ pub struct Books {
     /// Every coin at an address in `homes`, and coins elsewhere that came from a deposit or a sweep. The baton
     /// is not among them.
     coins: Coins,
+    strays: Strays,
     /// The addresses that the baton has had, oldest first.
     homes: Vec<Address>,
     /// Oldest first.
@@ -62,6 +64,7 @@ struct Undo {
 enum Change {
     Made(#[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] OutPoint),
     Spent(Coin),
+    Forgot(Stray),
 }
 
 /// What one block added to the two logs.
@@ -101,7 +104,7 @@ impl Books {
             owed: genesis.supply(),
             dust_loss: Sats::ZERO,
         };
-        Ok(Self { page, coins, homes: vec![baton.address], undo: VecDeque::new() })
+        Ok(Self { page, coins, strays: Strays::default(), homes: vec![baton.address], undo: VecDeque::new() })
     }
 
     /// Enters the next block, which must be a child of [`block`](Self::block). An error changes nothing.
@@ -111,6 +114,7 @@ impl Books {
         self.page.block = block.hash;
         let mut clerk = Clerk { books: self, genesis, undo, entries: Entries::default() };
         let outcome = block.transactions.iter().try_for_each(|tx| clerk.enter(tx));
+        clerk.books.strays.surplus().iter().for_each(|stray| clerk.forget(stray));
         let Clerk { undo, entries, .. } = clerk;
         self.undo.push_back(undo);
         if outcome.is_err() {
@@ -126,7 +130,11 @@ impl Books {
         let Some(undo) = self.undo.pop_back() else { return false };
         for change in undo.changes.into_iter().rev() {
             match change {
-                Change::Made(outpoint) => drop(self.coins.remove(&outpoint)),
+                Change::Made(outpoint) => {
+                    self.coins.remove(&outpoint);
+                    self.strays.remove(&outpoint);
+                }
+                Change::Forgot(stray) => self.strays.insert(stray),
                 Change::Spent(coin) => self.coins.insert(coin),
             }
         }
@@ -205,6 +213,7 @@ struct Clerk<'a> {
 
 impl Clerk<'_> {
     fn enter(&mut self, tx: &BasaltTx) -> Result<(), Alarm> {
+        tx.inputs.iter().for_each(|input| self.forget(input));
         let spent: Vec<Coin> = tx.inputs.iter().filter_map(|input| self.spend(input)).collect();
         if tx.inputs.contains(&self.books.page.baton.outpoint) {
             self.enter_payout(tx)?;
@@ -241,7 +250,7 @@ impl Clerk<'_> {
         Ok(())
     }
 
-    /// The baton has come to a new address, where a reorg may have let deposits and sweeps get ahead of it.
+    /// The baton has come to a new address, where a reorg may have let payments and sweeps get ahead of it.
     fn arrive(&mut self, address: Address) {
         self.books.homes.push(address);
         self.books.page.dust_loss = Sats::ZERO;
@@ -250,6 +259,10 @@ impl Clerk<'_> {
             if let Some(coin) = self.spend(&outpoint) {
                 self.make(coin);
             }
+        }
+        for Stray { outpoint, amount, .. } in self.books.strays.at(address) {
+            self.forget(&outpoint);
+            self.make(Coin { outpoint, address, amount, claims: Vec::new() });
         }
     }
 
@@ -285,6 +298,10 @@ impl Clerk<'_> {
             if claim.is_some() || self.books.homes.contains(&address) {
                 let claims = claim.into_iter().filter(|claim| claim.amount > Sats::ZERO).collect();
                 self.make(Coin { outpoint, address, amount, claims });
+            } else if first == 0 {
+                // A payout's own payments are left out: they are many, and meant for someone else.
+                self.books.strays.insert(Stray { outpoint, address, amount, height: self.books.page.height });
+                self.undo.changes.push(Change::Made(outpoint));
             }
         }
     }
@@ -308,6 +325,10 @@ impl Clerk<'_> {
         }
         self.undo.changes.push(Change::Made(coin.outpoint));
         self.books.coins.insert(coin);
+    }
+
+    fn forget(&mut self, stray: &OutPoint) {
+        self.undo.changes.extend(self.books.strays.remove(stray).map(Change::Forgot));
     }
 
     fn spend(&mut self, outpoint: &OutPoint) -> Option<Coin> {

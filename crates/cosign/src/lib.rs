@@ -30,6 +30,7 @@ mod refusal;
 mod signer;
 mod spend;
 mod status;
+mod strays;
 mod surveyor;
 mod sweep;
 pub mod testing;

@@ -99,3 +99,26 @@ fn a_handover_that_is_undone_and_outbid_is_replaced_although_sweeps_hold_the_coi
     assert_eq!(bench.paid(), bench.requested);
     assert_eq!(mined_coins_at(&bench, 0), 0);
 }
+
+#[test]
+fn a_top_up_that_a_reorg_puts_ahead_of_the_handover_is_not_lost() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.down = members(0..4);
+    bench.ledger.reorg(1).unwrap();
+    bench.set_market(10);
+    let top_up = bench.send(&[bench.vault(1).output(Sats(7 * COIN))]);
+    bench.mine(30);
+    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(0)));
+
+    bench.down.clear();
+    bench.run(Millis(600));
+    bench.mine(1);
+    let is_listed = |bench: &Bench| bench.witness().coins(&bench.vault(1)).any(|(coin, _)| coin == top_up);
+    assert!(is_listed(&bench));
+    bench.ledger.reorg(1).unwrap();
+    wait(&mut bench);
+    assert!(is_listed(&bench), "also when the handover is undone once more");
+}
