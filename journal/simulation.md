@@ -27,14 +27,14 @@ between 2 and 40 sat/vB.
 ## Three rules, removed one at a time
 
 `scripts/remove-rules` applies each patch in `scripts/removals/` to a scratch copy, and fails unless seeds then fail with the
-complaint that the patch names. The patches only take a rule out: the attackers are those of every run. At commit `273023c`, seeds 0
+complaint that the patch names. The patches only take a rule out: the attackers are those of every run. At commit `3d08e5c`, seeds 0
 to 99, which all pass with nothing removed:
 
 | Removed | Seeds that fail | How |
 |---|---|---|
-| The baton check: a baton descends from genesis | 23 | a payout is signed that spends a stranger's look-alike, and no true baton |
-| The seal's ancestry check, with fork choice left alone | 100 | 46 go on signing beside a conflicting seal; 54 take a seal that goes backwards |
-| The retired-address rule | 57 | a deposit is credited while its coin is at a retired address |
+| The baton check: a baton descends from genesis | 27 | a payout is signed that spends a stranger's look-alike, and no true baton |
+| The seal's ancestry check, with fork choice left alone | 100 | 54 go on signing beside a conflicting seal; 46 take a seal that goes backwards |
+| The retired-address rule | 65 | a deposit is credited while its coin is at a retired address |
 
 **The baton needed a new attacker.** A signer builds each payout itself, on the baton in its own books, so a proposal that names
 another coin has no line to slip past; our first plant, below, had to teach both the signers and the traitor to build on one. What
