@@ -21,6 +21,7 @@ from check import judge
 from evidence import Evidence
 from formats import Mark, elect
 from promises import CHECKS
+from promises.payments import rivals_exclude_each_other
 
 SCENARIO = {
     "producers": [0.4, 0.35, 0.25],
@@ -190,6 +191,22 @@ class PlantedFaults(unittest.TestCase):
     def test_a_vault_that_owes_more_than_it_holds(self):
         self.run_.genesis["accounts"].append(["someone", 10**12])
         self.assert_reasons_once_paid("holds less than it owes")
+
+    def test_a_payout_for_a_lost_branch_passes_only_in_an_emergency_and_once_a_rival_is_mined(self):
+        def complaints():
+            return {reason for reason, _ in judge(rivals_exclude_each_other, self.run_)[0]}
+
+        def start(lock_time):
+            self.setUp()
+            final, self.saved_in = self.saved_in, {**self.saved_in, "hash": "ee" * 32}
+            self.accept(self.payout(BOB, lock_time=lock_time), self.later_ms + 100)
+            self.saved_in = final
+
+        for lock_time, rival_is_mined in (0, True), (self.signers.deadline, False), (self.signers.deadline, True):
+            start(lock_time)
+            if rival_is_mined:
+                self.mine(self.payout(ALICE, BOB))
+            self.assertEqual(complaints(), set() if lock_time and rival_is_mined else {"does not follow its parent"})
 
     def test_a_node_with_other_weights(self):
         self.run_.committees[-1]["members"][0][1] += 1

@@ -32,6 +32,21 @@ def once_and_in_order(run):
     return f"{len(paid)} payments for {len(run.queue)} recorded withdrawals"
 
 
+def overruled(run):
+    """The emergency payouts for a Larkspur branch that lost, which a mined rival has shut out for good.
+
+    After the deadline such a payout is rightly signed without a seal. The final chain cannot say what it should have paid.
+    """
+    still_possible, lost = {run.baton}, set()
+    for txid, payout in run.payouts.items():
+        mark = Mark.of(payout.tx)
+        if payout.tx.inputs[0].spends in still_possible:
+            still_possible.add((txid, 0))
+        elif txid not in run.mined_at and payout.tx.lock_time and mark and run.larkspur_hash(mark.height) != mark.hash:
+            lost.add(txid)
+    return lost
+
+
 def rivals_exclude_each_other(run):
     """Anyone can keep a signed transaction and have it mined later, so every one of them must be harmless.
 
@@ -45,7 +60,10 @@ def rivals_exclude_each_other(run):
                 yield "pays without the baton", tx.txid
             if any(each.spends in batons for each in tx.inputs):
                 yield "swallows the baton", tx.txid
+    lost = overruled(run)
     for txid, payout in run.payouts.items():
+        if txid in lost:
+            continue
         due, mark = run.queue[payout.start : payout.end], Mark.of(payout.tx)
         if list(payout.payments.values()) != [withdrawal.output for withdrawal in due]:
             yield "does not follow its parent", f"{txid} should pay the places from {payout.start}"
@@ -62,9 +80,9 @@ def not_before_depth_12(run):
     """An orphan can make one payout look a block or two early. It cannot do that to most, nor by many blocks."""
     produced = [block["produced_ms"] for block in run.larkspur]
     forks = [line["depth"] for line in run.recorded("fault") if line.get("chain") == "larkspur"]
-    depths = {}
+    depths, lost = {}, overruled(run)
     for txid, payout in run.payouts.items():
-        if payout.payments and txid in run.accepted_ms and payout.end <= len(run.queue):
+        if payout.payments and txid in run.accepted_ms and payout.end <= len(run.queue) and txid not in lost:
             height = run.queue[payout.end - 1].height
             depth = bisect_right(produced, run.accepted_ms[txid]) - height + 1
             depths[height] = min(depth, depths.get(height, depth))
