@@ -111,7 +111,7 @@ seen in office, and a review found that too early for a set that was just taking
 **A bump could be refused again and again after a Basalt reorg.** A replacement of several pending payouts was priced to beat the
 first. If it also needed the coins of a later, dearer one, Basalt refused it, and the queue waited for a block or for the market.
 Found by reading the logs of `random-204` for another reason: one payout was rejected five times in a row. It is now priced to beat
-each. The same can still happen against a sweep that a reorg has put back beside the baton, and costs a block.
+each. The same could happen against a sweep that a reorg had put back beside the baton (below).
 
 **A fault scenario demanded a report that could not come.** `random-204` filled a device's disk for 2.2 s while it was cut off from all
 producers and Basalt was down. It had nothing to write, so it had no failure to report; every promise held. We twice wrote a rule to excuse
@@ -129,12 +129,13 @@ sweep's shares, as the simulation and the checker do.
 
 **A cut-off node came back on an old lease.** A few nodes were cut off, and Basalt paused. They said `catching_up`, and when Basalt
 resumed they said `ready` again on what was left of their lease, up to 6.8 s behind. A node that comes back must know what was saved
-2 s before. Found by the independent checker with four seeds of the random faults, first 14036. A node now begins to answer only on a lease that
-was granted at most 1.5 s before it came back, and otherwise waits for the next.
+2 s before. Found by the independent checker in 6 of 120 runs with random faults. A node now begins to answer only on a lease that
+was granted at most 1.5 s before it came back, and otherwise waits for the next. Four of those seeds then ran 36 times without it.
 
 **The probe questioned the wrong network.** It runs until the lab exits, which is a moment after the lab has freed its ports. With
 several runs on one machine, the next cluster took them, and the checker called its block 0 a seal undone. Found by `random-4763`,
 five runs at a time. The history now records when the nodes are stopped, and the checker reads the probe up to there.
+
 **An event stream could tell a payment twice.** All streams share one status, which is up to 100 ms old. A stream that had read further
 took that status's lower count for a Basalt reorg and went back. Found by reading, and shown by resuming a stream just after a payment.
 Only the stream's own reads now move it. The same reading showed the opposite: a payment that a reorg moved to another payout was not told
@@ -203,10 +204,29 @@ unswept, and each shown by a test that fails without its fix. [stuck.md](stuck.m
 **A top-up that a reorg put ahead of the handover was never swept.** The journal had admitted it; simulation seeds 185 and 200 of 7536482
 showed it. The books now remember recent outputs to addresses that they do not know yet ([deposits.md](deposits.md)).
 
+**One cheap deposit, undone by a reorg, froze every coin that was being spent with it.** Deposits were mined at 1.1 sat/vB, the market
+rose to 5, and a sweep took them along with up to a hundred other coins. A Basalt reorg then put them back in the mempool, under the
+market, and Basalt mines no child of such a parent. The sweep's own rate was fine, so nobody replaced it. A payout could stick in the
+same way: one run ended with 1,474 withdrawals unpaid. Nothing was paid wrongly. Whatever spends an unmined coin is now replaced
+([stuck.md](stuck.md)).
+
+`random-204` found it at c755e43, with six coins left at old addresses, but that run's files were overwritten before they were read.
+Twelve reruns of it and `random-203` passed, and we suspected the hostile device, wrongly. We then kept the files of every failure. Most
+runs were three at a time on machines of 8 cores, and all played the scenario as c755e43 generates it:
+
+| Commit | Runs | Left coins unswept |
+|---|---|---|
+| c755e43 | 49 | 19 |
+| 72ae076 | 29 | 7 |
+| 51379ea, the fix | 96 | 0 |
+
+Each of the 26 had a sweep or a payout waiting behind such a deposit, so we take the lost run to have been the same. After the fix at
+least 49 runs had a spend of a coin that a reorg undid for good, and finished. Ninety of the 96 were still marked as failed, for the
+silent full disk above: the old scenario has it, and nothing excuses it now. Every promise held in them. So it did in 84 runs of other seeds.
+
 ## Still open
 
-**Two runs with random faults failed at c755e43, and we do not know why.** In `random-204` the checker found six coins still at old
-addresses when the run ended, two of them at epoch 0 while the baton was at epoch 5. In `random-203` the lab exited with 1. Both
-runs' files were overwritten before they were read. Twelve more runs of the same two seeds passed, which proves nothing. Each has one
-hostile device, and an earlier run with a hostile minority took 21 blocks over a recycle of 4, so the first suspect is a hostile
-coordinator's sweeps getting in the way of honest ones. The second may have been the lab's check of the books, above.
+**At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
+passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,
+above. At c755e43 that check failed `random-24689` in the same way, over 2,140 sats, while the independent checker passed it. Nothing
+ties it to the lost run.
