@@ -57,7 +57,7 @@ async function load() {
 function nothingToShow({ standing }) {
   const outlook =
     standing === "halted"
-      ? "It signs nothing more until its operators have looked into the alarm."
+      ? "It has also stopped signing, so that no more money moves on its word."
       : "The page will fill in by itself; meanwhile, try another node.";
   return card(
     "hero.full",
@@ -82,11 +82,13 @@ function show({ status, content }) {
     ],
   );
 
+  // A halted node gives one of its alarms as the reason.
+  const alarms = (status.alarms ?? []).filter(({ message }) => !status.reason?.includes(message));
   const age = shownAt && ` What you see is ${duration((Date.now() - shownAt) / 1000)} old.`;
   render(
     notices,
     !content && h(`p.notice.${tone}`, h("b", `${word}. `), sentence(status.reason), age),
-    (status.alarms ?? []).map((alarm) =>
+    alarms.map((alarm) =>
       h(`p.notice.${alarm.stops_signing ? "bad" : "warn"}`, h("b", "Alarm. "), sentence(alarm.message)),
     ),
   );

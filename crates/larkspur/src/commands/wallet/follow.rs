@@ -138,9 +138,8 @@ fn rows(status: &RequestStatus) -> Vec<(&'static str, String)> {
     let ahead =
         withdrawal.ahead.map(|ahead| format!(", with {ahead} ahead of it in the queue")).unwrap_or_default();
     rows.push(("number", format!("{}{ahead}", withdrawal.seq)));
-    rows.extend(
-        status.height.map(|height| ("recorded", format!("in block {}, now {} deep", height.0, status.depth))),
-    );
+    let height = status.height.filter(|_| status.state > State::Recorded);
+    rows.extend(height.map(|it| ("recorded", format!("in block {}, now {} deep", it.0, status.depth))));
     rows.extend(outlook(status));
     let caveat = if status.state == State::Pending { " (a longer payout may replace it)" } else { "" };
     rows.extend(
