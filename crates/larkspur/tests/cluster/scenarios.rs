@@ -1,6 +1,7 @@
 //! `larkspur scenario` as an outsider uses it: a file goes in, and a directory and an exit code come out.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -108,6 +109,31 @@ fn withdrawals_are_paid_once_and_in_order_through_faults_and_a_recycle() {
         transactions.flat_map(|tx| tx.output).map(|out| (json!(out.script_pubkey), json!(out.value)));
     let paid: Vec<_> = outputs.filter(|(script, _)| owed.iter().any(|owed| owed.0 == *script)).collect();
     assert_eq!(paid, owed);
+}
+
+#[test]
+fn faults_follow_the_lead_from_device_to_device_among_the_nodes_of_another_binary() {
+    let _turn = wait_for_turn();
+    let dir = TempDir::new().unwrap();
+    let (other, ours) = (dir.path().join("other"), env!("CARGO_BIN_EXE_larkspur"));
+    fs::write(&other, format!("#!/bin/sh\necho \"$1\" >>\"$0.calls\"\nexec '{ours}' \"$@\"\n")).unwrap();
+    fs::set_permissions(&other, fs::Permissions::from_mode(0o755)).unwrap();
+    let events = json!([
+        {"at": 60, "do": "kill", "who": "leader"},
+        {"at": 2_400, "do": "restart", "who": "leader"},
+        {"at": 2_400, "do": "pause", "who": "leader"},
+        withdraw(2_400, "p2tr", 70_000),
+    ]);
+
+    let run = scenario(&dir, events).args(["--node-binary", "other"]).output().unwrap();
+
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&[run.stdout, run.stderr].concat()));
+    let faults = lines(&dir, "history.jsonl").into_iter().filter(|line| line["type"] == "fault");
+    let struck: Vec<_> = faults.map(|fault| fault["processes"][0].clone()).collect();
+    assert_eq!(struck[..2], ["device:0", "device:0"]);
+    assert_ne!(struck[2], "device:0");
+    // Four devices, three producers and one restart, but not Basalt.
+    assert_eq!(fs::read_to_string(other.with_extension("calls")).unwrap(), "node\n".repeat(8));
 }
 
 #[test]
