@@ -223,6 +223,9 @@ runs were three at a time on machines of 8 cores, and all played the scenario as
 Each of the 26 had a sweep or a payout waiting behind such a deposit, so we take the lost run to have been the same. After the fix at
 least 49 runs had a spend of a coin that a reorg undid for good, and finished. Ninety of the 96 were still marked as failed, for the
 silent full disk above: the old scenario has it, and nothing excuses it now. Every promise held in them. So it did in 84 runs of other seeds.
+**A scenario with a hostile quorum could run for seven hours.** The lab counted hostile signers as absent, and so waited for the emergency
+deadline before it gave up: 4,032 Basalt blocks by default, even when every device was hostile and no deadline could free anything. Found by
+playing scenario files written from the format's description alone. It now waits on their account only if the honest signers could spend without them.
 
 ## Still open
 

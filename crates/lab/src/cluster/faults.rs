@@ -109,16 +109,26 @@ impl Cluster {
         }
     }
 
-    /// Whether some side of the network has enough working signers of both layers for a normal spend by `signers`.
-    pub fn has_quorum(&self, signers: &SignerSet) -> bool {
+    /// Whether the emergency deadline of `signers` is worth waiting for.
+    ///
+    /// It is if too few of them are up. Hostile ones are up and may sign at any time, so on their account it is only
+    /// if the honest ones could then do without them.
+    pub fn needs_the_deadline(&self, signers: &SignerSet) -> bool {
+        let up_have =
+            |path| self.has_quorum(signers, path, |node| self.condition(node) == Condition::Running);
+        let honest_have = |path| self.has_quorum(signers, path, |node| self.is_working(node));
+        !up_have(Path::Normal) || (!honest_have(Path::Normal) && honest_have(Path::Emergency))
+    }
+
+    /// Whether some side of the network has enough signers of both layers for `path`, among the nodes that `count`.
+    fn has_quorum(&self, signers: &SignerSet, path: Path, count: impl Fn(NodeId) -> bool) -> bool {
         let holder = |seat| Some((seat, self.holder_of(&signers.key_at(seat)?)?));
-        let working: Vec<_> =
-            signers.seats().filter_map(holder).filter(|(_, node)| self.is_working(*node)).collect();
+        let counted: Vec<_> = signers.seats().filter_map(holder).filter(|&(_, node)| count(node)).collect();
         (0..self.sides.len().max(1)).any(|side| {
-            let here = working.iter().filter(|(_, node)| self.side_of(*node) == side);
+            let here = counted.iter().filter(|(_, node)| self.side_of(*node) == side);
             let devices = here.clone().filter(|(_, node)| matches!(node, NodeId::Device(_))).count();
-            devices >= signers.devices_needed(Path::Normal)
-                && signers.weight_of(here.map(|&(seat, _)| seat)) >= signers.weight_needed(Path::Normal)
+            devices >= signers.devices_needed(path)
+                && signers.weight_of(here.map(|&(seat, _)| seat)) >= signers.weight_needed(path)
         })
     }
 }

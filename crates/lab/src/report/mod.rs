@@ -111,7 +111,10 @@ impl Report {
         let broken = self.promises.iter().filter(|promise| promise.verdict == Verdict::Broken).count();
         match (&self.unfinished, broken) {
             (_, 1..) => format!("{broken} of {} checks failed.", self.promises.len()),
-            (Some(reason), 0) => format!("Nothing was paid wrongly, but the run did not finish: {reason}."),
+            (Some(reason), 0) => format!(
+                "Nothing was paid wrongly, but the run did not finish: {}.",
+                reason.trim_end_matches('.')
+            ),
             (None, 0) => "Every promise held.".into(),
         }
     }

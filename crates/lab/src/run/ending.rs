@@ -46,7 +46,7 @@ impl Player {
     /// Returns with Basalt paused and nothing left to do, or with the reason for giving up.
     pub(super) async fn finish(&mut self) -> Result<Closing, String> {
         let mut countdown = self.mark();
-        // Hostile devices count as absent and may still let set after set take office, each with a later deadline.
+        // Hostile devices may stall the sweeps and still let set after set take office, each with a later deadline.
         // This is the latest that a set elected by now can have, whether or not it is known to be in office yet.
         let last_deadline = countdown.basalt.plus(self.network.genesis.params.emergency_delay_blocks);
         let (mut last_block, mut done_since, mut halted_since) = (countdown, None, None);
@@ -110,10 +110,11 @@ impl Player {
                 (age == 0 || view.unswept.contains(&office.epoch)).then_some(office)
             });
         let basalt_is_seen = view.basalt_seen.elapsed() < self.network.blocks_time(10 * STALL_BLOCKS);
-        basalt_is_seen && relevant.any(|office| now.basalt < office.deadline && !self.has_quorum(office))
+        basalt_is_seen
+            && relevant.any(|office| now.basalt < office.deadline && self.needs_the_deadline(office))
     }
 
-    fn has_quorum(&self, office: &Committee) -> bool {
+    fn needs_the_deadline(&self, office: &Committee) -> bool {
         let members = office.members.iter().map(|member| Member { key: member.key, weight: member.weight });
         SignerSet::new(
             office.epoch,
@@ -121,7 +122,7 @@ impl Player {
             members.collect(),
             office.deadline,
         )
-        .is_ok_and(|signers| self.cluster.has_quorum(&signers))
+        .is_ok_and(|signers| self.cluster.needs_the_deadline(&signers))
     }
 
     /// Why the signing has stopped, if too few devices are free of alarms for it to go on.

@@ -23,17 +23,22 @@ const FILES: [&str; 7] = [
 ];
 
 fn scenario(dir: &TempDir, events: Value) -> Command {
+    scenario_at(dir, events, 150, 150)
+}
+
+fn scenario_at(dir: &TempDir, events: Value, epoch_blocks: u32, speed: u32) -> Command {
     let file = json!({
         "name": "a test",
         "vault_outputs": [40_000_000, 90_000_000, 7_000_000, 7_000_000],
         "producers": [0.4, 0.3, 0.2, 0.1],
         "federation": {"n": 4, "m": 3},
-        "epoch_blocks": 150,
+        "epoch_blocks": epoch_blocks,
         "events": events,
     });
     fs::write(dir.path().join("in.json"), file.to_string()).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
-    command.args(["scenario", "in.json", "--out", "out", "--nodes", "3", "--speed", "150"]).current_dir(dir);
+    command.args(["scenario", "in.json", "--out", "out", "--nodes", "3", "--speed"]).arg(speed.to_string());
+    command.current_dir(dir);
     command
 }
 
@@ -134,6 +139,29 @@ fn faults_follow_the_lead_from_device_to_device_among_the_nodes_of_another_binar
     assert_ne!(struck[2], "device:0");
     // Four devices, three producers and one restart, but not Basalt.
     assert_eq!(fs::read_to_string(other.with_extension("calls")).unwrap(), "node\n".repeat(8));
+}
+
+#[test]
+fn a_run_that_a_wholly_hostile_federation_holds_up_ends_without_waiting_for_a_deadline_that_cannot_help() {
+    let _turn = wait_for_turn();
+    let dir = TempDir::new().unwrap();
+    // The market is above the cap, so that the run cannot finish by the devices' grace.
+    let events = json!([
+        {"at": 0, "do": "feerate", "sat_per_vb": 5_000},
+        {"at": 0, "do": "compromise", "who": "device:0-3"},
+        withdraw(1, "p2tr", 9_000),
+    ]);
+
+    let mut lab = scenario_at(&dir, events, 50, 600).stdout(Stdio::null()).spawn().unwrap();
+
+    // The deadline is 4,032 Basalt blocks away.
+    let log = dir.path().join("out/cluster/basalt/acceptance.jsonl");
+    let mined = || fs::read_to_string(&log).unwrap_or_default().matches(r#""connected""#).count();
+    while lab.try_wait().unwrap().is_none() && mined() < 200 {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    lab.kill().unwrap();
+    assert_eq!(lab.wait().unwrap().code(), Some(1));
 }
 
 #[test]
