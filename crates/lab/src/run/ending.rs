@@ -136,14 +136,15 @@ impl Player {
         Some(format!("signing has stopped: {}", alarm.message))
     }
 
-    /// The leading node's last word, if the queue is empty and no old address holds a coin worth sweeping.
+    /// The front runner's last word, if the queue is empty and no old address holds a coin worth sweeping.
     async fn closing(&self) -> Result<Closing, String> {
         if let Some(alarm) = self.alarm() {
             return Err(alarm);
         }
         let (errands, unsaved) = (self.errands.unfinished(), self.clients.unsaved());
-        let (endpoint, _) = self.network.leader().ok_or("no node answers")?;
-        let status = self.network.status(&endpoint).await.ok_or("the leading node does not answer")?;
+        let (endpoint, _) = self.network.front_runner().ok_or("no node answers")?;
+        let status =
+            self.network.status(&endpoint).await.ok_or("the node that is furthest along does not answer")?;
         let why = status.delay.as_ref().map_or(String::new(), |delay| format!(" ({})", delay.message));
         let vault = endpoint.api.vault().await.map_err(|error| format!("{}: {error}", endpoint.node))?;
         let old = || vault.addresses.iter().filter(|address| address.role == AddressRole::Retired);
@@ -187,13 +188,13 @@ impl Player {
         .find_map(|(count, what)| (count > 0).then(|| format!("{count} {what}")))
     }
 
-    /// How many working nodes that can reach the leader have yet to agree with it.
-    fn laggards(&self, leader: &Status) -> usize {
-        let side = self.network.leader().map(|(endpoint, _)| self.cluster.side_of(endpoint.node));
+    /// How many working nodes that can reach the front runner have yet to agree with it.
+    fn laggards(&self, front: &Status) -> usize {
+        let side = self.network.front_runner().map(|(endpoint, _)| self.cluster.side_of(endpoint.node));
         let view = self.network.view();
         let agrees = |status: &Status| {
             status.standing == Standing::Ready
-                && (status.office, status.withdrawals.paid) == (leader.office, leader.withdrawals.paid)
+                && (status.office, status.withdrawals.paid) == (front.office, front.withdrawals.paid)
         };
         let watched = self.network.endpoints.iter().map(|endpoint| endpoint.node);
         let peers = watched.filter(|&node| Some(self.cluster.side_of(node)) == side);

@@ -93,7 +93,7 @@ impl Forger {
 async fn starting_point(network: &Network, depth: u64) -> anyhow::Result<(Endpoint, Status)> {
     let began = Instant::now();
     loop {
-        let (endpoint, _) = network.leader().context("no node answers")?;
+        let (endpoint, _) = network.front_runner().context("no node answers")?;
         let status = network.status(&endpoint).await.context("the node did not answer")?;
         let seal_is_due = depth >= SAVED_DEPTH && status.sealed.height <= status.tip.height.minus(depth);
         if !seal_is_due || began.elapsed() > SEAL_PATIENCE {
@@ -116,7 +116,7 @@ async fn header_at(network: &Network, endpoint: &Endpoint, height: Height) -> an
 async fn prevails(network: &Network, first: Header, end: Height) -> bool {
     let mut height = network.height.subscribe();
     let _ = timeout(network.blocks_time(10), height.wait_for(|&height| height > end.next())).await;
-    match network.leader() {
+    match network.front_runner() {
         Some((endpoint, _)) => follows(&endpoint, first).await == Some(true),
         None => false,
     }

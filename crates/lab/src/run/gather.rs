@@ -110,7 +110,7 @@ impl Player {
 /// Asked once Basalt stands still, so that the chain has every withdrawal that Basalt may have paid.
 async fn last_word(network: &Network) -> Option<api::Status> {
     watcher::census(network).await;
-    if let Some((endpoint, status)) = network.leader() {
+    if let Some((endpoint, status)) = network.front_runner() {
         watcher::learn_blocks(network, &endpoint, status.tip).await;
         return Some(status);
     }

@@ -124,7 +124,7 @@ impl Network {
     }
 
     /// The honest node that is furthest along, and what it last said.
-    pub(super) fn leader(&self) -> Option<(Endpoint, Status)> {
+    pub(super) fn front_runner(&self) -> Option<(Endpoint, Status)> {
         let view = self.view();
         let known = self.endpoints.iter().filter(|endpoint| !view.hostile.contains(&endpoint.node));
         let (endpoint, status) =

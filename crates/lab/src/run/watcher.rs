@@ -65,12 +65,12 @@ async fn follow_basalt(network: Arc<Network>) {
     }
 }
 
-async fn follow(network: Arc<Network>, the_leader: bool) {
+async fn follow(network: Arc<Network>, keeps_to_the_front: bool) {
     loop {
-        let leader = network.leader();
-        let tip = leader.as_ref().map(|(_, status)| status.tip.hash);
+        let front = network.front_runner();
+        let tip = front.as_ref().map(|(_, status)| status.tip.hash);
         let endpoint =
-            leader.filter(|_| the_leader).map(|(endpoint, _)| endpoint).or_else(|| network.any_node());
+            front.filter(|_| keeps_to_the_front).map(|(endpoint, _)| endpoint).or_else(|| network.any_node());
         if let Some(endpoint) = endpoint {
             let status = match tip {
                 Some(tip) => endpoint.api.status_after(tip, LONG_POLL).await.ok(),
