@@ -146,12 +146,16 @@ fn expect_no_comeback_on_an_old_lease(away: fn(&mut Cluster, HostId), back: fn(&
 
     cluster.cut_off(&island, true);
     away(cluster, host);
-    cluster.run_for(seconds(5));
+    // Too long for the lease to pass as news, and short enough for it to be running however the heartbeats fell.
+    cluster.run_for(seconds(3));
     assert!(!answers(cluster, host));
     back(cluster, host);
     cluster.run_for(seconds(1));
     assert!(cluster.is_ready(host) && answers(cluster, island[1]));
-    assert!(!answers(cluster, host));
+    for _ in 0..100 {
+        assert!(!answers(cluster, host));
+        cluster.run_for(Millis(50));
+    }
 
     cluster.heal();
     cluster.run_for(seconds(20));
