@@ -9,6 +9,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [vault-script](vault-script.md): the weighted script and its timelock.
 - [batching](batching.md): replacing the pending payout, against chaining a new one.
 - [coordination](coordination.md): one device goes first, and the others step in.
+- [signing-wait](signing-wait.md): each step from a block to its payout, timed.
 - [three-sites](three-sites.md): where the slowest signatures come from over long links.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
 - [stuck](stuck.md): paying again for a transaction that will never be mined.

@@ -63,6 +63,11 @@ pub enum Action {
     Basalt(Request),
     /// Run this, and bring back the result.
     Work(Job),
+    /// Sync the store before any later action is carried out.
+    ///
+    /// Only a pledge asks for this. A signature that rests on a seal needs no disk: a quorum of devices has synced its
+    /// votes for that seal, so it would be decided again even if every node lost power.
+    Sync,
 }
 
 /// What the rest of the node knows.

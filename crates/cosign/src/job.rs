@@ -8,6 +8,9 @@ use vault::{Digest, Key, SecretKey};
 use crate::message::Share;
 use crate::spend::Spend;
 
+/// This many signatures take about as long as waking another thread.
+const QUICK_SIGNATURES: usize = 4;
+
 /// Pure CPU work. Run it anywhere, and hand the result back as an event.
 #[derive(Debug)]
 pub struct Job {
@@ -35,6 +38,15 @@ impl Job {
     /// Whether a withdrawal is waiting on it. Such a job should not queue behind the others.
     pub fn is_urgent(&self) -> bool {
         self.urgent
+    }
+
+    /// Whether it is so small that the driver had best do it on the spot.
+    pub fn is_quick(&self) -> bool {
+        let signatures = match &self.task {
+            Task::Sign { spend, keys, .. } => spend.tx.input.len() * keys.len(),
+            Task::Verify { sighashes, .. } => sighashes.len(),
+        };
+        signatures <= QUICK_SIGNATURES
     }
 
     /// Does the work.

@@ -27,13 +27,6 @@ pub enum Message {
     },
 }
 
-impl Message {
-    /// Whether the sender's store must be synced first: a share may rest on a seal or a pledge that is not on disk yet.
-    pub fn needs_sync(&self) -> bool {
-        matches!(self, Self::Answer { answer: Ok(_), .. })
-    }
-}
-
 /// A recipe for a transaction. The transaction itself is never sent: each signer builds its own.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {

@@ -119,8 +119,6 @@ struct Builder<'a> {
     parent: &'a Baton,
     /// The parent baton, then the coins beside it, largest first: one more than can fit.
     inputs: Vec<(OutPoint, Sats)>,
-    /// What all usable coins at the address would bring, after paying for their own inputs.
-    attainable: Sats,
     /// The pending payouts that this one builds on.
     kept: Load,
     room: VBytes,
@@ -138,25 +136,11 @@ impl<'a> Builder<'a> {
 
         let input_size = input_size(from, terms.shape);
         let input_fee = terms.price.rate.fee_for(input_size);
-        let holding = view.books.at(parent.address);
-        let usable = || {
-            let unspent = holding.largest_first().filter(|(outpoint, _)| !spent.contains(outpoint));
-            unspent.take_while(|&(_, amount)| amount > input_fee)
-        };
+        let unspent = view.books.at(parent.address).largest_first().filter(|(coin, _)| !spent.contains(coin));
+        let usable = unspent.take_while(|&(_, amount)| amount > input_fee);
         let mut inputs = vec![(parent.outpoint, parent.amount)];
-        inputs.extend(usable().take((room.0 / input_size.0.max(1)) as usize + 1));
-        let attainable = parent.amount + usable().map(|(_, amount)| amount.saturating_sub(input_fee)).sum();
-        Self {
-            view,
-            terms,
-            from,
-            parent,
-            inputs,
-            attainable,
-            kept,
-            room,
-            reserve: view.reserve_for_payouts(),
-        }
+        inputs.extend(usable.take((room.0 / input_size.0.max(1)) as usize + 1));
+        Self { view, terms, from, parent, inputs, kept, room, reserve: view.reserve_for_payouts() }
     }
 
     /// The longest run of `queue` that fits, is funded and can be afforded. If that is none: why, unless none is due.
@@ -210,9 +194,16 @@ impl<'a> Builder<'a> {
         match (self.fits(draft), draft.payments == 1 && self.kept.count == 0) {
             (true, _) => Ok(draft),
             (false, false) => Err(Delay::Full),
-            (false, true) if self.attainable >= needed => Err(Delay::Gathering),
+            (false, true) if self.attainable() >= needed => Err(Delay::Gathering),
             (false, true) => Err(Delay::AwaitingSweeps),
         }
+    }
+
+    /// What all coins at the address would bring, after paying for their own inputs.
+    fn attainable(&self) -> Sats {
+        let input_fee = self.terms.price.rate.fee_for(input_size(self.from, self.terms.shape));
+        let coins = self.view.books.at(self.parent.address).largest_first();
+        self.parent.amount + coins.map(|(_, amount)| amount.saturating_sub(input_fee)).sum()
     }
 
     fn bare(&self) -> Draft {

@@ -99,6 +99,7 @@ impl Signer {
     fn sign(&mut self, cx: &mut Context, held: &Held, approved: Approved, pledges: &mut Pledges) {
         if let Some(pledge) = approved.pledge() {
             pledges.add(pledge, cx.chain);
+            cx.actions.push(Action::Sync);
         }
         let spend = approved.into_spend();
         let seated = self.keys.iter().filter(|key| spend.vault.signers().seat_of(&key.key()).is_some());

@@ -126,14 +126,14 @@ impl Driver {
     }
 
     fn work(&self, job: cosign::Job) {
-        let inbox = self.node.inbox.clone();
+        let (inbox, is_quick) = (self.node.inbox.clone(), job.is_quick());
         let pool = if job.is_urgent() { &self.payouts } else { &self.sweeps };
         let task = move || match catch_unwind(AssertUnwindSafe(|| job.run())) {
             Ok(done) => inbox.push(Priority::Prompt, Input::Event(Event::Done(done)), None),
             // The replica would wait for this job for ever. A node that stops is restarted; one that limps is not.
             Err(_) => inbox.close(),
         };
-        pool.run(task);
+        if is_quick { task() } else { pool.run(task) }
     }
 
     /// Tells a device's network which peers hold a key that counts. Any stranger can prove a key that does not.

@@ -4,11 +4,15 @@
 //! never blamed for another's forgery. The signers' copies take a short cut, because every payout waits for them:
 //! a producer sends its block to the devices, and the devices send blocks and seals on to the members.
 
-use chain::{Added, Block, BlockError, Never, Now, Seal, SealError, Update};
+use chain::{Added, Block, BlockError, Millis, Never, Now, Seal, SealError, Update};
 use vault::SecretKey;
 
 use crate::wire::{Direct, Gossip};
 use crate::{Offence, PeerId, Replica, Report, Verdict};
+
+/// Signers hand each other a seal at once, and gossip it this much later. Their links and threads are then free for
+/// the payout, and nobody else is in a hurry.
+const PAYOUTS_HEAD_START: Millis = Millis(25);
 
 /// How a block or a seal came.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,6 +123,13 @@ impl Replica {
         route: Route,
         now: Now,
     ) -> Result<Verdict, Offence> {
+        // Gossip would take our own copy of the same bytes for a duplicate, so this one must go on in its place.
+        if route == Route::Gossip
+            && let Some(place) = self.ungossiped.iter().position(|(_, ours)| *ours == seal)
+        {
+            self.ungossiped.remove(place);
+            return Ok(Verdict::Forward);
+        }
         let (number, block, signatures) = (seal.number(), seal.block(), seal.signatures());
         let outcome = self.add_seal(seal.clone());
         if outcome != Err(Never::Stale.into()) {
@@ -129,7 +140,7 @@ impl Replica {
                 self.peers.entry(from).and_modify(|peer| peer.seal = peer.seal.max(number));
                 self.push_seal(&self.wards());
                 if route == Route::Direct {
-                    self.outbox.publish(&Gossip::Seal(seal));
+                    self.gossip_soon(seal, now);
                 }
                 Ok(Verdict::Forward)
             }
@@ -148,9 +159,20 @@ impl Replica {
     }
 
     /// Takes the seal that this device's own voter has decided.
-    pub(crate) fn adopt_decision(&mut self, seal: Seal) {
+    pub(crate) fn adopt_decision(&mut self, seal: Seal, now: Now) {
         if self.add_seal(seal.clone()).is_ok() {
             self.push_seal(&self.wards());
+            self.gossip_soon(seal, now);
+        }
+    }
+
+    fn gossip_soon(&mut self, seal: Seal, now: Now) {
+        self.ungossiped.push_back((now.steady + PAYOUTS_HEAD_START, seal));
+    }
+
+    /// Gossips the seals whose payouts have had their head start.
+    pub(crate) fn gossip_seals(&mut self, now: Now) {
+        while let Some((_, seal)) = self.ungossiped.pop_front_if(|(due, _)| *due <= now.steady) {
             self.outbox.publish(&Gossip::Seal(seal));
         }
     }

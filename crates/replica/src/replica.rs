@@ -1,9 +1,9 @@
 //! The node's state, and the order in which one step goes through it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use chain::{BlockId, Chain, Genesis, Hashrate, Millis, Now, OpenError, RigId, SealNumber};
+use chain::{BlockId, Chain, Genesis, Hashrate, Millis, Now, OpenError, RigId, Seal, SealNumber};
 use cosign::Custody;
 use seal::{Attester, Voter};
 use store::{SharedStore, StoreError};
@@ -56,6 +56,8 @@ pub struct Replica {
     pub(crate) download: Download,
     pub(crate) rations: Rations,
     pub(crate) offers: Offers,
+    /// New seals, and when each is to be gossiped.
+    pub(crate) ungossiped: VecDeque<(Millis, Seal)>,
     pub(crate) outbox: Outbox,
 
     pub(crate) readiness: Readiness,
@@ -104,6 +106,7 @@ impl Replica {
             download: Download::default(),
             rations: Rations::default(),
             offers: Offers::default(),
+            ungossiped: VecDeque::new(),
             outbox: Outbox::default(),
             comeback: Comeback::default(),
             position: Position::Waking,
@@ -141,6 +144,7 @@ impl Replica {
         if self.report_changes() || is_tick {
             self.tell_custody(cosign::Event::Tick, now);
         }
+        self.gossip_seals(now);
         self.fetch(now);
         self.spread_requests(now);
         self.beat(now);

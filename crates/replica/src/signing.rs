@@ -49,7 +49,7 @@ impl Replica {
                         self.outbox.hold_for_sync();
                         self.outbox.send(self.devices(), &Direct::Sealing(message));
                     }
-                    seal::Action::Decided(seal) => self.adopt_decision(seal),
+                    seal::Action::Decided(seal) => self.adopt_decision(seal, now),
                 }
             }
             if self.chain.last_seal_number() == before {
@@ -79,13 +79,8 @@ impl Replica {
             };
             for action in self.custody.handle(event, &world) {
                 match action {
-                    cosign::Action::Basalt(request) => {
-                        // A transaction on Basalt carries this node's own signatures.
-                        if matches!(request, cosign::basalt::Request::Broadcast(_)) {
-                            self.outbox.hold_for_sync();
-                        }
-                        self.outbox.push(Action::Basalt(request));
-                    }
+                    cosign::Action::Sync => self.outbox.hold_for_sync(),
+                    cosign::Action::Basalt(request) => self.outbox.push(Action::Basalt(request)),
                     cosign::Action::Work(job) => self.outbox.push(Action::Work(job)),
                     cosign::Action::Send { from, to, message } => {
                         if to.iter().any(|key| self.presence.owns(key)) {
@@ -100,9 +95,6 @@ impl Replica {
 
     fn send_cosign(&mut self, from: Key, to: &[Key], message: cosign::Message) {
         let peers = self.peers_where(|_, peer| to.iter().any(|key| peer.holds(key)));
-        if message.needs_sync() {
-            self.outbox.hold_for_sync();
-        }
         // A signer that lacked the seal under a proposal would answer "not yet", and cost a round trip.
         if self.presence.device.is_some() {
             self.push_seal(&peers);

@@ -23,6 +23,8 @@ use crate::view::View;
 const ROUND_TIMEOUT: Millis = Millis(1_500);
 /// The least time between a failed round and the next.
 const PAUSE: Millis = Millis(25);
+/// A backup puts off its own plan for this long after a seal, since the first coordinator's proposal is about to arrive.
+const JUDGE_FIRST: Millis = Millis(25);
 /// How many prices for the same payments may be out at once. The last has room for any quorum, since hostile
 /// members could otherwise take turns at being the one that the fee counted on.
 const MAX_PRICES: usize = 4;
@@ -38,6 +40,7 @@ pub(super) struct Payouts {
     turn: Turn,
     /// The plan, or the lack of one, and all that it was made from.
     planned: Option<(Inputs, Option<Plan>)>,
+    judging_first: Timer,
 }
 
 #[derive(Default)]
@@ -133,10 +136,15 @@ impl Payouts {
     }
 
     fn begin(&mut self, cx: &mut Context, view: &View, own_key: Key, inputs: Inputs) {
-        self.planned.take_if(|(planned_from, _)| *planned_from != inputs);
+        let rank = turn::rank(cx, view.genesis.federation.devices(), own_key);
+        if self.planned.take_if(|(planned_from, _)| *planned_from != inputs).is_some() {
+            self.judging_first.start(cx.now, JUDGE_FIRST);
+        }
+        if self.judging_first.is_running(cx.now) && !self.turn.goes_first(cx, rank) {
+            return;
+        }
         let (_, plan) = self.planned.get_or_insert_with(|| (inputs.clone(), inputs.plan(view)));
         let Some(Plan { terms, payout }) = plan else { return self.turn.rest() };
-        let rank = turn::rank(cx, view.genesis.federation.devices(), own_key);
         if self.turn.is_ours(cx, view, rank, Goal { paid: payout.paid, to: terms.to }) {
             let collection =
                 Collection::start(cx, view, own_key, payout.spend.clone(), Terms::Payout(*terms));

@@ -62,9 +62,14 @@ impl Turn {
         self.watch = None;
     }
 
+    /// Whether this device waits for no other.
+    pub(super) fn goes_first(&self, cx: &Context, rank: u64) -> bool {
+        rank == 0 || self.standing_in.is_running(cx.now)
+    }
+
     /// Whether to go for `goal` now.
     pub(super) fn is_ours(&mut self, cx: &mut Context, view: &View, rank: u64, goal: Goal) -> bool {
-        if rank == 0 || self.standing_in.is_running(cx.now) {
+        if self.goes_first(cx, rank) {
             self.watch = None;
             return true;
         }

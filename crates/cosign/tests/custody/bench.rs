@@ -11,7 +11,7 @@ use chain::{Chain, Millis, Now, Params, Peg, Request, SAVED_DEPTH};
 use cosign::basalt::{self as wire, Fetched, Load, PendingPayout, PendingSweep, Reply, Survey};
 use cosign::hostile::{Deed, Traitor};
 use cosign::{Action, Custody, Event, Message, Proposal, Refusal, World};
-use store::MemoryStore;
+use store::{MemoryStore, Store};
 use vault::{BasaltHeight, FeeRate, Key, Sats, SecretKey, VBytes, Vault};
 
 pub(crate) const COIN: u64 = 100_000_000;
@@ -311,6 +311,7 @@ impl Bench {
                 }
                 self.post(from, &to, &message);
             }
+            Action::Sync => self.stores[&node].sync().unwrap(),
             Action::Work(job) => self.inbox.push_back((node, Event::Done(job.run()))),
             Action::Basalt(request @ wire::Request::Block { parent: Some(_), .. }) => {
                 self.long_polls.push((node, request));

@@ -1,8 +1,6 @@
 //! After the deadline, reduced thresholds free the funds and Basalt is the judge.
 
-use chain::testing::device;
 use chain::{Millis, Params};
-use store::Store;
 
 use crate::bench::{Bench, COIN, devices, members};
 
@@ -64,7 +62,6 @@ fn a_device_stands_by_an_emergency_payout_until_basalt_has_buried_it() {
     let relied_on = bench.chain.deep();
     assert_eq!(bench.witness().must_agree(&bench.chain), [relied_on]);
 
-    bench.stores[&device(7).key()].sync().unwrap();
     bench.restart_all(store::MemoryStore::after_crash);
     assert_eq!(bench.witness().must_agree(&bench.chain), [relied_on]);
 
