@@ -135,9 +135,20 @@ fn diagnose(view: &View, relies_on: BlockId) -> Option<Delay> {
     let gathers = |paid, to| (pays_nothing(paid) && to == books.baton().address).then_some(Delay::Gathering);
     match plan {
         Ok(plan) => gathers(plan.payout.paid, plan.payout.to),
+        Err(Some(Delay::AwaitingSweeps)) if sweeps_lack_reserve(view) => Some(Delay::ReserveEmpty),
         Err(delay) if view.pending.is_empty() => delay,
         Err(delay) => gathers(view.newest_baton().paid, view.newest_baton().address).or(delay),
     }
+}
+
+/// Whether some old address has a coin that is worth sweeping, and the reserve cannot pay for that.
+fn sweeps_lack_reserve(view: &View) -> bool {
+    let rate = fees::highest_sweep_rate(view.survey);
+    view.retired().into_iter().any(|from| {
+        let (shape, largest) = (smallest_shape(from), view.books.at(from.into()).largest_first().next());
+        largest.is_some_and(|(_, amount)| amount >= sweep::worth_sweeping(from, shape, rate))
+            && sweep::affordable(view, from, shape, rate).next().is_none()
+    })
 }
 
 fn smallest_shape(vault: &Vault) -> Shape {

@@ -206,3 +206,16 @@ fn a_late_deposit_does_not_pay_for_sweeping_other_people_s_dust() {
     finish(&mut bench);
     assert_eq!(owed(&bench), before + Sats(COIN - bench.network.genesis.params.deposit_fee.0));
 }
+
+#[test]
+fn a_withdrawal_that_waits_for_sweeps_which_the_reserve_cannot_pay_says_so_and_is_paid_after_a_top_up() {
+    let mut bench = Bench::with(&[COIN; 100], 100_000, Params::default());
+    bench.elect();
+    finish(&mut bench);
+    bench.save(&[90 * COIN]);
+    assert_eq!(bench.witness().delay(&bench.chain, bench.now), Some(cosign::Delay::ReserveEmpty));
+
+    bench.send(&[bench.vault(1).output(Sats(COIN))]);
+    finish(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+}
