@@ -10,7 +10,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [batching](batching.md): replacing the pending payout, against chaining a new one.
 - [coordination](coordination.md): one device goes first, and the others step in.
 - [signing-wait](signing-wait.md): each step from a block to its payout, timed.
-- [three-sites](three-sites.md): where the slowest signatures come from over long links.
+- [three-sites](three-sites.md): where the slowest signatures came from over long links, and blocks without witnesses.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
 - [stuck](stuck.md): paying again for a transaction that will never be mined.
 - [deposits](deposits.md): a log that Basalt alone determines.
