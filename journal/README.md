@@ -29,6 +29,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [gossip](gossip.md): peers, gossip and direct messages.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [capacity](capacity.md): floods, memory and the ceiling.
+- [history](history.md): what a long history costs, and what only seemed to.
 - [api](api.md): answers that stay true.
 
 **Finding out whether it works**
