@@ -50,9 +50,11 @@ def play(binary, file, out, speed, seed):
 
 
 def mishaps(out):
-    """What the checker cannot see: faults that were not done, and processes that ended for no good reason."""
+    """What the checker cannot see: faults that were not done, processes that ended for no good reason, and leaks."""
     logs = {log.parent.name.replace("-", ":"): log.read_text() for log in out.glob("cluster/*/log")}
     yield from (f"{node} panicked" for node, log in logs.items() if "panicked" in log)
+    secrets = [file.read_text().split("#")[0].strip() for file in out.glob("cluster/**/*.key")]
+    yield from (f"{node} logged a secret key" for node, log in logs.items() if any(each in log for each in secrets))
     for line in lines(out / "history.jsonl"):
         if line["type"] == "fault" and line["outcome"].startswith("skipped"):
             yield f"{line['do']} was {line['outcome']}"
@@ -65,10 +67,14 @@ def mishaps(out):
 
 def trial(name, arguments):
     started, out = time.monotonic(), arguments.out / name
-    file, seed = SCENARIOS / f"{name}.json", 1
+    file, seed = arguments.out / f"{name}.json", arguments.seed
     if random := re.fullmatch(r"random-(\d+)", name):
-        file, seed = arguments.out / f"{name}.json", random[1]
+        seed = random[1]
         subprocess.run([arguments.binary, *RANDOM, "--seed", seed, "--out", file], check=True, capture_output=True)
+    else:
+        scenario = json.loads((arguments.scenarios / f"{name}.json").read_text())
+        scenario["traffic"]["seed"] = seed - 1
+        file.write_text(json.dumps(scenario))
 
     code, halts = play(arguments.binary, file, out, arguments.speed, seed), name in MUST_HALT
     check = [sys.executable, CHECKER / "check.py", out, *["--halted"] * halts]
@@ -89,6 +95,8 @@ def main():
     parser.add_argument("--binary", type=Path, default=Path("target/release/larkspur"), help="the one that was just built, by default")
     parser.add_argument("--out", type=Path, default=Path("out/faults"), help="each run gets a directory here")
     parser.add_argument("--jobs", type=int, default=1, help="clusters at once; each wants about three cores")
+    parser.add_argument("--scenarios", type=Path, default=SCENARIOS, help="another directory of files")
+    parser.add_argument("--seed", type=int, default=1, help="other keys, traffic and Basalt blocks for the files")
     parser.add_argument("--speed", type=int, default=100)
     arguments = parser.parse_args()
     arguments.out.mkdir(parents=True, exist_ok=True)

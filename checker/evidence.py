@@ -66,6 +66,14 @@ class Evidence:
     def recorded(self, kind):
         return [line for line in self.history + self.probe if line["type"] == kind]
 
+    def basalt_tip(self, ms):
+        """The greatest height that Basalt had reached by then."""
+        return max((line["height"] for line in self.connected if line["ms"] <= ms), default=0)
+
+    @cached_property
+    def connected(self):
+        return self.logged("connected")
+
     def larkspur_hash(self, height):
         if not 0 <= height <= len(self.larkspur):
             return None
@@ -94,6 +102,11 @@ class Evidence:
     @cached_property
     def mined_at(self):
         return {tx.txid: height for height, block in enumerate(self.basalt) for tx in block.transactions}
+
+    @cached_property
+    def undone(self):
+        """The Basalt heights that once had another block, so that the final chain does not show what a node saw there."""
+        return {line["height"] for line in self.logged("disconnected")}
 
     @cached_property
     def accepted_ms(self):
@@ -149,6 +162,11 @@ class Evidence:
     @cached_property
     def mined_payouts(self):
         return [payout for txid, payout in self.payouts.items() if txid in self.mined_at]
+
+    @cached_property
+    def paid_at(self):
+        """For each place in the queue that is paid, the Basalt height of its payment."""
+        return [self.mined_at[payout.tx.txid] for payout in self.mined_payouts for _ in payout.payments]
 
     @cached_property
     def baton(self):

@@ -11,68 +11,28 @@ import random
 import signal
 import threading
 import time
-from http.client import HTTPConnection, HTTPException
 from pathlib import Path
-from urllib.parse import urlsplit
 
 from coincurve import PrivateKey
 
+from client import NoAnswer, Refused, Server, now_ms, summary
 from formats import digest, withdrawal_id
+from roaming import Roamer, follow
 
-TIMEOUT_S = 3
 # The first answer of a node that is coming back is the likeliest to be wrong, so one that is away is asked more often.
 POLL_S, POLL_WHILE_AWAY_S = 0.25, 0.02
 RESEND_S = 2
+ROAMERS, FOLLOWERS = 4, 3
 
 
-def now_ms():
-    return time.time_ns() // 1_000_000
-
-
-class NoAnswer(Exception):
-    """The node is unreachable, or says to try again. Either is allowed at any time."""
-
-
-class Refused(Exception):
-    """The node says that the same call will never succeed."""
-
-
-class Server:
-    def __init__(self, name, url):
-        self.name, self.url = name, url
-        self.connection = HTTPConnection(urlsplit(url).netloc, timeout=TIMEOUT_S)
-
-    def call(self, path, body=None):
-        try:
-            data = None if body is None else json.dumps(body)
-            self.connection.request("GET" if body is None else "POST", path, data, {"Content-Type": "application/json"})
-            response = self.connection.getresponse()
-            answer = json.load(response)
-        except (OSError, HTTPException, ValueError) as error:
-            self.connection.close()
-            raise NoAnswer(type(error).__name__) from error
-        if response.status == 200:
-            return answer
-        raise (NoAnswer if answer.get("retryable") else Refused)(answer.get("code"))
-
-    def pages(self, path, start):
-        items = []
-        while start is not None:
-            try:
-                page = self.call(f"{path}?from={start}&limit=1000")
-            except NoAnswer as error:
-                if str(error) != "rate_limited":
-                    raise
-                time.sleep(1)
-                continue
-            items, start = items + page["items"], page["next"]
-        return items
-
-    def committees(self):
-        return [
-            {**each, "members": [[member["key"], member["weight"]] for member in each["members"]]}
-            for each in self.pages("/v1/committees", 0)
-        ]
+def signed(secret, genesis, nonce, script, sats):
+    account = secret.public_key_xonly.format()
+    return {
+        "account": account.hex(),
+        "nonce": nonce,
+        "action": {"withdraw": {"script": script.hex(), "amount": sats}},
+        "signature": secret.sign_schnorr(digest("request", genesis + withdrawal_id(account, nonce, script, sats))).hex(),
+    }
 
 
 class Probe:
@@ -131,18 +91,12 @@ class Probe:
         return self.note(node.call(f"/v1/withdrawals?from={max(0, saved - 2)}&limit=4")["items"])
 
     def note(self, answers):
-        noted = []
-        for answer in answers:
-            about = {"id": answer["id"], "state": answer["state"], "height": answer.get("height")}
-            if withdrawal := answer.get("withdrawal"):
-                about["seq"] = withdrawal["seq"]
-                if payment := withdrawal["payment"]:
-                    about.update(output="{txid}:{vout}".format(**payment), basalt_height=payment["basalt_height"])
-                if answer["state"] in ("saved", "pending", "paid"):
-                    with self.lock:
-                        self.saved[about["seq"]] = about["id"]
-                        self.unsaved.pop(about["id"], None)
-            noted.append(about)
+        noted = [summary(answer) for answer in answers]
+        with self.lock:
+            for about in noted:
+                if "seq" in about and about["state"] in ("saved", "pending", "paid"):
+                    self.saved[about["seq"]] = about["id"]
+                    self.unsaved.pop(about["id"], None)
         return "requests", {"requests": noted}
 
     def ask_account(self, node):
@@ -178,12 +132,7 @@ class Probe:
             if self.height < until_height and balance >= sats + fee:
                 id = withdrawal_id(account, nonce, script, sats)
                 self.write("request", id=id.hex(), account=self.account, nonce=nonce, script=script.hex(), sats=sats)
-                request = {
-                    "account": self.account,
-                    "nonce": nonce,
-                    "action": {"withdraw": {"script": script.hex(), "amount": sats}},
-                    "signature": secret.sign_schnorr(digest("request", genesis + id)).hex(),
-                }
+                request = signed(secret, genesis, nonce, script, sats)
                 with self.lock:
                     self.unsaved[id.hex()] = request
                 nonce, balance = nonce + 1, balance - sats - fee
@@ -193,6 +142,25 @@ class Probe:
                 with self.lock:
                     requests, resent = list(self.unsaved.values())[:50], time.monotonic()
                 self.submit(random.choice(nodes), requests)
+                self.cheat(random.choice(nodes), secret, genesis, nonce)
+
+    def cheat(self, node, secret, genesis, nonce):
+        """Sends a request that no node may take. One that did would also use up the nonce of the next sound one."""
+        script, account = b"\0\x14" + random.randbytes(20), secret.public_key_xonly.format().hex()
+        flaws = {
+            "another's key": {**signed(PrivateKey(), genesis, nonce, script, 10_000), "account": account},
+            "another network": signed(secret, bytes(32), nonce, script, 10_000),
+            "dust": signed(secret, genesis, nonce, script, 293),
+            "an odd script": signed(secret, genesis, nonce, b"\x51", 10_000),
+        }
+        flaw = random.choice(list(flaws))
+        try:
+            node.call("/v1/requests", flaws[flaw])
+            self.write("cheat", node=node.name, flaw=flaw, code=None)
+        except Refused as error:
+            self.write("cheat", node=node.name, flaw=flaw, code=str(error))
+        except NoAnswer:
+            pass
 
     def submit(self, node, requests):
         try:
@@ -256,6 +224,10 @@ def main():
         for each in (signal.SIGINT, signal.SIGTERM):
             signal.signal(each, lambda *_: probe.stop.set())
         threads = [threading.Thread(target=probe.watch, args=[node]) for node in connect()]
+        roamer = Roamer(probe, arguments.out / "history.jsonl")
+        threads.append(threading.Thread(target=roamer.learn_of_deposits))
+        threads += [threading.Thread(target=roamer.roam, args=[connect()]) for _ in range(ROAMERS)]
+        threads += [threading.Thread(target=follow, args=[probe, connect()]) for _ in range(FOLLOWERS)]
         if arguments.key:
             secret = PrivateKey(bytes.fromhex(arguments.key.read_text().split("#")[0]))
             load = [connect(), secret, arguments.per_second, arguments.until_height]

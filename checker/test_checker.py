@@ -9,6 +9,7 @@ import os
 import shutil
 import tempfile
 import unittest
+from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
@@ -19,7 +20,7 @@ import taproot
 from basalt import Block, Input, Outpoint, Output, Transaction, hash256, merkle_root
 from check import judge
 from evidence import Evidence
-from formats import Mark, elect
+from formats import Mark, elect, push
 from promises import CHECKS
 from promises.payments import rivals_exclude_each_other
 
@@ -35,6 +36,7 @@ SCENARIO = {
         {"at": 1500, "do": "restart", "who": "device:3"},
     ],
 }
+CAROL = "cc" * 32
 ALICE, BOB = Output(50_000, b"\0\x14" + b"a" * 20), Output(60_000, b"\0\x14" + b"b" * 20)
 
 
@@ -93,6 +95,38 @@ class PlantedFaults(unittest.TestCase):
         ms, about = self.later_ms + after_ms, {"id": id, "state": state, **details}
         self.run_.probe.append({"type": "requests", "node": node, "sent_ms": ms, "ms": ms, "requests": [about]})
 
+    def roam(self, kind, demand, seen, **fields):
+        """An answer to the client that sends `Larkspur-Seen`."""
+        ms = self.later_ms + 100
+        self.run_.probe.append({"type": kind, "node": "device:0", "sent_ms": ms, "ms": ms, "demand": demand, "seen": seen, **fields})
+
+    def longest_stream(self):
+        """The events of the real connection that told of the most payments."""
+        events = self.run_.recorded("event")
+        (stream, _), *_ = Counter(line["stream"] for line in events if line["event"] == "paid").most_common()
+        return [line for line in events if line["stream"] == stream]
+
+    def deposit_late(self):
+        """Carol pays a million to the first address. Returns the sweep that brings it home, with another million."""
+        unspent, _ = self.real.replayed
+        coin = next(coin for coin in unspent if not self.real.owner(coin) and unspent[coin].sats > 10**7)
+        old, memo = Output(10**6, self.real.coin(self.real.first_baton).script), b"\x6a" + push(b"LKSD" + bytes.fromhex(CAROL))
+        deposit = Transaction(2, (Input(coin, b"", 0),), (old, Output(0, memo), old), 0)
+        self.mine(deposit)
+        inputs = tuple(Input(Outpoint(deposit.txid, vout), b"", 0) for vout in (0, 2))
+        return Transaction(2, inputs, (Output(2 * 10**6 - 20_000, self.signers.script),), 0)
+
+    def show_carol(self, balance, blocks_later=5):
+        """Larkspur seals a block that takes the present Basalt height as buried, and a node shows her balance there."""
+        self.saved_in["basalt_height"], sealed = len(self.run_.basalt) - 1, self.saved_in["height"]
+        tip = self.saved_in["basalt_height"] + blocks_later
+        self.run_.acceptance.append({"ms": self.later_ms, "event": "connected", "height": tip})
+        self.roam("depositor", [sealed, tip], [sealed, tip], account=CAROL, balance=balance, nonce=0)
+
+    def assert_check_says(self, name, *expected):
+        found, _ = judge(CHECKS[name], self.run_)
+        self.assertEqual({reason for reason, _ in found}, set(expected), found)
+
     def assert_reasons(self, *expected):
         found = [finding for check in CHECKS.values() for finding in judge(check, self.run_)[0]]
         self.assertEqual({reason for reason, _ in found}, set(expected), found)
@@ -107,7 +141,8 @@ class PlantedFaults(unittest.TestCase):
         self.assertGreater(self.signers.epoch, 0)
         self.assertGreater(len(self.real.payouts), len(self.real.mined_payouts))
         self.assertTrue(any(line["type"] == "request" for line in self.real.probe))
-        self.assertTrue(self.real.recorded("silence"))
+        for kind in "silence", "cheat", "depositor", "address", "event":
+            self.assertTrue(self.real.recorded(kind), kind)
 
     def test_an_answer_from_another_network_counts_until_the_nodes_are_stopped(self):
         (stop,), status = self.real.recorded("stop"), self.real.recorded("status")[-1]
@@ -265,6 +300,97 @@ class PlantedFaults(unittest.TestCase):
         self.accept(replaced, self.later_ms + 100)
         self.tell("device:0", 200, "alice", "paid", output=f"{replaced.txid}:2", basalt_height=len(self.real.basalt))
         self.assert_reasons_once_paid("paid, but not mined")
+
+    def test_a_forged_request_that_a_node_takes(self):
+        self.run_.probe.append({"type": "cheat", "node": "device:0", "flaw": "another's key", "code": None})
+        self.assert_reasons_once_paid("a bad request was not refused as such")
+
+    def test_a_payout_that_only_burns_a_fee(self):
+        self.accept(self.payout(), self.later_ms + 100)
+        self.assert_reasons_once_paid("a payout for nothing")
+
+    def test_an_answer_without_the_header(self):
+        self.roam("requests", [0, 0], None, requests=[])
+        self.assert_reasons_once_paid("no Larkspur-Seen")
+
+    def test_a_node_that_ignores_the_header(self):
+        for demand in [6, 0], [0, 2]:
+            self.setUp()
+            self.roam("requests", demand, [5, 1], requests=[])
+            self.assert_reasons_once_paid("behind what the client had seen")
+
+    def test_a_header_that_is_older_than_its_answer(self):
+        seen = [self.saved_in["height"] - 1, 0]
+        self.roam("requests", seen, seen, requests=[{"id": "alice", "state": "saved"}])
+        self.assert_reasons_once_paid("the header does not cover its answer")
+
+    def test_a_client_that_has_seen_the_seal_allows_no_lag_at_all(self):
+        seen = [self.saved_in["height"], 0]
+        self.roam("requests", seen, seen, requests=[{"id": "alice", "state": "recorded"}])
+        self.assert_reasons_once_paid("went backwards")
+
+    def test_a_paid_goes_back_to_pending_only_in_a_basalt_reorg(self):
+        seen = [self.saved_in["height"], len(self.real.basalt)]
+        for reorgs, reasons in ([], ["went backwards"]), ([{"ms": self.later_ms, "event": "disconnected", "height": seen[1]}], []):
+            self.setUp()
+            self.run_.acceptance += reorgs
+            self.roam("requests", seen, seen, requests=[{"id": "alice", "state": "pending"}])
+            self.assert_reasons_once_paid(*reasons)
+
+    def test_a_stream_that_skips_an_event(self):
+        self.run_.probe.remove([line for line in self.longest_stream() if line["event"] == "paid"][-2])
+        self.assert_check_says("event streams", "an event was skipped")
+
+    def test_a_stream_that_repeats_a_payment_with_no_reorg(self):
+        line = next(line for line in self.longest_stream() if line["event"] == "paid")
+        self.run_.probe.insert(self.run_.probe.index(line), line)
+        self.assert_check_says("event streams", "an event was repeated")
+
+    def test_a_stream_that_resumes_at_another_place_than_its_cursor(self):
+        stream = self.longest_stream()[0]["stream"]
+        next(line for line in self.run_.recorded("stream") if line["stream"] == stream)["cursor"][0] -= 1
+        self.assertTrue(judge(CHECKS["event streams"], self.run_)[0])
+
+    def test_a_stream_that_does_not_correct_an_undone_payment(self):
+        next(line for line in self.longest_stream() if line["event"] == "paid")["request"]["basalt_height"] += 1
+        self.assert_check_says("event streams", "an undone payment was not told again")
+
+    def test_a_stream_that_sends_only_statuses(self):
+        last = self.longest_stream()[-1]
+        for ms in self.later_ms, self.later_ms + 5_000:
+            self.run_.probe.append({**last, "ms": ms, "event": "status", "standing": "ready", "saved": last["cursor"][0] + 1})
+        self.assert_check_says("event streams", "a stream stalled")
+
+    def test_a_late_deposit_is_credited_with_all_but_the_deposit_fee(self):
+        for off_by, reasons in (0, []), (-1, ["credited too little"]), (1, ["credited too much or too soon"]):
+            self.setUp()
+            self.mine(self.deposit_late())
+            self.show_carol(10**6 - self.real.genesis["params"]["deposit_fee"] + off_by)
+            self.assert_check_says("deposits are credited", *reasons)
+
+    def test_a_late_deposit_that_is_credited_without_its_sweep(self):
+        self.deposit_late()
+        self.show_carol(10**6 - self.real.genesis["params"]["deposit_fee"])
+        self.assert_check_says("deposits are credited", "credited too much or too soon")
+
+    def test_a_late_deposit_that_is_credited_when_its_sweep_has_five_confirmations(self):
+        self.mine(self.deposit_late())
+        self.show_carol(10**6 - self.real.genesis["params"]["deposit_fee"], blocks_later=4)
+        self.assert_check_says("deposits are credited", "credited too much or too soon")
+
+    def test_a_sweep_that_goes_ahead_of_the_baton(self):
+        sweep = next(tx for tx in self.real.vault_spends if tx.txid not in self.real.payouts)
+        self.run_.acceptance.insert(0, {"ms": self.real.history[0]["ms"], "event": "accepted", "txid": sweep.txid})
+        self.assert_reasons_once_paid("swept before the handover")
+
+    def test_a_deposit_address_that_is_shown_too_soon(self):
+        self.run_.recorded("address")[0]["script"] = self.signers.script.hex()
+        self.assert_reasons_once_paid("shown before the handover")
+
+    def test_a_deposit_address_that_is_shown_too_long(self):
+        first, seen = self.real.recorded("address")[0], [0, len(self.real.basalt)]
+        self.roam("address", seen, seen, **{field: first[field] for field in ("account", "script", "memo")})
+        self.assert_reasons_once_paid("a retired address is shown")
 
     def test_a_run_that_had_to_halt_and_did_not(self):
         self.run_.halted = True

@@ -1,6 +1,6 @@
 """Each check is a generator of `(reason, details)` for what it finds wrong, and returns what it looked at."""
 
-from . import answers, books, committees, layers, payments
+from . import answers, books, committees, deposits, events, layers, payments, seen
 
 CHECKS = {
     "basalt is valid": books.basalt_is_valid,
@@ -11,7 +11,11 @@ CHECKS = {
     "one committee": committees.one_committee,
     "nothing stranded": books.nothing_stranded,
     "the books balance": books.books_balance,
+    "deposits are credited": deposits.credited_in_full_and_no_sooner,
+    "the baton goes first": deposits.baton_goes_first,
     "answers are true": answers.answers_are_true,
     "no answer from the past": answers.none_from_the_past,
+    "never going backwards": seen.never_going_backwards,
+    "event streams": events.streams_lose_and_repeat_nothing,
     "alarms": answers.alarms,
 }

@@ -13,6 +13,12 @@ FINAL = ("saved", "pending", "paid")
 # of the network an answer may be: from a node that has just come back, and from any node that calls itself ready.
 RETURNING_MS = 2_000
 READY_MS = 10_000
+REFUSALS = {
+    "another's key": "bad_signature",
+    "another network": "bad_signature",
+    "dust": "dust",
+    "an odd script": "non_standard_recipient",
+}
 
 
 class Told(NamedTuple):
@@ -40,12 +46,15 @@ def told(run):
     for line in run.recorded("requests"):
         for about in line["requests"]:
             yield one(line, about, about["state"])
+    for line in run.recorded("event"):
+        if "request" in line:
+            yield one(line, line["request"], line["request"]["state"])
 
 
 def answers_are_true(run):
     places = {withdrawal.id: seq for seq, withdrawal in enumerate(run.queue)}
     transfers = {line["id"] for line in run.recorded("filler")}
-    undone = {line["height"] for line in run.logged("disconnected")}
+    undone = run.undone
     count = 0
     for answer in told(run):
         count += 1
@@ -54,7 +63,8 @@ def answers_are_true(run):
     yield from judge_requests(run, places)
     yield from judge_statuses(run, undone)
     yield from judge_balances(run)
-    return f"{count} about requests, {len(run.recorded('status'))} statuses, {len(run.recorded('account'))} balances"
+    statuses, balances, cheats = (len(run.recorded(kind)) for kind in ("status", "account", "cheat"))
+    return f"{count} about requests, {statuses} statuses, {balances} balances, {cheats} to bad requests"
 
 
 def judge_final(run, answer, seq, undone):
@@ -88,6 +98,9 @@ def judge_requests(run, places):
     # The probe asks only for what it can afford, so no node that has caught up can have a reason to refuse for good.
     for line in run.recorded("refusal"):
         yield "refused for no reason", str(line)
+    for line in run.recorded("cheat"):
+        if line["code"] != REFUSALS[line["flaw"]]:
+            yield "a bad request was not refused as such", str(line)
 
 
 def judge_statuses(run, undone):

@@ -1,7 +1,8 @@
 """Promise 4 and the balance sheet, from Basalt's own coins."""
 
 from basalt import Outpoint
-from formats import memo_account
+
+from .deposits import follow_deposits
 
 
 def basalt_is_valid(run):
@@ -39,33 +40,13 @@ def nothing_stranded(run):
     return f"the baton is at epoch {home and home.epoch}, and {dust} coins of dust are elsewhere"
 
 
-def claims(run):
-    """For each mined transaction, `(txid, deposits in it, what it adds to the depositors' due)`.
-
-    A deposit that is not at the baton's address goes on with its coin, and never claims more than a sweep brings home.
-    """
-    home, waiting = run.coin(run.first_baton).script, {}
-    for tx in (tx for block in run.basalt for tx in block.transactions):
-        before = [claim for each in tx.inputs for claim in waiting.pop(each.spends, [])]
-        if tx.txid in run.payouts:
-            home, before = tx.outputs[0].script, []
-        made = {0: [min(claim, claim * tx.outputs[0].sats // sum(before)) for claim in before if claim]} if before else {}
-        deposits = 0
-        for vout, (output, memo) in enumerate(zip(tx.outputs, tx.outputs[1:])):
-            if output.script in run.signer_sets and memo_account(memo.script):
-                made[vout] = [max(0, output.sats - run.genesis["params"]["deposit_fee"])]
-                deposits += 1
-        waiting.update({(tx.txid, vout): each for vout, each in made.items() if tx.outputs[vout].script != home})
-        yield tx.txid, deposits, sum(map(sum, made.values())) - sum(before)
-
-
 def books_balance(run):
     """After every block the vault holds the balances and the unpaid withdrawals, and at the end the nodes say the same."""
     params, (unspent, _) = run.genesis["params"], run.replayed
     # Basalt does not show when a withdrawal's fee was earned, so all are taken as earned from the start.
     owed = sum(sats for _, sats in run.genesis["accounts"]) - params["withdrawal_fee"] * len(run.queue)
-    entries = list(claims(run))
-    held, deposits, claimed = 0, sum(count for _, count, _ in entries), {txid: sats for txid, _, sats in entries}
+    credits, claimed = follow_deposits(run)
+    held, deposits = 0, len(credits)
     for height, block in enumerate(run.basalt):
         for tx in block.transactions:
             held -= sum(run.coin(each.spends).sats for each in tx.inputs if run.owner(each.spends))

@@ -51,6 +51,8 @@ def judge_destination(run, tx, signers, spent):
         yield "not to a set that took office", tx.txid
     elif tx.txid not in run.payouts and (len(tx.outputs) > 1 or to.epoch == signers.epoch):
         yield "not a sweep", f"{tx.txid} has no baton, and does more or less than move coins to a later epoch"
+    elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:
+        yield "a payout for nothing", f"{tx.txid} neither pays, hands over nor gathers"
     fee = sum(coin.sats for coin in spent) - sum(output.sats for output in tx.outputs)
     # The cap is in sat/kvB. A fee is set before anyone signs, for a witness that may turn out smaller.
     priced_for = tx.vbytes + len(tx.inputs) * 16 * len(signers.members)

@@ -1,0 +1,104 @@
+"""Each depositor is credited in full, and only for money that is buried at the baton's address. The baton goes there first."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from formats import memo_account
+
+CONFIRMATIONS = 6
+
+
+@dataclass
+class Credit:
+    account: str
+    sats: int
+    late: bool
+    height: float = math.inf  # Of the Basalt block from which its money is at the baton's address.
+
+
+def follow_deposits(run):
+    """Returns a credit for each mined deposit, and by txid what each mined transaction adds to the depositors' due.
+
+    A deposit that is not at the baton's address goes on with its coin, and never claims more than a sweep brings home.
+    """
+    home, waiting, credits, claimed = run.coin(run.first_baton).script, {}, [], {}
+    for height, tx in ((height, tx) for height, block in enumerate(run.basalt) for tx in block.transactions):
+        claimed[tx.txid] = 0
+        if tx.txid in run.payouts:
+            home = tx.outputs[0].script
+        elif carried := [credit for each in tx.inputs for credit in waiting.pop(each.spends, (None, []))[1]]:
+            before = sum(credit.sats for credit in carried)
+            for credit in carried:
+                credit.sats = min(credit.sats, credit.sats * tx.outputs[0].sats // max(before, 1))
+            claimed[tx.txid] = sum(credit.sats for credit in carried) - before
+            waiting[tx.txid, 0] = tx.outputs[0].script, carried
+        for vout, (output, memo) in enumerate(zip(tx.outputs, tx.outputs[1:])):
+            if output.script in run.signer_sets and (account := memo_account(memo.script)):
+                credits.append(Credit(account, max(0, output.sats - run.genesis["params"]["deposit_fee"]), output.script != home))
+                claimed[tx.txid] += credits[-1].sats
+                waiting[tx.txid, vout] = output.script, credits[-1:]
+        for coin in [coin for coin, (script, _) in waiting.items() if script == home]:
+            for credit in waiting.pop(coin)[1]:
+                credit.height = height
+    return credits, claimed
+
+
+def credited_in_full_and_no_sooner(run):
+    """A saved balance is that of a sealed block between the client's `Larkspur-Seen` and the answer's."""
+    if run.halted:
+        return "nothing, since Basalt has undone a credit"
+    fee, opening = run.genesis["params"]["withdrawal_fee"], dict(map(tuple, run.genesis["accounts"]))
+    recorded, requests, credits = {withdrawal.id for withdrawal in run.queue}, defaultdict(list), defaultdict(list)
+    for line in run.recorded("request"):
+        if line["id"] in recorded:
+            requests[line["account"]].append(line)
+    for credit in follow_deposits(run)[0]:
+        credits[credit.account].append(credit)
+    buried = [0] + [block["basalt_height"] for block in run.larkspur]
+
+    answers, shown = [line for line in run.recorded("depositor") if line["seen"] and line["seen"][0] < len(buried)], {}
+    for line in answers:
+        account = line["account"]
+        spent = sum(each["sats"] + fee for each in requests[account] if each["nonce"] < line["nonce"])
+        credited = line["balance"] - opening.get(account, 0) + spent
+        newest = min(buried[line["seen"][0]], run.basalt_tip(line["ms"]) - CONFIRMATIONS + 1)
+        due = [credit for credit in credits[account] if credit.height <= buried[min(line["demand"][0], line["seen"][0])]]
+        if credited < sum(credit.sats for credit in due):
+            yield "credited too little", f"{credited} sat for {due}: {line}"
+        elif credited > sum(credit.sats for credit in credits[account] if credit.height <= newest):
+            yield "credited too much or too soon", f"{credited} sat for {credits[account]}, buried to {newest}: {line}"
+        shown.update({id(credit): credit.late for credit in due})
+    return f"{len(answers)} balances, which show {len(shown)} credits, {sum(shown.values())} of them for late deposits"
+
+
+def baton_goes_first(run):
+    """No address is shown for deposits, or swept to, until its handover is mined. From then on no older one is shown."""
+    arrived, signed = {run.coin(run.first_baton).script: 0}, {}
+    for payout in run.mined_payouts:
+        arrived.setdefault(payout.tx.outputs[0].script, run.mined_at[payout.tx.txid])
+    for txid, payout in run.payouts.items():
+        script = payout.tx.outputs[0].script
+        signed[script] = min(signed.get(script, math.inf), run.accepted_ms.get(txid, math.inf))
+
+    def is_early(script, ms):
+        """The final chain does not show a handover that a reorg undid, but that was in a block after it was signed."""
+        tip = run.basalt_tip(ms)
+        since = run.basalt_tip(signed[script]) if signed.get(script, math.inf) <= ms else tip + 1
+        return arrived.get(script, math.inf) > tip and not any(since < height <= tip for height in run.undone)
+
+    sweeps = [tx for tx in run.vault_spends if tx.txid not in run.payouts and tx.txid in run.accepted_ms]
+    for tx in sweeps:
+        if is_early(tx.outputs[0].script, run.accepted_ms[tx.txid]):
+            yield "swept before the handover", tx.txid
+    shown = run.recorded("address")
+    for line in shown:
+        script = bytes.fromhex(line["script"])
+        left = min((height for height in arrived.values() if height > arrived.get(script, math.inf)), default=math.inf)
+        if is_early(script, line["ms"]):
+            yield "shown before the handover", str(line)
+        elif left <= line["demand"][1] and left not in run.undone:
+            yield "a retired address is shown", str(line)
+        elif memo_account(bytes.fromhex(line["memo"])) != line["account"]:
+            yield "another's memo", str(line)
+    return f"{len(sweeps)} sweeps, and {len(shown)} deposit addresses at {len({line['script'] for line in shown})} epochs"
