@@ -51,6 +51,7 @@ pub(super) async fn fetch(
     Ok(Fetched::Block { block, tip: tip.height.max(height) })
 }
 
+/// By the cheapest way that works. The RPC alone is enough.
 async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) -> Result<BasaltBlock, Error> {
     if let Some(peer) = peer
         && let Some(block) = peer.block(hash).await
@@ -58,6 +59,14 @@ async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) -> Result<Bas
         return Ok(block);
     }
     let mut decoder = Decoder::default();
-    rpc.block(hash, |bytes| decoder.feed(bytes).map_err(Error::unexpected)).await?;
+    let mut feed = |bytes: &[u8]| decoder.feed(bytes).map_err(Error::unexpected);
+    match rpc.block(hash, &mut feed).await {
+        // Core's REST is off unless its operator has turned it on.
+        Err(Error::Status(_)) => {
+            let [block] = rpc.calls([("getblock", json!([hash, 0]))]).await?;
+            feed(&hex::decode(block.parse::<String>()?).map_err(Error::unexpected)?)?;
+        }
+        outcome => outcome?,
+    }
     decoder.finish(hash).map_err(Error::unexpected)
 }

@@ -28,7 +28,7 @@ pub enum Error {
     #[error("no answer from Basalt: {0}")]
     Unreachable(reqwest::Error),
     /// The server turned the request away.
-    #[error("Basalt answered {0}; check the URL's credentials, and that REST is on")]
+    #[error("Basalt answered {0}; check the URL's credentials")]
     Status(StatusCode),
     /// The server refused one call.
     #[error("{message}")]

@@ -78,6 +78,26 @@ async fn it_follows_the_chain_through_a_reorg() {
 }
 
 #[tokio::test]
+async fn a_basalt_that_offers_nothing_but_the_rpc_can_be_followed() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = Config { data_dir: directory.path().into(), ..Config::default() };
+    let server = Server::bind(config).await.unwrap();
+    let url = format!("http://{}", server.address());
+    tokio::spawn(server.serve());
+    let expected = block(&Client::new(&url, None).unwrap(), 1, None).await;
+
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let forward =
+        |call: String| async move { http.post(url).body(call).send().await.unwrap().text().await.unwrap() };
+    let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", door.local_addr().unwrap()), None).unwrap();
+    tokio::spawn(
+        axum::serve(door, axum::Router::new().route("/", axum::routing::post(forward))).into_future(),
+    );
+    assert_eq!(block(&client, 1, None).await, expected);
+}
+
+#[tokio::test]
 async fn a_survey_finds_the_chain_of_payouts_and_the_sweeps() {
     let directory = tempfile::tempdir().unwrap();
     let (_, client, [baton, swept, untouched]) = start(&directory).await;
