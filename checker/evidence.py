@@ -96,6 +96,11 @@ class Evidence:
         return {each.script: each for each in formats.elect(self.genesis, self.larkspur)}
 
     @cached_property
+    def first_deadline(self):
+        """Until Basalt is this high, there is no emergency, and nothing is paid before it is saved."""
+        return min(signers.deadline for signers in self.signer_sets.values())
+
+    @cached_property
     def replayed(self):
         return basalt.replay(self.basalt)
 
@@ -164,9 +169,9 @@ class Evidence:
         return [payout for txid, payout in self.payouts.items() if txid in self.mined_at]
 
     @cached_property
-    def paid_at(self):
-        """For each place in the queue that is paid, the Basalt height of its payment."""
-        return [self.mined_at[payout.tx.txid] for payout in self.mined_payouts for _ in payout.payments]
+    def paid_by(self):
+        """For each place in the queue that is paid, the transaction that pays it."""
+        return [payout.tx for payout in self.mined_payouts for _ in payout.payments]
 
     @cached_property
     def baton(self):

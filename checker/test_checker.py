@@ -272,6 +272,16 @@ class PlantedFaults(unittest.TestCase):
         self.tell("device:0", 101, "alice", "recorded")
         self.assert_reasons_once_paid("saved, then taken back")
 
+    def test_a_pending_binds_like_a_saved_unless_its_payout_is_an_emergency_one(self):
+        emergency = {"leaf": self.signers.emergency, "lock_time": self.signers.deadline}
+        for signing, reasons in ({}, ["saved, then taken back"]), (emergency, []):
+            self.setUp()
+            pending = self.payout(ALICE, **signing)
+            self.accept(pending, self.later_ms + 50)
+            self.tell("device:0", 100, "alice", "pending", output=f"{pending.txid}:2")
+            self.tell("device:0", 101, "alice", "recorded")
+            self.assert_reasons_once_paid(*reasons)
+
     def test_a_status_that_takes_back_a_saved_and_still_counts_its_payment(self):
         ready = [line for line in self.run_.recorded("status") if line["standing"] == "ready"]
         last, ms = max(ready, key=lambda line: line["saved"]), self.later_ms + 100

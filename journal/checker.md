@@ -44,3 +44,18 @@ are down. The price is that with fewer than six of fifteen devices up, no node a
 That first island run did fail the checker, for another reason: a node had said `paid` beyond its own count of `saved`. The answer
 was true, so we took the checker to be wrong and let a status's `accepted` count too. The next run showed that the same behaviour
 could take a `pending` back (`bugs.md`). The allowance stays, for emergencies.
+
+## A second list
+
+The promises were listed again from the documents, without looking at the checker or the code. These had no check from outside:
+
+- `Larkspur-Seen` and the event stream. No client of a fault run used either.
+- Each depositor's credit, and its time. Only the total was compared, so money credited to the wrong account, or before its sweep, passed.
+- The deposit address and the sweeps waiting for the handover; a payout that only burns a fee; forged requests; secrets in logs.
+- The emergency. No fault scenario reached a deadline, so the probe had never seen one.
+
+The first run of `emergency-devices.json` failed "no answer from the past" three times, and the checker was wrong. It took every
+`pending` and `paid` for a "saved". But an emergency payout needs no seal, as `docs/api.md` says: two answers were payments that a
+Basalt reorg had just undone, above a sealed height that had not reached them, and one a payout in a mempool that a returning node
+had not yet read. Such answers no longer count as "saved". An emergency `paid` is instead held to `Larkspur-Seen`, and the same
+record then passes.

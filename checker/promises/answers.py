@@ -48,7 +48,7 @@ def told(run):
             yield one(line, about, about["state"])
     for line in run.recorded("event"):
         if "request" in line:
-            yield one(line, line["request"], line["request"]["state"])
+            yield one(line, line["request"], line["event"])
 
 
 def answers_are_true(run):
@@ -146,19 +146,26 @@ class Said:
         return self.times[bisect_left(self.most, count) - 1]
 
 
+def implies_saved(run, answer):
+    """An emergency payout needs no seal, so it makes a withdrawal `pending` or `paid` before that is saved."""
+    if answer.state not in ("pending", "paid"):
+        return answer.state == "saved"
+    payout = answer.output and run.payouts.get(Outpoint.parse(answer.output).txid)
+    return not payout.tx.lock_time if payout else run.basalt_tip(answer.ms) < run.first_deadline
+
+
 def bounds(run):
     """Each answer as `(node, sent_ms, ms, at least, at most, the answer)`, of how many withdrawals it takes as saved."""
     places = {withdrawal.id: seq for seq, withdrawal in enumerate(run.queue)}
     for answer in told(run):
         seq = places.get(answer.id)
         if seq is not None:
-            least, most = (seq + 1, len(places)) if answer.state in FINAL else (0, seq)
+            least, most = seq + 1 if implies_saved(run, answer) else 0, len(places) if answer.state in FINAL else seq
             yield answer.node, answer.sent_ms, answer.ms, least, most, answer
-    first_deadline = min(signers.deadline for signers in run.signer_sets.values())
     for line in run.recorded("status"):
         if line["standing"] == "ready":
             # Only in an emergency does a payment come before its withdrawal is saved.
-            paid_early = line["accepted"] if line["basalt_height"] >= first_deadline else 0
+            paid_early = line["accepted"] if line["basalt_height"] >= run.first_deadline else 0
             yield line["node"], line["sent_ms"], line["ms"], line["saved"], max(line["saved"], paid_early), line
 
 
