@@ -227,6 +227,21 @@ silent full disk above: the old scenario has it, and nothing excuses it now. Eve
 deadline before it gave up: 4,032 Basalt blocks by default, even when every device was hostile and no deadline could free anything. Found by
 playing scenario files written from the format's description alone. It now waits on their account only if the honest signers could spend without them.
 
+**Planning a payout could loop for ever.** The price decides the inputs, and the inputs decide which sweeps must be paid for. After an
+undone handover, a withdrawal that could be funded only at the lower price made the two take turns, and the node's thread never came
+back. Found by reading the loop's argument for ending, which spoke of the rate alone; a test then hung. The price now only rises.
+
+**What a reorg left behind was taken for a pin.** Replacing a 50,000 vB sweep at 100 sat/vB costs more than the pin budget, and so can
+replacing a payout that was signed before the market fell. Signers refused, and the queue stood until the market went back, with no
+attacker anywhere. Found by playing the stories of [stuck.md](stuck.md) at other rates than 5 sat/vB. The vault's own fees are now left out.
+
+**Sweeps at several prices overran their half of the reserve.** Each was judged as if all others had its own price. A coordinator
+could sweep the largest coins at the top of the band and further ones ever cheaper: 314,479 sat of a share of 225,585 in a test,
+which with the payouts' half leaves the vault short. Found by reading. Every coin is now reckoned at the top of the band.
+
+**A late deposit could still be made to pay for dust.** The rule was skipped for a sweep that replaces a stuck one, and a coordinator can
+get any sweep stuck. Found by reading. It now holds for every sweep, and an honest replacement that cannot carry its dust leaves it behind.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since

@@ -35,7 +35,8 @@ We blamed the hostile device, since both failed runs had one. It could indeed bl
 
 ## What is left
 
-A stuck rival whose fee is more than the coins that remain cannot be replaced. They wait for the market to fall.
+A stuck rival whose fee is more than the coins that remain cannot be replaced. They wait for the market to fall. So does an undone
+handover whose next withdrawal takes so nearly all its coins that nothing is left to pay for the sweeps that hold them.
 
 A payout that a hostile coordinator has padded or underpaid can still be pinned beyond its budget ([hostile-parties.md](hostile-parties.md)).
 The script could forbid padding: count the members who signed and pass the count to `CHECKLOCKTIMEVERIFY`, so that the lock time commits to the

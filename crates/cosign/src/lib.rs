@@ -5,7 +5,7 @@
 //! 1. `baton`: why no withdrawal can be paid twice.
 //! 2. `books`: what the vault holds, and when a deposit is credited.
 //! 3. `payout` and `sweep`: the two kinds of transaction, and how each follows from a few terms.
-//! 4. `policy`: which terms a signer accepts.
+//! 4. `policy` and `spending`: which terms a signer accepts.
 //!
 //! Everything under `coordinator` is about speed and cost alone.
 
@@ -29,6 +29,7 @@ mod queries;
 mod refusal;
 mod signer;
 mod spend;
+mod spending;
 mod status;
 mod strays;
 mod surveyor;

@@ -88,10 +88,14 @@ impl Refusal {
                 Outlook::NotYet
             }
             UnknownBaton | NothingNew | FeeTooLow | FeeTooHigh | NeedlessReplacement | OverPinBudget
-            | OverSweepBudget | DustOnDeposit => Outlook::NotYetSurveyed,
+            | AboveFeeCap | OverSweepBudget | DustOnDeposit => Outlook::NotYetSurveyed,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | Delayed(_) | BooksDoNotBalance | NotRetired | UnknownCoin | TooLarge
-            | FeeEatsCoins | AboveFeeCap | DifferentTransaction => Outlook::Never,
+            | FeeEatsCoins | DifferentTransaction => Outlook::Never,
         }
     }
+}
+
+pub(crate) fn require(rule: bool, otherwise: Refusal) -> Result<(), Refusal> {
+    if rule { Ok(()) } else { Err(otherwise) }
 }

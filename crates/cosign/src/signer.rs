@@ -16,6 +16,7 @@ use crate::message::{Message, Proposal, Share, Terms};
 use crate::pledges::Pledges;
 use crate::policy::{self, Approved};
 use crate::refusal::{Outlook, Refusal};
+use crate::spending;
 use crate::surveyor::Ticket;
 use crate::timer::Timer;
 use crate::view::View;
@@ -87,7 +88,7 @@ impl Signer {
                 Ok(approved) => self.sign(cx, &held, approved, pledges),
                 Err((_, Outlook::NotYet)) if patient => self.held.push(held),
                 Err((_, Outlook::NotYetSurveyed)) if held.survey.is_none() => {
-                    let contested = view.map(|view| policy::coins_in_question(view, &held.proposal.terms));
+                    let contested = view.map(|view| spending::coins_in_question(view, &held.proposal.terms));
                     held.survey = Some(cx.surveyor.refresh_with_sweeps(contested.unwrap_or_default()));
                     self.held.push(held);
                 }

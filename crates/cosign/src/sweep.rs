@@ -75,8 +75,18 @@ pub(crate) fn size(from: &Vault, shape: Shape, coins: usize) -> VBytes {
 }
 
 /// What a coin costs in the worst case, which is a sweep of its own.
-pub(crate) fn dearest_per_coin(from: &Vault, shape: Shape, rate: FeeRate) -> Sats {
+fn dearest_per_coin(from: &Vault, shape: Shape, rate: FeeRate) -> Sats {
     rate.fee_for(size(from, shape, 1))
+}
+
+/// What the reserve must hold for each coin, since another sweep may take it at any price in the band.
+pub(crate) fn set_aside_per_coin(view: &View, from: &Vault) -> Sats {
+    dearest_per_coin(from, Shape::fullest(from), fees::highest_fair(view.survey.patient_rate))
+}
+
+/// A coin that holds no more than this does not pay for its own input.
+pub(crate) fn dust_limit(view: &View, from: &Vault, shape: Shape) -> Sats {
+    view.survey.patient_rate.fee_for(input_size(from, shape))
 }
 
 /// The part of a coin that no depositor is waiting to be credited with.
@@ -99,7 +109,7 @@ pub(crate) fn affordable<'a>(
     shape: Shape,
     rate: FeeRate,
 ) -> impl Iterator<Item = (OutPoint, Sats)> + use<'a> {
-    let cost = dearest_per_coin(from, shape, rate);
+    let cost = dearest_per_coin(from, shape, rate).max(set_aside_per_coin(view, from));
     let input_fee = rate.fee_for(input_size(from, shape));
     let budgets = (view.reserve_for_sweeps(), view.dust_allowance());
     let in_sight = view.books.at(from.into()).largest_first().take(COINS_IN_SIGHT);

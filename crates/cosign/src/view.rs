@@ -54,12 +54,11 @@ impl<'a> View<'a> {
     /// Basalt wants a higher rate than that of each direct rival: the first, and whatever else has one of `inputs`.
     /// That can be a sweep, once a reorg has taken the baton back to an address that was being emptied.
     pub(crate) fn price_keeping(&self, kept: usize, inputs: &[TxIn], rate: FeeRate) -> Price {
-        let shares_a_coin = |coins: &[OutPoint]| inputs.iter().any(|it| coins.contains(&it.previous_output));
         let mut replaced = self.pending.iter().skip(kept).map(|&(payout, _)| payout);
         let first = replaced.next().map(|first| (first.own, first.with_descendants));
-        let later = replaced.filter(|it| shares_a_coin(&it.tx.inputs)).map(|it| (it.own, Load::default()));
-        let sweeps =
-            self.sweeps().filter(|it| shares_a_coin(&it.coins)).map(|it| (it.own, it.with_descendants));
+        let later =
+            replaced.filter(|it| spends_any(inputs, &it.tx.inputs)).map(|it| (it.own, Load::default()));
+        let sweeps = self.sweeps_holding(inputs).map(|it| (it.own, it.with_descendants));
         let rivals = first.into_iter().chain(later).chain(sweeps);
         rivals.fold(Price::at(rate), |price, (rival, evicted)| price.replacing(rival, evicted))
     }
@@ -70,14 +69,22 @@ impl<'a> View<'a> {
         self.survey.sweeps.iter().filter(move |sweep| !sweep.coins.iter().any(is_taken))
     }
 
+    /// Those of them that spend one of `inputs`.
+    pub(crate) fn sweeps_holding(&self, inputs: &[TxIn]) -> impl Iterator<Item = &'a PendingSweep> {
+        self.sweeps().filter(|sweep| spends_any(inputs, &sweep.coins))
+    }
+
     /// Whether a pending payout may never be mined: the market has left it behind, or a reorg has undone one of its
     /// coins, whose own transaction may be under the market.
     pub(crate) fn is_stuck(&self, payout: &PendingPayout) -> bool {
-        payout.own.rate() < self.survey.urgent_rate
-            || payout.tx.inputs.iter().skip(1).any(|coin| self.books.coin(coin).is_none())
+        payout.own.rate() < self.survey.urgent_rate || self.spends_undone_coin(payout)
     }
 
-    /// The same for a pending sweep.
+    pub(crate) fn spends_undone_coin(&self, payout: &PendingPayout) -> bool {
+        payout.tx.inputs.iter().skip(1).any(|coin| self.books.coin(coin).is_none())
+    }
+
+    /// Like [`is_stuck`](Self::is_stuck), for a pending sweep.
     pub(crate) fn is_stuck_sweep(&self, sweep: &PendingSweep) -> bool {
         sweep.own.rate() < self.survey.patient_rate || sweep.has_unmined_parent
     }
@@ -129,6 +136,10 @@ impl<'a> View<'a> {
     fn share_of_one_address(&self, total: Sats) -> Sats {
         Sats(total.0 / self.retired().len().max(1) as u64)
     }
+}
+
+fn spends_any(inputs: &[TxIn], coins: &[OutPoint]) -> bool {
+    inputs.iter().any(|input| coins.contains(&input.previous_output))
 }
 
 /// The addresses of the signer sets that have taken office, oldest first.

@@ -48,7 +48,6 @@ enum Stage {
     #[default]
     Idle,
     Collecting(Round),
-    Signed(PendingPayout),
     /// Our view was wrong about something. Look again before the next try.
     Recovering(Ticket, Timer),
 }
@@ -117,18 +116,15 @@ impl Payouts {
         if self.basalt_block.replace(view.books.block()) != Some(view.books.block()) {
             (self.stage, self.sent) = (Stage::Idle, Vec::new());
         }
-        let Some(expected) = view.expecting(self.sent.last()) else { return };
+        let sent = self.sent.last().cloned();
+        let Some(expected) = view.expecting(sent.as_ref()) else { return };
         self.stage = match std::mem::take(&mut self.stage) {
-            Stage::Collecting(round) => round.advance(cx, &expected, own_key, roster),
+            Stage::Collecting(round) => round.advance(cx, &expected, own_key, roster, &mut self.sent),
             Stage::Recovering(survey, pause) if cx.surveyor.has(survey) && !pause.is_running(cx.now) => {
                 Stage::Idle
             }
             stage => stage,
         };
-        if let Stage::Signed(payout) = &self.stage {
-            self.sent.push(payout.clone());
-            self.stage = Stage::Idle;
-        }
         let sent = self.sent.last().cloned();
         if let (Stage::Idle, Some(expected)) = (&self.stage, view.expecting(sent.as_ref())) {
             self.begin(cx, &expected, own_key, Inputs::read(cx, &expected, roster, version));
@@ -169,7 +165,15 @@ impl Payouts {
 }
 
 impl Round {
-    fn advance(mut self, cx: &mut Context, view: &View, own_key: Key, roster: &mut Roster) -> Stage {
+    /// Once a payout is signed, it is broadcast and added to `sent`.
+    fn advance(
+        mut self,
+        cx: &mut Context,
+        view: &View,
+        own_key: Key,
+        roster: &mut Roster,
+        sent: &mut Vec<PendingPayout>,
+    ) -> Stage {
         if self.inputs.office != view.chain.office().vault.epoch() {
             return Stage::Idle;
         }
@@ -184,7 +188,8 @@ impl Round {
                         let devices = view.genesis.federation.devices();
                         roster.doubt(cx, first.absent().into_iter().filter(|key| !devices.contains(key)));
                     }
-                    return broadcast(cx, collection, tx);
+                    sent.push(broadcast(cx, collection, tx));
+                    return Stage::Idle;
                 }
                 Progress::Oversize { members } => oversize = Some(members),
                 Progress::Waiting | Progress::Hopeless => oversize = None,
@@ -226,14 +231,14 @@ impl Round {
     }
 }
 
-fn broadcast(cx: &mut Context, collection: &Collection, tx: Transaction) -> Stage {
+fn broadcast(cx: &mut Context, collection: &Collection, tx: Transaction) -> PendingPayout {
     let own = Load { count: 1, size: tx.weight().into(), fee: collection.spend.fee };
     let (inputs, payments) = (tx.input.len(), tx.output.len().saturating_sub(2));
     let took_ms = cx.now.since(collection.started).0;
     tracing::info!(txid = %collection.spend.txid, inputs, payments, rate = %own.rate(), took_ms, "signed a payout");
     let payout = PendingPayout { tx: Arc::new((&tx).into()), own, with_descendants: own };
     cx.actions.push(Action::Basalt(Request::Broadcast(Arc::new(tx))));
-    Stage::Signed(payout)
+    payout
 }
 
 /// `coins` are those of the payout that failed. A sweep that we know nothing of may hold one of them.

@@ -9,9 +9,9 @@ use vault::Sats;
 use crate::basalt::Load;
 use crate::fees;
 use crate::payout::{Payout, PayoutTerms};
-use crate::policy;
 use crate::refusal::Refusal;
-use crate::spend::Shape;
+use crate::spend::{Price, Shape};
+use crate::spending;
 use crate::status::Delay;
 use crate::view::View;
 
@@ -68,10 +68,12 @@ fn keeping(view: &View, kept: usize, relies_on: BlockId, shape: Shape) -> Result
     let price = view.price_keeping(kept, &[], rate);
     let to = view.chain.office().vault.epoch();
     let mut terms = PayoutTerms { parent: view.baton_after(kept).outpoint, relies_on, to, shape, price };
-    // The price decides the inputs and the inputs decide the rivals. The rate only rises, at most once for each.
+    // The price decides the inputs and the inputs decide the rivals. A higher price can also mean fewer inputs,
+    // so it is never lowered again: the two could take turns for ever.
     let payout = loop {
         let payout = Payout::build(view, &terms)?;
         let needed = view.price_keeping(kept, &payout.spend.tx.input, terms.price.rate);
+        let needed = Price { evicts: needed.evicts.max(terms.price.evicts), ..needed };
         if std::mem::replace(&mut terms.price, needed) == needed {
             break payout;
         }
@@ -79,7 +81,7 @@ fn keeping(view: &View, kept: usize, relies_on: BlockId, shape: Shape) -> Result
     if !payout.is_progress(view) {
         return Err(Refusal::NothingNew);
     }
-    policy::judge_payout_fee(view, &payout)?;
+    spending::judge_payout_fee(view, &payout)?;
 
     // Recipients may have hung transactions of their own on the payouts that are kept.
     let cluster = view.pending.first().map(|(first, _)| first.with_descendants).unwrap_or_default();

@@ -17,6 +17,7 @@ use crate::basalt::Request;
 use crate::context::Context;
 use crate::custody::Action;
 use crate::message::Terms;
+use crate::refusal::Refusal;
 use crate::spend::{Price, Shape};
 use crate::surveyor::Ticket;
 use crate::sweep::{self, SweepTerms, SweptCoin};
@@ -158,9 +159,20 @@ impl Batch {
         let shape = Shape { path, members: quorum.members() as u8 };
         let rate = fees::sweep_rate(view.survey, self.coins.first()?.1);
         let price = Price { rate: rate.max(self.least.rate), ..self.least };
-        let coins = self.coins.iter().map(|&(coin, _)| SweptCoin(coin)).collect();
-        let terms = SweepTerms { from: self.from, coins, shape, price };
-        let spend = policy::judge_sweep(view, &terms).ok()?;
+        let without = |dust: Option<Sats>| {
+            let coins = self
+                .coins
+                .iter()
+                .filter(|&&(_, amount)| Some(amount) > dust)
+                .map(|&(coin, _)| SweptCoin(coin));
+            let terms = SweepTerms { from: self.from, coins: coins.collect(), shape, price };
+            policy::judge_sweep(view, &terms).map(|spend| (spend, terms))
+        };
+        // A replacement costs more than its batch was cut for, and may then have to leave the dust behind.
+        let (spend, terms) = match without(None) {
+            Err(Refusal::DustOnDeposit) => without(Some(sweep::dust_limit(view, from, shape))).ok()?,
+            verdict => verdict.ok()?,
+        };
         let mut collection = Collection::new(cx, view, own_key, spend, Terms::Sweep(terms));
         collection.ask(cx, |seat| quorum.contains(seat));
         Some(collection)

@@ -9,7 +9,7 @@ use crate::payout::{Payout, PayoutTerms};
 use crate::spend::{Price, Shape};
 use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::view::View;
-use crate::{fees, policy};
+use crate::{fees, spending};
 
 /// As many as Basalt relays with every seat signed.
 const PADDED_COINS: usize = 100;
@@ -40,7 +40,7 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
     };
     let mut payout = Payout::build(view, &terms).ok()?;
     // It knows the policy as well as anyone, so where padding a replacement would be refused it builds on instead.
-    if trick == Trick::Pad && policy::judge_payout_fee(view, &payout).is_err() {
+    if trick == Trick::Pad && spending::judge_payout_fee(view, &payout).is_err() {
         (terms.parent, terms.price) = (view.newest_baton().outpoint, Price::at(rate));
         payout = Payout::build(view, &terms).ok()?;
     }

@@ -7,6 +7,7 @@ mod collecting;
 mod deposits;
 mod emergency;
 mod hostile;
+mod overcharging;
 mod paying;
 mod pledging;
 mod recycling;

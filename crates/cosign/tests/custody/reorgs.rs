@@ -1,7 +1,7 @@
 //! A Basalt reorg can put a cheap transaction back in the mempool, and nothing that descends from it is mined.
 
-use chain::Millis;
 use chain::testing::account;
+use chain::{Millis, Params};
 use vault::Sats;
 
 use crate::bench::{Bench, COIN, members};
@@ -121,4 +121,51 @@ fn a_top_up_that_a_reorg_puts_ahead_of_the_handover_is_not_lost() {
     bench.ledger.reorg(1).unwrap();
     wait(&mut bench);
     assert!(is_listed(&bench), "also when the handover is undone once more");
+}
+
+/// The handover was mined and the sweeps signed at `market`. Now all are pending, and the baton is back.
+fn undo_a_handover(bench: &mut Bench, market: u64) {
+    bench.set_market(market);
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.run(Millis(600));
+    bench.ledger.reorg(1).unwrap();
+}
+
+#[test]
+fn sweeps_that_a_reorg_has_left_in_a_handovers_way_are_not_taken_for_a_pin() {
+    let mut bench = Bench::new(&[COIN; 200]);
+    undo_a_handover(&mut bench, 100);
+    bench.record(&[25 * COIN]);
+    bench.network.seal_deep(&mut bench.chain);
+    bench.set_market(110);
+    wait(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!(mined_coins_at(&bench, 0), 0);
+}
+
+#[test]
+fn nor_is_a_dear_payout_that_waits_for_an_undone_deposit_once_the_market_has_fallen() {
+    let mut bench = Bench::new(&[COIN; 100]);
+    bench.set_market(1);
+    bench.deposit(0, &account(1), 10 * COIN);
+    bench.mine(1);
+    bench.set_market(300);
+    bench.save(&[60 * COIN]);
+    bench.ledger.reorg(1).unwrap();
+    bench.set_market(5);
+    wait(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn planning_ends_when_a_withdrawal_can_be_funded_only_without_paying_for_the_sweep_that_holds_its_coins() {
+    let coins = [vec![COIN; 100], vec![1_500; 3_000]].concat();
+    let mut bench = Bench::with(&coins, 4_000_000, Params::default());
+    undo_a_handover(&mut bench, 5);
+    bench.save(&[100 * COIN - 240_000]);
+    bench.run(Millis(2_000));
+    bench.mine(1);
+    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(1)));
 }
