@@ -1,10 +1,16 @@
 //! Compromised processes. Their own logs show that each attack was made, and Basalt's shows what came of it.
 
+use std::collections::BTreeSet;
+
 use basalt::log::Event;
 use bitcoin::{OutPoint, Transaction};
 use chain::BURIED_DEPTH;
 use cosign::hostile::{Trick, loot};
+use lab::check::Audit;
 use lab::cluster::NodeId;
+use lab::run::Outcome;
+use lab::scenario::OPENING_MARKET_RATE;
+use vault::{FeeRate, Path, Sats, VBytes, Vault};
 
 use crate::stage::{COIN, Play, Stage, devices, pools};
 
@@ -143,5 +149,27 @@ async fn hostile_coordinators_and_two_fifths_of_the_weight_stop_neither_payouts_
     stage.until_status("the elected set takes office", |status| status.office == epoch).await;
     stage.until_accepted().await;
     assert!(stage.log_of(NodeId::Device(0)).contains("hostile: tried"));
-    stage.close().await;
+    assert_fees_are_within_the_bound(&stage.close().await);
+}
+
+/// The bound of `docs/security.md`: the top of the band on what had to be sent, and on one empty payout a seal.
+fn assert_fees_are_within_the_bound(Outcome { audit: Audit { trail, fates, .. }, .. }: &Outcome) {
+    let top_of_band = FeeRate::from_sat_per_kvb((OPENING_MARKET_RATE * 1_250.0) as u64 + 1_000);
+    let size = |vault: &Vault, inputs, outputs: usize| {
+        let leaf = vault.leaf(Path::Normal);
+        leaf.spend_size(inputs, leaf.most_members(), outputs, 43 * outputs as u64)
+    };
+    let largest = |inputs, outputs| trail.vaults.values().map(|it| size(it, inputs, outputs)).max().unwrap();
+    // Only a seal that saves a withdrawal or changes the office gives cause for a payout.
+    let saving: BTreeSet<_> = fates.iter().filter_map(|fate| Some(fate.recorded?.1)).collect();
+    let causes = (saving.len() + trail.vaults.len() - 1) as u64;
+    let by_payout = |spend: usize| trail.spends[spend].baton_to.is_some();
+    let payouts = (0..trail.spends.len()).filter(|&spend| by_payout(spend)).count();
+    let moved = trail.coins.values().filter(|coin| coin.spent_by.is_some_and(by_payout)).count();
+
+    let empty_payout = largest(1, 3);
+    let allowed = largest(moved - payouts, fates.len()) + VBytes(empty_payout.0 * causes);
+    let fees: Sats = trail.spends.iter().filter(|it| it.baton_to.is_some()).map(|it| it.fee).sum();
+    println!("{payouts} payouts for {causes} causes cost {fees} of {}", top_of_band.fee_for(allowed));
+    assert!(fees <= top_of_band.fee_for(allowed));
 }
