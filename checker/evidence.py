@@ -80,12 +80,17 @@ class Evidence:
         return self.larkspur[height - 1]["hash"] if height else self.larkspur[0]["parent"]
 
     @cached_property
+    def asked(self):
+        """The output that each request wants, by id. Where a client's own record of it exists, that is what counts."""
+        requests = self.withdrawals + self.recorded("request")
+        return {line["id"]: Output(line["sats"], bytes.fromhex(line["script"])) for line in requests}
+
+    @cached_property
     def queue(self):
-        """The recorded order. Where a client's own record of a request exists, that says what is owed."""
+        """The recorded order."""
         by_event = {line["event"]: line["id"] for line in self.withdrawals if "event" in line}
-        asked = {line["id"]: line for line in self.withdrawals + self.recorded("request")}
         return [
-            Withdrawal(id, block["height"], Output(asked[id]["sats"], bytes.fromhex(asked[id]["script"])))
+            Withdrawal(id, block["height"], self.asked[id])
             for block in self.larkspur
             for id in (block["ids"] if "ids" in block else [by_event[event] for event in block["withdrawals"]])
         ]

@@ -228,20 +228,24 @@ class PlantedFaults(unittest.TestCase):
         self.assert_reasons_once_paid("holds less than it owes")
 
     def test_a_payout_for_a_lost_branch_passes_only_in_an_emergency_and_once_a_rival_is_mined(self):
-        def complaints():
-            return {reason for reason, _ in judge(rivals_exclude_each_other, self.run_)[0]}
-
-        def start(lock_time):
+        def passes(payments=(BOB,), leaf=self.signers.emergency, rival_is_mined=True, height_is_sealed=False):
             self.setUp()
             final, self.saved_in = self.saved_in, {**self.saved_in, "hash": "ee" * 32}
-            self.accept(self.payout(BOB, lock_time=lock_time), self.later_ms + 100)
+            self.accept(self.payout(*payments, leaf=leaf, lock_time=self.signers.deadline), self.later_ms + 100)
             self.saved_in = final
-
-        for lock_time, rival_is_mined in (0, True), (self.signers.deadline, False), (self.signers.deadline, True):
-            start(lock_time)
             if rival_is_mined:
                 self.mine(self.payout(ALICE, BOB))
-            self.assertEqual(complaints(), set() if lock_time and rival_is_mined else {"does not follow its parent"})
+            if height_is_sealed:
+                self.run_.probe.append({"type": "status", "ms": self.later_ms, "sealed": [final["height"], final["hash"]]})
+            return not judge(rivals_exclude_each_other, self.run_)[0]
+
+        self.assertTrue(passes())
+        self.assertFalse(passes(rival_is_mined=False))
+        self.assertFalse(passes(leaf=self.signers.normal))
+        self.assertFalse(passes(height_is_sealed=True))
+        self.assertFalse(passes(payments=[BOB._replace(sats=61_000)]))
+        self.assertFalse(passes(payments=[BOB, BOB]))
+        self.assertFalse(passes(payments=[self.real.queue[0].output]))
 
     def test_a_node_with_other_weights(self):
         self.run_.committees[-1]["members"][0][1] += 1

@@ -35,16 +35,34 @@ def once_and_in_order(run):
 def overruled(run):
     """The emergency payouts for a Larkspur branch that lost, which a mined rival has shut out for good.
 
-    After the deadline such a payout is rightly signed without a seal. The final chain cannot say what it should have paid.
+    After the deadline such a payout is rightly signed without a seal. The final chain cannot say in which order it should
+    have paid, only that it and its ancestors may pay nothing more often than it was asked for.
     """
     still_possible, lost = {run.baton}, set()
     for txid, payout in run.payouts.items():
-        mark = Mark.of(payout.tx)
         if payout.tx.inputs[0].spends in still_possible:
             still_possible.add((txid, 0))
-        elif txid not in run.mined_at and payout.tx.lock_time and mark and run.larkspur_hash(mark.height) != mark.hash:
+        elif txid not in run.mined_at and is_for_a_lost_branch(run, payout) and pays_only_what_was_asked(run, payout):
             lost.add(txid)
     return lost
+
+
+def is_for_a_lost_branch(run, payout):
+    """By the emergency leaf, for a block that is not on the final chain, before any node had called its height sealed."""
+    mark, baton = Mark.of(payout.tx), payout.tx.inputs[0]
+    if mark is None or mark.paid != payout.end or run.larkspur_hash(mark.height) == mark.hash:
+        return False
+    signers, accepted_ms = run.owner(baton.spends), run.accepted_ms[payout.tx.txid]
+    sealed = (line["sealed"][0] for line in run.recorded("status") if line["ms"] < accepted_ms)
+    return signers is not None and signers.emergency.script in baton.witness and max(sealed, default=0) < mark.height
+
+
+def pays_only_what_was_asked(run, payout):
+    paid = Counter()
+    while payout:
+        paid.update(payout.payments.values())
+        payout = run.payouts.get(payout.tx.inputs[0].spends.txid)
+    return paid <= Counter(run.asked.values())
 
 
 def rivals_exclude_each_other(run):
