@@ -242,6 +242,15 @@ which with the payouts' half leaves the vault short. Found by reading. Every coi
 **A late deposit could still be made to pay for dust.** The rule was skipped for a sweep that replaces a stuck one, and a coordinator can
 get any sweep stuck. Found by reading. It now holds for every sweep, and an honest replacement that cannot carry its dust leaves it behind.
 
+**Devices vouched that no newer seal existed, having voted for it.** A split came between a seal's precommits and its decision, so only the
+smaller side saw it. A device that restarted on the other side found five peers with nothing newer, and answered `recorded` for 7 s and more
+after a client had been told `saved`. Found by the independent checker with seed 301 of the random faults. Five devices include a signer of
+every seal, but not one that knows it. A device now counts toward a lease only while it is ready and has no precommit open ([checker.md](checker.md)).
+
+**The checker excused too much in an emergency.** A replaced payout with any lock time and an unknown block in its mark was not judged at
+all, even if it paid a thief by the normal leaf. Found by a review that forged one. It must now use the emergency leaf, come before any seal
+of its height, and pay only what was asked for, once.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since

@@ -41,6 +41,11 @@ The options, argued and not built but for the last:
 Only answers need the lease. Mining, attesting and taking requests go on without it, since Larkspur must record while the devices
 are down. The price is that with fewer than six of fifteen devices up, no node answers about the queue or an account.
 
+A signer of a seal need not have seen it decided, which we missed at first. So a device with an open precommit does not count. That has a
+second price: if the devices lose their quorum in the middle of a seal, nobody answers until it is decided or an emergency payout has
+settled its block. No rule can do better from that side, since a seal that is stuck and one that was decided out of sight look the same.
+Saying `saved` only once eleven devices hold the seal would avoid it, for another round of signatures that every node would have to check.
+
 That first island run did fail the checker, for another reason: a node had said `paid` beyond its own count of `saved`. The answer
 was true, so we took the checker to be wrong and let a status's `accepted` count too. The next run showed that the same behaviour
 could take a `pending` back (`bugs.md`). The allowance stays, for emergencies.

@@ -51,6 +51,8 @@ impl Replica {
                 peer.match_claim();
             }
         }
+        let sealed = self.chain.sealed().height;
+        self.peers.values_mut().for_each(|peer| peer.rule_out_newer_seal(sealed));
     }
 
     /// Sends the statuses that are due. A change of footing makes all of them due.
@@ -74,7 +76,7 @@ impl Replica {
 
     fn send_status(&mut self, to: PeerId, prompt: bool, now: Now) {
         let (stamp, seal, footing) = (self.stamp(now), self.chain.last_seal_number(), self.footing());
-        let lease = self.lease(now);
+        let (lease, precommitted) = (self.lease(now), self.lock().map(|block| block.height));
         let Some(peer) = self.peers.get_mut(&to) else { return };
         // An answer does not stand in for a question of our own.
         if prompt || footing == Footing::Firm {
@@ -87,6 +89,7 @@ impl Replica {
             prompt,
             tip: self.chain.tip(),
             seal,
+            precommitted,
             footing,
             lease,
             signer: self.presence.is_signer_to(peer),

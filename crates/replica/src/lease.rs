@@ -1,9 +1,12 @@
 //! Whether a node can know that nothing has been saved without it.
 //!
 //! A few producers that hear only each other vouch for each other for ever, which is enough to mine but not to tell a
-//! client that a request is unknown. A ready device does know: the devices that vouch for it meet every seal's quorum.
-//! So it grants a lease with each status, and any other node passes on what is left of its own. A lease runs from the
-//! receiver's own stamp that the status repeats. It needs no shared clock, and shrinks on every hop and around every loop.
+//! client that a request is unknown. A ready device can know: the devices that vouch for it include a signer of every
+//! seal. That signer may never have seen the seal decided, so a device counts only while it has no precommit open.
+//!
+//! A device that knows grants a lease with each status, and any other node passes on what is left of its own. A lease
+//! runs from the receiver's own stamp that the status repeats. It needs no shared clock, and shrinks on every hop and
+//! around every loop.
 //!
 //! What is left of an old lease lets a node go on answering, but not begin to. A client that has waited for a node to
 //! come back takes its first answer to be news.
@@ -45,7 +48,7 @@ impl Replica {
     pub(crate) fn lease(&self, now: Now) -> Millis {
         if self.is_device() && self.is_ready() {
             let confirmed = self.readiness.confirmed_at(self.peers.values().map(Peer::witness), now.steady);
-            return (confirmed + LEASE).since(now.steady);
+            return confirmed.map_or(Millis::ZERO, |at| (at + LEASE).since(now.steady));
         }
         self.peers.values().map(|peer| peer.lease_ends.since(now.steady)).max().unwrap_or_default()
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use chain::{BlockId, Millis, SealNumber};
+use chain::{BlockId, Height, Millis, SealNumber};
 use vault::Key;
 
 use crate::PeerId;
@@ -47,6 +47,8 @@ pub(crate) struct Peer {
     pub(crate) echoed: Option<Millis>,
     /// See [`Witness`].
     pub(crate) matched: Option<Millis>,
+    /// See [`Witness`].
+    pub(crate) ruled_out: Option<Millis>,
     /// When the lease ends that came with the newest claim that we have matched.
     pub(crate) lease_ends: Millis,
     /// When we last sent it a status, unless one is due at once.
@@ -86,6 +88,14 @@ impl Peer {
         self.matched = self.echoed;
         if let (Some(asked), Some(status)) = (self.echoed, self.status) {
             self.lease_ends = self.lease_ends.max(asked + status.lease.min(LEASE));
+        }
+    }
+
+    /// Notes whether its newest status shows that it has signed no seal beyond the block at `sealed`.
+    pub(crate) fn rule_out_newer_seal(&mut self, sealed: Height) {
+        let does = |status: Status| status.footing == Footing::Firm && status.precommitted <= Some(sealed);
+        if !self.ahead && self.status.is_some_and(does) {
+            self.ruled_out = self.matched;
         }
     }
 
@@ -130,6 +140,7 @@ impl Peer {
             footing: self.status.map_or(Footing::Behind, |status| status.footing),
             echoed: self.echoed,
             matched: self.matched,
+            ruled_out: self.ruled_out,
             seems_ahead: self.ahead && self.disappointments == 0,
         }
     }

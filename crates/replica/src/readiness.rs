@@ -39,6 +39,8 @@ pub(crate) struct Witness {
     pub(crate) echoed: Option<Millis>,
     /// The newest that it repeated along with a claim that we have since matched.
     pub(crate) matched: Option<Millis>,
+    /// The newest of those at which it was ready, and had precommitted no block that we have not seen sealed.
+    pub(crate) ruled_out: Option<Millis>,
     /// Its newest claim is not matched, and no download has told against it.
     pub(crate) seems_ahead: bool,
 }
@@ -119,16 +121,20 @@ impl Readiness {
         }
     }
 
-    /// The last moment at which this node held all that enough devices did.
-    pub(crate) fn confirmed_at(&self, witnesses: impl Iterator<Item = Witness>, now: Millis) -> Millis {
-        let Some(last_needed) = self.devices_needed.checked_sub(1) else { return now };
+    /// The last moment at which enough devices ruled out a seal that this node lacks.
+    pub(crate) fn confirmed_at(
+        &self,
+        witnesses: impl Iterator<Item = Witness>,
+        now: Millis,
+    ) -> Option<Millis> {
+        let Some(last_needed) = self.devices_needed.checked_sub(1) else { return Some(now) };
         let mut by_device = BTreeMap::new();
-        for (device, at) in witnesses.filter_map(|it| self.other_device(it.device).zip(it.matched)) {
+        for (device, at) in witnesses.filter_map(|it| self.other_device(it.device).zip(it.ruled_out)) {
             by_device.entry(device).and_modify(|newest| *newest = at.max(*newest)).or_insert(at);
         }
-        let mut matched: Vec<_> = by_device.into_values().collect();
-        matched.sort_unstable();
-        matched.into_iter().nth_back(last_needed).unwrap_or_default()
+        let mut moments: Vec<_> = by_device.into_values().collect();
+        moments.sort_unstable();
+        moments.into_iter().nth_back(last_needed)
     }
 
     /// One key can stand behind any number of peers, so devices are counted by number. A twin of ours adds nothing.
@@ -140,7 +146,7 @@ impl Readiness {
         let recent =
             |at: Option<Millis>| at.is_some_and(|at| at >= self.awake_since && now.since(at) <= FRESH);
         let mut count = Count::default();
-        for Witness { device, footing, echoed, matched, seems_ahead } in witnesses {
+        for Witness { device, footing, echoed, matched, seems_ahead, .. } in witnesses {
             let credible = footing == Footing::Firm || (footing == Footing::Unsure && now >= self.warm_at);
             let vouches = credible && recent(matched);
             count.heard += usize::from(recent(echoed));
@@ -169,7 +175,7 @@ mod tests {
 
     fn peer(footing: Footing, seems_ahead: bool, now: Millis) -> Witness {
         let matched = (!seems_ahead).then_some(now);
-        Witness { device: None, footing, echoed: Some(now), matched, seems_ahead }
+        Witness { device: None, footing, echoed: Some(now), matched, ruled_out: matched, seems_ahead }
     }
 
     fn just_started() -> Readiness {

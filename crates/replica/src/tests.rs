@@ -112,6 +112,7 @@ impl Bench {
             prompt: false,
             tip: self.theirs.tip(),
             seal: self.theirs.last_seal_number(),
+            precommitted: None,
             footing: Footing::Firm,
             lease: Millis::ZERO,
             signer: false,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Block, BlockId, GenesisHash, Millis, Request, Seal, SealNumber, codec};
+use chain::{Block, BlockId, GenesisHash, Height, Millis, Request, Seal, SealNumber, codec};
 use vault::{Key, Signature};
 
 use crate::{Bytes, MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Offence};
@@ -84,6 +84,8 @@ pub(crate) struct Status {
     pub(crate) prompt: bool,
     pub(crate) tip: BlockId,
     pub(crate) seal: SealNumber,
+    /// The block that the sender has precommitted, if it has not seen that seal decided. Others may have.
+    pub(crate) precommitted: Option<Height>,
     pub(crate) footing: Footing,
     /// For how much longer the sender may take its seal to be the newest. See [`crate::lease`].
     pub(crate) lease: Millis,

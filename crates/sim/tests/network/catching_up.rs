@@ -2,7 +2,7 @@
 
 use chain::{Hashrate, Millis};
 use replica::Standing;
-use sim::{Blueprint, Cluster, HostId, Trial, Weather};
+use sim::{Blueprint, Cluster, FederationSize, HostId, Trial, Weather};
 use store::MemoryStore;
 
 use crate::{busy_network, chain, run_until, run_while, seconds};
@@ -192,4 +192,39 @@ fn a_fork_longer_than_a_batch_is_crossed() {
 
     trial.cluster.devices().for_each(|host| trial.cluster.start(host));
     trial.finish().unwrap();
+}
+
+#[test]
+fn a_device_that_returns_among_those_who_voted_for_a_seal_and_never_saw_it_does_not_answer() {
+    let mut trial = busy_network(Blueprint { federation: FederationSize::FIFTEEN, ..Blueprint::default() });
+    let cluster = &mut trial.cluster;
+    let answers = |cluster: &mut Cluster, host| {
+        cluster.is_ready(host) && cluster.call(host, |replica, now| replica.is_in_touch(now)).unwrap()
+    };
+    let returning = HostId(14);
+    cluster.crash(returning);
+    // A seal is decided, and seven devices or more have yet to see that.
+    let unaware = |cluster: &Cluster| -> Vec<_> {
+        let up = || cluster.devices().filter_map(|host| Some((host, cluster.replica(host)?)));
+        let newest = up().map(|(_, replica)| replica.chain().sealed()).max_by_key(|block| block.height);
+        let lacks_it = |replica: &replica::Replica| Some(replica.chain().sealed()) != newest;
+        up().filter(|(_, replica)| lacks_it(replica)).map(|(host, _)| host).collect()
+    };
+    run_until(cluster, |cluster| unaware(cluster).len() >= 7);
+    let side = [&unaware(cluster)[..7], &[returning]].concat();
+    // What is on its way to them is lost too.
+    side.iter().for_each(|&host| cluster.crash(host));
+    cluster.cut_off(&side, true);
+    side.iter().for_each(|&host| cluster.start(host));
+
+    run_until(cluster, |cluster| cluster.is_ready(returning));
+    for _ in 0..200 {
+        assert!(unaware(cluster).contains(&returning));
+        assert!(side.iter().all(|&host| !answers(cluster, host)));
+        cluster.run_for(Millis(50));
+    }
+
+    cluster.heal();
+    cluster.run_for(seconds(20));
+    assert!(side.iter().all(|&host| answers(cluster, host)));
 }

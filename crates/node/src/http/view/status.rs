@@ -28,7 +28,7 @@ impl View<'_> {
     pub(in crate::http) fn out_of_touch(&self) -> Option<Unready> {
         (!self.replica.is_in_touch(self.now)).then(|| Unready {
             standing: Standing::CutOff,
-            reason: "this node has no word from the federation: too few devices are online, or it cannot reach them".into(),
+            reason: "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them".into(),
         })
     }
 
