@@ -6,7 +6,7 @@ use cosign::testing::{self, Draft};
 use cosign::{Price, Refusal, Shape, SweepTerms, SweptCoin, Terms};
 use vault::{Epoch, FeeRate, Path, Sats};
 
-use crate::bench::{Bench, COIN, devices};
+use crate::bench::{Bench, COIN, devices, members};
 use crate::recycling::finish;
 
 fn sweep(bench: &Bench, coins: &[SweptCoin], members: u8, sat_per_kvb: u64) -> Draft {
@@ -65,17 +65,24 @@ fn replacing_a_stuck_sweep_is_no_licence_to_make_a_late_deposit_pay_for_dust() {
 }
 
 #[test]
-fn a_stuck_sweep_whose_spare_coin_can_no_longer_carry_its_dust_is_replaced_without_it() {
+fn a_stuck_sweep_whose_spare_coins_can_no_longer_carry_dust_is_replaced_without_it() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.elect();
     finish(&mut bench);
-    bench.set_market(50);
-    bench.send(&vec![bench.vault(0).output(Sats(400)); 40]);
-    bench.send(&[bench.vault(0).output(Sats(500_000))]);
+    let old = bench.vault(0);
+    bench.down = members(0..4);
+    bench.send(&[vec![old.output(Sats(400)); 40], vec![old.output(Sats(10_000))]].concat());
     bench.deposit(0, &account(1), COIN);
     bench.mine(1);
+    bench.set_market(1);
+    bench.send(&[old.output(Sats(100_000))]);
+    bench.mine(1);
+    bench.set_market(5);
+    bench.down.clear();
     bench.run(Millis(4_000));
-    bench.set_market(51);
+    assert_eq!(bench.signed.last().unwrap().input.len(), 43);
+
+    bench.ledger.reorg(1).unwrap();
     bench.run(Millis(4_000));
     bench.mine(1);
     assert!(!bench.coins_at(0).contains(&COIN));
