@@ -52,11 +52,18 @@ impl View<'_> {
         })
     }
 
+    /// A device hears the signers for itself. If they fell below quorum in the middle of a seal it cannot say what is
+    /// saved, and that is just when people ask what is wrong.
+    fn knows_why_it_is_late(&self) -> bool {
+        self.unready_on_larkspur().or_else(|| self.behind_basalt()).is_none()
+            && (self.replica.is_device() || self.out_of_touch().is_none())
+    }
+
     pub(in crate::http) fn status(&self, node: Identity) -> Status {
         let (standing, reason) =
             self.unready().map_or((Standing::Ready, None), |it| (it.standing, Some(it.reason)));
         let withdrawals = self.counts();
-        let delay = (standing == Standing::Ready).then(|| self.delay(withdrawals)).flatten();
+        let delay = self.knows_why_it_is_late().then(|| self.delay(withdrawals)).flatten();
         Status {
             network: self.genesis.name.clone(),
             genesis: self.chain.network(),
@@ -141,7 +148,7 @@ impl View<'_> {
             DelayCause::FeesTooHigh => Some(alarm("fees_too_high", delay.message.clone(), false)),
             _ => None,
         });
-        let emergency = (self.is_emergency() && self.unready().is_none()).then(|| {
+        let emergency = (self.is_emergency() && self.knows_why_it_is_late()).then(|| {
             let epoch = self.chain.office().epoch();
             alarm(
                 "emergency",
