@@ -19,6 +19,8 @@ def pair(text):
 def summary(answer):
     """What the checker needs of an answer about one request."""
     about = {"id": answer["id"], "state": answer["state"], "height": answer.get("height")}
+    if answer.get("provisional"):
+        about["provisional"] = True
     if withdrawal := answer.get("withdrawal"):
         about["seq"] = withdrawal["seq"]
         if payment := withdrawal["payment"]:

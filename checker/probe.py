@@ -96,7 +96,8 @@ class Probe:
             for about in noted:
                 if "seq" in about and about["state"] in ("saved", "pending", "paid"):
                     self.saved[about["seq"]] = about["id"]
-                    self.unsaved.pop(about["id"], None)
+                    if "provisional" not in about:
+                        self.unsaved.pop(about["id"], None)
         return "requests", {"requests": noted}
 
     def ask_account(self, node):

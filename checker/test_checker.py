@@ -276,13 +276,16 @@ class PlantedFaults(unittest.TestCase):
         self.tell("device:0", 101, "alice", "recorded")
         self.assert_reasons_once_paid("saved, then taken back")
 
-    def test_a_pending_binds_like_a_saved_unless_its_payout_is_an_emergency_one(self):
-        emergency = {"leaf": self.signers.emergency, "lock_time": self.signers.deadline}
-        for signing, reasons in ({}, ["saved, then taken back"]), (emergency, []):
+    def test_a_pending_binds_like_a_saved(self):
+        self.tell("device:0", 100, "alice", "pending")
+        self.tell("device:0", 101, "alice", "recorded")
+        self.assert_reasons_once_paid("saved, then taken back")
+
+    def test_unless_it_is_provisional_which_takes_an_emergency(self):
+        for tip, reasons in (self.real.first_deadline - 1, ["provisional with no emergency"]), (self.real.first_deadline, []):
             self.setUp()
-            pending = self.payout(ALICE, **signing)
-            self.accept(pending, self.later_ms + 50)
-            self.tell("device:0", 100, "alice", "pending", output=f"{pending.txid}:2")
+            self.run_.acceptance.append({"ms": self.later_ms, "event": "connected", "height": tip})
+            self.tell("device:0", 100, "alice", "pending", provisional=True)
             self.tell("device:0", 101, "alice", "recorded")
             self.assert_reasons_once_paid(*reasons)
 

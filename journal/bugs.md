@@ -251,6 +251,12 @@ every seal, but not one that knows it. A device now counts toward a lease only w
 all, even if it paid a thief by the normal leaf. Found by a review that forged one. It must now use the emergency leaf, come before any seal
 of its height, and pay only what was asked for, once.
 
+**In an emergency, a client could not tell a final `pending` from one that may go back.** Past a deadline a withdrawal is `pending` or `paid`
+before it is saved, and the answer looked like any other. The lab's own client took it for "saved", and the same node later said `recorded`:
+once after it lost sight of the payout, and once when it was cut off and the payout grew past its chain. No payment was wrong. Found by the
+independent checker in 2 of 6 runs of random faults with a deadline of 7 to 9 Basalt blocks; no fault run had reached a deadline before.
+Such an answer now says `provisional`, and `RequestStatus::is_saved` is the one test for clients.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since

@@ -48,7 +48,7 @@ Saying `saved` only once eleven devices hold the seal would avoid it, for anothe
 
 That first island run did fail the checker, for another reason: a node had said `paid` beyond its own count of `saved`. The answer
 was true, so we took the checker to be wrong and let a status's `accepted` count too. The next run showed that the same behaviour
-could take a `pending` back (`bugs.md`). The allowance stays, for emergencies.
+could take a `pending` back (`bugs.md`). The allowance stayed for emergencies, until the second list below.
 
 ## A second list
 
@@ -59,8 +59,11 @@ The promises were listed again from the documents, without looking at the checke
 - The deposit address and the sweeps waiting for the handover; a payout that only burns a fee; forged requests; secrets in logs.
 - The emergency. No fault scenario reached a deadline, so the probe had never seen one.
 
-The first run of `emergency-devices.json` failed "no answer from the past" three times, and the checker was wrong. It took every
-`pending` and `paid` for a "saved". But an emergency payout needs no seal, as `docs/api.md` says: two answers were payments that a
+The first run of `emergency-devices.json` failed "no answer from the past" three times, and we took the checker to be wrong. It read every
+`pending` and `paid` as a "saved". But an emergency payout needs no seal, as `docs/api.md` says: two answers were payments that a
 Basalt reorg had just undone, above a sealed height that had not reached them, and one a payout in a mempool that a returning node
-had not yet read. Such answers no longer count as "saved". An emergency `paid` is instead held to `Larkspur-Seen`, and the same
-record then passes.
+had not yet read. We excused the answers that name an emergency payout, and that record passed.
+
+That blamed the wrong party. Two more failures showed that no client could tell the two kinds of `pending` apart, the lab's included
+(`bugs.md`). Answers now say when they are `provisional`. The checker holds every other one to be a "saved", and both excuses are gone: this
+one, and the older one for a status's `accepted`.

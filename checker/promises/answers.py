@@ -33,22 +33,26 @@ class Told(NamedTuple):
     height: int
     output: str
     basalt_height: int
+    provisional: bool
 
 
 def told(run):
     def one(line, about, state):
-        details = (about.get(field) for field in ("seq", "height", "output", "basalt_height"))
+        details = (about.get(field) for field in ("seq", "height", "output", "basalt_height", "provisional"))
         return Told(line["node"], line.get("sent_ms"), line["ms"], about["id"], state, *details)
 
     for line in run.history:
         if line["type"] in ("saved", "paid", "lookup"):
-            yield one(line, line, line.get("state", line["type"]))
+            # The lab does not write down whether a payment was provisional, which past a deadline it may be.
+            state = line.get("state", line["type"])
+            provisional = state in ("pending", "paid") and run.basalt_tip(line["ms"]) >= run.first_deadline
+            yield one(line, {**line, "provisional": provisional}, state)
     for line in run.recorded("requests"):
         for about in line["requests"]:
             yield one(line, about, about["state"])
     for line in run.recorded("event"):
         if "request" in line:
-            yield one(line, line["request"], line["event"])
+            yield one(line, line["request"], line["request"]["state"])
 
 
 def answers_are_true(run):
@@ -58,6 +62,8 @@ def answers_are_true(run):
     count = 0
     for answer in told(run):
         count += 1
+        if answer.provisional and run.basalt_tip(answer.ms) < run.first_deadline:
+            yield "provisional with no emergency", str(answer)
         if answer.state in FINAL and answer.id not in transfers:
             yield from judge_final(run, answer, places.get(answer.id), undone)
     yield from judge_requests(run, places)
@@ -146,27 +152,17 @@ class Said:
         return self.times[bisect_left(self.most, count) - 1]
 
 
-def implies_saved(run, answer):
-    """An emergency payout needs no seal, so it makes a withdrawal `pending` or `paid` before that is saved."""
-    if answer.state not in ("pending", "paid"):
-        return answer.state == "saved"
-    payout = answer.output and run.payouts.get(Outpoint.parse(answer.output).txid)
-    return not payout.tx.lock_time if payout else run.basalt_tip(answer.ms) < run.first_deadline
-
-
 def bounds(run):
     """Each answer as `(node, sent_ms, ms, at least, at most, the answer)`, of how many withdrawals it takes as saved."""
     places = {withdrawal.id: seq for seq, withdrawal in enumerate(run.queue)}
     for answer in told(run):
         seq = places.get(answer.id)
         if seq is not None:
-            least, most = seq + 1 if implies_saved(run, answer) else 0, len(places) if answer.state in FINAL else seq
+            least, most = (seq + 1, len(places)) if answer.state in FINAL and not answer.provisional else (0, seq)
             yield answer.node, answer.sent_ms, answer.ms, least, most, answer
     for line in run.recorded("status"):
         if line["standing"] == "ready":
-            # Only in an emergency does a payment come before its withdrawal is saved.
-            paid_early = line["accepted"] if line["basalt_height"] >= run.first_deadline else 0
-            yield line["node"], line["sent_ms"], line["ms"], line["saved"], max(line["saved"], paid_early), line
+            yield line["node"], line["sent_ms"], line["ms"], line["saved"], line["saved"], line
 
 
 def none_from_the_past(run):

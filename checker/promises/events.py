@@ -34,7 +34,7 @@ def judge_order(cursor, events, first_reorg_ms):
             due = saved if line["event"] == "saved" else paid
             if seq != due:
                 yield "an event was skipped" if seq > due else "an event was repeated", f"place {due} was due: {line}"
-            elif state not in FINAL or (line["event"] == "paid" and (state != "paid" or seq >= saved)):
+            elif state not in FINAL or "provisional" in line["request"] or (line["event"] == "paid" and (state != "paid" or seq >= saved)):
                 yield "an event came too soon", str(line)
             saved, paid = (seq + 1, paid) if line["event"] == "saved" else (saved, seq + 1)
         if line["cursor"] != [saved, paid]:

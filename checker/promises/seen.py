@@ -6,14 +6,13 @@ That holds if each header covers its answer, and each answer covers the header t
 from .answers import FINAL
 
 
-def allowed_states(run, seq, sealed, basalt):
-    """What a client that has seen these two heights may still be told of a withdrawal."""
-    is_saved = run.queue[seq].height <= sealed
+def was_paid(run, seq, sealed, basalt):
+    """Whether a client that has seen these two heights may have been told `paid`, and no reorg has touched that block."""
     for tx in run.paid_by[seq : seq + 1]:
         mined = run.mined_at[tx.txid]
-        if (is_saved or tx.lock_time) and mined <= basalt and mined not in run.undone:
-            return ("paid",)
-    return FINAL if is_saved else ("not_found", "submitted", "recorded", *FINAL)
+        # An emergency payout needs no seal.
+        return (run.queue[seq].height <= sealed or tx.lock_time) and mined <= basalt and mined not in run.undone
+    return False
 
 
 def never_going_backwards(run):
@@ -31,10 +30,9 @@ def never_going_backwards(run):
             if seq is None:
                 continue
             height, where = run.queue[seq].height, f"{line['node']} at {line['ms']}, {line['demand']} to {line['seen']}: {about}"
-            # Only in an emergency does a payment come before its withdrawal is saved.
-            says_saved = about["state"] == "saved" or (about["state"] in FINAL and basalt < run.first_deadline)
+            says_saved = about["state"] in FINAL and "provisional" not in about
             if (says_saved and height > sealed) or (about.get("basalt_height") or 0) > basalt:
                 yield "the header does not cover its answer", where
-            if about["state"] not in allowed_states(run, seq, sealed_before, basalt_before):
+            if (height <= sealed_before and not says_saved) or (about["state"] != "paid" and was_paid(run, seq, *line["demand"])):
                 yield "went backwards", where
     return f"{len(answers)} answers from {len({line['node'] for line in answers})} nodes"

@@ -55,12 +55,22 @@ pub struct RequestStatus {
     pub id: RequestId,
     /// How far it has come.
     pub state: State,
+    /// Whether it is `pending` or `paid` without being saved, as only in an emergency. It can then go back to `recorded`.
+    #[serde(default)]
+    pub provisional: bool,
     /// The block that records it.
     pub height: Option<Height>,
     /// That block and those above it; 0 while it is only submitted.
     pub depth: u64,
     /// For a withdrawal, once it is recorded.
     pub withdrawal: Option<WithdrawalStatus>,
+}
+
+impl RequestStatus {
+    /// Whether it can never be undone, so that its sender may forget the signed request.
+    pub fn is_saved(&self) -> bool {
+        self.state >= State::Saved && !self.provisional
+    }
 }
 
 /// A recorded withdrawal.

@@ -230,7 +230,10 @@ impl Clients {
             match status {
                 None => self.desk().postpone(id, false, Duration::ZERO, Duration::ZERO),
                 Some(status) if status.state >= State::Saved => {
-                    self.told_saved(endpoint, &status);
+                    // An emergency payout that is not yet buried needs no more asking, and promises nothing.
+                    if status.is_saved() {
+                        self.told_saved(endpoint, &status);
+                    }
                     self.desk().open.remove(&id);
                 }
                 Some(status) => {

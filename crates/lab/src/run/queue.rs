@@ -19,12 +19,12 @@ pub(super) async fn follow(network: Arc<Network>, clients: Clients) {
         let counts = network.view().latest.as_ref().map(|status| status.withdrawals).unwrap_or_default();
         let read_before = saved + paid;
         if let Some(endpoint) = network.any_node() {
-            for status in read(&network, &endpoint, saved..counts.saved, State::Saved).await {
+            for status in read(&network, &endpoint, saved..counts.saved, RequestStatus::is_saved).await {
                 clients.told_saved(&endpoint, &status);
                 saved += 1;
             }
             for RequestStatus { id, withdrawal, .. } in
-                read(&network, &endpoint, paid..counts.paid, State::Paid).await
+                read(&network, &endpoint, paid..counts.paid, |status| status.state == State::Paid).await
             {
                 if let Some((seq, Some(payment))) =
                     withdrawal.map(|withdrawal| (withdrawal.seq, withdrawal.payment))
@@ -41,19 +41,19 @@ pub(super) async fn follow(network: Arc<Network>, clients: Clients) {
     }
 }
 
-/// The first of the withdrawals at `seqs`, for as long as this node says that they have reached `state`.
+/// The first of the withdrawals at `seqs`, for as long as this node's answers satisfy `has_arrived`.
 async fn read(
     network: &Network,
     endpoint: &Endpoint,
     seqs: std::ops::Range<u64>,
-    state: State,
+    has_arrived: fn(&RequestStatus) -> bool,
 ) -> Vec<RequestStatus> {
     if seqs.is_empty() {
         return Vec::new();
     }
     let limit = (seqs.end - seqs.start).min(MAX_PAGE as u64) as usize;
     match endpoint.api.withdrawals(PageQuery { from: Some(seqs.start), limit: Some(limit) }).await {
-        Ok(page) => page.items.into_iter().take_while(|status| status.state >= state).collect(),
+        Ok(page) => page.items.into_iter().take_while(has_arrived).collect(),
         Err(_) => {
             network.view().shun(endpoint.node);
             Vec::new()

@@ -1,6 +1,7 @@
 //! A layer stays below quorum until the deadline. No operator does anything in these stories.
 
 use api::DelayCause::{self, CommitteeBelowQuorum, DevicesBelowQuorum};
+use api::{PageQuery, RequestStatus, State};
 use chain::{BURIED_DEPTH, SAVED_DEPTH};
 use vault::{BasaltHeight, Epoch, Sats};
 
@@ -36,6 +37,12 @@ async fn nothing_moves_before_the_deadline(stage: &mut Stage, count: u64, cause:
     stage
         .until_status("the alarm is raised", |status| status.alarms.iter().any(|it| it.name == "emergency"))
         .await;
+}
+
+async fn newest_payment(stage: &Stage) -> RequestStatus {
+    let status = stage.until_status("all is paid", |it| it.withdrawals.paid == it.withdrawals.recorded).await;
+    let last = PageQuery { from: Some(status.withdrawals.paid - 1), limit: Some(1) };
+    stage.witness().withdrawals(last).await.unwrap().items.remove(0)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -107,8 +114,11 @@ async fn with_8_to_10_devices_left_for_good_the_backlog_and_all_later_withdrawal
     }
 
     // No seal was made: it is the buried payouts that make their withdrawals final.
+    let early = newest_payment(&stage).await;
+    assert_eq!((early.state, early.is_saved()), (State::Paid, false));
     stage.mine_basalt(BURIED_DEPTH).await;
     stage.until_all("all is saved", |status| status.withdrawals.saved == status.withdrawals.recorded).await;
+    assert!(newest_payment(&stage).await.is_saved());
     assert_eq!(stage.status().await.seal_number, seal);
     stage.close().await;
 }

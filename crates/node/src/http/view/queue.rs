@@ -63,7 +63,14 @@ impl View<'_> {
 
 impl Queue<'_> {
     pub(in crate::http) fn request(&self, id: RequestId) -> Option<RequestStatus> {
-        let plain = |state, height, depth| RequestStatus { id, state, height, depth, withdrawal: None };
+        let plain = |state, height, depth| RequestStatus {
+            id,
+            state,
+            provisional: false,
+            height,
+            depth,
+            withdrawal: None,
+        };
         match self.view.chain.request_status(id)? {
             chain::RequestStatus::Pending => Some(plain(State::Submitted, None, 0)),
             chain::RequestStatus::Recorded { seq: Some(seq), .. } => self.withdrawals(seq, 1).pop(),
@@ -97,7 +104,15 @@ impl Queue<'_> {
                 .map(|ahead| self.view.expected_seconds(depth, ahead)),
             delay,
         };
-        RequestStatus { id: request, state, height: Some(height), depth, withdrawal: Some(withdrawal) }
+        let provisional = state > State::Saved && seq.0 >= self.counts.saved;
+        RequestStatus {
+            id: request,
+            state,
+            provisional,
+            height: Some(height),
+            depth,
+            withdrawal: Some(withdrawal),
+        }
     }
 
     fn state(&self, Seq(seq): Seq) -> State {
