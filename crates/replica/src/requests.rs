@@ -59,8 +59,8 @@ impl Replica {
         from: PeerId,
         requests: Vec<Request>,
     ) -> Result<Verdict, Offence> {
-        let new = self.pool(from, requests)?;
-        Ok(if new.is_empty() { Verdict::Ignore } else { Verdict::Forward })
+        self.on_offered_requests(from, requests)?;
+        Ok(Verdict::Ignore)
     }
 
     pub(crate) fn on_offered_requests(
@@ -96,7 +96,9 @@ impl Replica {
             }
         }
         if now.steady >= self.offers.send_at && !self.offers.unsent.is_empty() {
-            self.offers.send_at = now.steady + BATCH_GAP;
+            self.offers.send_at = now.steady
+                + Millis(self.genesis.real_time(self.genesis.params.block_seconds).0 / 4)
+                    .clamp(BATCH_GAP, Millis(250));
             let salt = self.stamp(now);
             for batch in std::mem::take(&mut self.offers.unsent).chunks(MAX_REQUESTS) {
                 self.outbox.publish(&Gossip::Requests { salt, requests: batch.to_vec() });
