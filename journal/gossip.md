@@ -60,3 +60,19 @@ to keep a newcomer from being heard. But one address can still take a node's 12 
 to 16 MiB of unread messages for each of its connections. It cannot take the place of a signer that has proved its key, or the connections that a node has made
 itself, though it can offer addresses for the next ones. A message on a false topic is counted and ignored, and does not by itself get its
 sender dropped.
+
+## Batching requests at every hop: tried, and dropped
+
+With many nodes on one machine the signing wait follows the CPU that they use together. At the peak, about five gossip messages in six carry a single
+request, since each client picks a node of its own. So we let every node gather the requests that were new to it and pass them on four times a
+block (446093a). We expected a quarter less CPU.
+
+250 nodes at speed 30 played 1,766 withdrawals at the peak, side by side on one busy machine, once:
+
+| | A plain producer, % of a core | A device | Median signing wait |
+|---|---|---|---|
+| Gossipsub forwards each request | 1.30 | 2.87 | 54 ms |
+| Batches at every hop | 1.28 | 3.23 | 52 ms |
+
+Fewer messages bought nothing, perhaps because batches have no common id, so every duplicate now reaches the replica and is decoded there. We did not
+profile it.

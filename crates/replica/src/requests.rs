@@ -59,8 +59,8 @@ impl Replica {
         from: PeerId,
         requests: Vec<Request>,
     ) -> Result<Verdict, Offence> {
-        self.on_offered_requests(from, requests)?;
-        Ok(Verdict::Ignore)
+        let new = self.pool(from, requests)?;
+        Ok(if new.is_empty() { Verdict::Ignore } else { Verdict::Forward })
     }
 
     pub(crate) fn on_offered_requests(
@@ -96,9 +96,7 @@ impl Replica {
             }
         }
         if now.steady >= self.offers.send_at && !self.offers.unsent.is_empty() {
-            self.offers.send_at = now.steady
-                + Millis(self.genesis.real_time(self.genesis.params.block_seconds).0 / 4)
-                    .clamp(BATCH_GAP, Millis(250));
+            self.offers.send_at = now.steady + BATCH_GAP;
             let salt = self.stamp(now);
             for batch in std::mem::take(&mut self.offers.unsent).chunks(MAX_REQUESTS) {
                 self.outbox.publish(&Gossip::Requests { salt, requests: batch.to_vec() });
