@@ -202,7 +202,8 @@ unswept, and each shown by a test that fails without its fix. [stuck.md](stuck.m
 - A late deposit paid for the dust that rode in its sweep, so its owner was credited with less.
 
 **A top-up that a reorg put ahead of the handover was never swept.** The journal had admitted it; simulation seeds 185 and 200 of 7536482
-showed it. The books now remember recent outputs to addresses that they do not know yet ([deposits.md](deposits.md)).
+showed it. The books now remember recent outputs to addresses that they do not know yet ([deposits.md](deposits.md)). That fix missed an
+address which the baton skips altogether, as seeds 700205, 703215 and 704463 of 845f80c showed.
 
 **One cheap deposit, undone by a reorg, froze every coin that was being spent with it.** Deposits were mined at 1.1 sat/vB, the market
 rose to 5, and a sweep took them along with up to a hundred other coins. A Basalt reorg then put them back in the mempool, under the

@@ -35,11 +35,12 @@ They need the blocks anyway to tell a user where a payment is.
 
 - It still lost a plain top-up, with no memo, that a reorg put ahead of the handover. We knew, and let it go because nobody is owed
   that coin. But it is a coin at a vault address that is never swept, and the simulation said so once it had reorgs and strangers together.
-  Every node now remembers the 32,768 newest Taproot outputs that are not its own, and looks through them when the baton arrives.
+  Every node now follows the 16,384 newest Taproot outputs that are not known to be the vault's. Our first fix kept them apart and looked through
+  them when the baton arrived. Three seeds in 10,000 then had the baton skip that address. They are now coins like any other, until they age out.
   Asking Basalt to scan its coins instead would have no such limit, but takes Bitcoin Core minutes and answers for its tip, not for our block.
 - A late deposit could pay for a hundred dust inputs that rode in its sweep. Dust now rides only at the vault's expense.
 
 ## What is left
 
-A plain payment is lost if it is mined more than 32,768 Taproot outputs before the handover, and so is a withdrawal to an address that
+A plain payment is lost if 16,384 other Taproot outputs are mined before the baton reaches it or it is swept, and so is a withdrawal to an address that
 has not been shown yet.

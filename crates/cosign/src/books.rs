@@ -19,19 +19,21 @@ use crate::basalt::{BasaltBlock, BasaltTx};
 use crate::baton::{Baton, FIRST_PAYMENT};
 use crate::coins::{Address, Claim, Coin, Coins, Holding};
 use crate::status::{Alarm, Balance, PayoutRecord};
-use crate::strays::{Stray, Strays};
 
 /// How many blocks can be taken back. After a deeper reorg the books are read again from the start.
 const UNDO_DEPTH: usize = 24;
+
+/// A reorg can leave a plain payment at an address of the vault that the baton has not reached, or has skipped. With no
+/// memo it looks like any stranger's, so this many of the newest Taproot outputs are followed just in case.
+const MAX_STRAYS: usize = 16_384;
 
 /// The vault as it stands after some Basalt block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Books {
     page: Page,
-    /// Every coin at an address in `homes`, and coins elsewhere that came from a deposit or a sweep. The baton
-    /// is not among them.
+    /// Every coin at an address in `homes`, coins elsewhere that came from a deposit or a sweep, and the newest
+    /// strays. The baton is not among them.
     coins: Coins,
-    strays: Strays,
     /// The addresses that the baton has had, oldest first.
     homes: Vec<Address>,
     /// Oldest first.
@@ -64,7 +66,6 @@ struct Undo {
 enum Change {
     Made(#[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")] OutPoint),
     Spent(Coin),
-    Forgot(Stray),
 }
 
 /// What one block added to the two logs.
@@ -93,6 +94,7 @@ impl Books {
                     address: baton.address,
                     amount: output.value.into(),
                     claims: vec![],
+                    stray_since: None,
                 });
             }
         }
@@ -104,7 +106,7 @@ impl Books {
             owed: genesis.supply(),
             dust_loss: Sats::ZERO,
         };
-        Ok(Self { page, coins, strays: Strays::default(), homes: vec![baton.address], undo: VecDeque::new() })
+        Ok(Self { page, coins, homes: vec![baton.address], undo: VecDeque::new() })
     }
 
     /// Enters the next block, which must be a child of [`block`](Self::block). An error changes nothing.
@@ -114,7 +116,9 @@ impl Books {
         self.page.block = block.hash;
         let mut clerk = Clerk { books: self, genesis, undo, entries: Entries::default() };
         let outcome = block.transactions.iter().try_for_each(|tx| clerk.enter(tx));
-        clerk.books.strays.surplus().iter().for_each(|stray| clerk.forget(stray));
+        while let Some(oldest) = clerk.books.coins.stray_beyond(MAX_STRAYS) {
+            clerk.spend(&oldest);
+        }
         let Clerk { undo, entries, .. } = clerk;
         self.undo.push_back(undo);
         if outcome.is_err() {
@@ -130,11 +134,7 @@ impl Books {
         let Some(undo) = self.undo.pop_back() else { return false };
         for change in undo.changes.into_iter().rev() {
             match change {
-                Change::Made(outpoint) => {
-                    self.coins.remove(&outpoint);
-                    self.strays.remove(&outpoint);
-                }
-                Change::Forgot(stray) => self.strays.insert(stray),
+                Change::Made(outpoint) => drop(self.coins.remove(&outpoint)),
                 Change::Spent(coin) => self.coins.insert(coin),
             }
         }
@@ -213,7 +213,6 @@ struct Clerk<'a> {
 
 impl Clerk<'_> {
     fn enter(&mut self, tx: &BasaltTx) -> Result<(), Alarm> {
-        tx.inputs.iter().for_each(|input| self.forget(input));
         let spent: Vec<Coin> = tx.inputs.iter().filter_map(|input| self.spend(input)).collect();
         if tx.inputs.contains(&self.books.page.baton.outpoint) {
             self.enter_payout(tx)?;
@@ -260,10 +259,6 @@ impl Clerk<'_> {
                 self.make(coin);
             }
         }
-        for Stray { outpoint, amount, .. } in self.books.strays.at(address) {
-            self.forget(&outpoint);
-            self.make(Coin { outpoint, address, amount, claims: Vec::new() });
-        }
     }
 
     /// Claims follow their coins into the one output, but never for more than arrives there. Otherwise a Basalt
@@ -279,7 +274,9 @@ impl Clerk<'_> {
             let amount = claim.amount.min(Sats(u64::try_from(share).ok()?));
             (amount > Sats::ZERO).then_some(Claim { amount, ..claim })
         });
-        self.make(Coin { outpoint, address, amount, claims: claims.collect() });
+        let stray_since =
+            spent.iter().all(|coin| coin.stray_since.is_some()).then_some(self.books.page.height);
+        self.make(Coin { outpoint, address, amount, claims: claims.collect(), stray_since });
 
         let fee = spent.iter().map(|coin| coin.amount).sum::<Sats>().saturating_sub(amount);
         let fee_each = Sats(fee.0 / tx.inputs.len() as u64);
@@ -295,18 +292,17 @@ impl Clerk<'_> {
             let account = tx.outputs.get(index + 1).and_then(|memo| chain::memo_account(&memo.script_pubkey));
             let credit = amount.saturating_sub(self.genesis.params.deposit_fee);
             let claim = account.map(|account| Claim { deposit: outpoint, account, amount: credit });
-            if claim.is_some() || self.books.homes.contains(&address) {
+            // A payout's own payments are no strays: they are many, and meant for someone else.
+            if claim.is_some() || first == 0 || self.books.homes.contains(&address) {
+                let stray_since = claim.is_none().then_some(self.books.page.height);
                 let claims = claim.into_iter().filter(|claim| claim.amount > Sats::ZERO).collect();
-                self.make(Coin { outpoint, address, amount, claims });
-            } else if first == 0 {
-                // A payout's own payments are left out: they are many, and meant for someone else.
-                self.books.strays.insert(Stray { outpoint, address, amount, height: self.books.page.height });
-                self.undo.changes.push(Change::Made(outpoint));
+                self.make(Coin { outpoint, address, amount, claims, stray_since });
             }
         }
     }
 
     fn make(&mut self, mut coin: Coin) {
+        coin.stray_since.take_if(|_| self.books.homes.contains(&coin.address));
         let page = &mut self.books.page;
         if coin.address == page.baton.address {
             for Claim { deposit, account, amount } in std::mem::take(&mut coin.claims) {
@@ -325,10 +321,6 @@ impl Clerk<'_> {
         }
         self.undo.changes.push(Change::Made(coin.outpoint));
         self.books.coins.insert(coin);
-    }
-
-    fn forget(&mut self, stray: &OutPoint) {
-        self.undo.changes.extend(self.books.strays.remove(stray).map(Change::Forgot));
     }
 
     fn spend(&mut self, outpoint: &OutPoint) -> Option<Coin> {

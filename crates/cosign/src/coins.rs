@@ -7,7 +7,7 @@ use std::io;
 use bitcoin::{OutPoint, Script};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::codec;
-use vault::{Key, Sats, Vault};
+use vault::{BasaltHeight, Key, Sats, Vault};
 
 /// A Taproot address, as its output key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -35,6 +35,8 @@ pub(crate) struct Coin {
     pub(crate) amount: Sats,
     /// The deposits in it that are not credited yet. They never add up to more than `amount`.
     pub(crate) claims: Vec<Claim>,
+    /// When it was mined, if it is a stray: nothing on Basalt ties it to the vault.
+    pub(crate) stray_since: Option<BasaltHeight>,
 }
 
 /// A deposit that waits for its coin and the baton to meet.
@@ -72,6 +74,7 @@ impl Holding {
 pub(crate) struct Coins {
     by_outpoint: BTreeMap<OutPoint, Coin>,
     by_address: BTreeMap<Address, Holding>,
+    strays: BTreeSet<(BasaltHeight, OutPoint)>,
 }
 
 impl Coins {
@@ -84,7 +87,13 @@ impl Coins {
         self.by_address.get(&address).unwrap_or(&EMPTY)
     }
 
+    /// The oldest stray, if there are more than `most`.
+    pub(crate) fn stray_beyond(&self, most: usize) -> Option<OutPoint> {
+        self.strays.first().filter(|_| self.strays.len() > most).map(|&(_, outpoint)| outpoint)
+    }
+
     pub(crate) fn insert(&mut self, coin: Coin) {
+        self.strays.extend(coin.stray_since.map(|height| (height, coin.outpoint)));
         let holding = self.by_address.entry(coin.address).or_default();
         holding.by_size.insert((Reverse(coin.amount), coin.outpoint));
         holding.value += coin.amount;
@@ -94,6 +103,9 @@ impl Coins {
 
     pub(crate) fn remove(&mut self, outpoint: &OutPoint) -> Option<Coin> {
         let coin = self.by_outpoint.remove(outpoint)?;
+        if let Some(height) = coin.stray_since {
+            self.strays.remove(&(height, coin.outpoint));
+        }
         let holding = self.by_address.get_mut(&coin.address)?;
         holding.by_size.remove(&(Reverse(coin.amount), coin.outpoint));
         holding.value = holding.value.saturating_sub(coin.amount);
@@ -105,7 +117,7 @@ impl Coins {
     }
 }
 
-/// Only the coins are stored. The index by address is rebuilt.
+/// Only the coins are stored. The indexes are rebuilt.
 impl BorshSerialize for Coins {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.by_outpoint.values().collect::<Vec<_>>().serialize(writer)

@@ -31,7 +31,6 @@ mod signer;
 mod spend;
 mod spending;
 mod status;
-mod strays;
 mod surveyor;
 mod sweep;
 pub mod testing;

@@ -169,3 +169,40 @@ fn planning_ends_when_a_withdrawal_can_be_funded_only_without_paying_for_the_swe
     bench.mine(1);
     assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(1)));
 }
+
+#[test]
+fn a_top_up_is_swept_from_an_address_that_a_reorg_made_the_baton_skip() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.elect();
+    bench.run(Millis(50));
+    bench.mine(1);
+    bench.down = members(0..4);
+    bench.ledger.reorg(1).unwrap();
+    bench.set_market(10);
+    bench.send(&[bench.vault(1).output(Sats(7 * COIN))]);
+    bench.mine(1);
+
+    bench.elect();
+    bench.down.clear();
+    wait(&mut bench);
+    assert_eq!(bench.coins_at(1), [0; 0]);
+}
+
+#[test]
+fn only_the_newest_payments_to_unknown_addresses_are_remembered_and_the_vault_s_own_for_good() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.down = members(0..4);
+    bench.elect();
+    let (home, next) = (bench.vault(0), bench.vault(1));
+    let top_up = bench.send(&[home.output(Sats(COIN))]);
+    let oldest = bench.send(&[next.output(Sats(COIN))]);
+    for _ in 0..9 {
+        bench.mine(1);
+        bench.send(&vec![next.output(Sats(400)); 2_000]);
+    }
+    bench.mine(1);
+
+    let coins = |vault| bench.witness().coins(vault).map(|(coin, _)| coin).collect::<Vec<_>>();
+    assert_eq!(coins(&next).len(), 16_384);
+    assert!(coins(&home).contains(&top_up) && !coins(&next).contains(&oldest));
+}
