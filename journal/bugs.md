@@ -95,6 +95,7 @@ that the status show no delay, after that failed on a busy machine. Four runs st
 Freezing nodes at random for 1.5 to 4 s did, in two runs of four, with a true reason: fewer than 11 devices online. The test now
 waits for a bump with no delay while Basalt stands still, and fails at once on any reason that stalled signers do not
 explain.
+
 **Asking why payments were late made them later.** Each call for a status or a request planned a whole payout on the replica's
 thread, as soon as the queue was 3 s behind. Found by reading the code after a capacity run that never drained (`capacity.md`). The
 reason is now worked out once for each state of the chains and the mempool.
@@ -161,6 +162,7 @@ reading. It is now `block_too_early`, and may be sent again.
 **Two faults found by reading that no test here can stage.** The steady clock stood still while a machine was suspended, so a node woke with
 its peers' word still fresh and could answer from hours ago; it now counts that time, and so notices a pause. And a new key file was synced but
 its directory was not, so a power cut could lose a key whose account had already been shown.
+
 **A public dashboard showed a healthy committee as offline.** Members make themselves known to devices alone, and the runbook says to
 serve the public from a node without keys. On a producer the page said "43% of the weight online, needs over 50%" beside "payments are
 flowing". The demo and the browser test both looked at a device's host. Found by opening another node's page in the rehearsal. Such a node
@@ -168,6 +170,7 @@ now counts the signers of the newest seal while seals keep coming, and the page 
 
 **A withdrawal's page ticked "Saved" for a payment made in an emergency without a seal.** It took the states for a ladder. Found by
 reading. The step now stays open until the withdrawal is sealed or settled.
+
 **The owner of one ticket could stop every device.** A full batch with any new block in it counted as proof that a node was behind,
 which takes its readiness away for 3 s. One ticket signs any number of new blocks, and while nothing is sealed it never gets too old.
 The same peer also kept the turn to be asked, and was charged nothing for the work. Found, like the next five, by a second reading,
@@ -224,6 +227,7 @@ runs were three at a time on machines of 8 cores, and all played the scenario as
 Each of the 26 had a sweep or a payout waiting behind such a deposit, so we take the lost run to have been the same. After the fix at
 least 49 runs had a spend of a coin that a reorg undid for good, and finished. Ninety of the 96 were still marked as failed, for the
 silent full disk above: the old scenario has it, and nothing excuses it now. Every promise held in them. So it did in 84 runs of other seeds.
+
 **A scenario with a hostile quorum could run for seven hours.** The lab counted hostile signers as absent, and so waited for the emergency
 deadline before it gave up: 4,032 Basalt blocks by default, even when every device was hostile and no deadline could free anything. Found by
 playing scenario files written from the format's description alone. It now waits on their account only if the honest signers could spend without them.
