@@ -39,6 +39,8 @@ shorter runs, which are not counted. **14,938,069 inputs, with no panic, hang or
 `basalt_p2p` came later, and feeds Bitcoin's peer protocol to Basalt's port and to a node's link. It has had one run of 60 s: 271,782 inputs,
 2,820 edges, no failure.
 
+All ten ran again at 845f80c (22,069,180 inputs) and, from that corpus, at 1cb543b (12,251,939), with no failure.
+
 The count flatters the shallow targets. `replica` replays the story for each input, so that a failure can be reproduced from one
 file, and manages only a few hundred a second. `api` and `basalt_rpc` keep their server between inputs, so a failure there may
 need more than the last one. libp2p's own handshake and gossip framing are not fuzzed here.

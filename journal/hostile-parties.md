@@ -91,3 +91,12 @@ An earlier pair at speed 60, on disk and at a load average of 300, says nothing 
 the attacked recycle took 21 blocks against 4. We did not find out how much of that was the attack. A hostile coordinator can spoil an
 honest sweep by sweeping one of its coins first, and sweeps have no last price that fits any quorum, so on a starved machine we would
 expect them to suffer more than payouts.
+
+We later found two ways in which it could have been the attack ([stuck.md](stuck.md)), and taught the attacker to pad sweeps. This pair, at 1cb543b,
+has the two devices that go first for payouts and the two that go first for sweeps hostile, with 36% of the hashrate. It is 6,259 withdrawals and 4,500
+coins at speed 50, side by side on a busy machine, once.
+
+| | Signing wait, p50 | p99 | In the first block | Wait, p99 | vB a withdrawal | Payout fees over the market | All fees, sats | Blocks to the last sweep |
+|---|---|---|---|---|---|---|---|---|
+| Honest | 20 ms | 69 ms | 99.6% | 1 block | 36.4 | 1.09 | 12,602,480 | 4 |
+| Attacked | 652 ms | 1,542 ms | 96.5% | 2 blocks | 38.0 | 1.45 | 13,481,191 | 4 |
