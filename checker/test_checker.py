@@ -22,6 +22,7 @@ from check import judge
 from evidence import Evidence
 from formats import Mark, elect, push
 from promises import CHECKS
+from promises.deposits import Credit, first_uncredited
 from promises.payments import rivals_exclude_each_other
 
 SCENARIO = {
@@ -341,6 +342,15 @@ class PlantedFaults(unittest.TestCase):
         self.roam("requests", seen, seen, requests=[{"id": "alice", "state": "saved"}])
         self.assert_reasons_once_paid("the header does not cover its answer")
 
+    def test_a_header_that_is_older_than_its_paid_unless_a_reorg_came_between(self):
+        mined = len(self.real.basalt)
+        seen, reorg = [self.saved_in["height"], mined - 1], {"ms": self.later_ms, "event": "disconnected", "height": mined}
+        for reorgs, reasons in ([], ["the header does not cover its answer"]), ([reorg], []):
+            self.setUp()
+            self.run_.acceptance += reorgs
+            self.roam("requests", seen, seen, requests=[{"id": "alice", "state": "paid", "basalt_height": mined}])
+            self.assert_reasons_once_paid(*reasons)
+
     def test_a_client_that_has_seen_the_seal_allows_no_lag_at_all(self):
         seen = [self.saved_in["height"], 0]
         self.roam("requests", seen, seen, requests=[{"id": "alice", "state": "recorded"}])
@@ -394,6 +404,10 @@ class PlantedFaults(unittest.TestCase):
         self.mine(self.deposit_late())
         self.show_carol(10**6 - self.real.genesis["params"]["deposit_fee"], blocks_later=4)
         self.assert_check_says("deposits are credited", "credited too much or too soon")
+
+    def test_more_credits_than_a_block_holds_may_wait_for_the_next_and_no_longer(self):
+        credits = [Credit(CAROL, 1, False, height) for height in [3] * 620 + [9]]
+        self.assertEqual(list(first_uncredited([2, 3, 3, 8], credits)), [3, 3, 9, 9])
 
     def test_a_sweep_that_goes_ahead_of_the_baton(self):
         sweep = next(tx for tx in self.real.vault_spends if tx.txid not in self.real.payouts)

@@ -1,12 +1,14 @@
 """Each depositor is credited in full, and only for money that is buried at the baton's address. The baton goes there first."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 
 from formats import memo_account
 
 CONFIRMATIONS = 6
+CREDITS_A_BLOCK = 500
 
 
 @dataclass
@@ -44,6 +46,14 @@ def follow_deposits(run):
     return credits, claimed
 
 
+def first_uncredited(buried, credits):
+    """For each Larkspur block, the lowest Basalt height that may still have a credit waiting after it."""
+    heights, done = sorted(credit.height for credit in credits) + [math.inf], 0
+    for height in buried:
+        done = min(done + CREDITS_A_BLOCK, bisect_right(heights, height))
+        yield heights[done]
+
+
 def credited_in_full_and_no_sooner(run):
     """A saved balance is that of a sealed block between the client's `Larkspur-Seen` and the answer's."""
     if run.halted:
@@ -53,9 +63,11 @@ def credited_in_full_and_no_sooner(run):
     for line in run.recorded("request"):
         if line["id"] in recorded:
             requests[line["account"]].append(line)
-    for credit in follow_deposits(run)[0]:
+    everyones, _ = follow_deposits(run)
+    for credit in everyones:
         credits[credit.account].append(credit)
     buried = [0] + [block["basalt_height"] for block in run.larkspur]
+    waiting_from = list(first_uncredited(buried, everyones))
 
     answers, shown = [line for line in run.recorded("depositor") if line["seen"] and line["seen"][0] < len(buried)], {}
     for line in answers:
@@ -63,11 +75,11 @@ def credited_in_full_and_no_sooner(run):
         spent = sum(each["sats"] + fee for each in requests[account] if each["nonce"] < line["nonce"])
         credited = line["balance"] - opening.get(account, 0) + spent
         newest = min(buried[line["seen"][0]], run.basalt_tip(line["ms"]) - CONFIRMATIONS + 1)
-        due = [credit for credit in credits[account] if credit.height <= buried[min(line["demand"][0], line["seen"][0])]]
+        due = [credit for credit in credits[account] if credit.height < waiting_from[min(line["demand"][0], line["seen"][0])]]
         if credited < sum(credit.sats for credit in due):
-            yield "credited too little", f"{credited} sat for {due}: {line}"
+            yield "credited too little", f"{sum(credit.sats for credit in due) - credited} sat short: {line}"
         elif credited > sum(credit.sats for credit in credits[account] if credit.height <= newest):
-            yield "credited too much or too soon", f"{credited} sat for {credits[account]}, buried to {newest}: {line}"
+            yield "credited too much or too soon", f"{credited} sat, with Basalt buried to {newest}: {line}"
         shown.update({id(credit): credit.late for credit in due})
     return f"{len(answers)} balances, which show {len(shown)} credits, {sum(shown.values())} of them for late deposits"
 

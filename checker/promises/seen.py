@@ -31,7 +31,9 @@ def never_going_backwards(run):
                 continue
             height, where = run.queue[seq].height, f"{line['node']} at {line['ms']}, {line['demand']} to {line['seen']}: {about}"
             says_saved = about["state"] in FINAL and "provisional" not in about
-            if (says_saved and height > sealed) or (about.get("basalt_height") or 0) > basalt:
+            # A node that steps back in a reorg can do so between its answer and its header.
+            mined = about.get("basalt_height") or 0
+            if (says_saved and height > sealed) or (mined > basalt and mined not in run.undone):
                 yield "the header does not cover its answer", where
             if (height <= sealed_before and not says_saved) or (about["state"] != "paid" and was_paid(run, seq, *line["demand"])):
                 yield "went backwards", where
