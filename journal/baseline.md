@@ -1,7 +1,7 @@
 # The baseline
 
 Commit **82c7562**, tagged `baseline`, is the first on which we saw the whole job done. Later versions are measured against it
-with `larkspur bench PRESET`, which runs on both.
+with `scripts/compare PRESET`, which runs its nodes under the newer lab.
 
 ## The run that earned it the name
 
