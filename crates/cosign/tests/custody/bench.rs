@@ -162,6 +162,13 @@ impl Bench {
         self.network.seal_deep(&mut self.chain);
     }
 
+    /// Elects the next set, lets the signers make the handover, and mines it.
+    pub(crate) fn hand_over(&mut self) {
+        self.elect();
+        self.run(TICK);
+        self.mine(1);
+    }
+
     pub(crate) fn grow(&mut self, blocks: u64) {
         let peg = self.witness().peg();
         (self.network.peg.buried, self.network.peg.credits) =

@@ -56,9 +56,7 @@ fn withdrawals_signed_for_the_old_address_are_paid_once_whichever_payout_wins() 
 #[test]
 fn sweeps_share_no_coin_and_no_cluster_with_payouts_and_bid_below_them() {
     let mut bench = Bench::new(&uneven(400));
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
+    bench.hand_over();
     bench.run(Millis(600));
     bench.save(&[COIN; 10]);
 
@@ -75,9 +73,7 @@ fn sweeps_share_no_coin_and_no_cluster_with_payouts_and_bid_below_them() {
 #[test]
 fn a_withdrawal_larger_than_the_handover_brought_waits_for_the_sweeps() {
     let mut bench = Bench::new(&[COIN; 300]);
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
+    bench.hand_over();
     bench.save(&[200 * COIN, 30_000]);
     assert_eq!(bench.witness().delay(&bench.chain, bench.now), Some(cosign::Delay::AwaitingSweeps));
     finish(&mut bench);
@@ -87,9 +83,7 @@ fn a_withdrawal_larger_than_the_handover_brought_waits_for_the_sweeps() {
 #[test]
 fn a_market_that_jumps_in_the_middle_of_a_recycle_is_followed() {
     let mut bench = Bench::new(&uneven(300));
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
+    bench.hand_over();
     bench.save(&[COIN]);
     bench.run(Millis(600));
     bench.set_market(450);
@@ -119,9 +113,7 @@ fn a_reorg_that_undoes_the_handover_loses_no_coin() {
 fn when_the_sweeping_device_hangs_another_sweeps() {
     let mut bench = Bench::new(&uneven(200));
     bench.hung = &devices([14]) | &members([3]);
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
+    bench.hand_over();
     bench.run(Millis(8_000));
     finish(&mut bench);
     assert_eq!(bench.coins_at(0), [0; 0]);
@@ -181,9 +173,7 @@ fn a_coin_is_not_held_back_by_the_small_ones_that_shared_its_sweep_before_the_ma
     let mut bench = Bench::with(&[COIN; 2], COIN, Params { dust_budget: Sats::ZERO, ..Params::default() });
     bench.send(&vec![bench.vault(0).output(Sats(3_000)); 100]);
     bench.mine(1);
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
+    bench.hand_over();
     bench.run(Millis(600));
     assert_eq!(bench.mempool_len(), 1);
 

@@ -179,9 +179,7 @@ fn a_sweep_that_makes_a_late_deposit_pay_for_dust() {
 #[test]
 fn a_sweep_of_one_coin_that_pays_for_a_stuck_sweep_of_many_unless_it_is_the_largest() {
     let mut bench = Bench::new(&[COIN; 50]);
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
+    bench.hand_over();
     bench.run(Millis(600));
     let mut case = Case::after(bench, |bench| {
         bench.set_market(6);

@@ -88,9 +88,7 @@ fn a_payout_that_waits_for_an_undone_deposit_is_replaced() {
 #[test]
 fn a_handover_that_is_undone_and_outbid_is_replaced_although_sweeps_hold_the_coins_that_it_now_needs() {
     let mut bench = Bench::new(&[COIN; 100]);
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
+    bench.hand_over();
     bench.run(Millis(600));
     bench.save(&[5 * COIN]);
     bench.ledger.reorg(1).unwrap();
@@ -100,15 +98,19 @@ fn a_handover_that_is_undone_and_outbid_is_replaced_although_sweeps_hold_the_coi
     assert_eq!(mined_coins_at(&bench, 0), 0);
 }
 
-#[test]
-fn a_top_up_that_a_reorg_puts_ahead_of_the_handover_is_not_lost() {
+/// A reorg has undone the handover, the market has left it behind, and no member is there to replace it.
+fn handover_undone_and_outbid() -> Bench {
     let mut bench = Bench::new(&[COIN; 5]);
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
+    bench.hand_over();
     bench.down = members(0..4);
     bench.ledger.reorg(1).unwrap();
     bench.set_market(10);
+    bench
+}
+
+#[test]
+fn a_top_up_that_a_reorg_puts_ahead_of_the_handover_is_not_lost() {
+    let mut bench = handover_undone_and_outbid();
     let top_up = bench.send(&[bench.vault(1).output(Sats(7 * COIN))]);
     bench.mine(30);
     assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(0)));
@@ -126,9 +128,7 @@ fn a_top_up_that_a_reorg_puts_ahead_of_the_handover_is_not_lost() {
 /// The handover was mined and the sweeps signed at `market`. Now all are pending, and the baton is back.
 fn undo_a_handover(bench: &mut Bench, market: u64) {
     bench.set_market(market);
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
+    bench.hand_over();
     bench.run(Millis(600));
     bench.ledger.reorg(1).unwrap();
 }
@@ -172,13 +172,7 @@ fn planning_ends_when_a_withdrawal_can_be_funded_only_without_paying_for_the_swe
 
 #[test]
 fn a_top_up_is_swept_from_an_address_that_a_reorg_made_the_baton_skip() {
-    let mut bench = Bench::new(&[COIN; 5]);
-    bench.elect();
-    bench.run(Millis(50));
-    bench.mine(1);
-    bench.down = members(0..4);
-    bench.ledger.reorg(1).unwrap();
-    bench.set_market(10);
+    let mut bench = handover_undone_and_outbid();
     bench.send(&[bench.vault(1).output(Sats(7 * COIN))]);
     bench.mine(1);
 
