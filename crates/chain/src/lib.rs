@@ -33,6 +33,7 @@ mod seal_error;
 mod spares;
 mod state;
 mod tables;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod time;
 mod tree;

@@ -18,6 +18,7 @@ mod coordinator;
 mod custody;
 mod fees;
 mod follower;
+#[cfg(feature = "hostile")]
 pub mod hostile;
 mod job;
 mod mempool;
@@ -33,6 +34,7 @@ mod spending;
 mod status;
 mod surveyor;
 mod sweep;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod timer;
 mod view;

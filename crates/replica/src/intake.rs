@@ -11,6 +11,7 @@ impl Replica {
     /// Takes in one event. What comes of it is returned by the next [`flush`](Self::flush).
     pub fn handle(&mut self, event: Event, now: Now) {
         self.note_time(now);
+        #[cfg(feature = "hostile")]
         self.eavesdrop(&event, now);
         match event {
             Event::Connected(peer) => {

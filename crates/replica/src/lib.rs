@@ -16,6 +16,7 @@ mod budget;
 mod contract;
 mod download;
 mod heartbeat;
+#[cfg(feature = "hostile")]
 mod hostile;
 mod intake;
 mod lease;

@@ -10,7 +10,6 @@ use store::{SharedStore, StoreError};
 use vault::Key;
 
 use crate::download::Download;
-use crate::hostile::Hostile;
 use crate::lease::Comeback;
 use crate::miner::Miner;
 use crate::outbox::Outbox;
@@ -41,8 +40,8 @@ pub struct Replica {
     pub(crate) genesis: Arc<Genesis>,
     store: SharedStore,
     pub(crate) run: u64,
-    /// Only in tests.
-    pub(crate) hostile: Option<Box<Hostile>>,
+    #[cfg(feature = "hostile")]
+    pub(crate) hostile: Option<Box<crate::hostile::Hostile>>,
 
     pub(crate) chain: Chain,
     pub(crate) custody: Custody,
@@ -92,6 +91,7 @@ impl Replica {
         let sealed = (chain.sealed(), chain.last_seal_number());
         let mut replica = Self {
             run: entropy,
+            #[cfg(feature = "hostile")]
             hostile: None,
             seen: Seen { tip: chain.tip(), sealed, standing: Standing::CatchingUp },
             chain,
@@ -163,7 +163,9 @@ impl Replica {
         }
         self.store.health()?;
         let actions = self.outbox.take();
-        Ok(self.past_the_attacker(actions, now))
+        #[cfg(feature = "hostile")]
+        let actions = self.past_the_attacker(actions, now);
+        Ok(actions)
     }
 
     /// When, on the steady clock, [`flush`](Self::flush) is due even if nothing happens.

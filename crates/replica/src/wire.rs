@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Block, BlockId, GenesisHash, Height, Millis, Request, Seal, SealNumber, codec};
 use vault::{Key, Signature};
 
+#[cfg(feature = "hostile")]
+use crate::hostile::Whisper;
 use crate::{Bytes, MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Offence};
 
 /// The most requests in one message.
@@ -63,7 +65,20 @@ pub(crate) enum Direct {
         from: Key,
         message: cosign::Message,
     },
-    Whisper(crate::hostile::Whisper),
+    /// What compromised nodes say to each other in tests. An honest node ignores it, however it was built.
+    Whisper(Whisper),
+}
+
+/// Stands in for the adversary's messages, so that every build numbers and treats [`Direct`] messages alike.
+#[cfg(not(feature = "hostile"))]
+#[derive(Clone, Debug, BorshSerialize)]
+pub(crate) struct Whisper;
+
+#[cfg(not(feature = "hostile"))]
+impl BorshDeserialize for Whisper {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        std::io::copy(reader, &mut std::io::sink()).map(|_| Self)
+    }
 }
 
 /// A moment in one run of one node. Whoever repeats it has spoken after that moment.

@@ -13,6 +13,7 @@ mod keys;
 mod leaf;
 mod script;
 mod signer_set;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod units;
 
