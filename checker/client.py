@@ -33,7 +33,11 @@ class NoAnswer(Exception):
 
 
 class Refused(Exception):
-    """The node says that the same call will never succeed."""
+    """The node says that repeating the call is no use. Only `final` says that a request's nonce is gone."""
+
+    def __init__(self, error):
+        super().__init__(error.get("code"))
+        self.final = error.get("final")
 
 
 class Server:
@@ -58,7 +62,7 @@ class Server:
         if response.status == 200:
             self.seen = pair(response.getheader("Larkspur-Seen"))
             return answer
-        raise (NoAnswer if answer.get("retryable") else Refused)(answer.get("code"))
+        raise NoAnswer(answer.get("code")) if answer.get("retryable") else Refused(answer)
 
     def events(self, cursor):
         """Each event from `cursor` on, with the cursor after it, until the connection fails or falls silent."""

@@ -159,7 +159,7 @@ class Probe:
             node.call("/v1/requests", flaws[flaw])
             self.write("cheat", node=node.name, flaw=flaw, code=None)
         except Refused as error:
-            self.write("cheat", node=node.name, flaw=flaw, code=str(error))
+            self.write("cheat", node=node.name, flaw=flaw, code=str(error), final=error.final)
         except NoAnswer:
             pass
 
@@ -169,7 +169,8 @@ class Probe:
         except NoAnswer:
             return
         for request, outcome in zip(requests, outcomes):
-            if "refused" in outcome and not outcome["refused"]["retryable"]:
+            # The account is funded and nobody else uses it, so only a node's own troubles or a gap can excuse a refusal.
+            if "refused" in outcome and outcome["refused"]["code"] not in ("busy", "not_ready", "nonce_too_far"):
                 self.write("refusal", node=node.name, nonce=request["nonce"], code=outcome["refused"]["code"])
 
 

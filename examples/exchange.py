@@ -23,6 +23,10 @@ RECIPIENT = address_to_scriptpubkey("bcrt1qzyg3zyg3zyg3zyg3zyg3zyg3zyg3zyg3lgth6
 seen = (0, 0)  # How far the answers so far have reached. No node gives us an older one.
 
 
+class NonceUsed(Exception):
+    """A sealed block has given our nonce to another request. No other answer means that a request is dead."""
+
+
 def fetch(url, body=None, headers={}):
     data = None if body is None else json.dumps(body).encode()
     return urlopen(Request(url, data, {"Content-Type": "application/json", **headers}), timeout=30)
@@ -38,8 +42,11 @@ def call(path, body=None):
             return json.load(answer)
         except HTTPError as answer:
             error = json.load(answer)
+            if error["final"]:
+                raise NonceUsed from None
             if not error["retryable"]:
                 raise SystemExit(f"{error['message']}. {error['what_to_do']}")
+            print("not yet:", error["message"])
         except (OSError, HTTPException) as silence:
             print("no answer yet:", silence)
         time.sleep(1)
@@ -79,6 +86,24 @@ def sign_withdrawal(secret, account, genesis, nonce, script, amount):
     }
 
 
+def withdraw(secret, genesis, script, amount):
+    """Returns the request's id once it is saved. Other workers may be using the same account meanwhile."""
+    account = secret.xonly()
+    while True:
+        nonce = call(f"accounts/{account.hex()}")["next_nonce"]
+        # A real exchange stores the signed request here, and goes on with that very request after a crash.
+        request = sign_withdrawal(secret, account, genesis, nonce, script, amount)
+        try:
+            while True:
+                request_id = call("requests", request)["id"]
+                [status] = call("requests/lookup", {"ids": [request_id]})
+                if status and status["state"] in ("saved", "pending", "paid") and not status["provisional"]:
+                    return request_id
+                time.sleep(1)
+        except NonceUsed:
+            print(f"another request took nonce {nonce} for good; signing again")
+
+
 def pay_on_basalt(*outputs):
     fetch(
         f"http://{os.environ['LARKSPUR_BASALT']}/control",
@@ -100,9 +125,8 @@ def main():
 
     status, quote = call("status"), call("quote?amount=5000000")
     genesis = bytes.fromhex(status["genesis"])
-    request = sign_withdrawal(secret, account, genesis, state["next_nonce"], RECIPIENT, quote["amount"])
-    request_id = call("requests", request)["id"]
-    print(f"withdrawing {quote['amount']} sat for a fee of {quote['fee']} sat, as {request_id}")
+    print(f"withdrawing {quote['amount']} sat for a fee of {quote['fee']} sat")
+    request_id = withdraw(secret, genesis, RECIPIENT, quote["amount"])
 
     for event in events("{saved}-{paid}".format(**status["withdrawals"])):
         if event["event"] == "saved" and event["id"] == request_id:

@@ -31,6 +31,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [history](history.md): what a long history costs, and what only seemed to.
 - [api](api.md): answers that stay true.
+- [final-answers](final-answers.md): when a request is dead, and signing again is safe.
 
 **Finding out whether it works**
 

@@ -107,6 +107,8 @@ def judge_requests(run, places):
     for line in run.recorded("cheat"):
         if line["code"] != REFUSALS[line["flaw"]]:
             yield "a bad request was not refused as such", str(line)
+        elif line.get("final"):
+            yield "final, though its nonce was free", str(line)
 
 
 def judge_statuses(run, undone):

@@ -56,6 +56,17 @@ impl ClientError {
         !matches!(self, Self::Api(Error { retryable: false, .. }))
     }
 
+    /// Whether the trouble is with the node or the way to it, so that the call can be repeated at once.
+    pub fn is_transient(&self) -> bool {
+        if let Self::Api(error) = self { error.is_transient() } else { true }
+    }
+
+    /// Whether the request that was submitted can never be recorded, because a sealed block has used its nonce. After
+    /// any other error, signing the same payment under a new nonce can pay it twice.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Api(Error { is_final: true, .. }))
+    }
+
     /// The node's code, if it answered.
     pub fn code(&self) -> Option<ErrorCode> {
         if let Self::Api(error) = self { Some(error.code) } else { None }
@@ -107,7 +118,8 @@ impl Client {
         self.json(self.get("genesis")).await
     }
 
-    /// Submits a signed request. Submitting it again is harmless.
+    /// Submits a signed request. Submitting it again is harmless. Unless an error [is final](ClientError::is_final),
+    /// the request may still be recorded.
     pub async fn submit(&self, request: &chain::Request) -> Result<Submitted> {
         self.json(self.post("requests").json(request)).await
     }
@@ -122,7 +134,7 @@ impl Client {
         self.json(self.post("blocks").json(&Encoded::of(block))).await
     }
 
-    /// Where a request is, if the node knows it.
+    /// Where a request is, if the node knows it. One that it does not know may be waiting at another node.
     pub async fn request(&self, id: RequestId) -> Result<Option<RequestStatus>> {
         optional(self.json(self.get(&format!("requests/{id}"))).await)
     }

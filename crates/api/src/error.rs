@@ -13,8 +13,13 @@ pub struct Error {
     pub message: String,
     /// What to do about it, for people.
     pub what_to_do: String,
-    /// Whether the very same call may succeed later, or at another node.
+    /// Whether the very same call may succeed later, or at another node. If not, that does not mean that the
+    /// request is dead: only `final` says so.
     pub retryable: bool,
+    /// Whether another request has used this request's nonce in a sealed block. Only then is it safe to sign the same
+    /// payment under a new nonce. While this is false, either send the same request again or sign under the same nonce.
+    #[serde(rename = "final")]
+    pub is_final: bool,
 }
 
 /// Why a call failed.
@@ -25,7 +30,7 @@ pub enum ErrorCode {
     Malformed,
     /// The API has no such path, or the path takes another method.
     NoSuchRoute,
-    /// This node knows of no such thing.
+    /// This node knows of no such thing. A request that it does not know may be waiting at another.
     NotFound,
     /// The body is too large, or names too many things.
     TooLarge,
@@ -37,9 +42,11 @@ pub enum ErrorCode {
     Busy,
     /// The request was not signed by its account, or was signed for another network.
     BadSignature,
-    /// The account holds less than the amount and the fee.
+    /// The account holds less than the amount and the fee just now. The request can be recorded once it holds enough.
     InsufficientBalance,
-    /// Another request of this account has that nonce.
+    /// Another request with that nonce is waiting, or is in a block that is not sealed. Either may win.
+    NonceContested,
+    /// Another request with that nonce is in a sealed block, so this one can never be recorded.
     NonceUsed,
     /// The nonce is too far beyond the account's next.
     NonceTooFar,
@@ -64,7 +71,19 @@ impl Error {
     /// An error with the advice that goes with `code`.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
         let (message, what_to_do) = (message.to_string(), code.advice().to_owned());
-        Self { code, message, what_to_do, retryable: code.is_retryable() }
+        Self {
+            code,
+            message,
+            what_to_do,
+            retryable: code.is_retryable(),
+            is_final: code == ErrorCode::NonceUsed,
+        }
+    }
+
+    /// Whether the trouble is the node's, so that the call can be repeated at once. The other retryable errors wait
+    /// for something to happen on the chain, which may be never.
+    pub fn is_transient(&self) -> bool {
+        self.retryable && !matches!(self.code.http_status(), 409 | 422)
     }
 }
 
@@ -74,7 +93,7 @@ impl ErrorCode {
         match self {
             Self::Malformed => 400,
             Self::NoSuchRoute | Self::NotFound => 404,
-            Self::NonceUsed => 409,
+            Self::NonceContested | Self::NonceUsed => 409,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::NotReady | Self::Busy => 503,
@@ -94,7 +113,13 @@ impl ErrorCode {
     const fn is_retryable(self) -> bool {
         matches!(
             self,
-            Self::RateLimited | Self::NotReady | Self::Busy | Self::NonceTooFar | Self::BlockTooEarly
+            Self::RateLimited
+                | Self::NotReady
+                | Self::Busy
+                | Self::InsufficientBalance
+                | Self::NonceContested
+                | Self::NonceTooFar
+                | Self::BlockTooEarly
         )
     }
 
@@ -102,26 +127,33 @@ impl ErrorCode {
         match self {
             Self::Malformed | Self::NoSuchRoute => "Compare the call with /v1/openapi.json.",
             Self::NotFound => {
-                "Check the id. If it is a request of yours, send the same signed request again: that is always safe."
+                "Check the id. A request that this node does not know may still be recorded, so never sign it again under a new nonce. Send the same signed request again: that is always safe."
             }
             Self::TooLarge => "Split it into smaller calls.",
             Self::RateLimited => "Wait a second and call again, or run a node of your own.",
             Self::NotReady => "Call again in a few seconds, or ask another node.",
             Self::Busy => "Send the same call again in a few seconds, here or to another node.",
-            Self::BadSignature => "Sign with the account's key, over the genesis hash that /v1/status shows.",
+            Self::BadSignature => {
+                "Sign under the same nonce with the account's key, over the genesis hash that /v1/status shows."
+            }
             Self::InsufficientBalance => {
-                "Ask for less, leaving room for the fee, or wait for a deposit to be credited."
+                "This is not final: the request can be recorded as soon as the account can pay. Send it again after a deposit, or sign a smaller one under the same nonce."
+            }
+            Self::NonceContested => {
+                "This is not final, so do not sign it under a new nonce. Send the same request again until it is saved, or the answer is nonce_used."
             }
             Self::NonceUsed => {
-                "Look up the account's earlier requests first; if this is really a new one, sign it with the next nonce."
+                "This is final. If you still want the payment, sign it under the account's next nonce."
             }
             Self::NonceTooFar => "Send the account's earlier requests first, then this one again.",
-            Self::Dust => "Withdraw more: Basalt does not relay so small a payment.",
-            Self::NonStandardRecipient => "Use a P2WPKH, P2WSH, P2TR, P2PKH or P2SH address.",
-            Self::RecipientIsVault => {
-                "Withdraw to an address of your own. To pay another account, use a transfer."
+            Self::Dust => "Basalt does not relay so small a payment. Sign a larger one under the same nonce.",
+            Self::NonStandardRecipient => {
+                "Sign under the same nonce, with a P2WPKH, P2WSH, P2TR, P2PKH or P2SH address."
             }
-            Self::InvalidRequest => "Correct the request and sign it again.",
+            Self::RecipientIsVault => {
+                "Sign under the same nonce, with an address of your own. To pay another account, use a transfer."
+            }
+            Self::InvalidRequest => "Correct the request, and sign it under the same nonce.",
             Self::InvalidBlock => "Do not send this block again.",
             Self::BlockTooEarly => "Send the blocks before it, then this one again once its slot has begun.",
             Self::Other => "If it happens again, tell the node's operator.",

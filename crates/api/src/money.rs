@@ -16,7 +16,8 @@ pub struct Account {
     pub latest: Balance,
     /// At the sealed block.
     pub saved: Balance,
-    /// The nonce for a new request, past those that wait in this node's pool.
+    /// The nonce for a new request, past those that wait in this node's pool. Other nodes may hold requests that this
+    /// one has not seen, and asking reserves nothing.
     pub next_nonce: u64,
 }
 

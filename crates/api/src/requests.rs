@@ -14,7 +14,7 @@ use crate::{Delay, Error};
 pub enum State {
     /// In the node's pool, waiting for a block. Keep the signed request: a pool is not durable.
     Submitted,
-    /// In a block that a reorg may still undo. If one does, the request is recorded again.
+    /// In a block that a reorg may still undo. If one does, the request is recorded again, unless another takes its nonce.
     Recorded,
     /// At depth 12 and sealed. From here on a withdrawal is paid exactly once.
     Saved,
@@ -37,7 +37,7 @@ pub struct Submitted {
 pub enum Outcome {
     /// The node has taken it.
     Submitted(Submitted),
-    /// It has not.
+    /// It has not. Unless the error is `final`, the request may still be recorded.
     Refused(Error),
 }
 

@@ -49,7 +49,7 @@ impl<'a> Draft<'a> {
         let sender = self.state.account(&request.account);
         // An account's requests are recorded in the order of their nonces, each nonce once.
         if request.nonce < sender.nonce {
-            return Err(Refusal::NonceUsed { next: sender.nonce });
+            return Err(Refusal::NonceContested);
         }
         if request.nonce > sender.nonce {
             return Err(Refusal::NonceAhead { next: sender.nonce });

@@ -80,7 +80,7 @@ impl Pool {
         let request = checked.request();
         let account = tip.account(&request.account);
         let ahead = request.nonce.checked_sub(account.nonce);
-        if ahead.ok_or(Refusal::NonceUsed { next: account.nonce })? >= MAX_PENDING_PER_ACCOUNT {
+        if ahead.ok_or(Refusal::NonceContested)? >= MAX_PENDING_PER_ACCOUNT {
             return Err(Refusal::NonceAhead { next: account.nonce });
         }
         let earlier = self.queue(request.account).take_while(|earlier| earlier.nonce < request.nonce);
@@ -90,7 +90,7 @@ impl Pool {
 
         match self.entries.get(&(request.account, request.nonce)) {
             Some(rival) if admit(genesis, tip, rival.request.request(), available).is_ok() => {
-                return Err(Refusal::NoncePending { next: self.next_nonce(request.account, account.nonce) });
+                return Err(Refusal::NonceContested);
             }
             // The rival can no longer be recorded, and would hold up the account.
             Some(_) => {}

@@ -2,7 +2,11 @@
 
 use vault::{Epoch, Key, Sats};
 
-/// Why a request cannot be recorded. A block that holds such a request is invalid.
+/// Why a request cannot be recorded on top of one node's chain. A block that holds such a request is invalid.
+///
+/// Only [`NonceUsed`](Self::NonceUsed) says that it never will be. Another node may hold the request, a deposit may
+/// arrive, and a reorg may undo its rival. A sender who takes any other refusal as final, and signs the same payment
+/// under a new nonce, can pay twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     /// A signature does not verify.
@@ -26,29 +30,25 @@ pub enum Refusal {
     #[error("the recipient is the vault itself (its address for {0}): withdraw to an address of your own")]
     RecipientIsVault(Epoch),
     /// The account cannot pay.
-    #[error("the balance is too low: this takes {needed}, fee included, and the account has {available}")]
+    #[error(
+        "the balance is too low for now: this takes {needed}, fee included, and the account has {available}"
+    )]
     InsufficientBalance {
         /// The amount and the fee.
         needed: Sats,
         /// The balance, less the account's earlier requests.
         available: Sats,
     },
-    /// Another request was recorded with this nonce.
-    #[error("another request has used this nonce: sign again with nonce {next}")]
-    NonceUsed {
-        /// The first nonce that is not recorded.
-        next: u64,
-    },
+    /// Another request with this nonce is waiting, or is in a block that a reorg can undo. Either may win.
+    #[error("another request holds this nonce for now, and either of the two may be recorded in the end")]
+    NonceContested,
+    /// Another request with this nonce is in a sealed block. This is the only refusal that is final.
+    #[error("another request has used this nonce in a sealed block, so this one can never be recorded")]
+    NonceUsed,
     /// Earlier requests are missing. The pool tolerates a gap; a block does not.
     #[error("the nonce is too far ahead: the account's next is {next}")]
     NonceAhead {
         /// The first nonce that is not recorded.
-        next: u64,
-    },
-    /// Another request with this nonce is waiting for a block.
-    #[error("another request with this nonce is waiting: sign again with nonce {next}")]
-    NoncePending {
-        /// The first nonce that is neither recorded nor waiting.
         next: u64,
     },
     /// A key is advertised once.

@@ -46,6 +46,10 @@ impl Chain {
         if self.request_status(request.id()).is_some() {
             return Ok(Submitted::Known);
         }
+        // No block of the best chain records it, so a sealed nonce belongs to some other request.
+        if request.request().nonce < self.sealed_account(request.request().account).nonce {
+            return Err(Refusal::NonceUsed);
+        }
         let height = self.tip().height;
         self.pool.submit(request, &self.genesis, &self.tip_state, height)?;
         Ok(Submitted::New)

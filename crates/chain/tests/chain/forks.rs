@@ -78,7 +78,7 @@ fn a_request_whose_nonce_the_winning_branch_used_is_no_longer_called_recorded() 
     net.feed(&mut chain, [&fork, &net.branch(&fork.header, [1])[0]]);
 
     assert_eq!(chain.request_status(first.id()), None);
-    assert_eq!(chain.submit(first), Err(Refusal::NonceUsed { next: 1 }));
+    assert_eq!(chain.submit(first), Err(Refusal::NonceContested));
 }
 
 #[test]

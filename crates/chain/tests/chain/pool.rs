@@ -30,12 +30,12 @@ fn waiting_requests_hold_their_nonce_and_their_money() {
     let mut chain = net.chain();
     chain.submit(net.withdrawal(0, 0, Sats(9_000))).unwrap();
 
-    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(Refusal::NoncePending { next: 1 }));
+    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(Refusal::NonceContested));
     let short = Refusal::InsufficientBalance { needed: Sats(11_000), available: Sats(9_000) };
     assert_eq!(chain.submit(net.withdrawal(0, 1, Sats(9_000))), Err(short));
 
     net.grow(&mut chain, [0]);
-    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(Refusal::NonceUsed { next: 1 }));
+    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(Refusal::NonceContested));
 }
 
 #[test]

@@ -70,11 +70,33 @@ fn a_block_cannot_replay_a_request_or_jump_a_nonce() {
     let mut chain = net.chain();
     let [first, third] = [0, 2].map(|nonce| net.withdrawal(0, nonce, Sats(9_000)));
 
-    for (second, why) in [(&first, Refusal::NonceUsed { next: 1 }), (&third, Refusal::NonceAhead { next: 1 })]
-    {
+    for (second, why) in [(&first, Refusal::NonceContested), (&third, Refusal::NonceAhead { next: 1 })] {
         let block = net.block(&chain.tip_header(), 0, body([first.clone(), second.clone()]));
         assert_eq!(offer(&net, &mut chain, &block), Err(Invalid::Request(second.id(), why).into()));
     }
+}
+
+#[test]
+fn a_request_is_dead_only_once_a_sealed_block_has_used_its_nonce() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let origin = chain.tip_header();
+    let [first, second] = [9_000, 8_000].map(|sats| net.withdrawal(0, 0, Sats(sats)));
+
+    chain.submit(first.clone()).unwrap();
+    assert_eq!(chain.submit(second.clone()), Err(Refusal::NonceContested));
+    net.grow(&mut chain, run(0, 12));
+    assert_eq!(chain.submit(second.clone()), Err(Refusal::NonceContested));
+
+    // The request that was refused twice wins after all.
+    let fork = net.block(&origin, 1, body([second.clone()]));
+    net.feed(&mut chain, [&fork]);
+    net.feed(&mut chain, &net.branch(&fork.header, run(1, 13)));
+    assert_eq!(chain.submit(first.clone()), Err(Refusal::NonceContested));
+
+    net.seal_deep(&mut chain);
+    assert_eq!(chain.submit(first), Err(Refusal::NonceUsed));
+    assert_eq!(chain.submit(second), Ok(Submitted::Known));
 }
 
 #[test]

@@ -26,7 +26,8 @@ const MAX_CALLS_AT_ONCE: usize = 32;
 /// The first wait after a failed call. It doubles up to the longest.
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LONGEST_RETRY: Duration = Duration::from_secs(3);
-/// A refusal that depends on a node's state is believed only after this many.
+/// Every account is funded and has one client, so a refusal that depends on a node's state is a wrong answer once
+/// it has been given this many times.
 const REFUSALS_TO_BELIEVE: u32 = 8;
 /// A request that a node has taken is looked up elsewhere after this many blocks' time, in case it died with it.
 const BLOCKS_UNTIL_LOOKUP: u64 = 5;
@@ -198,7 +199,7 @@ impl Clients {
 
     fn refused(&self, desk: &mut Desk, id: RequestId, error: &api::Error) {
         let Some(OpenRequest { order, request, .. }) = desk.open.remove(&id) else { return };
-        if !is_final(error.code) {
+        if !is_flaw(error.code) {
             let event = order.event;
             self.network
                 .history
@@ -288,13 +289,14 @@ impl Desk {
     }
 
     fn believes(&mut self, id: RequestId, error: &api::Error) -> bool {
-        let Some(open) = self.open.get_mut(&id).filter(|_| !error.retryable) else { return false };
+        let is_suspect = !error.is_transient() && error.code != ErrorCode::NonceTooFar;
+        let Some(open) = self.open.get_mut(&id).filter(|_| is_suspect) else { return false };
         open.refusals += 1;
-        is_final(error.code) || open.refusals >= REFUSALS_TO_BELIEVE
+        is_flaw(error.code) || open.refusals >= REFUSALS_TO_BELIEVE
     }
 }
 
 /// Whether every node would refuse the request, whatever its state.
-fn is_final(code: ErrorCode) -> bool {
+fn is_flaw(code: ErrorCode) -> bool {
     matches!(code, ErrorCode::Dust | ErrorCode::NonStandardRecipient | ErrorCode::RecipientIsVault)
 }

@@ -14,3 +14,4 @@ mod scenarios;
 mod splits;
 mod spread;
 mod stage;
+mod workers;

@@ -19,7 +19,7 @@ pub(crate) async fn call(method: Method, url: String, body: impl Into<reqwest::B
 /// Calls again while the node is not ready, as it may briefly not be on a busy machine.
 pub(crate) async fn answer<T>(call: impl AsyncFn() -> Result<T, ClientError>) -> Result<T, ClientError> {
     until("the node answers", async || {
-        Some(call().await).filter(|it| !it.as_ref().is_err_and(ClientError::is_retryable))
+        Some(call().await).filter(|it| !it.as_ref().is_err_and(ClientError::is_transient))
     })
     .await
 }
@@ -157,7 +157,7 @@ async fn a_bad_request_is_refused_with_its_reason_and_a_good_one_is_taken_once_h
         (sign(0, recipient(), 1_000_000_000), Some(ErrorCode::InsufficientBalance)),
         (good.clone(), None),
         (good.clone(), None),
-        (sign(0, recipient(), 2_000), Some(ErrorCode::NonceUsed)),
+        (sign(0, recipient(), 2_000), Some(ErrorCode::NonceContested)),
     ]
     .into_iter()
     .unzip();
@@ -170,6 +170,8 @@ async fn a_bad_request_is_refused_with_its_reason_and_a_good_one_is_taken_once_h
     let elsewhere = network.client("producer-3");
     assert_eq!(answer(async || elsewhere.submit(&good).await).await.unwrap().id, good.id());
     assert_eq!(answer(async || elsewhere.account(good.account).await).await.unwrap().next_nonce, 1);
+    let rival = sign(0, recipient(), 2_000);
+    assert!(answer(async || elsewhere.submit(&rival).await).await.unwrap_err().is_final());
 }
 
 /// Reads on until `paid` payments have been told, noting the `seq` of each saved and each paid withdrawal.

@@ -214,7 +214,7 @@ impl Network {
             } else {
                 Err(serde_json::from_value::<api::Error>(json).expect(&text))
             };
-            outcome.as_ref().err().is_none_or(|error| !error.retryable).then_some(outcome)
+            outcome.as_ref().err().is_none_or(|error| !error.is_transient()).then_some(outcome)
         };
         until(&format!("{arguments:?} gets an answer"), attempt).await
     }

@@ -1,8 +1,11 @@
 //! Someone who deposits and withdraws.
 
 use api::{DelayCause, ErrorCode, RequestStatus, Standing, State};
+use chain::Request;
 use serde_json::{Value, from_value, json};
+use vault::Sats;
 
+use crate::http::answer;
 use crate::network::{EMERGENCY_DELAY, Network, Process, RECIPIENT, repository, until};
 
 #[tokio::test]
@@ -12,7 +15,7 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
         async |arguments: &[&str]| network.run(&[&["wallet", "--key", "new.key"], arguments].concat()).await;
     wallet(&["new"]).await.unwrap();
     let refusal = wallet(&["withdraw", "0.25btc", RECIPIENT]).await.unwrap_err();
-    assert_eq!(refusal.code, ErrorCode::InsufficientBalance);
+    assert_eq!((refusal.code, refusal.is_final), (ErrorCode::InsufficientBalance, false));
 
     assert_eq!(wallet(&["deposit", "--faucet", "1btc"]).await.unwrap()["balance"], 99_995_000);
     let quote = wallet(&["quote", "0.25btc", RECIPIENT]).await.unwrap();
@@ -44,6 +47,29 @@ async fn a_withdrawal_that_is_interrupted_and_run_again_is_made_once() {
 
     // Once its owner has seen it through, the same command means another withdrawal.
     assert_eq!(network.run(&withdraw).await.unwrap()["withdrawal"]["seq"], 1);
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_was_refused_but_gets_through_later_is_not_made_again() {
+    let network = Network::running().await;
+    let wallet =
+        async |arguments: &[&str]| network.run(&[&["wallet", "--key", "new.key"], arguments].concat()).await;
+    wallet(&["new"]).await.unwrap();
+    let withdraw = ["withdraw", "0.25btc", RECIPIENT];
+    wallet(&withdraw).await.unwrap_err();
+    wallet(&["deposit", "--faucet", "1btc"]).await.unwrap();
+
+    // The node that refused the request has kept it, and passes it on now that it can be paid for.
+    let (network_id, secret) = (
+        network.client("device-1").status().await.unwrap().genesis,
+        node::keys::read_one(&network.path("new.key")).unwrap(),
+    );
+    let kept =
+        Request::withdraw(network_id, &secret, 0, api::script_of(RECIPIENT).unwrap(), Sats(25_000_000));
+    answer(async || network.client("device-1").submit(&kept).await).await.unwrap();
+
+    assert_eq!(wallet(&withdraw).await.unwrap()["id"], json!(kept.id()));
+    assert_eq!(wallet(&["resend", &kept.id().to_string(), "--wait"]).await.unwrap()["state"], "paid");
 }
 
 #[tokio::test]

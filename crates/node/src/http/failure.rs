@@ -50,7 +50,8 @@ impl From<Refusal> for Failure {
             Refusal::Dust { .. } => ErrorCode::Dust,
             Refusal::RecipientIsVault(_) => ErrorCode::RecipientIsVault,
             Refusal::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
-            Refusal::NonceUsed { .. } | Refusal::NoncePending { .. } => ErrorCode::NonceUsed,
+            Refusal::NonceContested => ErrorCode::NonceContested,
+            Refusal::NonceUsed => ErrorCode::NonceUsed,
             Refusal::NonceAhead { .. } => ErrorCode::NonceTooFar,
             Refusal::PoolFull => ErrorCode::Busy,
             Refusal::NothingToTransfer

@@ -93,7 +93,7 @@ pub(super) fn spinner() -> ProgressBar {
 
 fn unknown() -> api::Error {
     let what_to_do =
-        "Check the id. If the command that made it did not finish, run that command again.".into();
+        "Check the id. The request may still be waiting at another node, so do not make a new one: `larkspur wallet resend ID` is always safe, and says if it is dead.".into();
     api::Error { what_to_do, ..api::Error::new(ErrorCode::NotFound, "this node knows no such request") }
 }
 

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use api::{Client, QuoteQuery};
+use chain::RequestId;
 use serde_json::json;
 use vault::{Key, SecretKey};
 
@@ -79,6 +80,14 @@ enum Command {
         #[command(flatten)]
         options: send::Options,
     },
+    /// Send an earlier request again, if a node has lost it. That never makes a second one.
+    Resend {
+        /// Its id.
+        id: RequestId,
+        /// Follow it until it is paid.
+        #[arg(long)]
+        wait: bool,
+    },
     /// Look a withdrawal up.
     Status {
         /// Its id, or its number in the queue.
@@ -107,6 +116,7 @@ pub(crate) async fn run(Args { node, key, output, command }: Args) -> anyhow::Re
         Command::Withdraw { amount, address, options } => wallet.withdraw(amount, &address, options).await,
         Command::Transfer { amount, account, options } => wallet.transfer(amount, account, options).await,
         Command::Advertise { replaces, options } => wallet.advertise(replaces, options).await,
+        Command::Resend { id, wait } => wallet.resend(id, wait).await,
         Command::Status { id, wait } => wallet.report(id, None, wait).await,
     };
     output.finish(outcome.map(|()| ExitCode::SUCCESS))

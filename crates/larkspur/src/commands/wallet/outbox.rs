@@ -1,19 +1,24 @@
 //! Why running a command again never makes a second withdrawal.
 //!
-//! A signed request is on disk before it is sent, filed under what it asks for, and stays until its owner has been
-//! told the outcome. A command that asks for the same thing meanwhile sends that request rather than a new one.
+//! A signed request is on disk before it is sent, filed under what it asks for, and stays there until its owner has
+//! been told that a node took it, or that it is dead. A command that asks for the same thing meanwhile sends that
+//! request rather than a new one. A copy is kept under the request's id for good, since a node that took it may lose it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use chain::{Action, GenesisHash, Request};
+use chain::{Action, GenesisHash, Request, RequestId};
+use tempfile::NamedTempFile;
 use vault::{Digest, Key};
 
-/// The place of one kind of request, beside the key file.
-pub(super) struct Outbox {
-    directory: PathBuf,
+/// The directory of signed requests, beside the key file.
+pub(super) struct Outbox(PathBuf);
+
+/// The place in the outbox for the request of one command.
+pub(super) struct Command<'a> {
+    outbox: &'a Outbox,
     file: PathBuf,
 }
 
@@ -25,29 +30,71 @@ pub(super) struct Outgoing {
 }
 
 impl Outbox {
-    pub(super) fn new(
-        key_file: &Path,
+    pub(super) fn new(key_file: &Path) -> Self {
+        Self(key_file.with_added_extension("outbox"))
+    }
+
+    pub(super) fn command(
+        &self,
         network: GenesisHash,
         account: Key,
         action: &Action,
         nonce: Option<u64>,
-    ) -> Self {
-        let directory = key_file.with_added_extension("outbox");
-        let file =
-            directory.join(format!("{:.32}.json", Digest::of("outbox", &(network, account, action, nonce))));
-        Self { directory, file }
+    ) -> Command<'_> {
+        let name =
+            format!("unfinished-{:.32}.json", Digest::of("outbox", &(network, account, action, nonce)));
+        Command { outbox: self, file: self.0.join(name) }
     }
 
+    /// Files a request under its id.
+    pub(super) fn keep(&self, request: &Request) -> anyhow::Result<()> {
+        let file = self.file_of(request.id());
+        let keep = || {
+            self.draft(request)?.persist(&file)?;
+            self.sync()
+        };
+        keep().with_context(|| format!("keeping the signed request in {}", file.display()))
+    }
+
+    /// The request that was kept under `id`.
+    pub(super) fn find(&self, id: RequestId) -> anyhow::Result<Option<Request>> {
+        let file = self.file_of(id);
+        file.exists().then(|| read(&file)).transpose()
+    }
+
+    fn file_of(&self, id: RequestId) -> PathBuf {
+        self.0.join(format!("{id}.json"))
+    }
+
+    fn draft(&self, request: &Request) -> io::Result<NamedTempFile> {
+        fs::create_dir_all(&self.0).map_err(io::Error::other)?;
+        let draft = NamedTempFile::new_in(&self.0)?;
+        serde_json::to_writer(draft.as_file(), request)?;
+        draft.as_file().sync_all()?;
+        Ok(draft)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        [self.0.clone(), self.0.join("..")].iter().try_for_each(|path| File::open(path)?.sync_all())
+    }
+}
+
+impl Command<'_> {
     /// Files `fresh`, unless a request is here already. Of two commands that race, both get the winner's.
     pub(super) fn claim(&self, fresh: Request) -> anyhow::Result<Outgoing> {
-        let claim = || match self.write(&fresh) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => anyhow::Ok(Outgoing {
-                request: serde_json::from_slice(&fs::read(&self.file)?)?,
-                resumed: true,
-            }),
-            written => Ok(written.map(|()| Outgoing { request: fresh.clone(), resumed: false })?),
+        let write = || {
+            self.outbox.draft(&fresh)?.persist_noclobber(&self.file)?;
+            self.outbox.sync()
         };
-        claim().with_context(|| format!("keeping the signed request in {}", self.file.display()))
+        match write() {
+            Ok(()) => Ok(Outgoing { request: fresh, resumed: false }),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                Ok(Outgoing { request: read(&self.file)?, resumed: true })
+            }
+            Err(error) => {
+                Err(error).context(format!("keeping the signed request in {}", self.file.display()))
+            }
+        }
     }
 
     /// The outcome is known, so the next such command means a new request.
@@ -55,15 +102,9 @@ impl Outbox {
         fs::remove_file(&self.file)
             .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
     }
+}
 
-    fn write(&self, request: &Request) -> io::Result<()> {
-        fs::create_dir_all(&self.directory).map_err(io::Error::other)?;
-        let draft = tempfile::NamedTempFile::new_in(&self.directory)?;
-        serde_json::to_writer(draft.as_file(), request)?;
-        draft.as_file().sync_all()?;
-        draft.persist_noclobber(&self.file)?;
-        [self.directory.clone(), self.directory.join("..")]
-            .iter()
-            .try_for_each(|path| File::open(path)?.sync_all())
-    }
+fn read(file: &Path) -> anyhow::Result<Request> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(file)?)?);
+    read().with_context(|| format!("reading the signed request in {}", file.display()))
 }

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use api::{ClientError, ErrorCode};
-use chain::{GenesisHash, Request};
+use api::ErrorCode;
+use chain::{GenesisHash, Request, RequestId};
 use vault::{Key, SecretKey};
 
 use super::Wallet;
@@ -60,50 +60,52 @@ impl Wallet {
         let next_nonce = self.node.account(secret.key()).await?.next_nonce;
         let fresh = sign(network, &secret, options.nonce.unwrap_or(next_nonce));
 
-        let outbox = Outbox::new(&self.key_file, network, secret.key(), &fresh.action, options.nonce);
-        let outgoing = outbox.claim(fresh)?;
-        if outgoing.resumed {
+        // A request that no node can ever take is not worth filing.
+        fresh.clone().check(network)?;
+
+        let outbox = Outbox::new(&self.key_file);
+        let command = outbox.command(network, secret.key(), &fresh.action, options.nonce);
+        let Outgoing { request, resumed } = command.claim(fresh)?;
+        if resumed {
             eprintln!(
                 "An earlier run of this command did not finish. Going on with its request; no new one is made."
             );
         }
-        if let Err(error) = self.node.submit(&outgoing.request).await {
-            return Err(self.not_taken(error, &outgoing, &outbox).await);
-        }
-        let request = &outgoing.request;
-        self.report(Name::Id(request.id()), Some(request), options.wait).await.map_err(unfinished)?;
-        Ok(outbox.release()?)
-    }
-
-    /// A request is forgotten only once it is certain that no block will ever record it.
-    async fn not_taken(&self, error: ClientError, outgoing: &Outgoing, outbox: &Outbox) -> anyhow::Error {
-        let never_left = !outgoing.resumed && error.code().is_some() && !error.is_retryable();
-        if never_left || self.is_superseded(&outgoing.request).await.unwrap_or(false) {
-            let advice =
-                "This request was not made and never will be. Run the command again to make a new one.";
-            let error = if never_left {
-                error.into()
-            } else {
-                advise("another request has taken its nonce", advice).into()
-            };
-            return outbox.release().map_or_else(anyhow::Error::from, |()| error);
-        }
-        if error.is_retryable() || error.code() == Some(ErrorCode::NonceUsed) {
-            unfinished(error.into())
-        } else {
-            error.into()
+        outbox.keep(&request)?;
+        match self.deliver(&request, options.wait).await {
+            Ok(()) => Ok(command.release()?),
+            // A request is given up only once it is certain that no block will ever record it.
+            Err(error) if explain(&error).is_final => {
+                command.release()?;
+                Err(with_advice(
+                    &error,
+                    "It was not made and never will be. Run the command again to make a new one.",
+                ))
+            }
+            Err(error) => Err(with_advice(
+                &error,
+                "This is not final: the request may still go through. Run the same command again, with any node; that cannot make a second one.",
+            )),
         }
     }
 
-    /// Whether a sealed block records another request under this one's nonce.
-    async fn is_superseded(&self, request: &Request) -> Result<bool, ClientError> {
-        let nonce_is_sealed = self.node.account(request.account).await?.saved.nonce > request.nonce;
-        Ok(nonce_is_sealed && self.node.request(request.id()).await?.is_none())
+    /// Sends a request that this wallet signed earlier once more.
+    pub(super) async fn resend(&self, id: RequestId, wait: bool) -> anyhow::Result<()> {
+        let missing = || advise("this wallet signed no such request", "Check the id, and --key.");
+        self.deliver(&Outbox::new(&self.key_file).find(id)?.ok_or_else(missing)?, wait).await
+    }
+
+    async fn deliver(&self, request: &Request, wait: bool) -> anyhow::Result<()> {
+        match self.node.submit(request).await {
+            // A seal will decide between the two, which is worth waiting for.
+            Err(error) if wait && error.code() == Some(ErrorCode::NonceContested) => {}
+            submitted => _ = submitted?,
+        }
+        self.report(Name::Id(request.id()), Some(request), wait).await
     }
 }
 
-fn unfinished(error: anyhow::Error) -> anyhow::Error {
-    let what_to_do =
-        "It may have gone through. Run the same command again, with any node: that cannot make a second one.";
-    api::Error { what_to_do: what_to_do.into(), retryable: true, ..explain(&error) }.into()
+/// The node's advice is for programs that choose their own nonces.
+fn with_advice(error: &anyhow::Error, what_to_do: &str) -> anyhow::Error {
+    api::Error { what_to_do: what_to_do.into(), ..explain(error) }.into()
 }

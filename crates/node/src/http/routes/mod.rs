@@ -23,7 +23,7 @@ use super::App;
 #[openapi(
     info(
         title = "Larkspur",
-        description = "Amounts are whole satoshis. Every call may be repeated safely. A node that is not up to date answers 503."
+        description = "Amounts are whole satoshis. Every call may be repeated safely. A node that is not up to date answers 503. A signed request is dead only once an error says `\"final\": true`."
     ),
     components(schemas(api::Error))
 )]

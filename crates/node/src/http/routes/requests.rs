@@ -17,7 +17,8 @@ const AT_ONCE: usize = 64;
 
 /// Submit a signed request.
 ///
-/// Sending the same request again, to any node and at any time, changes nothing and gives the same id.
+/// Sending the same request again, to any node and at any time, changes nothing and gives the same id. A refusal
+/// does not mean that the request is dead: sign the same payment under a new nonce only after an error with `"final": true`.
 #[utoipa::path(post, path = "/requests", tag = "requests", request_body = SignedRequest, responses((status = OK, body = Submitted)))]
 pub(super) async fn submit(State(app): State<App>, Json(request): Json<Request>) -> Result<Json<Submitted>> {
     app.act(|replica, now| take(replica, request, now)).await?.map(Json)
@@ -62,7 +63,8 @@ pub(super) async fn request(
 
 /// Where up to 1,000 requests are.
 ///
-/// The answers come in the order asked, with null for a request that this node does not know.
+/// The answers come in the order asked, with null for a request that this node does not know. Such a request may
+/// still be recorded: submit it again to learn more.
 #[utoipa::path(post, path = "/requests/lookup", tag = "requests", request_body = Lookup, responses((status = OK, body = Vec<Option<RequestStatus>>)))]
 pub(super) async fn lookup(
     State(app): State<App>,
