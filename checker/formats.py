@@ -4,6 +4,8 @@ import struct
 from collections import Counter
 from typing import NamedTuple
 
+from embit import bech32
+
 import taproot
 
 CHECKSIG, CHECKSIGADD, AT_LEAST, VERIFY, SWAP, IF, ADD, ENDIF, CHECKLOCKTIMEVERIFY, DROP = (
@@ -108,8 +110,23 @@ class Mark(NamedTuple):
         return self.PREFIX + struct.pack("<QQ", self.paid, self.height) + bytes.fromhex(self.hash)
 
 
+def account_name(key):
+    return bech32.bech32_encode(bech32.Encoding.BECH32M, "lark", bech32.convertbits(key, 8, 5))
+
+
+def key_bytes(text, prefix="lark"):
+    encoding, found, data = bech32.bech32_decode(text)
+    if (encoding, found) != (bech32.Encoding.BECH32M, prefix):
+        raise ValueError(f"not a {prefix}1… key")
+    return bytes(bech32.convertbits(data, 5, 8, False))
+
+
+def secret_in(key_file):
+    return key_bytes(key_file.read_text().split("#")[0].strip(), "larksecret")
+
+
 def memo_account(script):
-    return script[6:].hex() if len(script) == 38 and script.startswith(b"\x6a\x24LKSD") else None
+    return account_name(script[6:]) if len(script) == 38 and script.startswith(b"\x6a\x24LKSD") else None
 
 
 def withdrawal_id(account, nonce, script, sats):

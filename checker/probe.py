@@ -16,7 +16,7 @@ from pathlib import Path
 from coincurve import PrivateKey
 
 from client import NoAnswer, Refused, Server, now_ms, summary
-from formats import digest, withdrawal_id
+from formats import account_name, digest, secret_in, withdrawal_id
 from roaming import Roamer, follow
 
 # The first answer of a node that is coming back is the likeliest to be wrong, so one that is away is asked more often.
@@ -28,7 +28,7 @@ ROAMERS, FOLLOWERS = 4, 3
 def signed(secret, genesis, nonce, script, sats):
     account = secret.public_key_xonly.format()
     return {
-        "account": account.hex(),
+        "account": account_name(account),
         "nonce": nonce,
         "action": {"withdraw": {"script": script.hex(), "amount": sats}},
         "signature": secret.sign_schnorr(digest("request", genesis + withdrawal_id(account, nonce, script, sats))).hex(),
@@ -125,9 +125,9 @@ class Probe:
         account = secret.public_key_xonly.format()
         genesis = bytes.fromhex(self.insist(nodes, "/v1/status")["genesis"])
         fee = self.insist(nodes, "/v1/genesis")["params"]["withdrawal_fee"]
-        opening = self.insist(nodes, f"/v1/accounts/{account.hex()}")["saved"]
-        self.write("opening", account=account.hex(), **opening)
-        self.account, nonce, balance, resent = account.hex(), opening["nonce"], opening["balance"], time.monotonic()
+        opening = self.insist(nodes, f"/v1/accounts/{account_name(account)}")["saved"]
+        self.write("opening", account=account_name(account), **opening)
+        self.account, nonce, balance, resent = account_name(account), opening["nonce"], opening["balance"], time.monotonic()
         while not self.stop.wait(1 / per_second):
             script, sats = b"\0\x14" + random.randbytes(20), random.randrange(10_000, 20_000)
             if self.height < until_height and balance >= sats + fee:
@@ -147,7 +147,7 @@ class Probe:
 
     def cheat(self, node, secret, genesis, nonce):
         """Sends a request that no node may take. One that did would also use up the nonce of the next sound one."""
-        script, account = b"\0\x14" + random.randbytes(20), secret.public_key_xonly.format().hex()
+        script, account = b"\0\x14" + random.randbytes(20), account_name(secret.public_key_xonly.format())
         flaws = {
             "another's key": {**signed(PrivateKey(), genesis, nonce, script, 10_000), "account": account},
             "another network": signed(secret, bytes(32), nonce, script, 10_000),
@@ -231,7 +231,7 @@ def main():
         threads += [threading.Thread(target=roamer.roam, args=[connect()]) for _ in range(ROAMERS)]
         threads += [threading.Thread(target=follow, args=[probe, connect()]) for _ in range(FOLLOWERS)]
         if arguments.key:
-            secret = PrivateKey(bytes.fromhex(arguments.key.read_text().split("#")[0]))
+            secret = PrivateKey(secret_in(arguments.key))
             load = [connect(), secret, arguments.per_second, arguments.until_height]
             threads.append(threading.Thread(target=probe.withdraw, args=load))
         # A thread that died would leave a record that is silent about its node, and looks clean.

@@ -20,7 +20,7 @@ import taproot
 from basalt import Block, Input, Outpoint, Output, Transaction, hash256, merkle_root
 from check import judge
 from evidence import Evidence
-from formats import Mark, elect, push
+from formats import Mark, account_name, elect, key_bytes, push, secret_in
 from promises import CHECKS
 from promises.deposits import Credit, first_uncredited
 from promises.payments import rivals_exclude_each_other
@@ -37,7 +37,7 @@ SCENARIO = {
         {"at": 1500, "do": "restart", "who": "device:3"},
     ],
 }
-CAROL = "cc" * 32
+CAROL = account_name(b"\xcc" * 32)
 ALICE, BOB = Output(50_000, b"\0\x14" + b"a" * 20), Output(60_000, b"\0\x14" + b"b" * 20)
 
 
@@ -50,7 +50,7 @@ class PlantedFaults(unittest.TestCase):
         if campaign.play(os.environ["LARKSPUR_BINARY"], scratch / "in.json", cls.out, speed=150, seed=1):
             raise AssertionError((cls.out / "lab.log").read_text())
         files = cls.out.glob("cluster/*/signing.key")
-        secrets = (PrivateKey(bytes.fromhex(file.read_text().split("#")[0])) for file in files)
+        secrets = (PrivateKey(secret_in(file)) for file in files)
         cls.secrets = {secret.public_key_xonly.format(): secret for secret in secrets}
         cls.real = Evidence(cls.out)
 
@@ -111,7 +111,7 @@ class PlantedFaults(unittest.TestCase):
         """Carol pays a million to the first address. Returns the sweep that brings it home, with another million."""
         unspent, _ = self.real.replayed
         coin = next(coin for coin in unspent if not self.real.owner(coin) and unspent[coin].sats > 10**7)
-        old, memo = Output(10**6, self.real.coin(self.real.first_baton).script), b"\x6a" + push(b"LKSD" + bytes.fromhex(CAROL))
+        old, memo = Output(10**6, self.real.coin(self.real.first_baton).script), b"\x6a" + push(b"LKSD" + key_bytes(CAROL))
         deposit = Transaction(2, (Input(coin, b"", 0),), (old, Output(0, memo), old), 0)
         self.mine(deposit)
         inputs = tuple(Input(Outpoint(deposit.txid, vout), b"", 0) for vout in (0, 2))

@@ -14,6 +14,7 @@ from http.client import HTTPException
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
+from embit import bech32
 from embit.ec import PrivateKey
 from embit.script import address_to_scriptpubkey
 
@@ -75,11 +76,16 @@ def digest(tag, message):
     return hashlib.sha256(tag + tag + message).digest()
 
 
+def account_name(key):
+    """The API takes an account only with its checksum: the x-only key in bech32m, under the prefix `lark`."""
+    return bech32.bech32_encode(bech32.Encoding.BECH32M, "lark", bech32.convertbits(key, 8, 5))
+
+
 def sign_withdrawal(secret, account, genesis, nonce, script, amount):
     action = struct.pack("<BIB", 1, len(script) + 1, len(script)) + script + struct.pack("<Q", amount)
     request_id = digest(b"payment-id", account + struct.pack("<Q", nonce) + action)
     return {
-        "account": account.hex(),
+        "account": account_name(account),
         "nonce": nonce,
         "action": {"withdraw": {"script": script.hex(), "amount": amount}},
         "signature": secret.schnorr_sign(digest(b"request", genesis + request_id)).serialize().hex(),
@@ -90,7 +96,7 @@ def withdraw(secret, genesis, script, amount):
     """Returns the request's id once it is saved. Other workers may be using the same account meanwhile."""
     account = secret.xonly()
     while True:
-        nonce = call(f"accounts/{account.hex()}")["next_nonce"]
+        nonce = call(f"accounts/{account_name(account)}")["next_nonce"]
         # A real exchange stores the signed request here, and goes on with that very request after a crash.
         request = sign_withdrawal(secret, account, genesis, nonce, script, amount)
         try:
@@ -116,10 +122,10 @@ def main():
     secret = PrivateKey(os.urandom(32))
     account = secret.xonly()
 
-    deposit = call(f"accounts/{account.hex()}/deposit-address")
+    deposit = call(f"accounts/{account_name(account)}/deposit-address")
     pay_on_basalt((deposit["script"], 10_000_000), (deposit["memo"], 0))
     print(f"deposited to {deposit['address']}; waiting for {deposit['confirmations']} confirmations")
-    while not (state := call(f"accounts/{account.hex()}"))["saved"]["balance"]:
+    while not (state := call(f"accounts/{account_name(account)}"))["saved"]["balance"]:
         time.sleep(0.5)
     print(f"credited {state['saved']['balance']} sat")
 

@@ -6,7 +6,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from basalt import Outpoint
-from formats import withdrawal_id
+from formats import key_bytes, withdrawal_id
 
 FINAL = ("saved", "pending", "paid")
 # News takes time to travel, so no node can know at once what another has just said. These are how far behind the rest
@@ -93,7 +93,7 @@ def judge_final(run, answer, seq, undone):
 
 def judge_requests(run, places):
     for line in run.recorded("request"):
-        asked = withdrawal_id(bytes.fromhex(line["account"]), line["nonce"], bytes.fromhex(line["script"]), line["sats"])
+        asked = withdrawal_id(key_bytes(line["account"]), line["nonce"], bytes.fromhex(line["script"]), line["sats"])
         if asked.hex() != line["id"]:
             yield "wrong id", str(line)
     for line in run.withdrawals:

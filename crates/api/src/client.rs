@@ -7,7 +7,7 @@ use reqwest::{RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use vault::{Epoch, Key};
+use vault::{Bech32Key, Epoch, Key};
 
 use crate::{
     Account, BlockRef, BlockSummary, Coin, Committee, Cursor, DepositAddress, Election, Encoded, Error,
@@ -156,12 +156,12 @@ impl Client {
 
     /// An account's balance and nonce.
     pub async fn account(&self, key: Key) -> Result<Account> {
-        self.json(self.get(&format!("accounts/{key}"))).await
+        self.json(self.get(&format!("accounts/{}", Bech32Key(key)))).await
     }
 
     /// How to deposit to an account.
     pub async fn deposit_address(&self, key: Key) -> Result<DepositAddress> {
-        self.json(self.get(&format!("accounts/{key}/deposit-address"))).await
+        self.json(self.get(&format!("accounts/{}/deposit-address", Bech32Key(key)))).await
     }
 
     /// What a withdrawal costs, and how long it should take.

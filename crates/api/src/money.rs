@@ -11,6 +11,7 @@ use crate::Delay;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Account {
     /// The key that owns it.
+    #[serde(with = "vault::as_bech32")]
     pub key: Key,
     /// At the tip, where a reorg can still change it.
     pub latest: Balance,
@@ -66,6 +67,7 @@ pub struct Quote {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DepositAddress {
     /// The account that is credited.
+    #[serde(with = "vault::as_bech32")]
     pub account: Key,
     /// The epoch at whose address the mined baton stands. Ask again before every deposit.
     pub epoch: Epoch,

@@ -79,6 +79,7 @@ pub struct WithdrawalStatus {
     /// Its place in the order of all withdrawals, from 0. A reorg can change it until it is saved.
     pub seq: Seq,
     /// Who asked.
+    #[serde(with = "vault::as_bech32")]
     pub account: Key,
     /// The recipient's output script.
     pub script: ScriptBuf,

@@ -8,7 +8,8 @@ use vault::{Key, Sats, Signature};
 /// Something that an account asks for. `docs/api.md` says how to compute its id and sign it.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct SignedRequest {
-    /// Who asks: an x-only public key.
+    /// Who asks: an x-only public key in bech32m, `lark1…`.
+    #[serde(with = "vault::as_bech32")]
     pub account: Key,
     /// How many of the account's requests come before this one.
     pub nonce: u64,
@@ -24,7 +25,8 @@ pub struct SignedRequest {
 pub enum Action {
     /// Moves money to another Larkspur account.
     Transfer {
-        /// The recipient.
+        /// The recipient's account, `lark1…`.
+        #[serde(with = "vault::as_bech32")]
         to: Key,
         /// What it gets.
         amount: Sats,

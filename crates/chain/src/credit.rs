@@ -20,6 +20,7 @@ pub struct Credit {
     /// Its place in the log, from 0.
     pub number: u64,
     /// Who is credited.
+    #[serde(with = "vault::as_bech32")]
     pub account: Key,
     /// What the account gets: the deposit less the deposit fee.
     pub amount: Sats,

@@ -35,6 +35,7 @@ pub struct Genesis {
     /// The members of epoch 0.
     pub committee: Vec<Member>,
     /// The opening balances.
+    #[serde(with = "opening_balances")]
     pub accounts: Vec<(Key, Sats)>,
     /// Where on Basalt the vault begins.
     pub basalt: BasaltStart,
@@ -72,7 +73,7 @@ pub enum GenesisError {
     #[error("advertised key {0} is a device's, or is not a point on the curve")]
     IneligibleKey(Key),
     /// It is unclear which balance is meant.
-    #[error("account {0} is listed twice")]
+    #[error("account {} is listed twice", vault::Bech32Key(*.0))]
     DuplicateAccount(Key),
     /// The vault could not hold what is owed.
     #[error("the accounts hold more than the 21 million coins that exist")]
@@ -173,5 +174,20 @@ impl Genesis {
     /// How long `chain_seconds` take on the wall clock, rounded up.
     pub fn real_time(&self, chain_seconds: u64) -> Millis {
         Millis(chain_seconds.saturating_mul(1000).div_ceil(self.speed.max(1).into()))
+    }
+}
+
+/// The file names accounts with their checksums, like everything else that names one.
+mod opening_balances {
+    use serde::{Deserialize, Deserializer, Serializer};
+    use vault::{Bech32Key, Key, Sats};
+
+    pub(super) fn serialize<S: Serializer>(accounts: &[(Key, Sats)], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(accounts.iter().map(|&(key, balance)| (Bech32Key(key), balance)))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(Key, Sats)>, D::Error> {
+        let accounts = Vec::<(Bech32Key, Sats)>::deserialize(from)?;
+        Ok(accounts.into_iter().map(|(Bech32Key(key), balance)| (key, balance)).collect())
     }
 }

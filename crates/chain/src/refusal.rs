@@ -15,6 +15,9 @@ pub enum Refusal {
     /// A transfer of zero.
     #[error("a transfer must move at least 1 sat")]
     NothingToTransfer,
+    /// The money could never be spent.
+    #[error("nobody can own the recipient's account: its key is not a point on the curve")]
+    RecipientIsNoKey,
     /// Basalt would not relay the payment.
     #[error("the recipient must be a P2PKH, P2SH, P2WPKH, P2WSH or P2TR address")]
     NonStandardRecipient,
@@ -73,7 +76,11 @@ impl Refusal {
     pub fn is_forgery(&self) -> bool {
         matches!(
             self,
-            Self::BadSignature | Self::NothingToTransfer | Self::NonStandardRecipient | Self::Dust { .. }
+            Self::BadSignature
+                | Self::NothingToTransfer
+                | Self::RecipientIsNoKey
+                | Self::NonStandardRecipient
+                | Self::Dust { .. }
         )
     }
 }

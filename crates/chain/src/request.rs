@@ -14,6 +14,7 @@ const MAX_SCRIPT_BYTES: usize = 128;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Request {
     /// Who asks.
+    #[serde(with = "vault::as_bech32")]
     pub account: Key,
     /// How many of the account's requests come before this one. Each number is recorded once.
     pub nonce: u64,
@@ -30,6 +31,7 @@ pub enum Action {
     /// Moves money to another Larkspur account.
     Transfer {
         /// The recipient.
+        #[serde(with = "vault::as_bech32")]
         to: Key,
         /// What it gets.
         amount: Sats,
@@ -69,6 +71,7 @@ pub struct Withdrawal {
     /// The request that asked for it.
     pub request: RequestId,
     /// Who asked.
+    #[serde(with = "vault::as_bech32")]
     pub account: Key,
     /// The recipient.
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
@@ -144,6 +147,8 @@ impl Request {
         match &self.action {
             // A transfer moves something.
             Action::Transfer { amount: Sats::ZERO, .. } => return Err(Refusal::NothingToTransfer),
+            // Somebody must be able to spend it.
+            Action::Transfer { to, .. } if !to.is_valid() => return Err(Refusal::RecipientIsNoKey),
             Action::Transfer { .. } | Action::Advertise { replaces: None } => {}
             // Basalt must relay the payment, or it would block the queue for ever.
             Action::Withdraw { script, amount } => {

@@ -15,7 +15,7 @@ use node::config::{Api, Basalt, Config, Keys, P2p, RigConfig};
 use node::keys;
 use reqwest::StatusCode;
 use serde_json::{Value, json};
-use vault::{Sats, SecretKey};
+use vault::{Bech32Key, Sats, SecretKey};
 
 use crate::Outcome;
 use crate::http::{self, CLIENT, RUNTIME};
@@ -44,7 +44,9 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let gets = document["paths"].as_object().into_iter().flatten().flat_map(|(path, operations)| {
         let path =
             path[1..].replace("{id}", &paid.id().to_string()).replace("{seq}", "0").replace("{epoch}", "0");
-        let path = path.replace("{key}", &key.to_string()).replace("{account}", &key.to_string());
+        let path = path
+            .replace("{key}", &Bech32Key(key).to_string())
+            .replace("{account}", &Bech32Key(key).to_string());
         let names = operations["get"]["parameters"]
             .as_array()
             .into_iter()

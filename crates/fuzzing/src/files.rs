@@ -41,7 +41,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let config = format!(
         "genesis = 'g'\ndata_dir = 'd'\nkeys.identity = 'i'\nbasalt.url = 'http://b'\n\
          p2p.bootstrap = ['{peer}']\n[[rigs]]\nindex = 0\ntarget = '{}'",
-        producer(0).key()
+        vault::Bech32Key(producer(0).key())
     );
     let address = api::address_of(&recipient(0)).expect("the script has an address");
     let network = Network::default();

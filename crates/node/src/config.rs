@@ -63,6 +63,7 @@ pub struct RigConfig {
     /// Its place in the genesis file's list.
     pub index: u32,
     /// The key that its blocks earn weight for.
+    #[serde(with = "vault::as_bech32")]
     pub target: Key,
     /// The hashrate to use. Without one, the rig runs at its ceiling.
     pub hashrate: Option<u64>,

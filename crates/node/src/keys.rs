@@ -1,4 +1,4 @@
-//! Key files: one secret a line, in hex, readable by their owner alone.
+//! Key files: one secret a line, in bech32m with its checksum, readable by their owner alone.
 //!
 //! No error from here quotes a file's contents, so a secret cannot reach a log by way of a typing mistake.
 
@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use vault::SecretKey;
+use vault::{Bech32Key, KeyTextError, SecretKey};
 
 use crate::{Identity, PeerAddress};
 
@@ -38,8 +38,8 @@ pub enum KeyFileProblem {
     #[error("it is too large to be a key file")]
     TooLarge,
     /// A line is neither a key nor a comment.
-    #[error("line {0} is not a secret key of 64 hex digits")]
-    BadLine(usize),
+    #[error("line {0}: {1}. If the file is damaged, restore it from a backup")]
+    BadLine(usize, KeyTextError),
     /// It was expected to hold one key.
     #[error("it must hold exactly one key, not {0}")]
     NotOneKey(usize),
@@ -56,7 +56,7 @@ pub fn generate() -> SecretKey {
 
 /// Writes a new key file. It refuses to replace one, since that could destroy the only copy of a key.
 pub fn write(path: &Path, keys: &[SecretKey]) -> Result<(), KeyFileError> {
-    let line = |key: &SecretKey| format!("{} # public key {}\n", hex::encode(key.to_bytes()), key.key());
+    let line = |key: &SecretKey| format!("{} # public key {}\n", key.to_bech32(), Bech32Key(key.key()));
     let text: String = keys.iter().map(line).collect();
     let create = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
@@ -99,11 +99,12 @@ fn read_private(path: &Path) -> Result<String, KeyFileProblem> {
 
 fn parse(text: &str) -> Result<Vec<SecretKey>, KeyFileProblem> {
     let without_comments = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
-    let secret = |line: &str| SecretKey::from_bytes(hex::FromHex::from_hex(line).ok()?).ok();
     (1..)
         .zip(without_comments)
         .filter(|(_, line)| !line.is_empty())
-        .map(|(number, line)| secret(line).ok_or(KeyFileProblem::BadLine(number)))
+        .map(|(number, line)| {
+            SecretKey::from_bech32(line).map_err(|why| KeyFileProblem::BadLine(number, why))
+        })
         .collect()
 }
 
@@ -137,9 +138,13 @@ mod tests {
 
     #[test]
     fn an_error_names_the_line_but_does_not_quote_it() {
-        let secret = hex::encode(generate().to_bytes());
+        let secret = generate().to_bech32();
         let problem = parse(&format!("# a comment\n{secret}0\n")).unwrap_err();
 
-        assert_eq!(problem.to_string(), "line 2 is not a secret key of 64 hex digits");
+        assert_eq!(
+            problem.to_string(),
+            "line 2: not a valid `larksecret1…` key: a character is wrong, missing or out of place. \
+             If the file is damaged, restore it from a backup"
+        );
     }
 }

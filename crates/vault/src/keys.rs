@@ -113,7 +113,7 @@ impl Digest {
     }
 }
 
-/// The secret half of a [`Key`]. It has no encoding, so that it cannot end up in a message or a log by accident.
+/// The secret half of a [`Key`]. It cannot be serialized or displayed, so it cannot reach a message or a log by accident.
 #[derive(Clone, PartialEq, Eq)]
 pub struct SecretKey {
     pair: Keypair,

@@ -8,6 +8,7 @@
 //! and give each input its [witness](Leaf::witness).
 
 mod address;
+mod checksummed;
 mod federation;
 mod keys;
 mod leaf;
@@ -18,6 +19,7 @@ pub mod testing;
 mod units;
 
 pub use address::Vault;
+pub use checksummed::{Bech32Key, KeyTextError, as_bech32};
 pub use federation::{Federation, FederationError, MAX_DEVICES};
 pub use keys::{Digest, InvalidSecretKey, Key, SecretKey, Signature};
 pub use leaf::{Leaf, Quorum, SighashError};

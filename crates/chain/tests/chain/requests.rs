@@ -189,6 +189,7 @@ fn a_transfer_moves_money_and_makes_none() {
     let transfer = |nonce, to, sats| Request::transfer(net.id(), &payer, nonce, to, Sats(sats));
 
     assert_refused(&net, &mut chain, &transfer(0, payee, 0), Refusal::NothingToTransfer);
+    assert_refused(&net, &mut chain, &transfer(0, vault::Key([0xff; 32]), 1), Refusal::RecipientIsNoKey);
     chain.submit(transfer(0, payer.key(), 4_000)).unwrap();
     chain.submit(transfer(1, payee, 3_000)).unwrap();
     net.grow(&mut chain, [0]);

@@ -13,7 +13,7 @@ use bitcoin::TxOut;
 use chain::{Request, RequestId, Seq};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use vault::{Sats, SecretKey};
+use vault::{Bech32Key, Sats, SecretKey};
 
 use super::history::{Answer, Entry};
 use super::network::{Endpoint, Network};
@@ -81,7 +81,14 @@ impl Clients {
         let nonce = std::mem::replace(next, *next + 1);
         let request = Request::withdraw(self.network.hash, secret, nonce, script.clone(), order.sats);
         let (event, id, account, sats) = (order.event, request.id(), request.account, order.sats);
-        self.network.history.record(Entry::Request { event, id, account, nonce, script: &script, sats });
+        self.network.history.record(Entry::Request {
+            event,
+            id,
+            account: Bech32Key(account),
+            nonce,
+            script: &script,
+            sats,
+        });
         desk.events.insert(id, event);
         desk.asked.insert(event, Asked { id, account, refused: None, told_saved: Vec::new() });
         desk.open(order, request);
@@ -211,6 +218,7 @@ impl Clients {
         let secret = self.network.keyring.account(order.account);
         let filler = Request::transfer(self.network.hash, &secret, nonce, account, sats);
         let (event, id) = (order.event, filler.id());
+        let account = Bech32Key(account);
         self.network.history.record(Entry::Filler { event, id, account, nonce, to: account, sats });
         desk.open(order, filler);
     }

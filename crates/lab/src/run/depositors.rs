@@ -6,7 +6,7 @@ use api::Committee;
 use basalt::Rate;
 use basalt::control::Error;
 use bitcoin::{Amount, OutPoint, TxOut, Txid};
-use vault::{Key, Sats};
+use vault::{Bech32Key, Key, Sats};
 
 use super::history::Entry;
 use super::network::Network;
@@ -43,7 +43,7 @@ pub(super) async fn pay(network: &Network, deposits: Vec<Deposit>) -> Vec<Txid> 
                 let output = OutPoint::new(txid, 0);
                 network.history.record(Entry::Deposit {
                     event,
-                    account,
+                    account: account.map(Bech32Key),
                     sats,
                     epoch: *epoch,
                     script,

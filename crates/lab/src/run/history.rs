@@ -11,7 +11,7 @@ use api::{ErrorCode, State};
 use bitcoin::{OutPoint, Script};
 use chain::{Height, Millis, RequestId, Seq};
 use serde::Serialize;
-use vault::{Epoch, Key, Sats};
+use vault::{Bech32Key, Epoch, Sats};
 
 use crate::cluster::NodeId;
 use crate::scenario::Action;
@@ -28,7 +28,7 @@ pub(super) enum Entry<'a> {
     Request {
         event: usize,
         id: RequestId,
-        account: Key,
+        account: Bech32Key,
         nonce: u64,
         script: &'a Script,
         sats: Sats,
@@ -36,9 +36,9 @@ pub(super) enum Entry<'a> {
     Filler {
         event: usize,
         id: RequestId,
-        account: Key,
+        account: Bech32Key,
         nonce: u64,
-        to: Key,
+        to: Bech32Key,
         sats: Sats,
     },
     Submit {
@@ -72,7 +72,7 @@ pub(super) enum Entry<'a> {
     },
     Deposit {
         event: usize,
-        account: Option<Key>,
+        account: Option<Bech32Key>,
         sats: Sats,
         epoch: Epoch,
         script: &'a Script,

@@ -7,12 +7,12 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bitcoin::{OutPoint, TxOut};
 use chain::{BasaltStart, Genesis, Hashrate, Millis, Params, Rig};
 use serde::Deserialize;
 use serde_json::json;
-use vault::{BasaltHeight, Federation, Key, Member, Sats, Weight};
+use vault::{BasaltHeight, Bech32Key, Federation, Key, Member, Sats, Weight};
 
 use crate::amount::Amount;
 use crate::output::Output;
@@ -47,7 +47,7 @@ struct Plan {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Devices {
-    devices: Vec<Key>,
+    devices: Vec<Bech32Key>,
     threshold: usize,
     emergency_threshold: usize,
 }
@@ -55,6 +55,7 @@ struct Devices {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Producer {
+    #[serde(with = "vault::as_bech32")]
     key: Key,
     /// In the committee of epoch 0, which no blocks could elect.
     weight: Option<Weight>,
@@ -63,6 +64,7 @@ struct Producer {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PlannedRig {
+    #[serde(with = "vault::as_bech32")]
     owner: Key,
     share: f64,
 }
@@ -70,6 +72,7 @@ struct PlannedRig {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Account {
+    #[serde(with = "vault::as_bech32")]
     key: Key,
     balance: Amount,
 }
@@ -108,11 +111,16 @@ impl Plan {
     /// The genesis, and the outputs of Basalt's block 0. The baton comes first and holds all the vault's money.
     fn build(self) -> anyhow::Result<(Genesis, Vec<TxOut>)> {
         let Devices { devices, threshold, emergency_threshold } = self.federation;
-        let federation = Federation::new(devices, threshold, emergency_threshold)?;
+        let federation =
+            Federation::new(devices.iter().map(|device| device.0).collect(), threshold, emergency_threshold)?;
         let seat = |producer: &Producer| Some(Member { key: producer.key, weight: producer.weight? });
         let committee: Vec<Member> = self.producers.iter().filter_map(seat).collect();
         let vault = chain::first_vault(&federation, &committee, &self.params, BasaltHeight::ZERO)?;
         ensure!(self.rigs.iter().all(|rig| rig.share > 0.0), "every rig's share must be above 0");
+        let mut owners = self.accounts.iter().map(|it| it.key).chain(self.rigs.iter().map(|rig| rig.owner));
+        if let Some(key) = owners.find(|key| !key.is_valid()) {
+            bail!("nobody can own {}: it is not a point on the curve", Bech32Key(key));
+        }
 
         let accounts: Vec<(Key, Sats)> = self.accounts.iter().map(|it| (it.key, it.balance.0)).collect();
         let baton = vault.output(accounts.iter().map(|(_, balance)| balance).sum::<Sats>() + self.reserve.0);

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use node::{Identity, keys};
 use serde_json::json;
+use vault::Bech32Key;
 
 use crate::output::Output;
 
@@ -27,11 +28,12 @@ pub(crate) fn inspect(Args { file, output }: Args) -> anyhow::Result<ExitCode> {
 
 fn show(file: &Path, output: Output) -> anyhow::Result<ExitCode> {
     for secret in keys::read(file)? {
-        let (key, identity) = (secret.key(), Identity::of(&secret));
+        let (key, identity) = (Bech32Key(secret.key()), Identity::of(&secret));
         output.show(
-            &json!({"key": key, "identity": identity}),
+            &json!({"key": key, "hex": key.0, "identity": identity}),
             &[
                 ("public key", format!("{key}  (of a device, a producer, a rig or an account)")),
+                ("in hex", format!("{}  (as blocks, scripts and the list of signers show it)", key.0)),
                 ("identity", format!("{identity}  (of a node, if this is its keys.identity)")),
             ],
         )?;

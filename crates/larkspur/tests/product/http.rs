@@ -50,14 +50,17 @@ async fn document(network: &Network) -> Value {
 async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from_the_past() {
     let network = lone_node().await;
     let get = async |path: &str| call(Method::GET, network.url("device-1") + path, "").await;
-    let key = node::keys::read_one(&network.path("wallet.key")).unwrap().key().to_string();
+    let key = vault::Bech32Key(node::keys::read_one(&network.path("wallet.key")).unwrap().key()).to_string();
 
     let mut answered = Vec::new();
     let document = document(&network).await;
     for (route, _) in document["paths"].as_object().unwrap().iter().filter(|(_, it)| it.get("get").is_some())
     {
-        let path =
-            route.replace("{key}", &key).replace("{id}", &key).replace("{seq}", "0").replace("{epoch}", "0");
+        let path = route
+            .replace("{key}", &key)
+            .replace("{id}", &"00".repeat(32))
+            .replace("{seq}", "0")
+            .replace("{epoch}", "0");
         match get(&format!("{path}?amount=1000&limit=1")).await {
             (200, _) => answered.push(route.as_str()),
             (status, text) => {

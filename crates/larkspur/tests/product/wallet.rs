@@ -32,6 +32,26 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
 }
 
 #[tokio::test]
+async fn an_account_with_a_typo_or_without_a_checksum_is_refused_by_the_wallet_and_by_the_node() {
+    let network = Network::running().await;
+    let payee = vault::SecretKey::from_seed(b"payee").key();
+    let account = vault::Bech32Key(payee).to_string();
+    let typo = format!("{}{}", &account[..62], if account.ends_with('q') { 'p' } else { 'q' });
+    let off_the_curve = vault::Bech32Key(vault::Key([0xff; 32])).to_string();
+
+    for wrong in [typo, payee.to_string(), off_the_curve] {
+        let (sent, _) = network.output(network.command(&["wallet", "transfer", "1btc", &wrong])).await;
+        assert!(!sent, "{wrong}");
+        let url = format!("{}/v1/accounts/{wrong}/deposit-address", network.url("device-1"));
+        assert!(reqwest::get(url).await.unwrap().status().is_client_error(), "{wrong}");
+    }
+
+    network.run(&["wallet", "transfer", "1btc", &account, "--wait"]).await.unwrap();
+    let paid = network.run(&["wallet", "balance", &account]).await.unwrap();
+    assert_eq!((&paid["key"], &paid["latest"]["balance"]), (&json!(account), &json!(100_000_000)));
+}
+
+#[tokio::test]
 async fn a_withdrawal_that_is_interrupted_and_run_again_is_made_once() {
     let network = Network::running().await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--wait"];

@@ -55,6 +55,7 @@ impl From<Refusal> for Failure {
             Refusal::NonceAhead { .. } => ErrorCode::NonceTooFar,
             Refusal::PoolFull => ErrorCode::Busy,
             Refusal::NothingToTransfer
+            | Refusal::RecipientIsNoKey
             | Refusal::AlreadyAdvertised
             | Refusal::DeviceKey
             | Refusal::NothingToReplace(_)

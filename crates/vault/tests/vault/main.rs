@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod checksums;
 mod keys;
 mod leaves;
 mod signer_sets;

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use api::{Client, QuoteQuery};
 use chain::RequestId;
 use serde_json::json;
-use vault::{Key, SecretKey};
+use vault::{Bech32Key, SecretKey};
 
 use crate::amount::Amount;
 use crate::output::{Output, advise, roughly};
@@ -45,7 +45,7 @@ enum Command {
     /// Show what an account holds.
     Balance {
         /// Someone else's account.
-        account: Option<Key>,
+        account: Option<Bech32Key>,
     },
     /// Show the exact fee and the expected wait of a withdrawal.
     Quote {
@@ -67,8 +67,8 @@ enum Command {
     Transfer {
         /// Such as 0.05btc or 5000000sat.
         amount: Amount,
-        /// The recipient's public key.
-        account: Key,
+        /// The recipient's account, which starts with lark1.
+        account: Bech32Key,
         #[command(flatten)]
         options: send::Options,
     },
@@ -114,7 +114,7 @@ pub(crate) async fn run(Args { node, key, output, command }: Args) -> anyhow::Re
         Command::Balance { account } => wallet.balance(account).await,
         Command::Quote { amount, address } => wallet.quote(amount, address).await,
         Command::Withdraw { amount, address, options } => wallet.withdraw(amount, &address, options).await,
-        Command::Transfer { amount, account, options } => wallet.transfer(amount, account, options).await,
+        Command::Transfer { amount, account, options } => wallet.transfer(amount, account.0, options).await,
         Command::Advertise { replaces, options } => wallet.advertise(replaces, options).await,
         Command::Resend { id, wait } => wallet.resend(id, wait).await,
         Command::Status { id, wait } => wallet.report(id, None, wait).await,
@@ -140,16 +140,17 @@ impl Wallet {
         }
         let secret = node::keys::generate();
         node::keys::write(&self.key_file, std::slice::from_ref(&secret))?;
+        let account = Bech32Key(secret.key());
         let rows = [
-            ("account", secret.key().to_string()),
+            ("account", account.to_string()),
             ("key file", format!("{file}  (back it up: whoever has it has the money)")),
         ];
-        self.output.show(&json!({"account": secret.key(), "key_file": self.key_file}), &rows)
+        self.output.show(&json!({"account": account, "key_file": self.key_file}), &rows)
     }
 
-    async fn balance(&self, key: Option<Key>) -> anyhow::Result<()> {
-        let key = key.map_or_else(|| self.secret().map(|secret| secret.key()), Ok)?;
-        let account = self.node.account(key).await?;
+    async fn balance(&self, key: Option<Bech32Key>) -> anyhow::Result<()> {
+        let key = key.map_or_else(|| self.secret().map(|secret| Bech32Key(secret.key())), Ok)?;
+        let account = self.node.account(key.0).await?;
         let mut rows =
             vec![("account", key.to_string()), ("balance", Amount(account.latest.balance).to_string())];
         if account.saved.balance != account.latest.balance {

@@ -3,7 +3,7 @@
 use api::{Account, Coin, DepositAddress, ErrorCode, Page, PageQuery, Quote, QuoteQuery, VaultSummary};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use vault::{Epoch, Key};
+use vault::{Bech32Key, Epoch};
 
 use crate::http::App;
 use crate::http::failure::{Failure, Result};
@@ -11,7 +11,10 @@ use crate::http::limits::Allowance;
 
 /// An account's balance and nonce.
 #[utoipa::path(get, path = "/accounts/{key}", tag = "accounts", params(("key" = String, Path)), responses((status = OK, body = Account)))]
-pub(super) async fn account(State(app): State<App>, Path(key): Path<Key>) -> Result<Json<Account>> {
+pub(super) async fn account(
+    State(app): State<App>,
+    Path(Bech32Key(key)): Path<Bech32Key>,
+) -> Result<Json<Account>> {
     app.read_sealed(move |view| view.account(key)).await.map(Json)
 }
 
@@ -19,8 +22,11 @@ pub(super) async fn account(State(app): State<App>, Path(key): Path<Key>) -> Res
 #[utoipa::path(get, path = "/accounts/{key}/deposit-address", tag = "accounts", params(("key" = String, Path)), responses((status = OK, body = DepositAddress)))]
 pub(super) async fn deposit_address(
     State(app): State<App>,
-    Path(key): Path<Key>,
+    Path(Bech32Key(key)): Path<Bech32Key>,
 ) -> Result<Json<DepositAddress>> {
+    if !key.is_valid() {
+        return Err(chain::Refusal::RecipientIsNoKey.into());
+    }
     if !key.is_valid() {
         return Err(Failure::new(
             ErrorCode::Malformed,
