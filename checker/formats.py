@@ -81,12 +81,16 @@ def elect(genesis, blocks):
 
     first = {member["key"]: member["weight"] for member in genesis["committee"]}
     sets = [SignerSet(0, federation, ranked(first), genesis["basalt"]["height"] + delay)]
-    replaced = set()
+    successors = {}
+
+    def heir(key):
+        return heir(successors[key]) if key in successors else key
+
     for epoch in range(1, len(blocks) // length + 1):
         counted = blocks[(epoch - 1) * length : epoch * length]
-        replaced.update(key for block in counted for key in block.get("replaced", []))
-        if tally := Counter(block["producer"] for block in counted if block["producer"] not in replaced):
-            sets.append(SignerSet(epoch, federation, ranked(tally), counted[-1]["basalt_height"] + delay))
+        successors.update((each["old"], each["new"]) for block in counted for each in block.get("replaced", []))
+        tally = Counter(heir(key) for block in counted for key in [block["producer"], *block.get("orphans", [])])
+        sets.append(SignerSet(epoch, federation, ranked(tally), counted[-1]["basalt_height"] + delay))
     return sets
 
 

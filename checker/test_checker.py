@@ -252,12 +252,14 @@ class PlantedFaults(unittest.TestCase):
         self.run_.committees[-1]["members"][0][1] += 1
         self.assert_reasons_once_paid("not the elected committee")
 
-    def test_a_replaced_key_loses_its_seat_in_the_election_that_is_open_and_in_no_earlier_one(self):
-        (gone, _), *others = elect(self.real.genesis, self.real.larkspur)[1].members
-        self.run_.larkspur[SCENARIO["epoch_blocks"]]["replaced"] = [gone.hex()]
+    def test_a_replaced_key_passes_its_seat_on_in_the_election_that_is_open_and_in_no_earlier_one(self):
+        (gone, weight), *others = elect(self.real.genesis, self.real.larkspur)[1].members
+        successor = bytes.fromhex(self.real.genesis["rigs"][-1]["owner"])
+        replaced = [{"old": gone.hex(), "new": successor.hex()}]
+        self.run_.larkspur[SCENARIO["epoch_blocks"]]["replaced"] = replaced
         self.assertEqual(elect(self.run_.genesis, self.run_.larkspur)[1].members[0][0], gone)
-        self.run_.larkspur[SCENARIO["epoch_blocks"] - 1]["replaced"] = [gone.hex()]
-        self.assertEqual(elect(self.run_.genesis, self.run_.larkspur)[1].members, others)
+        self.run_.larkspur[SCENARIO["epoch_blocks"] - 1]["replaced"] = replaced
+        self.assertCountEqual(elect(self.run_.genesis, self.run_.larkspur)[1].members, [(successor, weight), *others])
 
     def test_a_node_that_missed_a_change_of_office(self):
         line = next(line for line in self.run_.committees if line["epoch"] == 1)

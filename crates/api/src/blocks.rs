@@ -31,6 +31,8 @@ pub struct BlockSummary {
     pub rig: u32,
     /// The key that it counts for in the election.
     pub producer: Key,
+    /// The producer of each orphan that it names. The election counts these blocks too.
+    pub orphans: Vec<Key>,
     /// The buried Basalt height that it records.
     pub basalt_height: BasaltHeight,
     /// How many withdrawals the chain records up to and including it.
@@ -48,9 +50,18 @@ pub struct Recorded {
     pub id: RequestId,
     /// What it asks for.
     pub kind: RequestKind,
-    /// The producer key that it replaces. That key's blocks count in no election that closes from this block on.
+    /// The producer key that it replaces, and by which.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub replaces: Option<Key>,
+    pub replaces: Option<Replacement>,
+}
+
+/// A change of producer key. In every election that closes from then on, the old key's blocks count for the new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Replacement {
+    /// The key that is retired.
+    pub old: Key,
+    /// Its successor.
+    pub new: Key,
 }
 
 /// What a request asks for.

@@ -19,7 +19,7 @@ mod signers;
 mod status;
 
 pub use address::{NETWORK, address_of, script_of};
-pub use blocks::{BlockRef, BlockSummary, Recorded, RequestKind};
+pub use blocks::{BlockRef, BlockSummary, Recorded, Replacement, RequestKind};
 pub use client::{Client, ClientError, EventStream};
 pub use encoded::Encoded;
 pub use error::{Error, ErrorCode};

@@ -136,7 +136,7 @@ fn a_fee_that_eats_into_what_is_owed_is_found_to_the_satoshi() {
 fn a_credit_for_a_deposit_that_basalt_never_saw_is_found() {
     let mut history = History::new();
     let credit = FixedPeg::at(0).deposit(account(0).key(), Sats(1_000_000));
-    let body = Body { credits: vec![credit], requests: vec![] };
+    let body = Body { credits: vec![credit], ..Body::default() };
     let forged = history.network.block(&history.chain.tip_header(), 0, body);
     history.blocks.push(forged.clone());
 

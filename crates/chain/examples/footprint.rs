@@ -31,7 +31,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for height in 0..blocks {
         let numbers = height * WITHDRAWALS_PER_BLOCK..(height + 1) * WITHDRAWALS_PER_BLOCK;
         let requests = numbers.map(|n| net.withdrawal((n % ACCOUNTS) as usize, n / ACCOUNTS, Sats(9_000)));
-        let body = Body { credits: Vec::new(), requests: requests.collect() };
+        let body = Body { requests: requests.collect(), ..Body::default() };
         let block = net.block(&chain.tip_header(), (height % 2_000) as usize, body);
         let started = Instant::now();
         chain.add_block(block, Network::LATE, &net.peg)?;

@@ -13,6 +13,9 @@ pub const MAX_BLOCK_REQUESTS: usize = 2_000;
 /// The most credits in a block.
 pub const MAX_BLOCK_CREDITS: usize = 500;
 
+/// The most orphans that one block can name.
+pub const MAX_BLOCK_ORPHANS: usize = 32;
+
 /// No block that decodes is larger than this.
 pub const MAX_BLOCK_BYTES: usize = 600_000;
 
@@ -46,6 +49,18 @@ pub struct Body {
     /// Requests, in the order in which they apply and join the queue.
     #[borsh(deserialize_with = "codec::bounded::<MAX_BLOCK_REQUESTS, _, _>")]
     pub requests: Vec<Request>,
+    /// Blocks of this epoch that are not on this chain. The election counts them as if they were.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_BLOCK_ORPHANS, _, _>")]
+    pub orphans: Vec<SignedHeader>,
+}
+
+/// The proof that a rig won a ticket and produced a block with it for some key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SignedHeader {
+    /// The header.
+    pub header: Header,
+    /// By the owner of the header's rig.
+    pub signature: Signature,
 }
 
 /// A header, its signature and its body.
@@ -116,6 +131,11 @@ impl Block {
     /// Signs `header` as the `owner` of its rig.
     pub fn sign(network: GenesisHash, header: Header, body: Body, owner: &SecretKey) -> Self {
         Self { header, signature: owner.sign(&header.digest(network)), body }
+    }
+
+    /// The block without its body, which is how another block names it as an orphan.
+    pub fn signed_header(&self) -> SignedHeader {
+        SignedHeader { header: self.header, signature: self.signature }
     }
 
     /// The block's hash.

@@ -6,7 +6,7 @@
 use vault::{BasaltHeight, Key, Sats, Weight};
 
 use crate::state::{Account, Candidacy, Change, Delta, State};
-use crate::{Action, CheckedRequest, Credit, Genesis, Header, Invalid, Refusal, Request, election};
+use crate::{Action, CheckedRequest, Credit, Genesis, Header, Invalid, Refusal, Request, Ticket, election};
 
 /// A state part of the way through a block. A step that fails changes nothing.
 pub(crate) struct Draft<'a> {
@@ -69,30 +69,53 @@ impl<'a> Draft<'a> {
                 self.set_account(request.account, sender);
                 self.set_candidacy(request.account, Candidacy::Eligible);
                 if let Some(old) = replaces {
-                    self.set_candidacy(old.key, Candidacy::Replaced);
+                    self.set_candidacy(old.key, Candidacy::ReplacedBy(request.account));
+                    // If the old key's blocks were dropped, every other producer's share would rise.
+                    self.set_tally(request.account, self.state.tally.get(&old.key).copied());
+                    self.set_tally(old.key, None);
                 }
             }
         }
         Ok(())
     }
 
+    /// Counts an orphan that is named by the block with the ticket `naming`.
+    pub(crate) fn orphan(&mut self, orphan: &Header, naming: Ticket) -> Result<(), Invalid> {
+        // An election counts only tickets from its own span, which is what lets its pace limit anyone's share.
+        let is_in_span =
+            self.state.election_opened().is_some_and(|at| (at..=naming.slot).contains(&orphan.slot));
+        // A ticket counts once, however many blocks were signed with it.
+        if !is_in_span || orphan.ticket() == naming || self.state.counted.contains_key(&orphan.ticket()) {
+            return Err(Invalid::UncountableOrphan);
+        }
+        self.count(orphan)
+    }
+
     /// Counts the block for its producer and, if it is the last of an epoch, holds the election.
     pub(crate) fn finish(mut self, header: &Header) -> Result<(State, Delta), Invalid> {
-        // A block counts for an advertised key. It may carry that advertisement itself.
-        if !self.state.producers.contains_key(&header.producer) {
-            return Err(Invalid::UnknownProducer(header.producer));
-        }
-        let blocks = self.state.tally.get(&header.producer).copied().unwrap_or_default();
-        self.set_tally(header.producer, Some(blocks + Weight(1)));
-
+        self.count(header)?;
         if let Some(epoch) = election::closed_by(self.genesis, header) {
             self.delta.elected = election::elect(self.genesis, &self.state, epoch, header);
             self.state.elections.extend(self.delta.elected.clone());
+            self.delta.turnout = Some(election::turnout(self.genesis, &self.state, epoch, header.slot));
+            self.state.turnouts.extend(self.delta.turnout);
             for (key, _) in self.state.tally.clone() {
                 self.set_tally(key, None);
             }
+            for (ticket, ()) in self.state.counted.clone() {
+                self.delta.counted.push(Change::make(&mut self.state.counted, ticket, None));
+            }
         }
         Ok((self.state, self.delta))
+    }
+
+    fn count(&mut self, header: &Header) -> Result<(), Invalid> {
+        // A block counts for an advertised key. It may carry that advertisement itself.
+        let heir = self.state.heir(header.producer).ok_or(Invalid::UnknownProducer(header.producer))?;
+        let blocks = self.state.tally.get(&heir).copied().unwrap_or_default();
+        self.set_tally(heir, Some(blocks + Weight(1)));
+        self.delta.counted.push(Change::make(&mut self.state.counted, header.ticket(), Some(())));
+        Ok(())
     }
 
     fn set_account(&mut self, key: Key, account: Account) {

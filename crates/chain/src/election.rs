@@ -1,16 +1,17 @@
 //! From an epoch's blocks to the next signer set.
 //!
-//! The election reads the blocks and nothing else, so nodes that share a chain share its result.
+//! The election reads the blocks and nothing else, so nodes that share a chain share its result. It counts the
+//! orphans that those blocks name as well. A pool therefore gains no weight by holding its blocks back and pushing
+//! other producers' off the chain.
 
 use vault::{Epoch, Member, SignerSet, Vault};
 
 use crate::state::State;
-use crate::{Genesis, Header};
+use crate::{Genesis, Header, Slot, Turnout};
 
-/// The eligible keys that have blocks in the open election: most blocks first, and ties by ascending key.
+/// The keys that have blocks in the open election: most blocks first, and ties by ascending key.
 pub(crate) fn standings(state: &State) -> Vec<Member> {
-    let candidates = state.tally.iter().filter(|(key, _)| state.is_eligible(key));
-    let mut members: Vec<_> = candidates.map(|(&key, &weight)| Member { key, weight }).collect();
+    let mut members: Vec<_> = state.tally.iter().map(|(&key, &weight)| Member { key, weight }).collect();
     members.sort_unstable_by_key(Member::rank_order);
     members
 }
@@ -21,11 +22,22 @@ pub(crate) fn closed_by(genesis: &Genesis, header: &Header) -> Option<Epoch> {
     (genesis.params.closing_height(epoch) == header.height).then_some(epoch)
 }
 
-/// The address elected for `epoch`, given the `state` after its `closing` block. With no eligible producer there
-/// is none, and whoever is in office stays.
+/// The address elected for `epoch`, given the `state` after its `closing` block. If the block's Basalt height
+/// gives no valid deadline there is none, and whoever is in office stays.
 pub(crate) fn elect(genesis: &Genesis, state: &State, epoch: Epoch, closing: &Header) -> Option<Vault> {
     let mut members = standings(state);
     members.truncate(genesis.params.committee_size);
     let deadline = closing.basalt_height.plus(genesis.params.emergency_delay_blocks);
     SignerSet::new(epoch, genesis.federation.clone(), members, deadline).ok().map(Vault::new)
+}
+
+/// How the open election of `state` has gone up to the slot `until`.
+pub(crate) fn turnout(genesis: &Genesis, state: &State, epoch: Epoch, until: Slot) -> Turnout {
+    let winners = standings(state).into_iter().take(genesis.params.committee_size);
+    Turnout {
+        epoch,
+        slots: until.since(state.election_opened().unwrap_or(until)),
+        blocks: state.counted.len() as u64,
+        winners_weight: winners.map(|member| member.weight).sum(),
+    }
 }

@@ -10,7 +10,7 @@
 //! | who may make a block | [`lottery`] |
 //! | what makes one valid | `validate.rs`, then `request.rs` and `draft.rs` |
 //! | what waits for a block | `pool.rs`, `spares.rs` |
-//! | who is elected | `election.rs` |
+//! | who is elected, and when members decline to seat them | `election.rs`, `pace.rs` |
 //! | which chain is best | `chain/fork_choice.rs`, `tree.rs` |
 //! | what makes a block final | `chain/seals.rs` |
 //! | what is in memory and what on disk | `state.rs`, `tables.rs` |
@@ -24,6 +24,7 @@ mod election;
 mod genesis;
 mod ids;
 pub mod lottery;
+mod pace;
 mod params;
 mod pool;
 mod refusal;
@@ -39,7 +40,10 @@ mod time;
 mod tree;
 mod validate;
 
-pub use block::{Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_REQUESTS};
+pub use block::{
+    Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, MAX_BLOCK_REQUESTS,
+    SignedHeader,
+};
 pub use chain::{
     Added, BlockError, Chain, MAX_LOCATOR, OpenError, Relation, RequestStatus, SettleError, Submitted, Update,
 };
@@ -50,6 +54,7 @@ pub use ids::{
     StatementId,
 };
 pub use lottery::{Hashrate, Lottery, Rig, RigId, Ticket};
+pub use pace::{AcceptedPace, Pace, Turnout};
 pub use params::Params;
 pub use pool::{MAX_PENDING, MAX_PENDING_PER_ACCOUNT};
 pub use refusal::Refusal;

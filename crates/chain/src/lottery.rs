@@ -66,7 +66,7 @@ pub struct Rig {
 }
 
 /// One rig's draw in one slot. Ordered by slot first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Ticket {
     /// When.
     pub slot: Slot,

@@ -16,6 +16,9 @@ pub struct Attestation {
     pub key: Key,
     /// The block.
     pub block: BlockId,
+    /// The election, closed at that block, whose winners the member is willing to seat. Without it the block can be
+    /// sealed, but nobody takes office on this member's word.
+    pub seats: Option<Epoch>,
     /// The newest seal that the member knew. The attestation counts only in a seal with a greater number, so
     /// devices that all came back with old disks cannot decide an old number again.
     pub after_seal: SealNumber,
@@ -103,15 +106,30 @@ pub fn precommit_digest(
 
 impl Attestation {
     /// Attests `block` as the member that holds `secret`.
-    pub fn sign(network: GenesisHash, secret: &SecretKey, block: BlockId, after_seal: SealNumber) -> Self {
-        let signature = secret.sign(&attestation_digest(network, block, after_seal));
-        Self { key: secret.key(), block, after_seal, signature }
+    pub fn sign(
+        network: GenesisHash,
+        secret: &SecretKey,
+        block: BlockId,
+        seats: Option<Epoch>,
+        after_seal: SealNumber,
+    ) -> Self {
+        let unsigned = Self { key: secret.key(), block, seats, after_seal, signature: Signature([0; 64]) };
+        Self { signature: secret.sign(&unsigned.digest(network)), ..unsigned }
     }
 
     /// Whether the signature is the key's. It says nothing of whether the key is a member's.
     #[must_use]
     pub fn verify(&self, network: GenesisHash) -> bool {
-        self.key.verify(&attestation_digest(network, self.block, self.after_seal), &self.signature)
+        self.key.verify(&self.digest(network), &self.signature)
+    }
+
+    /// Whether it counts in the seal with that `number`, which seats the `incoming` epoch or nobody.
+    pub fn counts_for(&self, number: SealNumber, incoming: Option<Epoch>) -> bool {
+        self.after_seal < number && (incoming.is_none() || self.seats == incoming)
+    }
+
+    fn digest(&self, network: GenesisHash) -> Digest {
+        Digest::of("attestation", &(network, self.block, self.seats, self.after_seal))
     }
 }
 
@@ -124,6 +142,11 @@ impl Statement {
     /// Whether a new signer set takes office in it.
     pub fn changes_office(&self) -> bool {
         self.office != self.sitting
+    }
+
+    /// The epoch of that set.
+    pub fn incoming(&self) -> Option<Epoch> {
+        self.changes_office().then_some(self.office)
     }
 }
 
@@ -149,8 +172,4 @@ impl Office {
     pub fn epoch(&self) -> Epoch {
         self.vault.epoch()
     }
-}
-
-fn attestation_digest(network: GenesisHash, block: BlockId, after_seal: SealNumber) -> Digest {
-    Digest::of("attestation", &(network, block, after_seal))
 }

@@ -10,7 +10,10 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use vault::{Epoch, Key, Sats, Vault, Weight};
 
-use crate::{Credit, Genesis};
+use crate::{Credit, Genesis, Slot, Ticket, Turnout};
+
+/// How many replacements are followed to find the key that a block counts for. It bounds the work of counting one.
+const MAX_REPLACEMENTS: usize = 16;
 
 /// A key's money on Larkspur. A key that was never used has the default.
 #[derive(
@@ -29,8 +32,8 @@ pub struct Account {
 pub enum Candidacy {
     /// It can be elected.
     Eligible,
-    /// It has given way to another key. Blocks may still name it, and count for nothing.
-    Replaced,
+    /// It has given way to another key. Blocks may still name it, and count for that key.
+    ReplacedBy(Key),
 }
 
 /// Everything that the next block is judged by.
@@ -38,8 +41,12 @@ pub enum Candidacy {
 pub(crate) struct State {
     pub(crate) accounts: OrdMap<Key, Account>,
     pub(crate) producers: OrdMap<Key, Candidacy>,
-    /// Blocks by producer, in the election that is open.
+    /// Blocks by eligible producer, orphans included, in the election that is open.
     pub(crate) tally: OrdMap<Key, Weight>,
+    /// The tickets of those blocks.
+    pub(crate) counted: OrdMap<Ticket, ()>,
+    /// How each election on this chain went, oldest first.
+    pub(crate) turnouts: Vector<Turnout>,
     /// Every address ever elected on this chain, oldest first. The first is that of genesis.
     pub(crate) elections: Vector<Vault>,
     pub(crate) last_credit: Option<Credit>,
@@ -47,8 +54,8 @@ pub(crate) struct State {
 
 /// One write to one of a state's maps.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Change<V> {
-    pub(crate) key: Key,
+pub(crate) struct Change<K, V> {
+    pub(crate) key: K,
     pub(crate) before: Option<V>,
     pub(crate) after: Option<V>,
 }
@@ -56,9 +63,11 @@ pub(crate) struct Change<V> {
 /// Every write that one block makes, in order.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Delta {
-    pub(crate) accounts: Vec<Change<Account>>,
-    pub(crate) producers: Vec<Change<Candidacy>>,
-    pub(crate) tally: Vec<Change<Weight>>,
+    pub(crate) accounts: Vec<Change<Key, Account>>,
+    pub(crate) producers: Vec<Change<Key, Candidacy>>,
+    pub(crate) tally: Vec<Change<Key, Weight>>,
+    pub(crate) counted: Vec<Change<Ticket, ()>>,
+    pub(crate) turnout: Option<Turnout>,
     pub(crate) elected: Option<Vault>,
     /// The last credit before the block and after it, if it has credits.
     pub(crate) last_credit: Option<(Option<Credit>, Credit)>,
@@ -71,6 +80,8 @@ impl State {
             accounts: genesis.accounts.iter().map(opening).collect(),
             producers: genesis.advertised.iter().map(|&key| (key, Candidacy::Eligible)).collect(),
             tally: OrdMap::new(),
+            counted: OrdMap::new(),
+            turnouts: Vector::new(),
             elections: Vector::unit(first_vault),
             last_credit: None,
         }
@@ -82,6 +93,22 @@ impl State {
 
     pub(crate) fn is_eligible(&self, key: &Key) -> bool {
         self.producers.get(key) == Some(&Candidacy::Eligible)
+    }
+
+    /// The eligible key that a block for `key` counts for: that key itself, or the one that has taken its place.
+    pub(crate) fn heir(&self, key: Key) -> Option<Key> {
+        let successor = |key: &Key| match self.producers.get(key)? {
+            Candidacy::Eligible => None,
+            Candidacy::ReplacedBy(next) => Some(*next),
+        };
+        std::iter::successors(Some(key), successor)
+            .take(1 + MAX_REPLACEMENTS)
+            .find(|key| self.is_eligible(key))
+    }
+
+    /// The slot of the open election's first block, once it has one.
+    pub(crate) fn election_opened(&self) -> Option<Slot> {
+        self.counted.get_min().map(|(ticket, ())| ticket.slot)
     }
 
     pub(crate) fn next_credit(&self) -> u64 {
@@ -98,6 +125,8 @@ impl State {
         redo(&mut self.accounts, &delta.accounts);
         redo(&mut self.producers, &delta.producers);
         redo(&mut self.tally, &delta.tally);
+        redo(&mut self.counted, &delta.counted);
+        self.turnouts.extend(delta.turnout);
         self.elections.extend(delta.elected.clone());
         if let Some((_, after)) = &delta.last_credit {
             self.last_credit = Some(after.clone());
@@ -109,6 +138,10 @@ impl State {
         undo(&mut self.accounts, &delta.accounts);
         undo(&mut self.producers, &delta.producers);
         undo(&mut self.tally, &delta.tally);
+        undo(&mut self.counted, &delta.counted);
+        if delta.turnout.is_some() {
+            self.turnouts.pop_back();
+        }
         if delta.elected.is_some() {
             self.elections.pop_back();
         }
@@ -118,9 +151,9 @@ impl State {
     }
 }
 
-impl<V: Copy> Change<V> {
+impl<K: Copy + Ord, V: Copy> Change<K, V> {
     /// Sets or removes `key`, and says what that did.
-    pub(crate) fn make(map: &mut OrdMap<Key, V>, key: Key, after: Option<V>) -> Self {
+    pub(crate) fn make(map: &mut OrdMap<K, V>, key: K, after: Option<V>) -> Self {
         let before = match after {
             Some(value) => map.insert(key, value),
             None => map.remove(&key),
@@ -129,13 +162,13 @@ impl<V: Copy> Change<V> {
     }
 }
 
-fn redo<V: Copy>(map: &mut OrdMap<Key, V>, changes: &[Change<V>]) {
+fn redo<K: Copy + Ord, V: Copy>(map: &mut OrdMap<K, V>, changes: &[Change<K, V>]) {
     for change in changes {
         Change::make(map, change.key, change.after);
     }
 }
 
-fn undo<V: Copy>(map: &mut OrdMap<Key, V>, changes: &[Change<V>]) {
+fn undo<K: Copy + Ord, V: Copy>(map: &mut OrdMap<K, V>, changes: &[Change<K, V>]) {
     for change in changes.iter().rev() {
         Change::make(map, change.key, change.before);
     }

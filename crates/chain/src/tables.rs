@@ -4,13 +4,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
-use store::{Store, StoreError, Table};
+use store::{Store, StoreError, Table, TableKey};
 use vault::{Key, Vault, Weight};
 
 use crate::state::{Account, Candidacy, Change, Delta, State};
 use crate::{
-    Action, Block, BlockHash, BlockId, Conflict, Credit, GenesisHash, Header, Height, Office, RequestId,
-    Seal, SealNumber, Seq, Withdrawal,
+    AcceptedPace, Action, Block, BlockHash, BlockId, Conflict, Credit, GenesisHash, Header, Height, Office,
+    RequestId, Seal, SealNumber, Seq, Ticket, Turnout, Withdrawal,
 };
 
 /// Rows read at a time when a whole table is loaded.
@@ -31,9 +31,11 @@ pub(crate) const WITHDRAWALS: Table<Seq, Withdrawal> = Table::new("chain/withdra
 pub(crate) const REQUESTS: Table<RequestId, (Height, Option<Seq>)> = Table::new("chain/requests");
 
 // The state at the sealed block, as far as it differs from genesis. Sealing a block writes only what it changed.
-const ACCOUNTS: Rows<Account> = Table::new("chain/accounts");
-const PRODUCERS: Rows<Candidacy> = Table::new("chain/producers");
-const TALLY: Rows<Weight> = Table::new("chain/tally");
+const ACCOUNTS: Rows<Key, Account> = Table::new("chain/accounts");
+const PRODUCERS: Rows<Key, Candidacy> = Table::new("chain/producers");
+const TALLY: Rows<Key, Weight> = Table::new("chain/tally");
+const COUNTED: Rows<Ticket, ()> = Table::new("chain/counted");
+const TURNOUTS: Table<u64, Turnout> = Table::new("chain/turnouts");
 const ELECTIONS: Table<u64, Vault> = Table::new("chain/elections");
 const LAST_CREDIT: Table<(), Credit> = Table::new("chain/last-credit");
 
@@ -43,8 +45,25 @@ pub(crate) const SEAL_AT_HEIGHT: Table<Height, SealNumber> = Table::new("chain/s
 pub(crate) const OFFICES: Table<SealNumber, Office> = Table::new("chain/offices");
 pub(crate) const CONFLICT: Table<(), Conflict> = Table::new("chain/conflict");
 
+/// The slower pace that this node's operator has accepted, if any.
+pub(crate) const ACCEPTED_PACE: Table<(), AcceptedPace> = Table::new("chain/accepted-pace");
+
 /// One of a state's maps. A scan returns only values, so each repeats its key.
-type Rows<V> = Table<[u8; 32], (Key, V)>;
+type Rows<K, V> = Table<RowKey<K>, (K, V)>;
+
+/// A map's key as it is stored, or `None` to scan from the start. The order of the rows does not matter.
+struct RowKey<K>(Option<K>);
+
+impl<K: BorshSerialize> TableKey for RowKey<K> {
+    fn to_key_bytes(&self) -> Vec<u8> {
+        self.0.as_ref().and_then(|key| borsh::to_vec(key).ok()).unwrap_or_default()
+    }
+}
+
+/// What a state's maps hold, as keys and as values.
+trait Stored: Copy + BorshSerialize + BorshDeserialize {}
+
+impl<T: Copy + BorshSerialize + BorshDeserialize> Stored for T {}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Head {
@@ -110,6 +129,10 @@ pub(crate) fn seal(store: &dyn Store, id: BlockId, delta: &Delta) {
     save_rows(store, &ACCOUNTS, &delta.accounts);
     save_rows(store, &PRODUCERS, &delta.producers);
     save_rows(store, &TALLY, &delta.tally);
+    save_rows(store, &COUNTED, &delta.counted);
+    if let Some(turnout) = &delta.turnout {
+        TURNOUTS.put(store, &turnout.epoch.0.into(), turnout);
+    }
     if let Some(vault) = &delta.elected {
         ELECTIONS.put(store, &vault.epoch().0.into(), vault);
     }
@@ -132,6 +155,8 @@ pub(crate) fn load_sealed(store: &dyn Store, mut state: State) -> State {
     load_rows(store, &ACCOUNTS, &mut state.accounts);
     load_rows(store, &PRODUCERS, &mut state.producers);
     load_rows(store, &TALLY, &mut state.tally);
+    load_rows(store, &COUNTED, &mut state.counted);
+    state.turnouts.extend(TURNOUTS.scan(store, &0, usize::MAX));
     state.elections.extend(ELECTIONS.scan(store, &0, usize::MAX));
     state.last_credit = LAST_CREDIT.get(store, &());
     state
@@ -143,27 +168,17 @@ pub(crate) fn tree_rows(store: &dyn Store) -> impl Iterator<Item = TreeRow> {
     paged(move |after: Option<&TreeRow>| TREE.scan(store, &after.map_or(first, |row| row.header.id()), PAGE))
 }
 
-fn save_rows<V: Copy + BorshSerialize + BorshDeserialize>(
-    store: &dyn Store,
-    table: &Rows<V>,
-    changes: &[Change<V>],
-) {
+fn save_rows<K: Stored, V: Stored>(store: &dyn Store, table: &Rows<K, V>, changes: &[Change<K, V>]) {
     for &Change { key, after, .. } in changes {
         match after {
-            Some(value) => table.put(store, &key.0, &(key, value)),
-            None => table.remove(store, &key.0),
+            Some(value) => table.put(store, &RowKey(Some(key)), &(key, value)),
+            None => table.remove(store, &RowKey(Some(key))),
         }
     }
 }
 
-fn load_rows<V: Copy + BorshSerialize + BorshDeserialize>(
-    store: &dyn Store,
-    table: &Rows<V>,
-    map: &mut OrdMap<Key, V>,
-) {
-    map.extend(paged(|after: Option<&(Key, V)>| {
-        table.scan(store, &after.map_or([0; 32], |row| row.0.0), PAGE)
-    }));
+fn load_rows<K: Stored + Ord, V: Stored>(store: &dyn Store, table: &Rows<K, V>, map: &mut OrdMap<K, V>) {
+    map.extend(paged(|after: Option<&(K, V)>| table.scan(store, &RowKey(after.map(|row| row.0)), PAGE)));
 }
 
 /// A whole table, without holding it all at once. `page` scans from the given row, or from the start.

@@ -15,6 +15,12 @@ use crate::{
     Lottery, Millis, Now, Params, Peg, Request, Rig, RigId, Seal, Slot, Statement, Ticket, precommit_digest,
 };
 
+/// The shares of the hashrate of twenty pools, in the proportions that Bitcoin's have. Small producers have the other 3%.
+pub const BITCOIN_POOLS: [f64; 20] = [
+    0.28, 0.18, 0.12, 0.10, 0.055, 0.045, 0.035, 0.03, 0.022, 0.018, 0.015, 0.012, 0.01, 0.009, 0.008, 0.007,
+    0.006, 0.005, 0.004, 0.004,
+];
+
 /// The secret of account number `index`.
 pub fn account(index: usize) -> SecretKey {
     SecretKey::from_seed(format!("test account {index}").as_bytes())
@@ -245,7 +251,8 @@ impl Network {
     /// Attestations that count for `statement`, from the producers named.
     pub fn attest(&self, statement: &Statement, by: impl IntoIterator<Item = usize>) -> Vec<Attestation> {
         let sign = |by: usize| {
-            Attestation::sign(self.id(), &self.producers[by], statement.block, statement.number.minus(1))
+            let (secret, after_seal) = (&self.producers[by], statement.number.minus(1));
+            Attestation::sign(self.id(), secret, statement.block, statement.incoming(), after_seal)
         };
         by.into_iter().map(sign).collect()
     }

@@ -8,7 +8,8 @@ use vault::Key;
 use crate::draft::Draft;
 use crate::state::{Delta, State};
 use crate::{
-    Block, CheckedRequest, Genesis, Hashrate, Header, Lottery, MAX_BLOCK_CREDITS, Refusal, Request, RequestId,
+    Block, CheckedRequest, Genesis, Hashrate, Header, Lottery, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, Refusal,
+    Request, RequestId, SignedHeader,
 };
 
 /// A rule that a block breaks. No honest node relays such a block.
@@ -24,7 +25,7 @@ pub enum Invalid {
     #[error("its body is not the one that its header names")]
     WrongBody,
     /// Over the network's limits.
-    #[error("it holds too many requests or credits")]
+    #[error("it holds too many requests, credits or orphans")]
     TooLarge,
     /// Only genesis has height zero.
     #[error("its height is not one more than its parent's")]
@@ -41,6 +42,9 @@ pub enum Invalid {
     /// Nobody has shown that they hold the key.
     #[error("its producer {0} is not an advertised key")]
     UnknownProducer(Key),
+    /// One ticket would count twice, or in an election whose span does not include it.
+    #[error("it names an orphan that is counted already, or is not from this epoch")]
+    UncountableOrphan,
     /// A deposit would be credited twice, or passed over.
     #[error("a credit is not the next of the log")]
     CreditOutOfOrder,
@@ -71,24 +75,31 @@ pub(crate) struct ValidBlock {
     pub(crate) state: State,
 }
 
+fn check_win(SignedHeader { header, signature }: &SignedHeader, lottery: &Lottery) -> Result<(), Invalid> {
+    // The ticket wins at its rig's ceiling.
+    let rig = lottery.rig(header.rig).filter(|_| lottery.wins(header.ticket(), Hashrate::MAX));
+    let rig = rig.ok_or(Invalid::LosingTicket)?;
+    // Only the rig's owner can use its tickets.
+    rig.owner.verify(&header.digest(lottery.network()), signature).then_some(()).ok_or(Invalid::BadSignature)
+}
+
 impl WonBlock {
     pub(crate) fn new(block: Block, genesis: &Genesis, lottery: &Lottery) -> Result<Self, Invalid> {
-        let Block { header, signature, body } = &block;
-        // The ticket wins at its rig's ceiling.
-        let rig = lottery.rig(header.rig).filter(|_| lottery.wins(header.ticket(), Hashrate::MAX));
-        let rig = rig.ok_or(Invalid::LosingTicket)?;
-        // Only the rig's owner can use its tickets.
-        if !rig.owner.verify(&header.digest(lottery.network()), signature) {
-            return Err(Invalid::BadSignature);
-        }
+        let Block { header, body, .. } = &block;
+        check_win(&block.signed_header(), lottery)?;
         // A block is bounded.
-        if body.requests.len() > genesis.params.max_block_requests || body.credits.len() > MAX_BLOCK_CREDITS {
+        if body.requests.len() > genesis.params.max_block_requests
+            || body.credits.len() > MAX_BLOCK_CREDITS
+            || body.orphans.len() > MAX_BLOCK_ORPHANS
+        {
             return Err(Invalid::TooLarge);
         }
         // The signature covers the body.
         if body.digest() != header.body {
             return Err(Invalid::WrongBody);
         }
+        // An orphan was won just as a block is. Nothing else in its header matters but the producer.
+        body.orphans.iter().try_for_each(|orphan| check_win(orphan, lottery))?;
         Ok(Self(block))
     }
 
@@ -130,6 +141,9 @@ impl CheckedBlock {
         }
         for request in &self.requests {
             draft.request(request).map_err(|why| Invalid::Request(request.id(), why))?;
+        }
+        for orphan in &self.block.body.orphans {
+            draft.orphan(&orphan.header, self.block.header.ticket())?;
         }
         let (state, delta) = draft.finish(&self.block.header)?;
         Ok(ValidBlock { block: self.block, delta, state })

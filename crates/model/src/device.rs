@@ -166,7 +166,11 @@ impl Rules {
         if let Some(polka) = sight.polka.filter(|_| self.without != Some(Rule::FollowLock)) {
             favourite.hear(&stage.lock(polka), &chain).expect("the polka is genuine");
         }
-        chain.prefer(favourite.or_paid(custody.preferred(), &chain));
+        chain.prefer(favourite.or_paid(
+            custody.preferred(),
+            custody.basalt_height().unwrap_or_default(),
+            &chain,
+        ));
         _ = custody.settled().map(|block| chain.settle(block));
         testing::tell(&mut custody, &chain, None, Event::Tick);
         Node { store, chain, custody }

@@ -24,10 +24,13 @@ pub(crate) enum Route {
 }
 
 impl Replica {
-    /// Makes a block for each ticket that has just won, unless the node knows that its tip is stale.
+    /// Makes a block for each ticket that has just won, on the best chain that the node holds.
+    ///
+    /// Funds are lost if this ever depends on the node's readiness. Peers and devices can make a node believe that it is
+    /// behind, and could then choose who mines and so who is elected. A block on a stale tip is only an orphan.
     pub(crate) fn mine(&mut self, now: Now) {
         for ticket in self.miner.due(now.wall) {
-            let Some(rig) = self.miner.rig(ticket.rig).filter(|_| self.may_mine()) else { continue };
+            let Some(rig) = self.miner.rig(ticket.rig) else { continue };
             // An advertisement needs a block. If every rig waited for its new key's, there would never be one.
             let mut keys = [rig.target].into_iter().chain(self.presence.secrets().iter().map(SecretKey::key));
             let Some(producer) = keys.find(|&key| self.chain.candidacy(key).is_some()) else { continue };
@@ -84,7 +87,7 @@ impl Replica {
             let is_ours = is_news && self.chain.block(id).is_some_and(|ours| ours == block);
             return Ok(if is_ours { Verdict::Forward } else { Verdict::Ignore });
         }
-        self.charge(from, 1 + block.body.requests.len() / 4);
+        self.charge(from, 1 + block.body.orphans.len() + block.body.requests.len() / 4);
         match self.add_block(block.clone(), now) {
             Ok(_) => {
                 let wards = self.wards().into_iter().filter(|&ward| ward != from);
@@ -210,7 +213,8 @@ impl Replica {
     pub(crate) fn heed_basalt(&mut self, now: Now) {
         let update = self.chain.retry(now, self.custody.peg());
         self.moved(update);
-        let preferred = self.polkas.favourite.or_paid(self.custody.preferred(), &self.chain);
+        let basalt_height = self.custody.basalt_height().unwrap_or_default();
+        let preferred = self.polkas.favourite.or_paid(self.custody.preferred(), basalt_height, &self.chain);
         let update = self.chain.prefer(preferred);
         self.moved(update);
         // A block that is unknown gets fetched, and one that conflicts raises custody's alarm.

@@ -234,6 +234,11 @@ impl Replica {
         self.miner.steer(rig, throttle, target)
     }
 
+    /// See [`Chain::accept_pace`]. [Sync](Self::sync) before telling the operator that it is done.
+    pub fn accept_pace(&mut self, block_seconds: u32) {
+        self.chain.accept_pace(block_seconds);
+    }
+
     pub(crate) fn stamp(&self, now: Now) -> Stamp {
         Stamp { run: self.run, at: now.steady }
     }
@@ -280,11 +285,6 @@ impl Replica {
 
     pub(crate) fn is_ready(&self) -> bool {
         self.last_standing() == Standing::Ready
-    }
-
-    /// A node that is cut off cannot tell that it is the one, so it goes on. The seal makes that harmless.
-    pub(crate) fn may_mine(&self) -> bool {
-        matches!(self.position, Position::Level | Position::Alone)
     }
 
     pub(crate) fn footing(&self) -> Footing {

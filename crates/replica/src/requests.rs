@@ -90,10 +90,8 @@ impl Replica {
     pub(crate) fn spread_requests(&mut self, now: Now) {
         if now.steady >= self.offers.offer_at {
             self.offers.offer_at = now.steady + OFFER_PERIOD;
-            if self.may_mine() {
-                self.advertise();
-                self.offer();
-            }
+            self.advertise();
+            self.offer();
         }
         if now.steady >= self.offers.send_at && !self.offers.unsent.is_empty() {
             self.offers.send_at = now.steady + BATCH_GAP;

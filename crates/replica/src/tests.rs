@@ -82,7 +82,7 @@ impl Bench {
     /// The `number`th of the endless blocks that producer 3 can sign on the peers' tip with one ticket.
     fn equivocation(&self, number: u64) -> Block {
         let requests = vec![self.network.withdrawal(3, 0, Sats(1_000 + number))];
-        self.network.block(&self.theirs.tip_header(), 3, Body { credits: vec![], requests })
+        self.network.block(&self.theirs.tip_header(), 3, Body { requests, ..Body::default() })
     }
 
     /// Gives both sides a chain that leaves room in a batch for one more block, and returns it.
@@ -347,8 +347,13 @@ fn a_device_has_its_vote_on_disk_before_the_vote_leaves() {
 
     let mut said = Vec::new();
     for member in 0..2 {
-        let word =
-            Attestation::sign(bench.network.id(), &producer(member), bench.theirs.deep(), SealNumber(0));
+        let word = Attestation::sign(
+            bench.network.id(),
+            &producer(member),
+            bench.theirs.deep(),
+            None,
+            SealNumber(0),
+        );
         said.extend(sent(&bench.direct(PEER, &Direct::Sealing(seal::Message::Attestation(word)))));
     }
 

@@ -184,7 +184,8 @@ impl Batch {
 
     /// About how many signatures it takes to check all of it.
     pub(crate) fn signatures(&self) -> usize {
-        let of_blocks = self.blocks.iter().map(|block| 1 + block.body.requests.len());
+        let of_blocks =
+            self.blocks.iter().map(|block| 1 + block.body.orphans.len() + block.body.requests.len());
         of_blocks.chain(self.seals.iter().map(Seal::signatures)).sum()
     }
 }

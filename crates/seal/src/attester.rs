@@ -42,8 +42,10 @@ impl Attester {
         blocks.flat_map(|block| self.attest_block(chain, block)).collect()
     }
 
+    /// A member names the incoming set only if its election kept the pace. That goes for the incoming members too: the
+    /// devices may have seated them in a seal that they keep to themselves, so they cannot know that they are not sitting.
     fn attest_block(&self, chain: &Chain, block: BlockId) -> Vec<Attestation> {
-        let incoming = incoming(chain, block);
+        let incoming = incoming(chain, block).filter(|set| !chain.declines(set.epoch()));
         let agreed = last_agreed(chain).height;
         if block.height < agreed || (block.height == agreed && incoming.is_none()) {
             return Vec::new();
@@ -51,8 +53,7 @@ impl Attester {
         let sets = [Some(chain.office().vault.signers()), incoming];
         let members = || sets.into_iter().flatten().flat_map(SignerSet::members);
         let seated = self.keys.iter().filter(|secret| members().any(|member| member.key == secret.key()));
-        seated
-            .map(|secret| Attestation::sign(chain.network(), secret, block, chain.last_seal_number()))
-            .collect()
+        let (seats, after_seal) = (incoming.map(SignerSet::epoch), chain.last_seal_number());
+        seated.map(|secret| Attestation::sign(chain.network(), secret, block, seats, after_seal)).collect()
     }
 }

@@ -3,8 +3,12 @@
 //! A device that is locked on a block signs no emergency payout for a rival. If the seal then cannot be finished, and
 //! producers have gone over to a rival, nothing could be paid on either fork ever again. So a polka that stays
 //! undecided is gossiped, and all nodes build on its block until a seal or Basalt decides otherwise.
+//!
+//! They do so only once the deadline has come, which is when emergency payouts begin. A polka commits the devices to
+//! nothing and can rest on attestations of any age, so before then it would let them move the miners from branch to branch.
 
 use chain::{BlockId, Chain, Relation, SealNumber};
+use vault::BasaltHeight;
 
 use crate::message::{Candidate, Forged, Lock};
 use crate::world::next_number;
@@ -14,7 +18,7 @@ use crate::world::next_number;
 pub struct Favourite(Option<(SealNumber, u32, BlockId)>);
 
 impl Favourite {
-    /// Says whether `lock` is now the favourite. Members must have attested it, so devices alone steer nothing.
+    /// Says whether `lock` is now the favourite. Members must have attested it.
     pub fn hear(&mut self, lock: &Lock, chain: &Chain) -> Result<bool, Forged> {
         let Lock { candidate: Candidate { statement, attestations }, polka } = lock;
         let is_overridden = self.current(chain).is_some_and(|(round, _)| round > polka.round);
@@ -30,7 +34,15 @@ impl Favourite {
     }
 
     /// The block for fork choice to prefer. `paid` is the one that the mined baton relies on, and it comes first.
-    pub fn or_paid(&self, paid: Option<BlockId>, chain: &Chain) -> Option<BlockId> {
+    pub fn or_paid(
+        &self,
+        paid: Option<BlockId>,
+        basalt_height: BasaltHeight,
+        chain: &Chain,
+    ) -> Option<BlockId> {
+        if basalt_height < chain.office().vault.signers().deadline() {
+            return paid;
+        }
         let extends_paid = |&block: &BlockId| {
             paid.is_none_or(|paid| {
                 paid.height < block.height && chain.relation(paid, block) == Relation::Compatible

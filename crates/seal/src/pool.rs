@@ -1,5 +1,6 @@
 //! The attestations that a device holds, and the best seal that they allow.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chain::{Attestation, BlockId, Chain, Relation};
@@ -16,7 +17,7 @@ pub(crate) struct Backing {
     pub(crate) block: BlockId,
     /// The epoch in office afterwards.
     pub(crate) office: Epoch,
-    /// An election that has closed at this block, but whose members have yet to attest it.
+    /// An election that has closed at this block, but whose winners too few members have named so far.
     pub(crate) missing: Option<Epoch>,
     pub(crate) attestations: Vec<Attestation>,
 }
@@ -36,9 +37,13 @@ pub(crate) struct Pool {
 impl Pool {
     /// Keeps the attestation if it could help a seal. Only then is its signature checked.
     pub(crate) fn add(&mut self, attestation: Attestation, chain: &Chain) -> Result<(), Forged> {
-        let Attestation { key, block, after_seal, .. } = attestation;
-        let known = self.get(&key, block).is_some_and(|held| held.after_seal <= after_seal);
-        if known || !could_be_sealed(chain, block) || !self.lacks(&key, block, chain) {
+        let Attestation { key, block, seats, after_seal, .. } = attestation;
+        // One that seats the winners counts in more seals than one that does not, and so does an earlier one.
+        let reach = |seats: Option<Epoch>, after_seal| (seats.is_some(), Reverse(after_seal));
+        let known = self
+            .get(&key, block)
+            .is_some_and(|held| reach(held.seats, held.after_seal) >= reach(seats, after_seal));
+        if known || !could_be_sealed(chain, block) || !self.lacks(&attestation, chain) {
             return Ok(());
         }
         if !attestation.verify(chain.network()) {
@@ -85,30 +90,43 @@ impl Pool {
     fn backing(&self, block: BlockId, chain: &Chain) -> Option<Backing> {
         let sitting = chain.office().vault.signers();
         // A quorum on the easiest path is cheap to rule out, and most blocks here lack even that.
-        self.quorum(sitting, Path::Emergency, block, chain)?;
-        let attestations = self.quorum(sitting, chain.attest_path(block)?, block, chain)?;
-        let mut backing = Backing { block, office: sitting.epoch(), missing: None, attestations };
-        if let Some(elected) = incoming(chain, block) {
-            match self.quorum(elected, Path::Normal, block, chain) {
-                Some(more) => {
-                    backing.office = elected.epoch();
-                    backing.attestations.extend(more);
-                }
-                None => backing.missing = Some(elected.epoch()),
-            }
-        }
-        backing.attestations.sort_by_key(|attestation| attestation.key);
-        backing.attestations.dedup();
-        Some(backing)
+        self.quorum(sitting, Path::Emergency, block, None, chain)?;
+        let (path, elected) = (chain.attest_path(block)?, incoming(chain, block));
+        let handover = elected.and_then(|elected| {
+            let seats = Some(elected.epoch());
+            let mut attestations = self.quorum(sitting, path, block, seats, chain)?;
+            attestations.extend(self.quorum(elected, Path::Normal, block, seats, chain)?);
+            attestations.sort_by_key(|attestation| attestation.key);
+            attestations.dedup();
+            Some(Backing { block, office: elected.epoch(), missing: None, attestations })
+        });
+        handover.or_else(|| {
+            let attestations = self.quorum(sitting, path, block, None, chain)?;
+            Some(Backing {
+                block,
+                office: sitting.epoch(),
+                missing: elected.map(SignerSet::epoch),
+                attestations,
+            })
+        })
     }
 
-    /// The fewest attestations of `block` that carry the weight for `path`.
-    fn quorum(&self, set: &SignerSet, path: Path, block: BlockId, chain: &Chain) -> Option<Vec<Attestation>> {
+    /// The fewest attestations of `block` that carry the weight for `path`, in a seal that `seats` that epoch.
+    fn quorum(
+        &self,
+        set: &SignerSet,
+        path: Path,
+        block: BlockId,
+        seats: Option<Epoch>,
+        chain: &Chain,
+    ) -> Option<Vec<Attestation>> {
         let (number, needed) = (next_number(chain), set.weight_needed(path));
         let (mut weight, mut chosen) = (Weight::ZERO, Vec::new());
         for member in set.members() {
             // A member that already knows the seal which we are about to decide shows that we are behind.
-            if let Some(attestation) = self.get(&member.key, block).filter(|held| held.after_seal < number) {
+            if let Some(attestation) =
+                self.get(&member.key, block).filter(|held| held.counts_for(number, seats))
+            {
                 chosen.push(*attestation);
                 weight += member.weight;
                 if weight >= needed {
@@ -119,9 +137,9 @@ impl Pool {
         None
     }
 
-    /// Whether `key` sits in a set that has no quorum for `block` yet.
-    fn lacks(&self, key: &Key, block: BlockId, chain: &Chain) -> bool {
-        sets_of(key, block, chain).any(|set| self.quorum(set, Path::Normal, block, chain).is_none())
+    /// Whether the attestation's member sits in a set that has no quorum yet for what it attests.
+    fn lacks(&self, &Attestation { key, block, seats, .. }: &Attestation, chain: &Chain) -> bool {
+        sets_of(&key, block, chain).any(|set| self.quorum(set, Path::Normal, block, seats, chain).is_none())
     }
 
     fn get(&self, key: &Key, block: BlockId) -> Option<&Attestation> {

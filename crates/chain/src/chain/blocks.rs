@@ -41,7 +41,7 @@ pub enum BlockError {
 impl Chain {
     /// Validates a block and, if it is good, keeps it and runs fork choice.
     pub fn add_block(&mut self, block: Block, now: Now, peg: &dyn Peg) -> Result<Added, BlockError> {
-        let (id, header) = (block.id(), block.header);
+        let (id, header, signed_header) = (block.id(), block.header, block.signed_header());
         // First, because a forgery can share its header, and so its hash, with a block that is known.
         let won = WonBlock::new(block, &self.genesis, &self.lottery)?;
         if self.knows(id) {
@@ -50,6 +50,8 @@ impl Chain {
         if header.slot > self.genesis.slot_at(now.wall + MAX_CLOCK_SKEW) {
             return Err(BlockError::FromTheFuture);
         }
+        // Whatever becomes of the block, it was produced, and our next block can have it counted.
+        self.note_produced(signed_header);
         let Some(parent) = self.tree.get(header.parent_id()) else {
             // No node reorganizes below its sealed block.
             if id.height <= self.sealed().height || self.is_outcast(header.parent_id()) {

@@ -105,6 +105,7 @@ impl Chain {
                 self.cast_out(id);
             }
         }
+        self.forget_uncountable();
         self.save_head();
         update
     }

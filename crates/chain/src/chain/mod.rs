@@ -1,17 +1,18 @@
 //! One node's Larkspur: the sealed history on disk, and the tree that grows from it in memory.
 //!
 //! This file opens it. The others each hold one side of it: [`blocks`] takes blocks in, [`fork_choice`] moves
-//! the tip and the sealed block, [`seals`] checks seals, [`requests`] fills blocks, and [`queries`] and [`sync`]
-//! only read.
+//! the tip and the sealed block, [`seals`] checks seals, [`requests`] fills blocks, [`elections`] judges their pace,
+//! and [`queries`] and [`sync`] only read.
 
 mod blocks;
+mod elections;
 mod fork_choice;
 mod queries;
 mod requests;
 mod seals;
 mod sync;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use store::{SharedStore, Store, StoreError};
@@ -24,9 +25,12 @@ pub use sync::MAX_LOCATOR;
 
 use crate::pool::Pool;
 use crate::state::State;
-use crate::tables::{self, BEST, CONFLICT, DELTAS, HEAD, Head, OFFICES, SEALS};
+use crate::tables::{self, ACCEPTED_PACE, BEST, CONFLICT, DELTAS, HEAD, Head, OFFICES, SEALS};
 use crate::tree::{Node, Tree};
-use crate::{BlockId, Conflict, Genesis, GenesisError, Height, Lottery, Office, Seal, SealNumber};
+use crate::{
+    AcceptedPace, BlockId, Conflict, Genesis, GenesisError, Height, Lottery, Office, Seal, SealNumber,
+    SignedHeader, Ticket,
+};
 
 /// The chain as one node knows it. It writes to its store and never syncs it: that is for whoever drives it.
 pub struct Chain {
@@ -41,6 +45,9 @@ pub struct Chain {
     preferred: Option<BlockId>,
     /// Some of the blocks above the sealed height that are known not to descend from the sealed block.
     outcasts: BTreeSet<BlockId>,
+    /// A header for each winning ticket that the sealed chain has not counted and a later block still could.
+    uncounted: BTreeMap<Ticket, SignedHeader>,
+    accepted_pace: Option<AcceptedPace>,
     pool: Pool,
     last_seal: Option<Seal>,
     office: Office,
@@ -101,6 +108,8 @@ impl Chain {
             side_state: None,
             preferred: head.preferred,
             outcasts: BTreeSet::new(),
+            uncounted: BTreeMap::new(),
+            accepted_pace: ACCEPTED_PACE.get(&*store, &()),
             pool: Pool::default(),
             genesis,
             lottery,

@@ -6,7 +6,8 @@ use super::Chain;
 use crate::draft::Draft;
 use crate::tables::REQUESTS;
 use crate::{
-    Block, BlockId, Body, Invalid, MAX_BLOCK_CREDITS, Peg, Refusal, Request, RequestId, Seq, Ticket,
+    Block, BlockId, Body, Invalid, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, Peg, Refusal, Request, RequestId,
+    Seq, Ticket,
 };
 
 /// What became of a request that was not refused.
@@ -85,7 +86,7 @@ impl Chain {
         self.pool.len()
     }
 
-    /// A block on the tip, with all the credits and requests that fit. Pass it to [`add_block`](Self::add_block),
+    /// A block on the tip, with all the credits, requests and orphans that fit. Pass it to [`add_block`](Self::add_block),
     /// which is what checks that `ticket` wins and that `owner` owns its rig.
     pub fn build_block(
         &self,
@@ -107,10 +108,11 @@ impl Chain {
         {
             credits.push(credit);
         }
-        let body =
-            Body { credits, requests: self.pool.fill(&mut draft, self.genesis.params.max_block_requests) };
+        let requests = self.pool.fill(&mut draft, self.genesis.params.max_block_requests);
+        let orphans = self.uncounted.values().filter(|orphan| draft.orphan(&orphan.header, ticket).is_ok());
+        let body = Body { credits, requests, orphans: orphans.take(MAX_BLOCK_ORPHANS).copied().collect() };
         let header = parent.child(ticket, producer, basalt_height, &body);
-        if !draft.state().producers.contains_key(&producer) {
+        if draft.state().heir(producer).is_none() {
             return Err(Invalid::UnknownProducer(producer));
         }
         Ok(Block::sign(self.network(), header, body, owner))

@@ -17,7 +17,7 @@ use crate::{
 impl Chain {
     /// Whether a device may vote for `statement`: every check on a seal but that of its commit.
     ///
-    /// Attestations that do not count (by strangers, for another block, after too new a seal) are passed over.
+    /// Attestations that do not count (by strangers, for another block or office, after too new a seal) are passed over.
     pub fn check_statement(
         &self,
         statement: &Statement,
@@ -153,23 +153,27 @@ impl Chain {
         Ok(())
     }
 
-    /// The keys that attested the statement's block before they knew of a seal with its number.
+    /// The keys that attested the statement's block, and its change of office if it has one, before they knew of a
+    /// seal with its number.
     fn attesters(&self, statement: &Statement, attestations: &[Attestation]) -> Result<Attesters, Never> {
         if attestations.len() > MAX_ATTESTATIONS {
             return Err(Never::TooManyAttestations);
         }
-        let counts =
-            |word: &&Attestation| word.block == statement.block && word.after_seal < statement.number;
+        let counts = |word: &&Attestation| {
+            word.block == statement.block && word.counts_for(statement.number, statement.incoming())
+        };
         let verified = |word: &Attestation| {
             word.verify(self.network()).then_some(word.key).ok_or(Never::ForgedAttestation(word.key))
         };
         attestations.iter().filter(counts).map(verified).collect()
     }
 
-    /// Raises the alarm, if members too stand behind a committed seal on a conflicting block.
+    /// Raises the alarm, if the members in office too stand behind a committed seal on a conflicting block.
+    ///
+    /// A retired committee's word is not enough, since its keys guard nothing and may have been sold. If two histories
+    /// have each seated a committee of their own, Basalt pays only one, and that raises the alarm on the other.
     fn note_conflict(&mut self, theirs: Seal) {
-        let sitting = self.offices.iter().find(|office| office.epoch() == theirs.statement.sitting);
-        let Some(sitting) = sitting.map(|office| office.vault.signers()) else { return };
+        let sitting = self.office.vault.signers();
         // Their block is not held here, so this node's own tip says whether the deadline has come.
         let is_late = self.tip_header().basalt_height >= sitting.deadline();
         let path = if is_late { Path::Emergency } else { Path::Normal };

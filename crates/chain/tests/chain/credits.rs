@@ -9,7 +9,7 @@ use vault::{BasaltHeight, Sats};
 use crate::{last, offer, run};
 
 fn crediting(credits: &[&Credit]) -> Body {
-    Body { credits: credits.iter().copied().cloned().collect(), requests: Vec::new() }
+    Body { credits: credits.iter().copied().cloned().collect(), ..Body::default() }
 }
 
 #[test]

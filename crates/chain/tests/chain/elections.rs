@@ -87,7 +87,7 @@ fn a_single_producer_holds_office_epoch_after_epoch_at_a_new_address_each_time()
 }
 
 #[test]
-fn a_key_replaced_in_mid_epoch_loses_its_blocks_and_its_successor_starts_from_none() {
+fn a_key_replaced_in_mid_epoch_passes_its_blocks_to_its_successor_and_so_do_rigs_that_still_name_it() {
     let net = network(4, 12);
     let mut chain = net.chain();
     let successor = producer(9);
@@ -99,25 +99,7 @@ fn a_key_replaced_in_mid_epoch_loses_its_blocks_and_its_successor_starts_from_no
     net.feed(&mut chain, [&block]);
     net.grow(&mut chain, [0, 1, 1]);
 
-    assert_eq!(seats(elected(&chain)), [(key(1), 2), (successor.key(), 1)]);
-}
-
-#[test]
-fn an_epoch_with_no_eligible_producer_leaves_the_sitting_set_in_office() {
-    let net = network(4, 12);
-    let mut chain = net.chain();
-    chain.submit(Request::advertise(net.id(), &producer(9), 0, Some(&producer(0)))).unwrap();
-
-    net.grow(&mut chain, run(0, 12).chain(run(1, 11)));
-    net.seal_deep(&mut chain);
-    assert_eq!((chain.sealed().height.0, chain.office().epoch()), (12, Epoch(0)));
-
-    net.grow(&mut chain, run(1, 12));
-    net.seal_deep(&mut chain);
-    assert_eq!(
-        (chain.office().epoch(), seats(chain.office().vault.signers())),
-        (Epoch(2), vec![(key(1), 12)])
-    );
+    assert_eq!(seats(elected(&chain)), [(successor.key(), 10), (key(1), 2)]);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use bitcoin::ScriptBuf;
 use chain::testing::{FixedPeg, Network, Setup, account, device};
 use chain::{
-    Block, Body, Genesis, GenesisError, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_REQUESTS, Millis,
-    Request, Seal, Slot,
+    Block, Body, Genesis, GenesisError, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS,
+    MAX_BLOCK_REQUESTS, Millis, Request, Seal, Slot,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -29,15 +29,18 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
     let request =
         |bytes| Request::withdraw(net.id(), &account(0), 0, ScriptBuf::from(vec![0; bytes]), Sats(1));
     let credit = FixedPeg::default().deposit(account(0).key(), Sats(1));
-    let block = |requests, credits| {
-        let body = Body { credits: vec![credit.clone(); credits], requests: vec![request(127); requests] };
+    let orphan = net.block(&net.genesis.header(), 1, Body::default()).signed_header();
+    let block = |requests, credits, orphans| {
+        let (credits, requests) = (vec![credit.clone(); credits], vec![request(127); requests]);
+        let body = Body { credits, requests, orphans: vec![orphan; orphans] };
         net.block(&net.genesis.header(), 0, body)
     };
 
-    let largest = block(MAX_BLOCK_REQUESTS, MAX_BLOCK_CREDITS);
+    let largest = block(MAX_BLOCK_REQUESTS, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS);
     assert!(survives(&largest) && borsh::object_length(&largest).unwrap() <= MAX_BLOCK_BYTES);
-    assert!(!survives(&block(MAX_BLOCK_REQUESTS + 1, 0)));
-    assert!(!survives(&block(0, MAX_BLOCK_CREDITS + 1)));
+    assert!(!survives(&block(MAX_BLOCK_REQUESTS + 1, 0, 0)));
+    assert!(!survives(&block(0, MAX_BLOCK_CREDITS + 1, 0)));
+    assert!(!survives(&block(0, 0, MAX_BLOCK_ORPHANS + 1)));
     assert!(!survives(&request(128)));
 }
 

@@ -8,6 +8,8 @@ mod elections;
 mod encoding;
 mod forks;
 mod lottery;
+mod orphans;
+mod pace;
 mod pool;
 mod requests;
 mod restart;
@@ -24,7 +26,7 @@ fn run(by: usize, count: usize) -> impl Iterator<Item = usize> {
 }
 
 fn body(requests: impl IntoIterator<Item = Request>) -> Body {
-    Body { credits: Vec::new(), requests: requests.into_iter().collect() }
+    Body { requests: requests.into_iter().collect(), ..Body::default() }
 }
 
 fn offer(net: &Network, chain: &mut Chain, block: &Block) -> Result<Added, BlockError> {

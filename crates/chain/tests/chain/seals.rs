@@ -2,7 +2,9 @@
 //! third is 7.
 
 use chain::testing::{FixedPeg, Network, Setup, account, device, federation, producer};
-use chain::{Attestation, Block, Chain, Never, NotYet, Seal, SealError, SealNumber, Statement};
+use chain::{
+    Attestation, Block, BlockHash, BlockId, Chain, Never, NotYet, Seal, SealError, SealNumber, Statement,
+};
 use store::{MemoryStore, Store};
 use vault::{BasaltHeight, Epoch, Path, Weight};
 
@@ -88,8 +90,9 @@ fn an_attestation_counts_only_from_a_member_for_that_block_and_for_a_later_numbe
     let (mut chain, blocks) = grown(&net, 15);
     let statement = net.statement(&chain, blocks[3].id());
     let beside_member_0 = |word| net.commit(statement.clone(), vec![net.attest(&statement, [0])[0], word]);
-    let attest =
-        |secret, block: &Block, after| Attestation::sign(net.id(), secret, block.id(), SealNumber(after));
+    let attest = |secret, block: &Block, after| {
+        Attestation::sign(net.id(), secret, block.id(), None, SealNumber(after))
+    };
     let (member, strangers) = (producer(1), [account(0), device(0)]);
 
     let knew_this_number = attest(&member, &blocks[3], 1);
@@ -276,4 +279,33 @@ fn a_conflicting_seal_by_both_layers_raises_an_alarm_that_outlives_a_restart() {
         let conflict = net.open(store.after_crash()).conflict().cloned().unwrap();
         assert_eq!((conflict.ours, conflict.theirs), (ours, rival));
     }
+}
+
+#[test]
+fn attestations_that_do_not_name_the_winners_seal_the_block_and_seat_nobody() {
+    let net = Network::default();
+    let (mut chain, _) = grown(&net, 35);
+    let seating = net.statement(&chain, chain.deep());
+    let plain = Statement { office: seating.sitting, ..seating.clone() };
+    let mut attestations = net.attest(&plain, 0..3);
+    attestations.extend(net.attest(&seating, [3]));
+
+    assert_refused(&mut chain, net.commit(seating, attestations.clone()), too_light(0, 2, 11));
+    assert_accepted(&mut chain, net.commit(plain, attestations));
+}
+
+#[test]
+fn a_committee_that_has_left_office_cannot_raise_the_alarm() {
+    let net = Network::default().buried_at(2 * DEADLINE);
+    let (mut chain, blocks) = grown(&net, 35);
+    net.seal_deep(&mut chain);
+    let block = BlockId { hash: BlockHash([0xee; 32]), ..blocks[0].id() };
+    let invented =
+        Statement { block, sitting: Epoch(0), office: Epoch(0), ..net.statement(&chain, chain.sealed()) };
+
+    assert_eq!(chain.add_seal(seal_by(&net, &invented, &[0, 1, 2])), Err(Never::Conflicting.into()));
+    assert_eq!(chain.conflict(), None);
+
+    chain.add_seal(seal_by(&net, &invented, &[3])).unwrap_err();
+    assert!(chain.conflict().is_some(), "the member in office still can");
 }

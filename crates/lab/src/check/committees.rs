@@ -8,17 +8,18 @@ use vault::{Epoch, Key, SignerSet, Vault};
 use super::{Evidence, Promise, Trail};
 use crate::cluster::founding::elect;
 
-/// The vault of every election that has closed. Every key in a lab is eligible until it is replaced.
+/// The vault of every election that has closed. Orphans count, and a replaced key's blocks go to its successor.
 pub(super) fn elections(
     Evidence { genesis, larkspur: blocks, replaced, .. }: &Evidence,
 ) -> BTreeMap<Epoch, Vault> {
-    let (params, mut gone) = (&genesis.params, BTreeSet::<Key>::new());
+    let (params, mut successors) = (&genesis.params, BTreeMap::<Key, Key>::new());
     let elected = (1..).map(Epoch).zip(blocks.chunks_exact(params.epoch_blocks.max(1) as usize));
     let elected = elected.filter_map(|(epoch, blocks)| {
         let requests = blocks.iter().flat_map(|block| &block.requests);
-        gone.extend(requests.filter_map(|request| replaced.get(&request.id)));
-        let members =
-            elect(blocks.iter().map(|block| block.producer).filter(|key| !gone.contains(key)), params);
+        successors
+            .extend(requests.filter_map(|request| replaced.get(&request.id)).map(|it| (it.old, it.new)));
+        let producers = blocks.iter().flat_map(|block| block.orphans.iter().chain([&block.producer]));
+        let members = elect(producers.map(|key| *successors.get(key).unwrap_or(key)), params);
         let deadline = blocks.last()?.basalt_height.plus(params.emergency_delay_blocks);
         SignerSet::new(epoch, genesis.federation.clone(), members, deadline).ok().map(Vault::new)
     });

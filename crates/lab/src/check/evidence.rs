@@ -32,7 +32,7 @@ pub struct Evidence {
     /// Each `withdraw` event that fired, by its index.
     pub asked: BTreeMap<usize, Asked>,
     /// The producer keys that were replaced, by the request that says so.
-    pub replaced: BTreeMap<RequestId, Key>,
+    pub replaced: BTreeMap<RequestId, api::Replacement>,
     /// What outsiders withdrew from the bystander's account. They are in `asked` too, numbered after the last event.
     pub guests: BTreeMap<usize, bitcoin::TxOut>,
     /// Every different committee that each honest node ever reported.

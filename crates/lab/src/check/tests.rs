@@ -148,6 +148,7 @@ fn block(height: u8, branch: u8, parent_branch: u8) -> BlockSummary {
         time_ms: Millis(height.into()),
         rig: 0,
         producer: KEYRING.producer(0).key(),
+        orphans: Vec::new(),
         basalt_height: BasaltHeight::ZERO,
         withdrawals: 0,
         requests: Vec::new(),

@@ -101,7 +101,7 @@ pub struct Cluster {
     control: basalt::control::Client,
     /// The partition's sides, or none.
     sides: Vec<Vec<NodeId>>,
-    replaced: BTreeMap<RequestId, Key>,
+    replaced: BTreeMap<RequestId, api::Replacement>,
     /// Last, so that the ports are given up only once nothing listens on them.
     ports: Ports,
 }

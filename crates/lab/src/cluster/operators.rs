@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
+use api::Replacement;
 use chain::{Request, RequestId};
 use vault::Key;
 
@@ -25,7 +26,7 @@ impl Cluster {
     /// which is the account of the returned request. The caller must have that request recorded.
     pub fn replace_key(&mut self, key: usize) -> anyhow::Result<Request> {
         let old = self.keyring.producer(key);
-        ensure!(!self.replaced.values().any(|&gone| gone == old.key()), "key {key} is already replaced");
+        ensure!(!self.replaced.values().any(|done| done.old == old.key()), "key {key} is already replaced");
         let (holder, new) = (self.holder_of(&old.key()).context("no such key")?, self.keyring.successor(key));
         let was_alive = self.condition(holder) != Condition::Dead;
         self.kill(holder)?;
@@ -34,12 +35,12 @@ impl Cluster {
             self.restart(holder)?;
         }
         let request = Request::advertise(self.genesis.hash(), &new, 0, Some(&old));
-        self.replaced.insert(request.id(), old.key());
+        self.replaced.insert(request.id(), Replacement { old: old.key(), new: new.key() });
         Ok(request)
     }
 
     /// The keys that were replaced, by the request that says so.
-    pub fn replaced(&self) -> &BTreeMap<RequestId, Key> {
+    pub fn replaced(&self) -> &BTreeMap<RequestId, Replacement> {
         &self.replaced
     }
 
@@ -47,7 +48,7 @@ impl Cluster {
     pub(super) fn number_of(&self, key: &Key) -> Option<usize> {
         let advertised = &self.genesis.advertised;
         let is_successor = |&number: &usize| {
-            self.replaced.values().any(|old| advertised.get(number) == Some(old))
+            self.replaced.values().any(|done| advertised.get(number) == Some(&done.old))
                 && self.keyring.successor(number).key() == *key
         };
         advertised.iter().position(|known| known == key).or_else(|| (0..advertised.len()).find(is_successor))

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use chain::testing::BITCOIN_POOLS;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -17,19 +18,14 @@ const COIN: f64 = 1e8;
 const ROUND_AMOUNTS: [u64; 6] = [100_000, 500_000, 1_000_000, 5_000_000, 10_000_000, 100_000_000];
 /// The exchanges, and the part of all withdrawals that each makes.
 const BUSY_ACCOUNTS: [f64; 3] = [0.30, 0.15, 0.08];
-/// Twenty pools, in the proportions that Bitcoin's have: two of them mine nearly half the blocks.
-const POOL_SHARES: [f64; 20] = [
-    0.28, 0.18, 0.12, 0.10, 0.055, 0.045, 0.035, 0.03, 0.022, 0.018, 0.015, 0.012, 0.01, 0.009, 0.008, 0.007,
-    0.006, 0.005, 0.004, 0.004,
-];
 
 /// The hashrates of `keys` producers: the pools, then a long tail that shares what they leave.
 pub(super) fn producers(keys: usize) -> Vec<f64> {
-    let tail = POOL_SHARES.len()..keys;
-    let left = 1.0 - POOL_SHARES.iter().sum::<f64>();
+    let tail = BITCOIN_POOLS.len()..keys;
+    let left = 1.0 - BITCOIN_POOLS.iter().sum::<f64>();
     let harmonic: f64 = tail.clone().map(|rank| 1.0 / rank as f64).sum();
     let tail = tail.map(|rank| ((left / harmonic / rank as f64).min(0.003) * 1e9).round() / 1e9);
-    POOL_SHARES.into_iter().take(keys).chain(tail).collect()
+    BITCOIN_POOLS.into_iter().take(keys).chain(tail).collect()
 }
 
 /// Draws events and coins from one seed.

@@ -37,6 +37,7 @@ fn larkspur_blocks(evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = V
             "hash": block.hash,
             "parent": block.parent,
             "producer": block.producer,
+            "orphans": block.orphans,
             "produced_ms": block.time_ms,
             "basalt_height": block.basalt_height,
             "withdrawals": events,

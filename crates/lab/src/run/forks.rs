@@ -161,6 +161,7 @@ fn mined_now(header: &Header) -> BlockSummary {
         time_ms: crate::now(),
         rig: header.rig.0,
         producer: header.producer,
+        orphans: Vec::new(),
         basalt_height: header.basalt_height,
         withdrawals: header.withdrawals.0,
         requests: Vec::new(),

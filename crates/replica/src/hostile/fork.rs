@@ -195,5 +195,6 @@ fn attest(scene: &Scene, block: BlockId) -> Vec<Attestation> {
     let members = || sets.iter().flatten().flat_map(|vault| vault.signers().members());
     let seated =
         scene.node.presence.secrets().iter().filter(|it| members().any(|member| member.key == it.key()));
-    seated.map(|secret| Attestation::sign(chain.network(), secret, block, chain.last_seal_number())).collect()
+    let (seats, after_seal) = (chain.newest_election(block).map(Vault::epoch), chain.last_seal_number());
+    seated.map(|secret| Attestation::sign(chain.network(), secret, block, seats, after_seal)).collect()
 }

@@ -258,7 +258,7 @@ fn a_later_polka_takes_the_place_of_the_lock_that_payouts_must_respect() {
 }
 
 #[test]
-fn fork_choice_is_offered_the_newest_attested_polka_unless_basalt_has_paid_a_rival() {
+fn fork_choice_is_offered_the_newest_attested_polka_after_the_deadline_unless_basalt_has_paid_a_rival() {
     let bench = Bench::new(14);
     let lock = |round, candidate: Candidate| Lock { polka: bench.polka(round, &candidate), candidate };
     let [main, rival] = [&bench.main[0], &bench.rival[1]].map(|block| bench.candidate(block, 0));
@@ -273,9 +273,11 @@ fn fork_choice_is_offered_the_newest_attested_polka_unless_basalt_has_paid_a_riv
     let forged = Lock { polka: bench.polka(2, &rival), candidate: main.clone() };
     assert_eq!(favourite.hear(&forged, chain), Err(Forged::Signature));
 
-    assert_eq!(favourite.or_paid(Some(bench.rival[0].id()), chain), Some(rival.statement.block));
+    let deadline = chain.office().vault.signers().deadline();
+    assert_eq!(favourite.or_paid(None, BasaltHeight(deadline.0 - 1), chain), None);
+    assert_eq!(favourite.or_paid(Some(bench.rival[0].id()), deadline, chain), Some(rival.statement.block));
     for paid in [main.statement.block, bench.rival[2].id()] {
-        assert_eq!(favourite.or_paid(Some(paid), chain), Some(paid));
+        assert_eq!(favourite.or_paid(Some(paid), deadline, chain), Some(paid));
     }
 }
 

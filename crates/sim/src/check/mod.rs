@@ -146,12 +146,14 @@ impl Checker {
         Ok(())
     }
 
-    /// The producers with the most final blocks in the epoch before, ties by key.
+    /// The producers with the most final blocks and orphans in the epoch before, ties by key.
     fn elect(&self, epoch: Epoch, params: &chain::Params) -> BTreeMap<Key, u32> {
         let length = params.epoch_blocks as usize;
         let mut counts = BTreeMap::new();
         for block in self.blocks.iter().skip((epoch.0 as usize - 1) * length).take(length) {
-            *counts.entry(block.header.producer).or_insert(0) += 1;
+            for header in block.body.orphans.iter().map(|orphan| &orphan.header).chain([&block.header]) {
+                *counts.entry(header.producer).or_insert(0) += 1;
+            }
         }
         let mut ranked: Vec<(Key, u32)> = counts.into_iter().collect();
         ranked.sort_by_key(|&(key, count)| (std::cmp::Reverse(count), key));

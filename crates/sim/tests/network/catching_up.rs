@@ -61,9 +61,11 @@ fn signers_that_all_return_with_old_disks_wait_for_the_followers_who_know_better
     // They find each other well before they find anyone else, and Basalt gives them no hint.
     trial.cluster.cut_off(&signers, true);
     trial.cluster.hide_basalt(&signers);
-    let old_tip = signers.iter().map(|&host| chain(&trial.cluster, host).tip().height).max().unwrap();
+    let old_seal = signers.iter().map(|&host| chain(&trial.cluster, host).last_seal_number()).max().unwrap();
     run_while(&mut trial.cluster, seconds(4), |cluster| {
-        signers.iter().all(|&host| chain(cluster, host).tip().height <= old_tip)
+        signers
+            .iter()
+            .all(|&host| !cluster.is_ready(host) && chain(cluster, host).last_seal_number() <= old_seal)
     });
     trial.cluster.heal();
     trial.cluster.hide_basalt(&[]);

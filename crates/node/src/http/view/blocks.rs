@@ -1,11 +1,11 @@
 //! Pages of blocks and seals.
 
-use api::{BlockSummary, Page, PageQuery, Recorded, RequestKind};
+use api::{BlockSummary, Page, PageQuery, Recorded, Replacement, RequestKind};
 use chain::{Action, Block, Genesis, Height, Request, Seal, SealNumber};
 
 use super::View;
 
-/// A page ends early once its blocks hold this many requests and credits.
+/// A page ends early once its blocks hold this many requests, credits and orphans.
 const MAX_PAGE_ENTRIES: usize = 2_000;
 
 impl View<'_> {
@@ -16,7 +16,7 @@ impl View<'_> {
     pub(in crate::http) fn blocks(&self, page: PageQuery) -> Page<Block> {
         let (start, mut blocks, mut entries) = (page.start().max(1), Vec::new(), 0);
         for block in self.chain.blocks_from(Height(start)).take(page.length()) {
-            entries += block.body.requests.len() + block.body.credits.len();
+            entries += block.body.requests.len() + block.body.credits.len() + block.body.orphans.len();
             blocks.push(block);
             if entries >= MAX_PAGE_ENTRIES {
                 break;
@@ -45,7 +45,9 @@ pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Heigh
             Action::Advertise { .. } => RequestKind::Advertise,
         },
         replaces: match request.action {
-            Action::Advertise { replaces } => replaces.map(|old| old.key),
+            Action::Advertise { replaces } => {
+                replaces.map(|old| Replacement { old: old.key, new: request.account })
+            }
             Action::Transfer { .. } | Action::Withdraw { .. } => None,
         },
     };
@@ -58,6 +60,7 @@ pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Heigh
         time_ms: genesis.start_of(header.slot),
         rig: header.rig.0,
         producer: header.producer,
+        orphans: block.body.orphans.iter().map(|orphan| orphan.header.producer).collect(),
         basalt_height: header.basalt_height,
         withdrawals: header.withdrawals.0,
         requests: block.body.requests.iter().map(recorded).collect(),

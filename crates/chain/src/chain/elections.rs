@@ -1,0 +1,67 @@
+//! A node's own part in elections: the orphans that it will name, and whether it would seat the winners.
+
+use vault::Epoch;
+
+use super::Chain;
+use crate::tables::ACCEPTED_PACE;
+use crate::{AcceptedPace, Pace, SignedHeader, Turnout, election};
+
+impl Chain {
+    /// How the election of `epoch` went on the best chain, or how it has gone so far if it is the open one.
+    pub fn turnout(&self, epoch: Epoch) -> Option<Turnout> {
+        if epoch == self.open_election() {
+            return Some(election::turnout(&self.genesis, &self.tip_state, epoch, self.tip_header().slot));
+        }
+        self.tip_state.turnouts.get(usize::try_from(epoch.0.checked_sub(1)?).ok()?).copied()
+    }
+
+    /// The epoch that is being elected at the tip.
+    pub fn open_election(&self) -> Epoch {
+        self.genesis.params.epoch_closed_by(self.tip().height).next()
+    }
+
+    /// The pace against which this node measures the election of `epoch`.
+    pub fn pace_for(&self, epoch: Epoch) -> Pace {
+        let earlier = self.tip_state.turnouts.iter().take_while(|turnout| turnout.epoch < epoch);
+        Pace::after(&self.genesis, earlier, self.accepted_pace)
+    }
+
+    /// Whether a member at this node declines to seat the winners of that election on the best chain.
+    pub fn declines(&self, epoch: Epoch) -> bool {
+        self.turnout(epoch).is_none_or(|turnout| self.pace_for(epoch).is_slow(&turnout))
+    }
+
+    /// Takes the operator's word that the network now produces a block in this many seconds of chain time. A
+    /// later election that is faster raises the pace again.
+    pub fn accept_pace(&mut self, block_seconds: u32) {
+        let accepted = AcceptedPace { block_seconds, during: self.open_election() };
+        ACCEPTED_PACE.put(&*self.store, &(), &accepted);
+        self.accepted_pace = Some(accepted);
+    }
+
+    /// What the operator last accepted.
+    pub fn accepted_pace(&self) -> Option<AcceptedPace> {
+        self.accepted_pace
+    }
+
+    /// Remembers a block whose ticket and signature are good. One header of each ticket is kept, so the lottery
+    /// bounds how many there are. They are not stored, because any other producer can name them too.
+    pub(super) fn note_produced(&mut self, block: SignedHeader) {
+        if self.may_yet_count(&block) {
+            self.uncounted.entry(block.header.ticket()).or_insert(block);
+        }
+    }
+
+    /// Call it when the sealed block has moved.
+    pub(super) fn forget_uncountable(&mut self) {
+        let mut uncounted = std::mem::take(&mut self.uncounted);
+        uncounted.retain(|_, block| self.may_yet_count(block));
+        self.uncounted = uncounted;
+    }
+
+    fn may_yet_count(&self, block: &SignedHeader) -> bool {
+        let sealed_slot = || self.header(self.sealed()).map(|sealed| sealed.slot);
+        let earliest = self.sealed_state.election_opened().or_else(sealed_slot);
+        Some(block.header.slot) >= earliest && !self.sealed_state.counted.contains_key(&block.header.ticket())
+    }
+}

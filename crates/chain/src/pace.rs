@@ -1,0 +1,122 @@
+//! Whether an election was slow enough that somebody may have rigged it.
+//!
+//! A miner cannot win more tickets than its hashrate allows, so its only way to a larger share of an election is to
+//! keep other producers' blocks out. However that is done, the election then needs more slots to fill. Members
+//! therefore compare each election with the network's usual pace, and decline to seat the winners of a slow one.
+//!
+//! Funds are lost if the pace can be talked down. The devices could then slow the network a little in each epoch, until
+//! a small accomplice made most of the blocks. So the pace rises by itself, and falls only on an operator's word.
+//!
+//! None of this is a rule of consensus. It only decides what this node's own members attest.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vault::{Epoch, Weight};
+
+use crate::Genesis;
+
+/// How many times longer than usual an election's blocks may take. Whoever silences other producers can multiply
+/// its share by no more than this, so 20% of the hashrate stays under a third of the weight, and 33% under half.
+const MAX_SLOWDOWN: f64 = 4.0 / 3.0;
+
+/// The slowdown that is always allowed, even if the winners made few of the blocks. Ordinary faults stay within it:
+/// losing 40% of the hashrate for five hours of a day slows that day by a factor of 1.09.
+const ORDINARY_SLOWDOWN: f64 = 7.0 / 6.0;
+
+/// An epoch of this many blocks varies by 2% in length, which the limits above absorb.
+const LONG_EPOCH_BLOCKS: f64 = 2_880.0;
+
+/// A shorter epoch is allowed this many standard deviations of the extra variation.
+const NOISE_DEVIATIONS: f64 = 4.0;
+
+/// An election raises the pace only to this many standard deviations below its own, so that luck does not.
+const LUCK_DEVIATIONS: f64 = 2.0;
+
+/// How one election went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Turnout {
+    /// The epoch that it elects.
+    pub epoch: Epoch,
+    /// From its first block to its last. Every ticket that it counts lies between them.
+    pub slots: u64,
+    /// The blocks that it counts, orphans included.
+    pub blocks: u64,
+    /// How many of those count for the keys that win a seat.
+    pub winners_weight: Weight,
+}
+
+/// An operator's word that the network has really become slower.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AcceptedPace {
+    /// Seconds of chain time for each block.
+    pub block_seconds: u32,
+    /// The election that was open at the time. It and earlier ones no longer raise the pace.
+    pub during: Epoch,
+}
+
+/// What the network has shown that it can do.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Pace {
+    /// Seconds of chain time for each block.
+    pub block_seconds: f64,
+    /// The largest share of an election's blocks that its winners have made.
+    winners_share: f64,
+    /// What the limits are widened by, because the network's epochs are short.
+    noise: f64,
+}
+
+impl Turnout {
+    /// The mean seconds of chain time between its blocks.
+    pub fn block_seconds(&self) -> f64 {
+        self.slots as f64 / self.blocks.saturating_sub(1).max(1) as f64
+    }
+
+    /// The share of its blocks that the winners made.
+    pub fn winners_share(&self) -> f64 {
+        f64::from(self.winners_weight.0) / self.blocks.max(1) as f64
+    }
+}
+
+impl Pace {
+    /// The pace after `elections`: the fastest of them and of genesis, or of those since the operator accepted another.
+    pub(crate) fn after<'a>(
+        genesis: &Genesis,
+        elections: impl Iterator<Item = &'a Turnout>,
+        accepted: Option<AcceptedPace>,
+    ) -> Self {
+        let epoch_blocks = genesis.params.epoch_blocks as f64;
+        let deviation = epoch_blocks.sqrt().recip();
+        let first_weight: f64 = genesis.committee.iter().map(|member| f64::from(member.weight.0)).sum();
+        let mut pace = Self {
+            block_seconds: accepted.map_or(genesis.params.block_seconds as f64, |it| it.block_seconds.into()),
+            winners_share: (first_weight / epoch_blocks).min(1.0),
+            noise: NOISE_DEVIATIONS * (deviation - LONG_EPOCH_BLOCKS.sqrt().recip()).max(0.0),
+        };
+        for election in elections {
+            pace.winners_share = pace.winners_share.max(election.winners_share());
+            let without_luck = election.block_seconds() / (1.0 - LUCK_DEVIATIONS * deviation);
+            if without_luck > 0.0 && accepted.is_none_or(|accepted| election.epoch > accepted.during) {
+                pace.block_seconds = pace.block_seconds.min(without_luck);
+            }
+        }
+        pace
+    }
+
+    /// The most seconds for each block with which `election` is not slow.
+    ///
+    /// A miner that splits itself into many keys pushes other producers out of the committee, which raises its share
+    /// just as silencing them does. So the limit is lower when the winners made less of the blocks than they used to.
+    pub fn limit(&self, election: &Turnout) -> f64 {
+        let thinning = (election.winners_share() / self.winners_share).min(1.0);
+        self.block_seconds * ((MAX_SLOWDOWN * thinning).max(ORDINARY_SLOWDOWN) + self.noise)
+    }
+
+    /// Whether members decline to seat the winners of `election`.
+    pub fn is_slow(&self, election: &Turnout) -> bool {
+        election.block_seconds() > self.limit(election)
+    }
+
+    /// The share of the network's hashrate that it took to win half the weight in `election`.
+    pub fn hashrate_of_majority(&self, election: &Turnout) -> f64 {
+        election.winners_share() / 2.0 * (self.block_seconds / election.block_seconds()).min(1.0)
+    }
+}

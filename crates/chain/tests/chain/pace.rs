@@ -1,0 +1,127 @@
+//! Which elections a member declines, in epochs of the real length with pools like Bitcoin's.
+
+use chain::testing::{BITCOIN_POOLS, Network, Setup, producer};
+use chain::{Chain, Hashrate, Params, RigId, Slot, Ticket};
+use store::{MemoryStore, Store};
+use vault::{Epoch, SecretKey};
+
+/// The pools, a tail of ten small producers, and last the keys over which an accomplice can spread its blocks.
+const POOLS: usize = BITCOIN_POOLS.len() + 10;
+const ACCOMPLICE_KEYS: usize = 19;
+
+struct Mine {
+    net: Network,
+    store: std::sync::Arc<MemoryStore>,
+    chain: Chain,
+    slot: Slot,
+    secrets: Vec<SecretKey>,
+}
+
+impl Mine {
+    fn new() -> Self {
+        let mut weights = Vec::from_iter(BITCOIN_POOLS.map(|share| (share * 2_880.0) as u32));
+        weights.resize(POOLS + ACCOMPLICE_KEYS, 1);
+        let secrets = (0..weights.len()).map(producer).collect();
+        let net = Network::new(&Setup { weights, params: Params::default(), ..Setup::default() });
+        let store = MemoryStore::shared();
+        Self { chain: net.open(store.clone()), net, store, slot: Slot::ZERO, secrets }
+    }
+
+    /// Mines until the open election closes, and returns it. Each rig has the share that `shares` gives it at the
+    /// epoch's so-manieth slot.
+    fn epoch(&mut self, shares: impl Fn(u64) -> Vec<f64>) -> Epoch {
+        let (epoch, opened) = (self.chain.open_election(), self.slot);
+        while self.chain.open_election() == epoch {
+            self.slot = self.slot.next();
+            for (index, share) in shares(self.slot.since(opened)).into_iter().enumerate() {
+                let (ticket, owner) =
+                    (Ticket { slot: self.slot, rig: RigId(index as u32) }, &self.secrets[index]);
+                if self.chain.lottery().wins(ticket, Hashrate::from_share(share))
+                    && let Ok(block) = self.chain.build_block(ticket, owner.key(), owner, &self.net.peg)
+                {
+                    self.net.feed(&mut self.chain, [&block]);
+                }
+            }
+            if self.chain.unsealed_blocks() > 60 {
+                let statement = self.net.statement(&self.chain, self.chain.deep());
+                let statement = chain::Statement { office: statement.sitting, ..statement };
+                let attestations = self.net.attest(&statement, 0..3);
+                self.chain.add_seal(self.net.commit(statement, attestations)).unwrap();
+            }
+        }
+        epoch
+    }
+
+    fn declines_an_epoch_at(&mut self, hashrate: f64) -> bool {
+        let epoch = self.epoch(|_| pools(hashrate));
+        self.chain.declines(epoch)
+    }
+
+    fn accomplices_share(&self) -> f64 {
+        let set = self.chain.newest_election(self.chain.tip()).unwrap().signers();
+        let seats = self.secrets[POOLS..].iter().filter_map(|secret| set.seat_of(&secret.key()));
+        f64::from(set.weight_of(seats).0) / f64::from(set.total_weight().0)
+    }
+}
+
+/// The honest producers, with `hashrate` between them.
+fn pools(hashrate: f64) -> Vec<f64> {
+    let tail = (1.0 - BITCOIN_POOLS.iter().sum::<f64>()) / 10.0;
+    BITCOIN_POOLS.into_iter().chain([tail; 10]).map(|share| share * hashrate).collect()
+}
+
+/// An accomplice with `hashrate` over so many `keys`, while `silenced` of the hashrate, the largest pools', is kept out.
+fn rigged(hashrate: f64, keys: usize, silenced: f64) -> Vec<f64> {
+    let mut shares = pools(1.0 - hashrate);
+    let largest: f64 = shares[..4].iter().sum();
+    shares[..4].iter_mut().for_each(|share| *share *= 1.0 - silenced / largest);
+    shares.extend(vec![hashrate / keys as f64; keys]);
+    shares
+}
+
+#[test]
+fn losing_two_fifths_of_the_hashrate_for_five_hours_declines_nothing() {
+    let mut mine = Mine::new();
+    for _ in 0..2 {
+        let epoch = mine.epoch(|slot| pools(if slot < 5 * 3_600 { 0.6 } else { 1.0 }));
+        assert!(!mine.chain.declines(epoch));
+    }
+}
+
+#[test]
+fn the_pace_does_not_follow_the_hashrate_down_however_gently_it_falls() {
+    let mut mine = Mine::new();
+    let declined = [0.9, 0.81, 0.7, 0.7, 0.7, 1.0].map(|hashrate| mine.declines_an_epoch_at(hashrate));
+    assert_eq!(declined, [false, false, true, true, true, false]);
+}
+
+#[test]
+fn the_pace_follows_the_hashrate_up_and_comes_down_when_the_operator_says_so() {
+    let mut mine = Mine::new();
+    assert_eq!([2.0, 1.0].map(|hashrate| mine.declines_an_epoch_at(hashrate)), [false, true]);
+
+    mine.chain.accept_pace(30);
+    mine.store.sync().unwrap();
+    mine.chain = mine.net.open(mine.store.after_crash());
+
+    assert!(!mine.chain.declines(Epoch(2)));
+    assert_eq!([1.0, 2.0, 1.0].map(|hashrate| mine.declines_an_epoch_at(hashrate)), [false, false, true]);
+}
+
+#[test]
+fn no_election_is_seated_in_which_an_accomplice_has_silenced_and_split_its_way_over_the_bound() {
+    for (hashrate, bound) in [(0.19, 1.0 / 3.0), (0.32, 0.5)] {
+        let mut was_over = false;
+        for (keys, silenced) in [(1, 0.22), (1, 0.42), (13, 0.12), (13, 0.23)] {
+            let mut mine = Mine::new();
+            let epoch = mine.epoch(|_| rigged(hashrate, keys, silenced));
+            let (share, declined) = (mine.accomplices_share(), mine.chain.declines(epoch));
+            println!(
+                "{hashrate} in {keys} keys, {silenced} silenced: {share:.3} of the weight, declined: {declined}"
+            );
+            assert!(declined || share < bound);
+            was_over |= share >= bound;
+        }
+        assert!(was_over, "the attack would have worked");
+    }
+}
