@@ -24,6 +24,8 @@ pub struct Params {
     pub withdrawal_fee: Sats,
     /// What is kept back from a deposit. It feeds the reserve.
     pub deposit_fee: Sats,
+    /// What the reserve is meant to hold. Sweeps leave a quarter of it for payouts.
+    pub reserve_target: Sats,
     /// The highest rate that signers will pay Basalt, in satoshis per 1,000 vB.
     pub fee_cap: FeeRate,
     /// The most that signers will pay to replace what others hang on a pending payout.
@@ -54,6 +56,7 @@ impl Default for Params {
             emergency_delay_blocks: 4_032,
             withdrawal_fee: Sats(2_000),
             deposit_fee: Sats(5_000),
+            reserve_target: Sats::ZERO,
             fee_cap: FeeRate::from_sat_per_vb(1_000),
             pin_budget: Sats(3_000_000),
             dust_budget: Sats(1_000_000),

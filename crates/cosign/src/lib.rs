@@ -5,7 +5,7 @@
 //! 1. `baton`: why no withdrawal can be paid twice.
 //! 2. `books`: what the vault holds, and when a deposit is credited.
 //! 3. `payout` and `sweep`: the two kinds of transaction, and how each follows from a few terms.
-//! 4. `policy` and `spending`: which terms a signer accepts.
+//! 4. `policy`, `spending` and `reserve`: which terms a signer accepts.
 //!
 //! Everything under `coordinator` is about speed and cost alone.
 
@@ -28,6 +28,7 @@ mod pledges;
 mod policy;
 mod queries;
 mod refusal;
+mod reserve;
 mod signer;
 mod spend;
 mod spending;

@@ -15,6 +15,7 @@ use crate::basalt::Load;
 use crate::baton::{Baton, FIRST_PAYMENT, Mark, SMALLEST_COIN};
 use crate::coins::Address;
 use crate::refusal::Refusal;
+use crate::reserve;
 use crate::spend::{Price, Shape, Spend, VAULT_OUTPUT_BYTES, input_size};
 use crate::status::Delay;
 use crate::view::View;
@@ -140,7 +141,7 @@ impl<'a> Builder<'a> {
         let usable = unspent.take_while(|&(_, amount)| amount > input_fee);
         let mut inputs = vec![(parent.outpoint, parent.amount)];
         inputs.extend(usable.take((room.0 / input_size.0.max(1)) as usize + 1));
-        Self { view, terms, from, parent, inputs, kept, room, reserve: view.reserve_for_payouts() }
+        Self { view, terms, from, parent, inputs, kept, room, reserve: reserve::for_payouts(view) }
     }
 
     /// The longest run of `queue` that fits, is funded and can be afforded. If that is none: why, unless none is due.
@@ -172,9 +173,14 @@ impl<'a> Builder<'a> {
         (draft.inputs > 1).then_some(draft)
     }
 
+    /// No withdrawal needs these coins yet, so like a sweep they leave the reserve its floor.
     fn add_float(&self, draft: Draft) -> Draft {
         let float = Sats(self.view.balance().held.0 / FLOAT_DIVISOR);
-        self.add_coins_while(draft, |draft| draft.inputs <= FLOAT_COINS && self.change(draft) < Some(float))
+        let budget = self.fee(draft) + reserve::for_recycling(self.view);
+        let is_affordable = |draft: Draft| self.fee(Draft { inputs: draft.inputs + 1, ..draft }) <= budget;
+        self.add_coins_while(draft, |draft| {
+            draft.inputs <= FLOAT_COINS && self.change(draft) < Some(float) && is_affordable(draft)
+        })
     }
 
     fn add_coins_while(&self, mut draft: Draft, wanted: impl Fn(Draft) -> bool) -> Draft {

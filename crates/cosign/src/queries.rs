@@ -2,7 +2,7 @@
 
 use bitcoin::OutPoint;
 use chain::{BlockId, Chain, Now, Seq};
-use vault::{BasaltHeight, Epoch, FeeRate, Path, Sats, Vault};
+use vault::{BasaltHeight, Epoch, FeeRate, Sats, Vault};
 
 use crate::baton::Baton;
 use crate::books::Books;
@@ -12,7 +12,7 @@ use crate::mempool::pending_after;
 use crate::spend::Shape;
 use crate::status::{AddressStatus, Balance, Bump, Delay, PayoutRecord};
 use crate::view::{self, View};
-use crate::{fees, sweep};
+use crate::{fees, reserve, sweep};
 
 impl Custody {
     /// The height of the newest Basalt block that this node has read.
@@ -54,7 +54,7 @@ impl Custody {
         let status = |vault: &Vault| {
             let (epoch, holding) = (vault.epoch(), books.at(vault.into()));
             let baton = (home == Some(epoch)).then_some(books.baton().amount);
-            let least = sweep::worth_sweeping(vault, largest_shape(vault), rate);
+            let least = sweep::worth_sweeping(vault, Shape::largest(vault), rate);
             let worthwhile = holding.largest_first().take_while(|&(_, amount)| amount >= least);
             AddressStatus {
                 epoch,
@@ -129,7 +129,7 @@ pub(crate) struct Diagnosis {
 
 fn diagnose(view: &View, relies_on: BlockId) -> Option<Delay> {
     let View { chain, books, .. } = view;
-    let shape_after = |kept| view.vault_at(view.baton_after(kept).address).map(smallest_shape);
+    let shape_after = |kept| view.vault_at(view.baton_after(kept).address).map(Shape::smallest);
     let plan = plan::is_due(view, relies_on).then(|| plan::best(view, relies_on, shape_after))?;
     let pays_nothing = |paid| paid == books.baton().paid && chain.recorded_at(relies_on) > Some(paid);
     let gathers = |paid, to| (pays_nothing(paid) && to == books.baton().address).then_some(Delay::Gathering);
@@ -144,17 +144,9 @@ fn diagnose(view: &View, relies_on: BlockId) -> Option<Delay> {
 /// Whether some old address has a coin that is worth sweeping, and the reserve cannot pay for that.
 fn sweeps_lack_reserve(view: &View) -> bool {
     let rate = fees::highest_sweep_rate(view.survey);
-    view.retired().into_iter().any(|from| {
-        let (shape, largest) = (smallest_shape(from), view.books.at(from.into()).largest_first().next());
-        largest.is_some_and(|(_, amount)| amount >= sweep::worth_sweeping(from, shape, rate))
-            && sweep::affordable(view, from, shape, rate).next().is_none()
+    reserve::all_sweepable(view).any(|(from, sweepable)| {
+        let least = sweep::worth_sweeping(from, Shape::largest(from), rate);
+        let largest = view.books.at(from.into()).largest_first().next();
+        sweepable.coins.is_empty() && largest.is_some_and(|(_, amount)| amount >= least)
     })
-}
-
-fn smallest_shape(vault: &Vault) -> Shape {
-    Shape { path: Path::Normal, members: vault.leaf(Path::Normal).fewest_members() as u8 }
-}
-
-fn largest_shape(vault: &Vault) -> Shape {
-    Shape { path: Path::Normal, members: vault.leaf(Path::Normal).most_members() as u8 }
 }

@@ -21,6 +21,16 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// The witness of the fewest members that make a quorum.
+    pub(crate) fn smallest(vault: &Vault) -> Self {
+        Self { path: Path::Normal, members: vault.leaf(Path::Normal).fewest_members() as u8 }
+    }
+
+    /// The witness of the most members that a quorum can need.
+    pub(crate) fn largest(vault: &Vault) -> Self {
+        Self { path: Path::Normal, members: vault.leaf(Path::Normal).most_members() as u8 }
+    }
+
     /// As large as a witness of `vault` can be. Only a hostile coordinator fills every seat.
     pub(crate) fn fullest(vault: &Vault) -> Self {
         let (signers, path) = (vault.signers(), Path::Emergency);

@@ -11,6 +11,7 @@ use crate::basalt::{Load, PendingSweep};
 use crate::message::Terms;
 use crate::payout::Payout;
 use crate::refusal::{Refusal, require};
+use crate::reserve::{self, Sweepable};
 use crate::spend::{Price, Shape, Spend};
 use crate::view::View;
 use crate::{fees, sweep};
@@ -77,14 +78,16 @@ fn is_dearer_than_building_on(view: &View, payout: &Payout) -> bool {
 
 pub(crate) fn judge_sweep_fee(view: &View, spend: &Spend) -> Result<(), Refusal> {
     let (estimate, cap) = (view.survey.patient_rate, view.genesis.params.fee_cap);
-    let mut rate = FeeRate::of(spend.fee, spend.size);
+    let sweepable = reserve::sweepable(view, &spend.vault);
     require(spend.fee >= fees::lowest_fair(estimate).fee_for(spend.size), Refusal::FeeTooLow)?;
 
     let fullest = sweep::size(&spend.vault, Shape::fullest(&spend.vault), spend.tx.input.len());
     match stuck_rival(view, spend) {
-        Some(_) if frees_largest_coin(view, spend) => rate = fees::highest_sweep_rate(view.survey),
+        Some(_) if frees_largest_coin(view, spend, &sweepable) => {}
         // A rival that could be these very coins with more signatures cost no more than they would.
-        Some(rival) if rival.own.size <= fullest => require(rate <= cap, Refusal::AboveFeeCap)?,
+        Some(rival) if rival.own.size <= fullest => {
+            require(spend.fee <= cap.fee_for(spend.size), Refusal::AboveFeeCap)?
+        }
         _ => {
             require(spend.fee <= fees::highest_fair(estimate).fee_for(spend.size), Refusal::FeeTooHigh)?;
             require(spend.fee <= cap.fee_for(spend.size), Refusal::AboveFeeCap)?;
@@ -93,8 +96,8 @@ pub(crate) fn judge_sweep_fee(view: &View, spend: &Spend) -> Result<(), Refusal>
     require(!charges_deposit_for_dust(view, spend), Refusal::DustOnDeposit)?;
 
     let mut unaffordable: BTreeSet<_> = spend.coins().map(|(coin, _)| coin).collect();
-    let all_found = |(outpoint, _)| unaffordable.remove(&outpoint) && unaffordable.is_empty();
-    require(sweep::affordable(view, &spend.vault, spend.shape, rate).any(all_found), Refusal::OverSweepBudget)
+    let all_found = |(outpoint, _): &(_, _)| unaffordable.remove(outpoint) && unaffordable.is_empty();
+    require(sweepable.coins.iter().any(all_found), Refusal::OverSweepBudget)
 }
 
 /// The stuck sweep that holds the first coin of `spend`, if replacing it is the reason for the fee.
@@ -110,13 +113,10 @@ fn stuck_rival<'a>(view: &View<'a>, spend: &Spend) -> Option<&'a PendingSweep> {
 /// The rest of that rival may be coins that a reorg has undone, or that are dust by now, so without this a good coin
 /// could be held for ever. If every sweep could do it, a coordinator would make such a rival for each coin in turn.
 /// All sweeps of the largest coin conflict, so Basalt mines one of them a block.
-fn frees_largest_coin(view: &View, spend: &Spend) -> bool {
-    let rate = fees::highest_sweep_rate(view.survey);
-    let others =
-        sweep::affordable(view, &spend.vault, spend.shape, rate).count().saturating_sub(spend.tx.input.len());
-    let set_aside = sweep::set_aside_per_coin(view, &spend.vault).saturating_mul(others as u64);
-    view.books.at((&spend.vault).into()).largest_first().next() == spend.coins().next()
-        && spend.fee + set_aside <= view.reserve_for_sweeps()
+fn frees_largest_coin(view: &View, spend: &Spend, sweepable: &Sweepable) -> bool {
+    let set_aside =
+        reserve::set_aside_per_coin(view, &spend.vault).saturating_mul(spend.tx.input.len() as u64);
+    sweepable.coins.first().copied() == spend.coins().next() && spend.fee <= set_aside + sweepable.leftover
 }
 
 /// A late deposit is credited with no more than arrives, so dust that rode with it could be paid for by its owner.

@@ -19,8 +19,6 @@ use crate::view::View;
 
 /// More than fit a standard transaction, however small the signer set.
 const MAX_SWEEP_COINS: usize = 2_000;
-/// Only this many of an address's largest coins may be swept at a time. It is over five blocks' worth.
-const COINS_IN_SIGHT: usize = 8_192;
 /// While there are coins that pay their way, dust takes at most this fraction of a sweep's inputs.
 const DUST_DIVISOR: usize = 8;
 
@@ -74,16 +72,6 @@ pub(crate) fn size(from: &Vault, shape: Shape, coins: usize) -> VBytes {
     from.leaf(shape.path).spend_size(coins, shape.members.into(), 1, VAULT_OUTPUT_BYTES)
 }
 
-/// What a coin costs in the worst case, which is a sweep of its own.
-fn dearest_per_coin(from: &Vault, shape: Shape, rate: FeeRate) -> Sats {
-    rate.fee_for(size(from, shape, 1))
-}
-
-/// What the reserve must hold for each coin, since another sweep may take it at any price in the band.
-pub(crate) fn set_aside_per_coin(view: &View, from: &Vault) -> Sats {
-    dearest_per_coin(from, Shape::fullest(from), fees::highest_fair(view.survey.patient_rate))
-}
-
 /// A coin that holds no more than this does not pay for its own input.
 pub(crate) fn dust_limit(view: &View, from: &Vault, shape: Shape) -> Sats {
     view.survey.patient_rate.fee_for(input_size(from, shape))
@@ -96,28 +84,7 @@ pub(crate) fn unclaimed(view: &View, coin: &OutPoint) -> Sats {
 
 /// The least that a coin must hold to pay for a sweep of its own.
 pub(crate) fn worth_sweeping(from: &Vault, shape: Shape, rate: FeeRate) -> Sats {
-    dearest_per_coin(from, shape, rate) + SMALLEST_COIN
-}
-
-/// The coins at `from` that may be swept now at `rate`, largest first.
-///
-/// A signer does not know which other sweeps are pending. So the budgets are applied to the address as a whole:
-/// the run stops where sweeping all of it would overdraw the reserve or the dust allowance.
-pub(crate) fn affordable<'a>(
-    view: &View<'a>,
-    from: &Vault,
-    shape: Shape,
-    rate: FeeRate,
-) -> impl Iterator<Item = (OutPoint, Sats)> + use<'a> {
-    let cost = dearest_per_coin(from, shape, rate).max(set_aside_per_coin(view, from));
-    let input_fee = rate.fee_for(input_size(from, shape));
-    let budgets = (view.reserve_for_sweeps(), view.dust_allowance());
-    let in_sight = view.books.at(from.into()).largest_first().take(COINS_IN_SIGHT);
-    in_sight.scan(budgets, move |(reserve, dust), (outpoint, amount)| {
-        *reserve = reserve.checked_sub(cost)?;
-        *dust = dust.checked_sub(input_fee.saturating_sub(amount))?;
-        Some((outpoint, amount))
-    })
+    rate.fee_for(size(from, shape, 1)) + SMALLEST_COIN
 }
 
 /// Cuts `coins`, which come largest first, into sweeps of at most `largest`.

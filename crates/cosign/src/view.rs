@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, TxIn};
 use chain::{Chain, Genesis};
-use vault::{Epoch, FeeRate, Path, Sats, Vault};
+use vault::{Epoch, FeeRate, Path, Vault};
 
 use crate::basalt::{Load, PendingPayout, PendingSweep, Survey};
 use crate::baton::Baton;
@@ -114,27 +114,6 @@ impl<'a> View<'a> {
     /// The addresses that the mined baton has left behind and that still hold coins, newest first.
     pub(crate) fn retired(&self) -> Vec<&'a Vault> {
         retired(self.chain, self.books).collect()
-    }
-
-    /// The part of the reserve that pending payouts may spend. Payouts and sweeps are signed without regard to each
-    /// other, so while there is anything to sweep each side keeps to its half.
-    pub(crate) fn reserve_for_payouts(&self) -> Sats {
-        let reserve = self.balance().reserve;
-        if self.retired().is_empty() { reserve } else { Sats(reserve.0 / 2) }
-    }
-
-    /// The part of the reserve that the sweeps of any one retired address may spend.
-    pub(crate) fn reserve_for_sweeps(&self) -> Sats {
-        self.share_of_one_address(Sats(self.balance().reserve.0 / 2))
-    }
-
-    /// What the sweeps of any one retired address may still lose on dust before the next handover.
-    pub(crate) fn dust_allowance(&self) -> Sats {
-        self.share_of_one_address(self.genesis.params.dust_budget.saturating_sub(self.books.dust_loss()))
-    }
-
-    fn share_of_one_address(&self, total: Sats) -> Sats {
-        Sats(total.0 / self.retired().len().max(1) as u64)
     }
 }
 

@@ -123,6 +123,7 @@ impl Blueprint {
             epoch_blocks: self.epoch_blocks,
             committee_size: self.committee_size,
             emergency_delay_blocks: self.emergency_delay_blocks,
+            reserve_target: RESERVE,
             ..limits
         };
         let advertised: Vec<_> = (0..self.producers.len()).map(|index| producer(index).key()).collect();

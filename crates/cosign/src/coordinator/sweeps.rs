@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::custody::Action;
 use crate::message::Terms;
 use crate::refusal::Refusal;
+use crate::reserve::{self, Sweepable};
 use crate::spend::{Price, Shape};
 use crate::surveyor::Ticket;
 use crate::sweep::{self, SweepTerms, SweptCoin};
@@ -179,20 +180,15 @@ impl Batch {
     }
 }
 
-/// The retired addresses whose signers are there. One whose committee is gone holds up nothing else.
-fn reachable<'a>(cx: &Context, view: &View<'a>, roster: &Roster) -> Vec<(&'a Vault, Shape)> {
-    let with_shape = |vault| Some((vault, roster.shape(cx, vault, view.open_paths(vault))?));
-    view.retired().into_iter().filter_map(with_shape).collect()
-}
-
-fn in_sight(view: &View, from: &Vault, shape: Shape) -> Vec<(OutPoint, Sats)> {
-    sweep::affordable(view, from, shape, fees::highest_sweep_rate(view.survey)).collect()
+/// The coins that may be swept at each retired address whose signers are there.
+fn reachable<'a>(cx: &Context, view: &View<'a>, roster: &Roster) -> Vec<(&'a Vault, Shape, Sweepable)> {
+    let with_shape = |(from, coins)| Some((from, roster.shape(cx, from, view.open_paths(from))?, coins));
+    reserve::all_sweepable(view).filter_map(with_shape).collect()
 }
 
 /// Leaves out the addresses that hold nothing but dust, so that they cost no traffic.
 fn coins_to_survey(cx: &Context, view: &View, roster: &Roster) -> Vec<OutPoint> {
-    let worthwhile = |(from, shape)| {
-        let coins = in_sight(view, from, shape);
+    let worthwhile = |(from, shape, Sweepable { coins, .. })| {
         sweep::batches(view, from, shape, view.genesis.params.sweep_size, coins.clone()).next().map(|_| coins)
     };
     reachable(cx, view, roster).into_iter().filter_map(worthwhile).flatten().map(|(coin, _)| coin).collect()
@@ -201,9 +197,9 @@ fn coins_to_survey(cx: &Context, view: &View, roster: &Roster) -> Vec<OutPoint> 
 /// New sweeps for the coins that have none, and replacements for those that are stuck.
 fn plan(cx: &Context, view: &View, roster: &Roster) -> Vec<Batch> {
     let (params, mut planned) = (&view.genesis.params, Vec::new());
-    for (from, shape) in reachable(cx, view, roster) {
+    for (from, shape, sweepable) in reachable(cx, view, roster) {
         let batch = |coins, least| Batch { from: from.epoch(), coins, least };
-        let mut free: BTreeMap<_, _> = in_sight(view, from, shape).into_iter().collect();
+        let mut free: BTreeMap<_, _> = sweepable.coins.into_iter().collect();
         let mut room = MAX_PENDING;
         for sweep in &view.survey.sweeps {
             let coins = largest_first(sweep.coins.iter().filter_map(|coin| free.remove_entry(coin)));

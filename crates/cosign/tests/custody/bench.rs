@@ -10,9 +10,9 @@ use chain::testing::{Network, Setup, account, device, producer};
 use chain::{Chain, Millis, Now, Params, Peg, Request, SAVED_DEPTH};
 use cosign::basalt::{self as wire, Fetched, Load, PendingPayout, PendingSweep, Reply, Survey};
 use cosign::hostile::{Deed, Traitor};
-use cosign::{Action, Custody, Event, Message, Proposal, Refusal, World};
+use cosign::{Action, Custody, Event, Message, Proposal, Refusal, Terms, World};
 use store::{MemoryStore, Store};
-use vault::{BasaltHeight, FeeRate, Key, Sats, SecretKey, VBytes, Vault};
+use vault::{BasaltHeight, Epoch, FeeRate, Key, Sats, SecretKey, VBytes, Vault};
 
 pub(crate) const COIN: u64 = 100_000_000;
 pub(crate) const EPOCH_BLOCKS: u64 = 200;
@@ -32,6 +32,8 @@ pub(crate) struct Bench {
     pub(crate) hung: BTreeSet<Key>,
     /// Devices that sign, but whose own proposals are lost.
     pub(crate) mute: BTreeSet<Key>,
+    /// An address whose sweeps nobody answers, as if its committee were gone.
+    pub(crate) unsweepable: Option<Epoch>,
     /// Signers whose shares arrive damaged.
     pub(crate) garbled: BTreeSet<Key>,
     /// Signers that keep back their share of the n-th proposal made so far, if this says so.
@@ -96,6 +98,7 @@ impl Bench {
             down: BTreeSet::new(),
             hung: BTreeSet::new(),
             mute: BTreeSet::new(),
+            unsweepable: None,
             garbled: BTreeSet::new(),
             withholds: |_, _| false,
             traitors: BTreeMap::new(),
@@ -305,6 +308,11 @@ impl Bench {
             Action::Send { from, to, mut message } => {
                 match &mut message {
                     Message::Proposal(_) if self.mute.contains(&from) => return,
+                    Message::Proposal(Proposal { terms: Terms::Sweep(terms), .. })
+                        if Some(terms.from) == self.unsweepable =>
+                    {
+                        return;
+                    }
                     Message::Proposal(proposal) => self.proposals.push(proposal.clone()),
                     Message::Answer { answer: Err(refusal), .. } => self.answers.push((from, Err(*refusal))),
                     Message::Answer { answer: Ok(share), txid } => {

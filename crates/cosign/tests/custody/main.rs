@@ -13,3 +13,4 @@ mod pledging;
 mod recycling;
 mod refusing;
 mod reorgs;
+mod reserve;

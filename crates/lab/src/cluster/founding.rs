@@ -45,6 +45,7 @@ impl Founding {
             epoch_blocks: scenario.epoch_blocks.into(),
             emergency_delay_blocks: scenario.emergency_delay_blocks,
             withdrawal_fee: WITHDRAWAL_FEE,
+            reserve_target: scenario.funding().reserve,
             max_tx_size: VBytes(usual.max_tx_size.0 * scenario.basalt_limits),
             max_cluster_size: VBytes(usual.max_cluster_size.0 * scenario.basalt_limits),
             ..usual

@@ -109,7 +109,10 @@ fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
 
 impl Plan {
     /// The genesis, and the outputs of Basalt's block 0. The baton comes first and holds all the vault's money.
-    fn build(self) -> anyhow::Result<(Genesis, Vec<TxOut>)> {
+    fn build(mut self) -> anyhow::Result<(Genesis, Vec<TxOut>)> {
+        if self.params.reserve_target == Sats::ZERO {
+            self.params.reserve_target = self.reserve.0;
+        }
         let Devices { devices, threshold, emergency_threshold } = self.federation;
         let federation =
             Federation::new(devices.iter().map(|device| device.0).collect(), threshold, emergency_threshold)?;

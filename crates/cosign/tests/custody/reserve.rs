@@ -1,0 +1,125 @@
+//! Sweeps and payouts share the reserve, and a stranger cannot starve either.
+
+use chain::testing::account;
+use chain::{Millis, Params};
+use cosign::Delay;
+use vault::Sats;
+
+use crate::bench::{Bench, COIN};
+use crate::recycling::finish;
+
+fn reserve(bench: &Bench) -> u64 {
+    bench.witness().balance(&bench.chain).unwrap().reserve.0
+}
+
+fn recycle(bench: &mut Bench) {
+    bench.elect();
+    finish(bench);
+}
+
+/// A vault that has been through `epochs` recycles, with a stranger's 330 sat at each address that it has left.
+fn with_specks(epochs: usize, reserve: u64) -> Bench {
+    let mut bench = Bench::with(&[100 * COIN; 2], reserve, Params::default());
+    (0..epochs).for_each(|_| recycle(&mut bench));
+    let specks: Vec<_> = (0..epochs).map(|epoch| bench.vault(epoch).output(Sats(330))).collect();
+    bench.send(&specks);
+    bench.mine(1);
+    bench
+}
+
+#[test]
+fn a_speck_at_each_old_address_does_not_starve_the_recycle() {
+    let epochs = 12;
+    let mut bench = with_specks(epochs, 600_000);
+    for _ in 0..8 {
+        bench.deposit(epochs, &account(0), 100 * COIN);
+    }
+    bench.mine(7);
+    bench.set_market(50);
+    recycle(&mut bench);
+    assert_eq!(bench.coins_at(epochs), [0; 0]);
+}
+
+#[test]
+fn nor_does_it_take_the_dust_budget_from_the_others() {
+    let epochs = 12;
+    let mut bench = with_specks(epochs, COIN);
+    bench.send(
+        &[vec![bench.vault(epochs).output(Sats(400)); 60], vec![bench.vault(epochs).output(Sats(COIN))]]
+            .concat(),
+    );
+    bench.mine(1);
+    recycle(&mut bench);
+    assert_eq!(bench.coins_at(epochs), [0; 0]);
+}
+
+#[test]
+fn an_address_that_cannot_be_swept_leaves_the_others_a_budget() {
+    let mut bench = Bench::with(&[COIN; 300], 600_000, Params::default());
+    bench.unsweepable = Some(bench.vault(0).epoch());
+    recycle(&mut bench);
+    let stranded = bench.coins_at(0).len();
+    assert!(stranded > 200);
+
+    bench.send(&vec![bench.vault(1).output(Sats(20_000)); 5]);
+    bench.mine(1);
+    recycle(&mut bench);
+    assert_eq!((bench.coins_at(0).len(), bench.coins_at(1).len()), (stranded, 0));
+}
+
+const TARGET: u64 = 2_000_000;
+const FLOOR: u64 = TARGET / 4;
+
+/// Moving all its coins would cost three times the reserve.
+fn stopped_at_the_floor() -> Bench {
+    let params = Params { reserve_target: Sats(TARGET), ..Params::default() };
+    let mut bench = Bench::with(&[COIN; 500], TARGET, params);
+    bench.set_market(20);
+    recycle(&mut bench);
+    bench
+}
+
+#[test]
+fn sweeps_stop_at_the_floor_and_payouts_and_handovers_go_on() {
+    let mut bench = stopped_at_the_floor();
+    assert!((FLOOR..FLOOR + 50_000).contains(&reserve(&bench)), "{}", reserve(&bench));
+    assert!(bench.coins_at(0).len() > 300);
+
+    bench.save(&[COIN]);
+    finish(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+    for epoch in 2..5 {
+        bench.send(&vec![bench.vault(epoch - 1).output(Sats(15_000)); 2]);
+        recycle(&mut bench);
+        assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(epoch)));
+    }
+    assert!(reserve(&bench) > FLOOR * 9 / 10, "{}", reserve(&bench));
+}
+
+#[test]
+fn a_handover_takes_no_spare_coins_along_at_the_floor() {
+    let params = Params { reserve_target: Sats(TARGET), ..Params::default() };
+    let mut bench = Bench::with(&[COIN; 500], FLOOR, params);
+    recycle(&mut bench);
+    assert_eq!((bench.coins_at(0).len(), bench.coins_at(1).len()), (499, 1));
+}
+
+#[test]
+fn coins_that_a_withdrawal_needs_are_swept_below_the_floor_and_no_others() {
+    let mut bench = stopped_at_the_floor();
+    let (left, at_home) = (bench.coins_at(0).len(), bench.coins_at(1).iter().sum::<u64>());
+    bench.save(&[at_home + 5 * COIN + COIN / 2]);
+    assert_eq!(bench.witness().delay(&bench.chain, bench.now), Some(Delay::AwaitingSweeps));
+    bench.run(Millis(4_000));
+    finish(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!(bench.coins_at(0).len(), left - 6);
+}
+
+#[test]
+fn a_top_up_lets_the_recycle_finish() {
+    let mut bench = stopped_at_the_floor();
+    bench.send(&[bench.vault(1).output(Sats(COIN))]);
+    finish(&mut bench);
+    assert_eq!(bench.coins_at(0), [0; 0]);
+}
