@@ -169,7 +169,7 @@ impl Trial {
     fn beat(&mut self) -> Result<(), Violation> {
         self.checker.watch(&mut self.cluster, BEAT)?;
         let host = self.any_host();
-        if self.cluster.now().0.is_multiple_of(RESEND_PERIOD.0) {
+        if self.cluster.now().0 % RESEND_PERIOD.0 < BEAT.0 {
             let unsaved = self.users.withdrawals.iter().filter(|it| !self.checker.is_saved(it.request.id()));
             self.cluster
                 .call(host, |replica, _| unsaved.for_each(|it| _ = replica.submit(it.request.clone())));
