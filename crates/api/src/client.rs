@@ -1,8 +1,10 @@
 //! A typed client: one method for each route. It never retries, since only the caller knows where else to ask.
 
+use std::path::Path;
 use std::time::Duration;
 
 use chain::{BlockHash, Genesis, Height, RequestId, Seq};
+use reqwest::header::{AUTHORIZATION, HeaderValue};
 use reqwest::{RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -11,9 +13,12 @@ use vault::{Bech32Key, Epoch, Key};
 
 use crate::{
     Account, BlockRef, BlockSummary, Coin, Committee, Cursor, DepositAddress, Election, Encoded, Error,
-    ErrorCode, Event, Fault, Lookup, Outcome, Page, PageQuery, Quote, QuoteQuery, RequestStatus, SEEN_HEADER,
-    Seen, Signers, Status, StatusQuery, Submitted, VaultSummary,
+    ErrorCode, Event, Lookup, Outcome, Page, PageQuery, Quote, QuoteQuery, RequestStatus, SEEN_HEADER, Seen,
+    Signers, Status, StatusQuery, Submitted, VaultSummary,
 };
+
+/// The file in a node's data directory that holds its operator's credential. Each start of the node replaces it.
+pub const COOKIE_FILE: &str = "cookie";
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node with no event to send still shows that it is there, every 15 s.
@@ -29,6 +34,8 @@ pub struct Client {
     timeout: Duration,
     /// How far the answers so far have reached, if this client holds nodes to that.
     seen: Option<watch::Sender<Seen>>,
+    /// The operator's credential, as it is sent.
+    authorization: Option<HeaderValue>,
 }
 
 /// Why a call gave no result.
@@ -78,7 +85,7 @@ impl Client {
     pub fn new(url: impl Into<String>) -> Self {
         let http =
             reqwest::Client::builder().no_proxy().build().expect("a client without TLS has nothing to fail");
-        Self { http, url: base_url(&url.into()), timeout: DEFAULT_TIMEOUT, seen: None }
+        Self { http, url: base_url(&url.into()), timeout: DEFAULT_TIMEOUT, seen: None, authorization: None }
     }
 
     /// The same client, which from now on takes no answer that is older than one it has had. A node that is behind
@@ -87,9 +94,19 @@ impl Client {
         Self { seen: Some(self.seen.unwrap_or_default()), ..self }
     }
 
-    /// The same client, talking to another node.
+    /// The same client, talking to another node. It does not take this node's cookie there.
     pub fn at(&self, url: &str) -> Self {
-        Self { url: base_url(url), ..self.clone() }
+        Self { url: base_url(url), authorization: None, ..self.clone() }
+    }
+
+    /// The same client, with the cookie from the node's data directory. It is good until the node restarts.
+    pub fn as_operator(&self, data_dir: &Path) -> std::io::Result<Self> {
+        let cookie = std::fs::read_to_string(data_dir.join(COOKIE_FILE))?;
+        let mut authorization =
+            HeaderValue::try_from(format!("Bearer {}", cookie.trim())).map_err(std::io::Error::other)?;
+        // This keeps it out of `Debug` output.
+        authorization.set_sensitive(true);
+        Ok(Self { authorization: Some(authorization), ..self.clone() })
     }
 
     /// The same client, giving up on each call after `timeout` rather than ten seconds.
@@ -237,8 +254,9 @@ impl Client {
         String::from_utf8(body(self.send(call).await?).await?).map_err(garbled)
     }
 
-    /// Injects a fault into a node that was started with `testing = true`.
-    pub async fn inject(&self, fault: &Fault) -> Result<()> {
+    /// Injects a fault into a node that was started with `testing = true`. It must be done [`as_operator`](Self::as_operator).
+    #[cfg(feature = "faults")]
+    pub async fn inject(&self, fault: &crate::Fault) -> Result<()> {
         let call = self.http.post(format!("{}/test/fault", self.url)).timeout(self.timeout);
         self.send(call.json(fault)).await.map(drop)
     }
@@ -250,6 +268,9 @@ impl Client {
     async fn send(&self, mut call: RequestBuilder) -> Result<Response> {
         if let Some(seen) = &self.seen {
             call = call.header(SEEN_HEADER, seen.borrow().to_string());
+        }
+        if let Some(authorization) = &self.authorization {
+            call = call.header(AUTHORIZATION, authorization);
         }
         let response = call.send().await?;
         let shown = response.headers().get(SEEN_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());

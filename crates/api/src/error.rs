@@ -30,6 +30,8 @@ pub enum ErrorCode {
     Malformed,
     /// The API has no such path, or the path takes another method.
     NoSuchRoute,
+    /// The path is for the node's operator, and the call lacks the node's cookie.
+    Unauthorized,
     /// This node knows of no such thing. A request that it does not know may be waiting at another.
     NotFound,
     /// The body is too large, or names too many things.
@@ -92,6 +94,7 @@ impl ErrorCode {
     pub const fn http_status(self) -> u16 {
         match self {
             Self::Malformed => 400,
+            Self::Unauthorized => 401,
             Self::NoSuchRoute | Self::NotFound => 404,
             Self::NonceContested | Self::NonceUsed => 409,
             Self::TooLarge => 413,
@@ -126,6 +129,9 @@ impl ErrorCode {
     const fn advice(self) -> &'static str {
         match self {
             Self::Malformed | Self::NoSuchRoute => "Compare the call with /v1/openapi.json.",
+            Self::Unauthorized => {
+                "Send `Authorization: Bearer` and the contents of the file `cookie` in the node's data directory, which changes at every start."
+            }
             Self::NotFound => {
                 "Check the id. A request that this node does not know may still be recorded, so never sign it again under a new nonce. Send the same signed request again: that is always safe."
             }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use vault::Key;
 
-/// The body of `POST /test/fault`. A node forgets its faults when it restarts.
+/// The body of `POST /test/fault`, which needs the node's cookie. A node forgets its faults when it restarts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case")]
 pub enum Fault {

@@ -9,6 +9,7 @@ mod client;
 mod encoded;
 mod error;
 mod events;
+#[cfg(feature = "faults")]
 mod faults;
 mod money;
 mod paging;
@@ -20,10 +21,11 @@ mod status;
 
 pub use address::{NETWORK, address_of, script_of};
 pub use blocks::{BlockRef, BlockSummary, Recorded, Replacement, RequestKind};
-pub use client::{Client, ClientError, EventStream};
+pub use client::{COOKIE_FILE, Client, ClientError, EventStream};
 pub use encoded::Encoded;
 pub use error::{Error, ErrorCode};
 pub use events::{Cursor, Event};
+#[cfg(feature = "faults")]
 pub use faults::Fault;
 pub use money::{
     Account, AddressRole, Balance, Coin, DepositAddress, Quote, QuoteQuery, VaultAddress, VaultSummary,

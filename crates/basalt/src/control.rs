@@ -62,6 +62,16 @@ impl Client {
         Ok(Self { http, address, credential: credential.into() })
     }
 
+    /// Where the server listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// What opens its controls.
+    pub fn credential(&self) -> &str {
+        &self.credential
+    }
+
     /// Mines `blocks` blocks now, paused or not, and returns their hashes.
     pub async fn mine(&self, blocks: u32) -> Result<Vec<BlockHash>, Error> {
         self.send(Command::Mine { blocks }).await

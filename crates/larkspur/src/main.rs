@@ -1,4 +1,4 @@
-//! The one binary. It reads the command line and hands over to a file under `commands/`.
+//! The binary for everything but signing. It reads the command line and hands over to a file under `commands/`.
 
 mod amount;
 mod commands;

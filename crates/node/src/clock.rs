@@ -39,6 +39,7 @@ impl Clock {
         Duration::from_millis(moment.0).saturating_sub(self.elapsed())
     }
 
+    #[cfg(feature = "faults")]
     pub(crate) fn set_offset(&self, offset_ms: i64) {
         self.offset_ms.store(offset_ms, Ordering::Relaxed);
     }

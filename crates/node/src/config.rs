@@ -8,7 +8,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use vault::Key;
 
-use crate::{Identity, PeerAddress};
+use crate::PeerAddress;
 
 /// Enough for a dozen dashboards behind one address.
 const CALLS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
@@ -21,7 +21,7 @@ pub struct Config {
     pub genesis: PathBuf,
     /// Where the node keeps its store. All of it can be rebuilt from peers.
     pub data_dir: PathBuf,
-    /// Opens the fault controls to anyone who can reach the API. Never set it where there is money.
+    /// Opens the fault controls to whoever has the node's cookie, and lifts the API's limits. `larkspurd` refuses it.
     #[serde(default)]
     pub testing: bool,
     /// The key files.
@@ -38,6 +38,7 @@ pub struct Config {
     /// Its own view of Basalt.
     pub basalt: Basalt,
     /// Faults that hold from the first instant. They need `testing`.
+    #[cfg(feature = "faults")]
     #[serde(default, skip_serializing_if = "Faults::is_none")]
     pub faults: Faults,
 }
@@ -102,11 +103,12 @@ pub struct Basalt {
 }
 
 /// What a test has done to this node.
+#[cfg(feature = "faults")]
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Faults {
     /// The peers on the other side of a partition.
-    pub cut_off: Vec<Identity>,
+    pub cut_off: Vec<crate::Identity>,
     /// How far the node's wall clock is ahead, or behind if negative.
     pub clock_offset_ms: i64,
     /// Whether the node is hostile.
@@ -133,6 +135,7 @@ pub enum ConfigProblem {
     #[error("{0}")]
     Syntax(#[from] Box<toml::de::Error>),
     /// It asks for faults on a node that is not for tests.
+    #[cfg(feature = "faults")]
     #[error("[faults] needs `testing = true`")]
     FaultsWithoutTesting,
 }
@@ -151,6 +154,7 @@ impl Config {
 
     fn parse(text: &str, directory: &Path) -> Result<Self, ConfigProblem> {
         let mut config: Self = toml::from_str(text).map_err(Box::new)?;
+        #[cfg(feature = "faults")]
         if !config.testing && !config.faults.is_none() {
             return Err(ConfigProblem::FaultsWithoutTesting);
         }
@@ -163,6 +167,7 @@ impl Config {
     }
 }
 
+#[cfg(feature = "faults")]
 impl Faults {
     fn is_none(&self) -> bool {
         *self == Self::default()

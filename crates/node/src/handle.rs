@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use api::Seen;
-use chain::{Genesis, Hashrate, Now, RigId};
+use chain::{Genesis, Now};
+#[cfg(feature = "faults")]
+use chain::{Hashrate, RigId};
 use replica::{Replica, Report};
 use tokio::sync::{broadcast, oneshot, watch};
 
@@ -36,6 +38,7 @@ pub(crate) struct Handle {
 pub(crate) struct Stopped;
 
 /// The fault controls. Only a node with `testing = true` hands them out.
+#[cfg(feature = "faults")]
 pub(crate) struct Controls<'a>(&'a Handle);
 
 impl Handle {
@@ -99,11 +102,13 @@ impl Handle {
     }
 
     /// The fault controls, on a test node.
+    #[cfg(feature = "faults")]
     pub(crate) fn controls(&self) -> Option<Controls<'_>> {
         self.testing.then_some(Controls(self))
     }
 }
 
+#[cfg(feature = "faults")]
 impl Controls<'_> {
     /// Drops these peers and refuses them until the next call. An empty list heals.
     pub(crate) async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), Stopped> {

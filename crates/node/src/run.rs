@@ -19,6 +19,7 @@ use crate::budget::{Budget, Room};
 use crate::clock::Clock;
 use crate::disk::{DataDir, DataDirError};
 use crate::driver::Driver;
+use crate::http::Cookie;
 use crate::inbox::Inbox;
 use crate::keys::{self, KeyFileError};
 use crate::{Config, Handle, Identity, basalt, http, network};
@@ -96,13 +97,18 @@ async fn run_on(
 ) -> Result<(), Error> {
     let identity = keys::read_one(&config.keys.identity)?;
     let basalt = basalt::Client::new(&config.basalt.url, config.basalt.p2p)?;
-    let clock = Clock::new(config.faults.clock_offset_ms);
+    #[cfg(feature = "faults")]
+    let (clock, cut_off) =
+        (Clock::new(config.faults.clock_offset_ms), config.faults.cut_off.iter().copied().collect());
+    #[cfg(not(feature = "faults"))]
+    let (clock, cut_off) = (Clock::new(0), Default::default());
     let replica = open_replica(directory, config, genesis, &identity, &clock)?;
+    let cookie = Cookie::create(&config.data_dir)
+        .map_err(|error| StoreError::Disk(format!("writing the cookie: {error}")))?;
     let api = config.api.listen;
     let listener = TcpListener::bind(api).await.map_err(|error| Error::Listen(api, error))?;
 
     let inbox = Inbox::default();
-    let cut_off = config.faults.cut_off.iter().copied().collect();
     let (network, network_thread) = network::start(&identity, &config.p2p, cut_off, inbox.clone())
         .map_err(|error| Error::Listen(config.p2p.listen, error))?;
     let node = Handle {
@@ -127,7 +133,7 @@ async fn run_on(
     let crashed = || Error::Crashed("replica");
     let outcome = tokio::select! {
         ended = &mut finished => Err(ended.ok().and_then(Result::err).unwrap_or_else(crashed)),
-        () = http::serve(listener, node, config.api.clone()) => Err(Error::Crashed("API")),
+        () = http::serve(listener, node, config.api.clone(), cookie) => Err(Error::Crashed("API")),
         () = stop => {
             info!("stopping");
             inbox.close();
@@ -157,10 +163,12 @@ fn open_replica(
         DataDirError::Store(error) => Error::Store(error),
         reason => Error::DataDir { path: config.data_dir.clone(), reason },
     })?;
+    #[cfg_attr(not(feature = "faults"), expect(unused_mut))]
     let mut replica = Replica::open(settings, Arc::new(store), clock.now()).map_err(|error| match error {
         OpenError::Store(error) => Error::Store(error),
         error => Error::Replica(error),
     })?;
+    #[cfg(feature = "faults")]
     if config.faults.compromised {
         replica.compromise();
     }

@@ -25,3 +25,7 @@ pub use keys::{Digest, InvalidSecretKey, Key, SecretKey, Signature};
 pub use leaf::{Leaf, Quorum, SighashError};
 pub use signer_set::{MAX_MEMBERS, Member, Path, Seat, SignerSet, SignerSetError};
 pub use units::{BasaltHeight, Epoch, FeeRate, Sats, VBytes, Weight};
+
+/// Whether this build holds test code. Every other crate's `testing`, `hostile` and `faults` feature turns on this
+/// crate's `testing`, so this speaks for them all.
+pub const HAS_TEST_CODE: bool = cfg!(feature = "testing");

@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ use super::{GENESIS_FILE, Keyring, NodeId};
 
 /// A call that was given up on could still be obeyed after a later one, once its node is resumed.
 const NEVER: Duration = Duration::from_secs(365 * 24 * 3_600);
+/// All the lab's clients share one address.
+const CALLS_PER_SECOND: NonZeroU32 = NonZeroU32::new(1_000_000).unwrap();
 const SIGNING_FILE: &str = "signing.key";
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -32,6 +35,8 @@ pub(super) struct Wiring {
     /// Where its API is reached, since `api` may stand for every address of its machine.
     pub(super) door: SocketAddr,
     pub(super) basalt: Basalt,
+    /// Whether it has fault controls.
+    pub(super) testing: bool,
 }
 
 /// A node as the lab runs it.
@@ -83,11 +88,11 @@ impl ManagedNode {
         let config = Config {
             genesis: PathBuf::from("..").join(GENESIS_FILE),
             data_dir: DATA_DIR.into(),
-            testing: true,
+            testing: wiring.testing,
             keys,
             rigs,
             p2p: wiring.p2p,
-            api: Api { listen: wiring.api, ..Api::default() },
+            api: Api { listen: wiring.api, calls_per_second: CALLS_PER_SECOND },
             basalt: wiring.basalt,
             faults: Faults::default(),
         };
@@ -102,8 +107,7 @@ impl ManagedNode {
         api: SocketAddr,
         p2p: SocketAddr,
     ) -> anyhow::Result<Self> {
-        let (service, mut config) =
-            (self.service.sibling("node", &dir_name(id))?, self.wanted.borrow().clone());
+        let (service, mut config) = (self.service.sibling(&dir_name(id))?, self.wanted.borrow().clone());
         for file in config.keys.signing.iter().chain(&config.keys.rig_owners) {
             fs::copy(self.service.dir.join(file), service.dir.join(file))?;
         }
@@ -122,9 +126,9 @@ impl ManagedNode {
         service.configure(&config.to_toml()?)?;
         let client = api::Client::new(format!("http://{door}"));
         let ((wanted, news), (told, heard)) = (watch::channel(config.clone()), watch::channel(config));
-        let messenger = service
-            .is_here()
-            .then(|| tokio::spawn(keep_telling(client.clone().with_timeout(NEVER), news, told)));
+        let telling =
+            keep_telling(client.clone().with_timeout(NEVER), service.dir.join(DATA_DIR), news, told);
+        let messenger = service.is_here().then(|| tokio::spawn(telling));
         Ok(Self { id, identity: Identity::of(identity), client, service, wanted, heard, messenger })
     }
 
@@ -182,6 +186,7 @@ pub(super) fn bootstrap(place: usize, federation: &[PeerAddress]) -> Vec<PeerAdd
 
 async fn keep_telling(
     client: api::Client,
+    data_dir: PathBuf,
     mut wanted: watch::Receiver<Config>,
     heard: watch::Sender<Config>,
 ) {
@@ -192,7 +197,7 @@ async fn keep_telling(
         let known = if unsure { Vec::new() } else { as_faults(&heard.borrow()) };
         unsure = false;
         for fault in as_faults(&config).iter().filter(|fault| !known.contains(fault)) {
-            if client.inject(fault).await.is_err() {
+            if inject(&client, &data_dir, fault).await.is_err() {
                 unsure = true;
                 break;
             }
@@ -205,7 +210,15 @@ async fn keep_telling(
     }
 }
 
+/// The cookie is read for each call, since the node may have restarted.
+async fn inject(client: &api::Client, data_dir: &Path, fault: &Fault) -> anyhow::Result<()> {
+    Ok(client.as_operator(data_dir)?.inject(fault).await?)
+}
+
 fn as_faults(config: &Config) -> Vec<Fault> {
+    if !config.testing {
+        return Vec::new();
+    }
     let Faults { cut_off, clock_offset_ms, compromised } = &config.faults;
     let steer = |rig: &RigConfig| Fault::Steer { rig: rig.index, hashrate: rig.hashrate, target: None };
     let always = [

@@ -32,10 +32,7 @@ pub use service::{Condition, Snapshot};
 use founding::Shares;
 use managed::ManagedNode;
 use ports::Ports;
-use service::Service;
-
-/// Opens Basalt's test controls. It guards nothing but a cluster whose every key follows from a seed.
-pub const CREDENTIAL: &str = "lab";
+use service::{DATA_DIR, Service};
 
 const GENESIS_FILE: &str = "genesis.json";
 const ACCEPTANCE_LOG: &str = "acceptance.jsonl";
@@ -45,8 +42,8 @@ const ACCEPTANCE_LOG: &str = "acceptance.jsonl";
 pub struct Options {
     /// The `larkspur` binary.
     pub binary: PathBuf,
-    /// Another version's, for the nodes alone. Two versions can then be measured against the same Basalt and clients.
-    pub node_binary: Option<PathBuf>,
+    /// Another program, for the nodes alone.
+    pub node_binary: Option<NodeBinary>,
     /// Where the processes keep their files. An earlier cluster's files there are deleted.
     pub dir: PathBuf,
     /// How many producer processes share the producer keys.
@@ -57,6 +54,15 @@ pub struct Options {
     pub seed: u64,
     /// Where the first device should serve its API, if that port is free. Any other port is the lab's choice.
     pub front_door: Option<SocketAddr>,
+}
+
+/// A program that runs the nodes in place of the lab's own.
+#[derive(Clone, Debug)]
+pub enum NodeBinary {
+    /// Another version's `larkspur`. Two versions can then be measured against the same Basalt and clients.
+    Larkspur(PathBuf),
+    /// A `larkspurd`. It has no fault controls, so only what is done to it from outside can be played.
+    Daemon(PathBuf),
 }
 
 /// A Larkspur process.
@@ -125,6 +131,12 @@ impl Cluster {
     /// A client of one node's public API. It stays good across restarts.
     pub fn client(&self, node: NodeId) -> anyhow::Result<&api::Client> {
         Ok(&self.managed(node)?.client)
+    }
+
+    /// A client with the cookie of a node on this machine. It is good until that node restarts.
+    pub fn operator(&self, node: NodeId) -> anyhow::Result<api::Client> {
+        let ManagedNode { client, service, .. } = self.managed(node)?;
+        client.as_operator(&service.dir.join(DATA_DIR)).with_context(|| format!("reading {node}'s cookie"))
     }
 
     /// Basalt's RPC and test controls.

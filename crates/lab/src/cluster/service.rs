@@ -1,5 +1,7 @@
 //! One program with a directory of its own, through all its lives.
 
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
@@ -29,9 +31,16 @@ pub enum Condition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Snapshot(pub usize);
 
+/// What a service runs. It is given `--config FILE` as well.
+#[derive(Clone, Default)]
+pub(super) struct Program {
+    pub(super) binary: PathBuf,
+    pub(super) subcommand: Option<&'static str>,
+}
+
 pub(super) struct Service {
     pub(super) dir: PathBuf,
-    binary: PathBuf,
+    program: Program,
     log: PathBuf,
     command: Command,
     /// For a program that another machine runs: what it should be doing, after the faults so far.
@@ -45,24 +54,24 @@ pub(super) struct Service {
 
 impl Service {
     /// It is not started yet. Its settings belong in [`CONFIG_FILE`] in `dir`.
-    pub(super) fn new(group: Arc<Group>, binary: &Path, subcommand: &str, dir: PathBuf) -> io::Result<Self> {
+    pub(super) fn new(group: Arc<Group>, program: Program, dir: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&dir)?;
-        Ok(Self::describe(group, binary, subcommand, dir))
+        Ok(Self::describe(group, program, dir))
     }
 
     /// Stands for a program that another machine runs. It has no files, and only keeps track of its condition.
     pub(super) fn elsewhere(group: Arc<Group>, dir: PathBuf) -> Self {
-        Self { elsewhere: Some(Condition::Dead), ..Self::describe(group, Path::new(""), "", dir) }
+        Self { elsewhere: Some(Condition::Dead), ..Self::describe(group, Program::default(), dir) }
     }
 
-    fn describe(group: Arc<Group>, binary: &Path, subcommand: &str, dir: PathBuf) -> Self {
+    fn describe(group: Arc<Group>, program: Program, dir: PathBuf) -> Self {
         // A write past the limit of `fill_disk` must fail as it does on a full disk, and not raise a signal.
         let mut command = Command::new("/bin/sh");
-        command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(binary);
-        command.arg(subcommand).arg("--config").arg(dir.join(CONFIG_FILE)).env("NO_COLOR", "1");
+        command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#]).arg(&program.binary);
+        command.args(program.subcommand).arg("--config").arg(dir.join(CONFIG_FILE)).env("NO_COLOR", "1");
         let (earlier_lives, this_life) = Default::default();
-        let (log, binary) = (dir.join(LOG_FILE), binary.into());
-        Self { dir, log, binary, command, elsewhere: None, process: None, earlier_lives, this_life, group }
+        let log = dir.join(LOG_FILE);
+        Self { dir, log, program, command, elsewhere: None, process: None, earlier_lives, this_life, group }
     }
 
     pub(super) fn with_log(self, log: PathBuf) -> Self {
@@ -74,8 +83,8 @@ impl Service {
     }
 
     /// The same program, in the directory `name` beside this one's.
-    pub(super) fn sibling(&self, subcommand: &str, name: &str) -> io::Result<Self> {
-        Self::new(self.group.clone(), &self.binary, subcommand, self.dir.with_file_name(name))
+    pub(super) fn sibling(&self, name: &str) -> io::Result<Self> {
+        Self::new(self.group.clone(), self.program.clone(), self.dir.with_file_name(name))
     }
 
     /// Replaces the settings in one step, since a process that is starting may be about to read them.
@@ -84,7 +93,10 @@ impl Service {
             return Ok(());
         }
         let draft = self.dir.join(CONFIG_FILE).with_extension("new");
-        fs::write(&draft, settings)?;
+        // Basalt's settings hold the credential of its controls.
+        let mut file =
+            fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(settings.as_bytes())?;
         fs::rename(draft, self.dir.join(CONFIG_FILE))
     }
 

@@ -18,8 +18,8 @@ use super::founding::{Founding, Shares};
 use super::layout::{Layout, Site};
 use super::managed::{self, ManagedNode, Wiring};
 use super::process::Group;
-use super::service::{DATA_DIR, Service};
-use super::{ACCEPTANCE_LOG, CREDENTIAL, Cluster, GENESIS_FILE, Keyring, NodeId, Options, Ports};
+use super::service::{DATA_DIR, Program, Service};
+use super::{ACCEPTANCE_LOG, Cluster, GENESIS_FILE, Keyring, NodeBinary, NodeId, Options, Ports};
 use crate::scenario::{OPENING_MARKET_RATE, Scenario};
 
 const BASALT_DIR: &str = "basalt";
@@ -66,11 +66,11 @@ impl Cluster {
         let keyring = Keyring { seed: options.seed };
         let Founding { mut genesis, basalt_outputs } = Founding::new(scenario, keyring, options.speed)?;
         let group = Arc::new(Group::new().context("starting /bin/sh")?);
-        let service = |binary, subcommand, name: &str, site: Site| -> anyhow::Result<Service> {
+        let service = |program, name: &str, site: Site| -> anyhow::Result<Service> {
             if !site.is_here {
                 return Ok(Service::elsewhere(group.clone(), dir.join(name)));
             }
-            let service = Service::new(group.clone(), binary, subcommand, dir.join(name))?;
+            let service = Service::new(group.clone(), program, dir.join(name))?;
             Ok(match layout {
                 Some(layout) => service.with_log(layout.logs.join(name).with_extension("log")),
                 None => service,
@@ -82,23 +82,28 @@ impl Cluster {
             Some(layout) => layout.basalt()?,
             None => [ports.take()?, ports.take()?].map(Site::loopback),
         };
-        let mut basalt = service(&options.binary, "basalt", BASALT_DIR, site)?;
+        let mut basalt = service(subcommand(&options.binary, "basalt"), BASALT_DIR, site)?;
         let settings = basalt_settings(&basalt.dir, doors, basalt_outputs, &genesis, options.seed)?;
-        let control = basalt::control::Client::new(site.address, CREDENTIAL)?;
+        let control = basalt::control::Client::new(site.address, &settings.credential)?;
         start_basalt(&mut basalt, settings, &control).await?;
 
-        let (shares, node_binary) =
-            (Shares::of(scenario), options.node_binary.as_ref().unwrap_or(&options.binary));
-        // An older build would refuse the setting for Basalt's port for peers.
-        let p2p = (*node_binary == options.binary).then_some(for_peers.address);
+        let shares = Shares::of(scenario);
+        let (program, testing, p2p) = match &options.node_binary {
+            None => (subcommand(&options.binary, "node"), true, Some(for_peers.address)),
+            // An older build would refuse the setting for Basalt's port for peers.
+            Some(NodeBinary::Larkspur(binary)) => (subcommand(binary, "node"), true, None),
+            Some(NodeBinary::Daemon(binary)) => {
+                (Program { binary: binary.clone(), subcommand: None }, false, Some(for_peers.address))
+            }
+        };
         let source = Basalt { url: format!("http://{}", site.address), p2p };
         let mut nodes = Vec::new();
         for (id, at, wiring) in
-            wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, &source)
+            wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, &source, testing)
         {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
-            let service = service(node_binary, "node", &managed::dir_name(id), at)?;
+            let service = service(program.clone(), &managed::dir_name(id), at)?;
             nodes.push(ManagedNode::new(id, service, wiring, keyring, (&keys, shares))?);
         }
         let soon = crate::now() + time_to_start(scenario, &genesis, nodes.len()).into();
@@ -127,6 +132,10 @@ impl Cluster {
         tokio::time::sleep(self.genesis.start_ms.since(crate::now()).into()).await;
         Ok(self.control.resume().await?)
     }
+}
+
+fn subcommand(binary: &Path, name: &'static str) -> Program {
+    Program { binary: binary.into(), subcommand: Some(name) }
 }
 
 /// It starts with its miner paused, but only the first time.
@@ -172,7 +181,8 @@ fn basalt_settings(
         listen: rpc.listen,
         p2p_listen: Some(p2p.listen),
         data_dir: dir.join(DATA_DIR),
-        credential: CREDENTIAL.into(),
+        // Not from the seed, which is no secret. Only the machine that runs Basalt uses its controls.
+        credential: format!("{:032x}", rand::random::<u128>()),
         block_interval_ms: Some(genesis.real_time(genesis.params.basalt_block_seconds).0),
         start_paused: true,
         // TOML's integers are signed.
@@ -208,6 +218,7 @@ fn wire(
     sites: &[(NodeId, [Site; 2])],
     keyring: Keyring,
     basalt: &Basalt,
+    testing: bool,
 ) -> Vec<(NodeId, Site, Wiring)> {
     let devices = sites.iter().take(scenario.federation.n);
     let federation: Vec<_> =
@@ -215,7 +226,7 @@ fn wire(
     let wiring = |(place, &(id, [api, p2p])): (usize, &(NodeId, [Site; 2]))| {
         let bootstrap = managed::bootstrap(place, &federation);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
-        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt: basalt.clone() })
+        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt: basalt.clone(), testing })
     };
     sites.iter().enumerate().map(wiring).collect()
 }

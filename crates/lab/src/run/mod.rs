@@ -49,8 +49,8 @@ const INTERRUPTED: &str = "it was interrupted";
 pub struct Options {
     /// The `larkspur` binary.
     pub binary: PathBuf,
-    /// Another version's, for the nodes alone.
-    pub node_binary: Option<PathBuf>,
+    /// Another program, for the nodes alone.
+    pub node_binary: Option<cluster::NodeBinary>,
     /// Where the results go. The processes' settings and logs go in `cluster` inside it.
     pub out: PathBuf,
     /// How many producer processes share the producer keys.
@@ -66,14 +66,14 @@ pub struct Options {
 }
 
 /// How far a run has come, for whoever is watching.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct Progress {
     /// What it is doing.
     pub phase: Phase,
     /// How many of the events have fired.
     pub events_fired: usize,
-    /// The first device's API and Basalt's address, once they answer.
-    pub doors: Option<(api::Client, SocketAddr)>,
+    /// The first device's API and Basalt's controls, once they answer.
+    pub doors: Option<(api::Client, basalt::control::Client)>,
     /// What the node that is furthest along says.
     pub status: Option<api::Status>,
 }
@@ -161,7 +161,7 @@ async fn start(
     };
     history.record(Entry::Start { start_ms: cluster.genesis().start_ms, speed, seed });
     let network = Arc::new(Network::new(&cluster, history, seed)?);
-    let doors = network.endpoints.first().map(|first| (first.api.clone(), cluster.basalt_address()));
+    let doors = network.endpoints.first().map(|first| (first.api.clone(), cluster.basalt().clone()));
     progress.send_modify(|progress| progress.doors = doors);
     Ok(Player::new(cluster, network, scenario.clone(), seed, progress.clone()))
 }

@@ -195,6 +195,12 @@ pub struct Funding {
 }
 
 impl Action {
+    /// Whether a node has to play along, which `larkspurd` cannot.
+    pub fn needs_fault_controls(&self) -> bool {
+        use Action::{Compromise, Hashrate, Heal, Partition, SkewClock};
+        matches!(self, Hashrate { .. } | SkewClock { .. } | Partition { .. } | Heal | Compromise { .. })
+    }
+
     /// The processes that a fault names.
     pub(crate) fn targets(&self) -> Vec<Who> {
         match *self {

@@ -22,6 +22,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(Args { recipe, setup, out }: Args) -> anyhow::Result<ExitCode> {
     let generated = recipe.generate(setup.seed)?;
+    setup.can_play(&generated.scenario)?;
     let mut scratch = tempfile::Builder::new().prefix("larkspur-bench-").tempdir()?;
     let dir = out.clone().unwrap_or_else(|| scratch.path().into());
     let report = scenario::play(generated.scenario, &dir, &setup, Some(generated.measured), None)?;

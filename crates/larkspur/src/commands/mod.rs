@@ -7,7 +7,6 @@ mod demo;
 mod generate;
 mod genesis;
 mod keygen;
-mod node;
 mod scenario;
 mod sim;
 mod spread;
@@ -28,8 +27,8 @@ pub(crate) enum Command {
     Bench(bench::Args),
     /// Play a scenario over several machines, each of which runs one of these commands.
     Spread(spread::Args),
-    /// Run a node: a device, a producer, or one that only follows.
-    Node(node::Args),
+    /// Run a node that can have fault controls, for a test. A signer runs `larkspurd` instead.
+    Node(larkspurd::Args),
     /// Run Basalt, the simulated Bitcoin.
     Basalt(basalt::Args),
     /// Check the promises in seeded simulations of faults under load.
@@ -54,7 +53,7 @@ impl Command {
             Self::Generate(args) => generate::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Spread(args) => spread::run(args),
-            Self::Node(args) => node::run(args),
+            Self::Node(args) => larkspurd::run(args, larkspurd::Program::TestNode),
             Self::Basalt(args) => basalt::run(args),
             Self::Sim(args) => sim::run(args),
             Self::Wallet(args) => wallet::run(args),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use lab::Scenario;
-use lab::cluster::Layout;
+use lab::cluster::{Layout, NodeBinary};
 use lab::report::Report;
 use lab::run::{Options, Phase, Progress};
 use lab::scenario::{BadScenario, ChainTime, Parsed};
@@ -45,6 +45,9 @@ pub(super) struct Setup {
     /// Run the nodes from another `larkspur`, such as an older one. Basalt, the clients and the checks stay this one's.
     #[arg(long, value_name = "FILE")]
     node_binary: Option<PathBuf>,
+    /// Run the nodes from this `larkspurd`. It has no fault controls, so events that need them are refused.
+    #[arg(long, value_name = "FILE", conflicts_with = "node_binary")]
+    larkspurd: Option<PathBuf>,
 }
 
 pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
@@ -52,6 +55,9 @@ pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
         Ok(scenario) => scenario,
         Err(error) => return Ok(bad_input(&file, error)),
     };
+    if let Err(error) = setup.can_play(&scenario) {
+        return Ok(bad_input(&file, error));
+    }
     if let Err(error) = std::fs::create_dir_all(&out) {
         return Ok(bad_input(&out, error));
     }
@@ -59,10 +65,24 @@ pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Setup {
+    /// Refuses a scenario that these nodes cannot play.
+    pub(super) fn can_play(&self, scenario: &Scenario) -> anyhow::Result<()> {
+        match scenario.events.iter().position(|event| event.action.needs_fault_controls()) {
+            Some(index) if self.larkspurd.is_some() => {
+                anyhow::bail!("events[{index}]: it needs fault controls, and larkspurd has none")
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn options(&self, out: &Path, measured: Option<Range<ChainTime>>) -> anyhow::Result<Options> {
         let binary = std::env::current_exe().context("finding this program")?;
         let find = |path: &Path| path.canonicalize().with_context(|| format!("finding {}", path.display()));
-        let node_binary = self.node_binary.as_deref().map(find).transpose()?;
+        let node_binary = match (&self.node_binary, &self.larkspurd) {
+            (Some(binary), _) => Some(NodeBinary::Larkspur(find(binary)?)),
+            (_, Some(binary)) => Some(NodeBinary::Daemon(find(binary)?)),
+            (None, None) => None,
+        };
         let &Self { nodes, speed, seed, .. } = self;
         Ok(Options {
             binary,

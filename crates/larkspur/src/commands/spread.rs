@@ -53,7 +53,7 @@ struct Plan {
     /// A scenario file, or a preset of `generate`, which its flags then scale.
     #[arg(value_name = "FILE|PRESET")]
     source: PathBuf,
-    /// The machines' names or addresses. Anyone who can reach them can use the fault controls.
+    /// The machines' names or addresses. Their ports are open to all, and every key follows from the seed.
     #[arg(long, value_name = "A,B,C", value_delimiter = ',', required = true)]
     hosts: Vec<String>,
     /// When the chains begin. Leave the hosts time to start.
@@ -106,6 +106,7 @@ impl Plan {
             Err(_) => (scenario::read(&self.source)?, ChainTime(0.0)..ChainTime(f64::INFINITY)),
         };
         lab::run::playable_apart(&scenario)?;
+        self.setup.can_play(&scenario)?;
         let start = Millis(u64::from(self.start_at) * 1_000);
         let layout = Layout::new(&self.hosts, me, self.port, start, self.out.clone())?;
         std::fs::create_dir_all(&self.out)?;

@@ -142,6 +142,17 @@ fn faults_follow_the_lead_from_device_to_device_among_the_nodes_of_another_binar
 }
 
 #[test]
+fn an_event_that_needs_fault_controls_is_refused_on_larkspurd_and_not_silently_left_out() {
+    let dir = TempDir::new().unwrap();
+    let events = json!([withdraw(1, "p2tr", 9_000), {"at": 2, "do": "compromise", "who": "device:0"}]);
+
+    let run = scenario(&dir, events).args(["--larkspurd", "/bin/false"]).output().unwrap();
+
+    assert_eq!(run.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&run.stderr).contains("events[1]: it needs fault controls"));
+}
+
+#[test]
 fn a_run_that_a_wholly_hostile_federation_holds_up_ends_without_waiting_for_a_deadline_that_cannot_help() {
     let _turn = wait_for_turn();
     let dir = TempDir::new().unwrap();

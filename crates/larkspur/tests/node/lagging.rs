@@ -12,12 +12,13 @@ async fn a_client_that_was_told_saved_hears_nothing_older_from_a_node_that_has_j
     let (lagging, request) = (NodeId::Device(3), network.withdrawal());
     let here = plain(NodeId::Device(0)).clone().never_backwards();
     let there = here.at(plain(lagging).url());
+    let operator = network.cluster.operator(lagging).unwrap();
 
     let mut blocked = Vec::new();
     for node in network.cluster.nodes().filter(|&node| node != lagging) {
         blocked.push(plain(node).status().await.unwrap().node);
     }
-    plain(lagging).inject(&Fault::Partition { blocked }).await.unwrap();
+    operator.inject(&Fault::Partition { blocked }).await.unwrap();
     eventually("the withdrawal is taken", async || here.submit(&request).await.ok()).await;
     let state = async |node: &api::Client| Some(node.request(request.id()).await.ok()??.state);
     eventually("it is saved", async || state(&here).await.filter(|&it| it >= State::Saved)).await;
@@ -27,7 +28,7 @@ async fn a_client_that_was_told_saved_hears_nothing_older_from_a_node_that_has_j
     assert_eq!(there.status().await.unwrap_err().code(), Some(ErrorCode::NotReady));
     assert_eq!(there.request(request.id()).await.unwrap_err().code(), Some(ErrorCode::NotReady));
 
-    plain(lagging).inject(&Fault::Partition { blocked: Vec::new() }).await.unwrap();
+    operator.inject(&Fault::Partition { blocked: Vec::new() }).await.unwrap();
     let answer = eventually("it answers", async || there.request(request.id()).await.ok()).await;
     assert!(answer.unwrap().state >= State::Saved);
 }

@@ -4,6 +4,7 @@
 
 mod bad_disk;
 mod bad_peers;
+mod credentials;
 mod lagging;
 mod network;
 mod stranger;

@@ -1,6 +1,7 @@
 //! The HTTP API and the dashboard. `view` reads the replica, `routes` speaks HTTP, and the rest guards the door.
 
 mod bookmark;
+mod cookie;
 mod failure;
 mod limits;
 mod monitor;
@@ -22,6 +23,7 @@ use replica::Replica;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
+pub(crate) use self::cookie::Cookie;
 use self::failure::Result;
 use self::limits::Rates;
 use self::monitor::Monitor;
@@ -46,11 +48,12 @@ struct App {
 }
 
 /// Serves until it is dropped.
-pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::Api) {
-    let testing = node.controls().is_some();
+pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::Api, cookie: Cookie) {
+    let testing = node.testing;
     let rates = Arc::new(Rates::new((!testing).then_some(config.calls_per_second)));
     let app = App { monitor: Arc::new(Monitor::new(node.genesis())), node };
     let router = routes::all(testing)
+        .route_layer(middleware::from_fn_with_state(cookie, cookie::require))
         .layer(DefaultBodyLimit::max(limits::MAX_BODY_BYTES))
         .layer(middleware::from_fn_with_state(app.node.seen.subscribe(), seen::keep_up))
         .layer(middleware::from_fn_with_state(rates.clone(), limits::admit))

@@ -56,6 +56,7 @@ pub(crate) enum Command {
     JoinFederation(bool),
     /// The peers that have proved a signer's key.
     Signers(BTreeSet<Identity>),
+    #[cfg(feature = "faults")]
     CutOff(BTreeSet<Identity>, oneshot::Sender<()>),
 }
 
@@ -110,6 +111,7 @@ impl Remote {
         if batch.is_empty() { Ok(()) } else { self.commands.blocking_send(batch).map_err(|_| Stopped) }
     }
 
+    #[cfg(feature = "faults")]
     pub(crate) async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), Stopped> {
         let (done, in_force) = oneshot::channel();
         let command = Command::CutOff(peers.into_iter().collect(), done);

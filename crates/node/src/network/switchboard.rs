@@ -123,6 +123,7 @@ impl Switchboard {
                 self.plan();
             }
             Command::Signers(signers) => self.roster.signers = signers,
+            #[cfg(feature = "faults")]
             Command::CutOff(peers, done) => {
                 self.cut_off(peers);
                 self.plan();

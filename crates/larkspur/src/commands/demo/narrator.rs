@@ -1,6 +1,5 @@
 //! What the demo shows: a line for each thing that happens, above a panel that says how things stand.
 
-use std::net::SocketAddr;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -39,7 +38,7 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     panel.enable_steady_tick(Duration::from_millis(120));
     let doors = progress.wait_for(|now| now.doors.is_some()).await.ok().and_then(|now| now.doors.clone());
     if let Some((api, basalt)) = doors {
-        panel.suspend(|| show_doors(&api, basalt));
+        panel.suspend(|| show_doors(&api, &basalt));
         let mut story = Story {
             began: Instant::now(),
             paid: 0,
@@ -65,8 +64,8 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     Ok(())
 }
 
-fn show_doors(api: &Client, basalt: SocketAddr) {
-    let (url, credential) = (api.url(), lab::cluster::CREDENTIAL);
+fn show_doors(api: &Client, basalt: &basalt::control::Client) {
+    let (url, credential, basalt) = (api.url(), basalt.credential(), basalt.address());
     println!("Dashboard  {url}/\nAPI        {url}/v1/openapi.json\n");
     println!("To try `larkspur wallet` and `larkspur audit`, paste this into another terminal:");
     if let Some(directory) = std::env::current_exe().ok().as_deref().and_then(Path::parent) {

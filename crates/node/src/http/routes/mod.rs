@@ -3,6 +3,7 @@
 mod blocks;
 mod dashboard;
 mod events;
+#[cfg(feature = "faults")]
 mod faults;
 mod metrics;
 mod money;
@@ -10,7 +11,7 @@ mod requests;
 mod signers;
 mod status;
 
-use axum::routing::{get, post};
+use axum::routing::get;
 use axum::{Json, Router};
 use utoipa::OpenApi;
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
@@ -62,7 +63,11 @@ pub(super) fn all(testing: bool) -> Router<App> {
         .route("/readyz", get(status::readiness))
         .route("/metrics", get(metrics::metrics))
         .merge(dashboard::files());
-    if testing { router.route("/test/fault", post(faults::inject)) } else { router }
+    match testing {
+        #[cfg(feature = "faults")]
+        true => router.route("/test/fault", axum::routing::post(faults::inject)),
+        _ => router,
+    }
 }
 
 /// What is the same for every call: success needs no words of its own, and all fail alike.

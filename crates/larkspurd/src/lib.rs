@@ -1,4 +1,4 @@
-//! `larkspur node`: runs one node from its configuration file.
+//! A node as a process: its arguments, its log and its signals. `larkspurd` and `larkspur node` are both this.
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -12,8 +12,9 @@ use tracing_subscriber::EnvFilter;
 /// The libraries' warnings are about strangers' behaviour, so a stranger could fill the disk with them.
 const DEFAULT_LOG: &str = "info,libp2p=off,yamux=off,multistream_select=off";
 
+/// The command line.
 #[derive(clap::Args)]
-pub(crate) struct Args {
+pub struct Args {
     /// The node's settings, in TOML.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -25,10 +26,20 @@ pub(crate) struct Args {
     log_json: bool,
 }
 
+/// Which program runs the node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Program {
+    /// `larkspurd`. It refuses `testing = true`, which is the only way to the fault controls and the adversary.
+    Daemon,
+    /// `larkspur node`, for labs and tests. It obeys `testing = true`.
+    TestNode,
+}
+
+/// Runs a node until it is told to stop, or cannot go on.
 #[tokio::main(flavor = "current_thread")]
-pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(args: Args, program: Program) -> anyhow::Result<ExitCode> {
     start_log(args.log_json);
-    match serve(&args).await {
+    match serve(&args, program).await {
         Ok(()) => Ok(ExitCode::SUCCESS),
         // Whatever reads a JSON log would drop a line of plain text, and this is the one that matters most.
         Err(error) if args.log_json => {
@@ -39,8 +50,20 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
 }
 
-async fn serve(args: &Args) -> anyhow::Result<()> {
+async fn serve(args: &Args, program: Program) -> anyhow::Result<()> {
     let config = node::Config::load(&args.config)?;
+    // Cargo unifies features across the packages of one build, so this cannot be left to the features.
+    anyhow::ensure!(
+        !config.testing || program == Program::TestNode,
+        "configuration {}: larkspurd has no fault controls; remove `testing = true`, or use `larkspur node` for a test",
+        args.config.display()
+    );
+    if vault::HAS_TEST_CODE && !config.testing {
+        tracing::warn!(
+            "this binary holds test code, which is switched off; where there is money, run a larkspurd that was \
+             built alone, with `cargo build --release -p larkspurd`"
+        );
+    }
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let stop = async {
         tokio::select! {
