@@ -22,12 +22,14 @@ TRACES = {"corrupt": "set the store aside", "fill_disk": "the disk failed"}
 PROBE_STOPS_BLOCKS_EARLY = 20
 
 
-def play(binary, file, out, speed, seed):
+def play(binary, file, out, speed, seed, larkspurd):
     """Returns the lab's exit code. Each producer key gets a process, so that a fault hits only the key it names."""
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
     nodes = len(json.loads(file.read_text())["producers"])
     flags = ["--out", out, "--nodes", str(nodes), "--speed", str(speed), "--seed", str(seed)]
+    if larkspurd:
+        flags += ["--larkspurd", larkspurd]
     with open(out / "lab.log", "w") as log:
         lab = subprocess.Popen([binary, "scenario", file, *flags], stdout=log, stderr=log)
     while not (out / "cluster/genesis.json").exists():
@@ -76,7 +78,7 @@ def trial(name, arguments):
         scenario["traffic"]["seed"] = seed - 1
         file.write_text(json.dumps(scenario))
 
-    code, halts = play(arguments.binary, file, out, arguments.speed, seed), name in MUST_HALT
+    code, halts = play(arguments.binary, file, out, arguments.speed, seed, arguments.larkspurd), name in MUST_HALT
     check = [sys.executable, CHECKER / "check.py", out, *["--halted"] * halts]
     verdict = subprocess.run(check, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     (out / "check.log").write_text(verdict.stdout)
@@ -93,6 +95,7 @@ def main():
     parser = argparse.ArgumentParser(prog="scripts/faults", description=__doc__)
     parser.add_argument("names", nargs="*", default=everything, help="files in scenarios/ without .json, or random-SEED")
     parser.add_argument("--binary", type=Path, default=Path("target/release/larkspur"), help="the one that was just built, by default")
+    parser.add_argument("--larkspurd", type=Path, help="run the nodes from this binary, which has no fault controls")
     parser.add_argument("--out", type=Path, default=Path("out/faults"), help="each run gets a directory here")
     parser.add_argument("--jobs", type=int, default=1, help="clusters at once; each wants about three cores")
     parser.add_argument("--scenarios", type=Path, default=SCENARIOS, help="another directory of files")
