@@ -6,14 +6,14 @@ use api::PageQuery;
 use borsh::BorshSerialize;
 use chain::{Block, Request};
 use lab::cluster::NodeId;
-use node::network::{Control, Frame};
+use node::network::{Control, Frame, Versions, WIRE_VERSION};
 use replica::{MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Offence};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use vault::{Key, Signature};
 
 use crate::network::{Network, PATIENCE, eventually};
-use crate::stranger::{Stranger, scribble};
+use crate::stranger::{Stranger, connect, scribble};
 
 const VICTIM: NodeId = NodeId::Device(0);
 
@@ -202,4 +202,24 @@ async fn a_caller_that_says_nothing_or_speaks_no_protocol_is_let_go() {
     }
 
     trial.nothing_else_happened().await;
+}
+
+#[tokio::test]
+async fn a_peer_of_another_wire_version_is_refused_with_one_line_in_the_log_and_is_not_banned() {
+    let network = Network::start().await;
+    let (victim, next) = (network.config(VICTIM), WIRE_VERSION + 1);
+
+    for _ in 0..3 {
+        assert!(connect("newer", Versions(next..=next), &victim).await.is_none());
+    }
+    let complaint = format!("its wire version is {next}, and ours is {WIRE_VERSION}");
+    eventually("the node says why", async || network.log(VICTIM).find(&complaint)).await;
+
+    assert!(
+        Stranger::call("newer", &victim).await.is_some(),
+        "once it speaks our version it is let in at once"
+    );
+    assert!(connect("bilingual", Versions(WIRE_VERSION..=next), &victim).await.is_some());
+    let log = network.log(VICTIM);
+    assert!(log.matches(&complaint).count() == 1 && !log.contains("dropped a peer"), "{log}");
 }

@@ -4,14 +4,15 @@ use std::future::poll_fn;
 
 use futures::{AsyncWriteExt, StreamExt};
 use libp2p::core::Endpoint;
-use libp2p::core::muxing::StreamMuxerExt;
+use libp2p::core::muxing::{StreamMuxerBox, StreamMuxerExt};
 use libp2p::core::transport::{DialOpts, PortUse};
 use libp2p::core::upgrade::Version;
 use libp2p::swarm::SwarmEvent;
-use libp2p::{Stream, Swarm, Transport, gossipsub, noise, tcp, yamux};
+use libp2p::{Stream, Swarm, Transport, gossipsub, tcp, yamux};
 use node::Identity;
 use node::network::{
-    self, Behaviour, BehaviourEvent, Control, Frame, Gossip, GossipEvent, Lane, Opened, Purpose,
+    self, Behaviour, BehaviourEvent, Control, Frame, Gossip, GossipEvent, Handshake, Lane, Opened, Purpose,
+    Versions,
 };
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -94,16 +95,22 @@ impl Stranger {
     }
 }
 
-/// Connects, writes `bytes` on a gossip stream as no gossipsub would, ends the stream, and waits to be hung up on.
-pub(crate) async fn scribble(name: &str, victim: &node::Config, bytes: &[u8]) {
-    const NEGOTIATION: &[u8] = b"\x13/multistream/1.0.0\n\x0f/meshsub/1.1.0\n";
+/// A bare connection from a node that speaks `versions`. `None` if the handshake fails.
+pub(crate) async fn connect(name: &str, versions: Versions, victim: &node::Config) -> Option<StreamMuxerBox> {
     let keypair = Identity::keypair(&SecretKey::from_seed(name.as_bytes()));
     let mut transport = tcp::tokio::Transport::default()
         .upgrade(Version::V1)
-        .authenticate(noise::Config::new(&keypair).unwrap())
+        .authenticate(Handshake::new(&keypair, versions).unwrap())
         .multiplex(yamux::Config::default());
     let how = DialOpts { role: Endpoint::Dialer, port_use: PortUse::New };
-    let (_, mut muxer) = transport.dial(network::multiaddr(victim.p2p.listen), how).unwrap().await.unwrap();
+    let (_, muxer) = transport.dial(network::multiaddr(victim.p2p.listen), how).unwrap().await.ok()?;
+    Some(StreamMuxerBox::new(muxer))
+}
+
+/// Connects, writes `bytes` on a gossip stream as no gossipsub would, ends the stream, and waits to be hung up on.
+pub(crate) async fn scribble(name: &str, victim: &node::Config, bytes: &[u8]) {
+    const NEGOTIATION: &[u8] = b"\x13/multistream/1.0.0\n\x0f/meshsub/1.1.0\n";
+    let mut muxer = connect(name, Versions::OURS, victim).await.unwrap();
     let mut stream = poll_fn(|context| muxer.poll_outbound_unpin(context)).await.unwrap();
     stream.write_all(&[NEGOTIATION, bytes].concat()).await.unwrap();
     stream.close().await.unwrap();

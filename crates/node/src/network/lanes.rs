@@ -29,8 +29,8 @@ pub enum Lane {
 impl AsRef<str> for Lane {
     fn as_ref(&self) -> &str {
         match self {
-            Self::Prompt => "/larkspur/prompt/1",
-            Self::Bulk => "/larkspur/bulk/1",
+            Self::Prompt => "/larkspur/prompt",
+            Self::Bulk => "/larkspur/bulk",
         }
     }
 }

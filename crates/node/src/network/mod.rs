@@ -8,6 +8,7 @@ mod bars;
 mod book;
 mod frame;
 mod gossip;
+mod handshake;
 mod lanes;
 mod link;
 mod meter;
@@ -29,6 +30,7 @@ use vault::SecretKey;
 
 pub use frame::{Control, Frame, Purpose};
 pub use gossip::{Gate, Gossip, GossipEvent, topic};
+pub use handshake::{Handshake, Versions, WIRE_VERSION};
 pub use lanes::{Lane, Opened};
 pub use socket::multiaddr;
 pub use stack::{Behaviour, BehaviourEvent, swarm};

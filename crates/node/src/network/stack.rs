@@ -7,10 +7,11 @@ use std::time::Duration;
 use libp2p::allow_block_list::{self, BlockedPeers};
 use libp2p::connection_limits::{self, ConnectionLimits};
 use libp2p::core::upgrade::Version;
-use libp2p::{Swarm, Transport, noise, swarm, tcp, yamux};
+use libp2p::{Swarm, Transport, swarm, tcp, yamux};
 use vault::SecretKey;
 
 use super::gossip::Gossip;
+use super::handshake::{Handshake, Versions};
 use super::lanes::Lanes;
 use super::meter::Metered;
 use super::porter::Porter;
@@ -46,7 +47,7 @@ pub(super) fn metered_swarm(identity: &SecretKey, counters: Arc<Counters>) -> io
     let transport = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
         .map(|socket, _| Metered { socket, counters })
         .upgrade(Version::V1Lazy)
-        .authenticate(noise::Config::new(&keypair).map_err(io::Error::other)?)
+        .authenticate(Handshake::new(&keypair, Versions::OURS)?)
         .multiplex(yamux::Config::default())
         .timeout(HANDSHAKE_TIMEOUT)
         .boxed();
