@@ -81,7 +81,7 @@ pub(crate) struct TreeRow {
     pub(crate) elected: Option<Vault>,
 }
 
-/// Reads a row that other rows promise. If it is missing the store is marked corrupt, which stops the node
+/// Reads a row that other rows promise. If it is missing the store is marked unreadable, which stops the node
 /// before anything computed without the row can leave it.
 pub(crate) fn promised<V: BorshSerialize + BorshDeserialize>(
     store: &dyn Store,
@@ -90,7 +90,7 @@ pub(crate) fn promised<V: BorshSerialize + BorshDeserialize>(
 ) -> Option<V> {
     let row = table.get(store, &id);
     if row.is_none() {
-        store.fail(StoreError::Corrupt(format!("part of {id} is missing")));
+        store.fail(StoreError::Unreadable(format!("part of {id} is missing")));
     }
     row
 }

@@ -62,7 +62,7 @@ pub enum Error {
     #[error(transparent)]
     Replica(OpenError),
     /// The store failed. Nothing that depended on the failed write has left the node.
-    #[error("{0}; mend the disk and start the node again")]
+    #[error("{0}; {advice}", advice = advice(.0))]
     Store(#[from] StoreError),
     /// The operating system refused a thread or a socket.
     #[error(transparent)]
@@ -72,9 +72,17 @@ pub enum Error {
     Crashed(&'static str),
 }
 
+fn advice(error: &StoreError) -> &'static str {
+    match error {
+        StoreError::Corrupt(_) | StoreError::Disk(_) => "mend the disk and start the node again",
+        StoreError::Unreadable(_) => "keep the data directory, and run the build that wrote it",
+    }
+}
+
 /// Runs a node until `stop` completes or the node cannot go on. A current-thread runtime is enough.
 ///
-/// A corrupt store is set aside, whenever it is found, and the node starts over as one with an empty disk.
+/// A corrupt store is set aside, whenever it is found, and the node starts over as one with an empty disk. One
+/// that is of another version, or merely unreadable, stops the node and stays where it is.
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let genesis = Arc::new(read_genesis(&config.genesis)?);
     let in_data_dir = |reason| Error::DataDir { path: config.data_dir.clone(), reason };
@@ -84,7 +92,9 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     let outcome = run_on(&directory, &config, &genesis, &mut stop).await;
     let Err(Error::Store(corrupt @ StoreError::Corrupt(_))) = outcome else { return outcome };
     let aside = directory.set_aside().map_err(|error| in_data_dir(error.into()))?;
-    error!(%corrupt, aside = %aside.display(), "set the store aside; rebuilding it from peers");
+    error!(%corrupt, aside = %aside.display(), 
+        "set the store aside; rebuilding it from peers. If this is a device, it has forgotten its votes, its lock \
+         and its pledges, and counts as one that has lost its disk");
     // Only once: a disk that spoils a fresh store too needs its operator.
     run_on(&directory, &config, &genesis, &mut stop).await
 }

@@ -130,6 +130,6 @@ mod tests {
         Table::<u64, u8>::new("numbers").put(&*store, &1, &1);
 
         assert_eq!(NUMBERS.get(&*store, &1), None);
-        assert!(matches!(store.sync(), Err(StoreError::Corrupt(_))));
+        assert!(matches!(store.sync(), Err(StoreError::Unreadable(_))));
     }
 }

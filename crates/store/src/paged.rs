@@ -37,8 +37,8 @@ impl<V: BorshSerialize + BorshDeserialize> Paged<V> {
     pub fn get(&self, store: &dyn Store) -> Option<V> {
         let mut pages = self.pages(store);
         pages.turn()?;
-        let corrupt = |error| store.fail(StoreError::Corrupt(format!("the value in {}: {error}", self.name)));
-        borsh::from_reader(&mut pages).map_err(corrupt).ok()
+        let fail = |error| store.fail(StoreError::Unreadable(format!("the value in {}: {error}", self.name)));
+        borsh::from_reader(&mut pages).map_err(fail).ok()
     }
 
     /// Sets the value.
@@ -127,12 +127,12 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_page_is_corruption() {
+    fn a_lost_page_stops_the_store() {
         let store = MemoryStore::default();
         VALUE.put(&store, &vec![7; 3 * PAGE_BYTES]);
         store.put("value", 1u64.to_key_bytes(), None);
 
         assert_eq!(VALUE.get(&store), None);
-        assert!(matches!(store.health(), Err(StoreError::Corrupt(_))));
+        assert!(matches!(store.health(), Err(StoreError::Unreadable(_))));
     }
 }

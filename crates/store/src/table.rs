@@ -79,7 +79,7 @@ impl<K: TableKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
     }
 
     fn decode(&self, store: &dyn Store, bytes: &[u8]) -> Option<V> {
-        let corrupt = |error| store.fail(StoreError::Corrupt(format!("a value in {}: {error}", self.name)));
-        borsh::from_slice(bytes).map_err(corrupt).ok()
+        let fail = |error| store.fail(StoreError::Unreadable(format!("a value in {}: {error}", self.name)));
+        borsh::from_slice(bytes).map_err(fail).ok()
     }
 }

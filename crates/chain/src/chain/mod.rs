@@ -135,20 +135,22 @@ impl Chain {
 }
 
 fn load_tree(store: &dyn Store, lottery: &Lottery, head: &Head, sealed: &State) -> Result<Tree, StoreError> {
-    let corrupt = |what: &str| StoreError::Corrupt(format!("{what} is missing"));
+    // A read that failed looks like a missing row, and then that failure is the one to report.
+    let missing =
+        |what: &str| store.health().err().unwrap_or(StoreError::Unreadable(format!("{what} is missing")));
     let header = BEST.get(store, &head.sealed.height).filter(|header| header.id() == head.sealed);
     let (header, election) =
-        header.zip(sealed.elections.back()).ok_or_else(|| corrupt("the sealed block"))?;
+        header.zip(sealed.elections.back()).ok_or_else(|| missing("the sealed block"))?;
     let coin_toss = lottery.coin_toss(header.ticket());
     let mut tree = Tree::new(Node { header, election: election.clone(), coin_toss, parked: false });
 
     for row in tables::tree_rows(store) {
-        let parent = tree.get(row.header.parent_id()).ok_or_else(|| corrupt("the parent of a block"))?;
+        let parent = tree.get(row.header.parent_id()).ok_or_else(|| missing("the parent of a block"))?;
         let election = row.elected.unwrap_or_else(|| parent.election.clone());
         let coin_toss = lottery.coin_toss(row.header.ticket());
         tree.insert(row.header.id(), Node { header: row.header, election, coin_toss, parked: row.parked });
     }
-    tree.get(head.tip).ok_or_else(|| corrupt("the tip"))?;
+    tree.get(head.tip).ok_or_else(|| missing("the tip"))?;
     let (_, best) = tree.route_from_tip(head.tip);
     tree.reroute(0, &best);
     Ok(tree)

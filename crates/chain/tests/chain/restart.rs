@@ -190,5 +190,5 @@ fn a_store_of_another_network_or_with_a_hole_is_not_opened() {
 
     let (key, _) = store.scan("chain/deltas", &[], 1).remove(0);
     store.put("chain/deltas", key, None);
-    assert!(matches!(Chain::open(net.genesis, store), Err(OpenError::Store(StoreError::Corrupt(_)))));
+    assert!(matches!(Chain::open(net.genesis, store), Err(OpenError::Store(StoreError::Unreadable(_)))));
 }

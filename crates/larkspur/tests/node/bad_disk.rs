@@ -1,9 +1,13 @@
-//! What a node does about a disk that is damaged, full or somebody else's, and how it ends.
+//! What a node does about a disk that is damaged, full, of another version or somebody else's, and how it ends.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 
 use lab::cluster::NodeId;
+use node::disk::{DiskStore, STORE_VERSION};
+use store::Store;
 use tokio::process::{Child, Command};
 
 use crate::network::{BINARY, Network, PATIENCE, eventually};
@@ -45,6 +49,76 @@ async fn a_corrupt_store_is_set_aside_and_rebuilt_from_peers() {
     network.still_pays_through(NODE).await;
     assert!(network.log(NODE).contains("set the store aside"));
     assert!(network.file(NODE, "data/store.corrupt/tree.redb").exists());
+}
+
+/// Every file under `directory`, with its contents.
+fn files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let read = |path: PathBuf| {
+        if path.is_dir() { files(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
+    };
+    paths.flat_map(read).collect()
+}
+
+#[tokio::test]
+async fn a_store_of_an_unknown_version_or_of_none_is_refused_and_every_file_stays_as_it_was() {
+    let mut network = Network::start().await;
+    network.cluster.kill(NODE).unwrap();
+    let (data, version) = (network.file(NODE, "data"), network.file(NODE, "data/store/version"));
+    let (ours, next) = (fs::read(&version).unwrap(), (STORE_VERSION + 1).to_string());
+
+    for (text, complaint) in [
+        (
+            Some(next.as_str()),
+            format!("has format version {next}, and this build reads only version {STORE_VERSION}"),
+        ),
+        (Some("\0\0"), "has no format version".into()),
+        (None, "has no format version".into()),
+    ] {
+        text.map_or_else(|| fs::remove_file(&version), |text| fs::write(&version, text)).unwrap();
+        let before = files(&data);
+
+        let (code, log) = end_of(start(&network, "")).await;
+
+        assert!(code == Some(1) && log.contains(&complaint), "{log}");
+        assert!(files(&data) == before, "a file changed under version {text:?}");
+    }
+
+    fs::write(&version, ours).unwrap();
+    network.cluster.restart(NODE).unwrap();
+    network.still_pays_through(NODE).await;
+}
+
+#[tokio::test]
+async fn a_row_that_passes_its_checksum_but_does_not_decode_stops_the_node_and_the_device_keeps_its_lock() {
+    let mut network = Network::start().await;
+    network.cluster.kill(NODE).unwrap();
+    let directory = network.file(NODE, "data/store");
+    // As another build might have written them, the table's rows get one more field or lose it again.
+    let rewrite = |table, change: fn(&mut Vec<u8>)| {
+        let store = DiskStore::open(&directory).unwrap();
+        let rows = store.scan(table, &[], usize::MAX);
+        assert!(!rows.is_empty(), "{table} is empty");
+        for (key, mut value) in rows {
+            change(&mut value);
+            store.put(table, key, Some(value));
+        }
+        store.sync().unwrap();
+    };
+    let record = || DiskStore::open(&directory).unwrap().get("seal/record", &[]).unwrap();
+    let before = record();
+
+    for table in ["node/genesis", "chain/head", "chain/best", "seal/record"] {
+        rewrite(table, |value| value.push(0));
+        let (code, log) = end_of(start(&network, "")).await;
+        let complaint = format!("this build cannot read it: a value in {table}");
+        assert!(code == Some(1) && log.contains(&complaint), "{log}");
+        rewrite(table, |value| _ = value.pop());
+    }
+
+    assert!(record() == before && !network.file(NODE, "data/store.corrupt").exists());
+    network.cluster.restart(NODE).unwrap();
+    network.still_pays_through(NODE).await;
 }
 
 #[tokio::test]

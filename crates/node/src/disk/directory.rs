@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use chain::GenesisHash;
 use store::{Store, StoreError, Table};
 
-use super::DiskStore;
+use super::{DiskStore, STORE_VERSION, version};
 
 const STORE: &str = "store";
 const SET_ASIDE: &str = "store.corrupt";
@@ -29,6 +29,18 @@ pub enum DataDirError {
     /// It was made under another genesis file.
     #[error("it belongs to the network with genesis {0}; use that genesis file, or an empty directory")]
     OtherGenesis(GenesisHash),
+    /// Its store is in a format that this build does not know.
+    #[error(
+        "its store has format version {0}, and this build reads only version {STORE_VERSION}; nothing was changed, \
+         so run the build that wrote it"
+    )]
+    OtherVersion(u32),
+    /// Its store does not say which format it is in.
+    #[error(
+        "its store has no format version in store/version, and this build reads only version {STORE_VERSION}; \
+         nothing was changed, so run the build that wrote it"
+    )]
+    NoVersion,
     /// The store failed.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -41,7 +53,7 @@ impl DataDir {
     /// Creates the directory if need be, and takes it.
     pub fn lock(path: &Path) -> Result<Self, DataDirError> {
         fs::create_dir_all(path)?;
-        let lock = File::create(path.join("lock"))?;
+        let lock = File::options().write(true).create(true).truncate(false).open(path.join("lock"))?;
         match lock.try_lock() {
             Ok(()) => Ok(Self { path: path.into(), _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(DataDirError::InUse),
@@ -49,10 +61,13 @@ impl DataDir {
         }
     }
 
-    /// Opens the store, which must be new or belong to this network.
+    /// Opens the store, which must be new, or be of this build's version and belong to this network.
     pub fn open(&self, genesis: GenesisHash) -> Result<DiskStore, DataDirError> {
         let directory = self.path.join(STORE);
-        fs::create_dir_all(&directory)?;
+        if !directory.try_exists()? || fs::read_dir(&directory)?.next().is_none() {
+            version::create(&directory)?;
+        }
+        version::check(&directory)?;
         let store = DiskStore::open(&directory)?;
         match GENESIS.get(&store, &()) {
             Some(other) if other != genesis => return Err(DataDirError::OtherGenesis(other)),
@@ -68,6 +83,8 @@ impl DataDir {
     }
 
     /// Moves a corrupt store out of the way, and says where to. Only the newest one is kept.
+    ///
+    /// Nothing is salvaged from it. A device forgets its votes, its lock and its pledges, as if it had lost its disk.
     pub fn set_aside(&self) -> io::Result<PathBuf> {
         let aside = self.path.join(SET_ASIDE);
         if aside.exists() {

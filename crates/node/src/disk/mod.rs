@@ -4,6 +4,7 @@ mod directory;
 mod log;
 mod pages;
 mod tree;
+mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
@@ -15,6 +16,7 @@ use store::{Store, StoreError};
 pub use directory::{DataDir, DataDirError};
 use log::{Generation, Log};
 use tree::{Entry, Tree};
+pub use version::STORE_VERSION;
 
 /// Where the tree names the log that continues it. It sorts before every table.
 const GENERATION: &[u8] = b"";

@@ -243,3 +243,15 @@ fn a_value_larger_than_a_group_of_pages_survives_a_crash() {
     let directory = after_kill(&directory);
     assert!(DiskStore::open(directory.path()).unwrap().get("a", &[1]) == Some(large));
 }
+
+#[test]
+fn a_crash_while_the_store_is_first_made_leaves_no_store_without_a_version() {
+    let path = TempDir::new().unwrap();
+    fs::create_dir(path.path().join("store.new")).unwrap();
+    fs::write(path.path().join("store.new/version"), "").unwrap();
+    let directory = DataDir::lock(path.path()).unwrap();
+
+    drop(directory.open(GenesisHash([1; 32])).unwrap());
+
+    assert_eq!(fs::read_to_string(path.path().join("store/version")).unwrap(), format!("{STORE_VERSION}\n"));
+}

@@ -87,7 +87,7 @@ fn owned((key, value): (Bytes<'_>, Bytes<'_>)) -> Entry {
 /// redb panics on some files that it cannot make sense of, such as one that was cut short.
 fn guarded<T>(call: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StoreError> {
     use io::ErrorKind::{InvalidData, UnexpectedEof};
-    use redb::Error::{Io, PreviousIo, ValueTooLarge};
+    use redb::Error::{Corrupted, Io, PreviousIo, ValueTooLarge};
 
     let Ok(result) = catch_unwind(AssertUnwindSafe(call)) else {
         return Err(StoreError::Corrupt("the database could not make sense of its file".into()));
@@ -98,6 +98,8 @@ fn guarded<T>(call: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StoreE
         }
         Io(cause) => StoreError::Disk(cause.to_string()),
         PreviousIo | ValueTooLarge(_) => StoreError::Disk(error.to_string()),
-        _ => StoreError::Corrupt(error.to_string()),
+        Corrupted(_) => StoreError::Corrupt(error.to_string()),
+        // Such as a file format that is older than this redb.
+        _ => StoreError::Unreadable(error.to_string()),
     })
 }

@@ -1,0 +1,42 @@
+//! The version of a store's format, in a text file of its own beside the store's other files.
+//!
+//! It is not a row, because opening the database already writes to it, and because another version's database may
+//! not open at all, which would look like damage.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+use super::DataDirError;
+
+/// It covers the files, every table's name, and the encoding of every key and value. While it is 0, these may
+/// change without notice.
+pub const STORE_VERSION: u32 = 0;
+
+const FILE: &str = "version";
+const MAX_FILE_BYTES: u64 = 32;
+
+/// Makes `store` an empty store of this version, in one step, so that no crash leaves a store without a version.
+pub(super) fn create(store: &Path) -> io::Result<()> {
+    let draft = store.with_extension("new");
+    fs::create_dir_all(&draft)?;
+    let mut file = File::create(draft.join(FILE))?;
+    writeln!(file, "{STORE_VERSION}")?;
+    file.sync_all()?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, store)
+}
+
+/// Refuses a store of any other version, or of none. It writes nothing.
+pub(super) fn check(store: &Path) -> Result<(), DataDirError> {
+    let mut bytes = Vec::new();
+    match File::open(store.join(FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(DataDirError::NoVersion),
+        file => file?.take(MAX_FILE_BYTES).read_to_end(&mut bytes)?,
+    };
+    match String::from_utf8_lossy(&bytes).trim().parse() {
+        Ok(STORE_VERSION) => Ok(()),
+        Ok(other) => Err(DataDirError::OtherVersion(other)),
+        Err(_) => Err(DataDirError::NoVersion),
+    }
+}
