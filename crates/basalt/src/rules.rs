@@ -37,7 +37,7 @@ impl Default for Rules {
             max_cluster_transactions: 64,
             max_cluster_vbytes: 101_000,
             max_mempool_vbytes: 75_000_000,
-            max_op_return_bytes: 83,
+            max_op_return_bytes: 100_000,
             min_relay_rate: Rate::from_sat_per_kvb(100),
             incremental_rate: Rate::from_sat_per_kvb(100),
             dust_rate: Rate::from_sat_per_vb(3),

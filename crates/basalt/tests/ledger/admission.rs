@@ -34,13 +34,22 @@ fn a_malformed_or_nonstandard_transaction_is_refused_in_cores_words() {
     assert_eq!(refusal(|tx| tx.version.0 = 4), "version");
     assert_eq!(refusal(|tx| tx.output[1].script_pubkey = anyone()), "scriptpubkey");
     assert_eq!(refusal(|tx| tx.output[1] = output(329)), "dust");
-    assert_eq!(refusal(|tx| tx.output[1] = op_return(81)), "datacarrier");
     assert_eq!(refusal(|tx| tx.input[0].script_sig = vec![0x76].into()), "scriptsig-not-pushonly");
     assert_eq!(refusal(|tx| tx.input[0].witness.clear()), "mandatory-script-verify-flag-failed");
 
     let at_the_limits =
-        changed(&honest, |tx| tx.output.splice(1.., [output(330), op_return(80)]).for_each(drop));
+        changed(&honest, |tx| tx.output.splice(1.., [output(330), op_return(10_000)]).for_each(drop));
     world.ledger.submit(at_the_limits).unwrap();
+}
+
+#[test]
+fn an_operator_can_limit_the_size_of_op_return() {
+    let rules = basalt::Rules { max_op_return_bytes: 83, ..Default::default() };
+    let mut world = World::with(rules, vec![output(COIN)]);
+    let coin = world.coin(0);
+    let carrying = |bytes| spend(&[coin], vec![output(COIN - 10_000), op_return(bytes)]);
+    assert_eq!(world.ledger.submit(carrying(81)).unwrap_err().to_string(), "datacarrier");
+    world.ledger.submit(carrying(80)).unwrap();
 }
 
 #[test]
