@@ -19,7 +19,9 @@ def digest(tag, message):
 
 
 def push(data):
-    return bytes([len(data)]) + data
+    if len(data) > 0xFF:
+        return b"\x4d" + struct.pack("<H", len(data)) + data
+    return (b"\x4c" if len(data) > 75 else b"") + bytes([len(data)]) + data
 
 
 def number(value):
@@ -100,18 +102,18 @@ class Mark(NamedTuple):
     paid: int
     height: int
     hash: str
-
-    PREFIX = b"\x6a\x33LKB"
+    handover: bytes = b""
 
     @staticmethod
     def of(tx):
         script = tx.outputs[1].script if len(tx.outputs) > 1 else b""
-        if len(script) != 53 or not script.startswith(Mark.PREFIX):
+        data = script[{b"\x4c": 3, b"\x4d": 4}.get(script[1:2], 2) :]
+        if len(data) < 51 or not data.startswith(b"LKB") or script != b"\x6a" + push(data):
             return None
-        return Mark(*struct.unpack("<QQ", script[5:21]), script[21:].hex())
+        return Mark(*struct.unpack("<QQ", data[3:19]), data[19:51].hex(), data[51:])
 
     def script(self):
-        return self.PREFIX + struct.pack("<QQ", self.paid, self.height) + bytes.fromhex(self.hash)
+        return b"\x6a" + push(b"LKB" + struct.pack("<QQ", self.paid, self.height) + bytes.fromhex(self.hash) + self.handover)
 
 
 def account_name(key):
@@ -131,6 +133,12 @@ def secret_in(key_file):
 
 def memo_account(script):
     return account_name(script[6:]) if len(script) == 38 and script.startswith(b"\x6a\x24LKSD") else None
+
+
+def depositor(tx, vout):
+    """The account in the first memo after an output, or else in the last one before it."""
+    candidates = tx.outputs[vout:] + tx.outputs[:vout][::-1]
+    return next(filter(None, (memo_account(output.script) for output in candidates)), None)
 
 
 def withdrawal_id(account, nonce, script, sats):

@@ -112,9 +112,11 @@ class PlantedFaults(unittest.TestCase):
         unspent, _ = self.real.replayed
         coin = next(coin for coin in unspent if not self.real.owner(coin) and unspent[coin].sats > 10**7)
         old, memo = Output(10**6, self.real.coin(self.real.first_baton).script), b"\x6a" + push(b"LKSD" + key_bytes(CAROL))
-        deposit = Transaction(2, (Input(coin, b"", 0),), (old, Output(0, memo), old), 0)
+        deposit = Transaction(2, (Input(coin, b"", 0),), (Output(0, memo), old, Output(10**6, ALICE.script)), 0)
+        top_up = Transaction(2, (Input(Outpoint(deposit.txid, 2), b"", 0),), (old,), 0)
         self.mine(deposit)
-        inputs = tuple(Input(Outpoint(deposit.txid, vout), b"", 0) for vout in (0, 2))
+        self.mine(top_up)
+        inputs = (Input(Outpoint(deposit.txid, 1), b"", 0), Input(Outpoint(top_up.txid, 0), b"", 0))
         return Transaction(2, inputs, (Output(2 * 10**6 - 20_000, self.signers.script),), 0)
 
     def show_carol(self, balance, blocks_later=5):

@@ -15,6 +15,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [stuck](stuck.md): paying again for a transaction that will never be mined.
 - [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
 - [deposits](deposits.md): a log that Basalt alone determines.
+- [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.
 - [emergency](emergency.md): paying after the deadline, when nothing can be sealed.
 
 **The chains**

@@ -40,7 +40,4 @@ They need the blocks anyway to tell a user where a payment is.
   Asking Basalt to scan its coins instead would have no such limit, but takes Bitcoin Core minutes and answers for its tip, not for our block.
 - A late deposit could pay for a hundred dust inputs that rode in its sweep. Dust now rides only at the vault's expense.
 
-## What is left
-
-A plain payment is lost if 16,384 other Taproot outputs are mined before the baton reaches it or it is swept, and so is a withdrawal to an address that
-has not been shown yet.
+Following strangers' outputs turned out to be a mistake too. [rescan.md](rescan.md) says what replaced it.

@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 
-from formats import memo_account
+from formats import depositor, memo_account
 
 CONFIRMATIONS = 6
 CREDITS_A_BLOCK = 500
@@ -35,8 +35,8 @@ def follow_deposits(run):
                 credit.sats = min(credit.sats, credit.sats * tx.outputs[0].sats // max(before, 1))
             claimed[tx.txid] = sum(credit.sats for credit in carried) - before
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
-        for vout, (output, memo) in enumerate(zip(tx.outputs, tx.outputs[1:])):
-            if output.script in run.signer_sets and (account := memo_account(memo.script)):
+        for vout, output in enumerate(tx.outputs):
+            if output.script in run.signer_sets and (account := depositor(tx, vout)):
                 credits.append(Credit(account, max(0, output.sats - run.genesis["params"]["deposit_fee"]), output.script != home))
                 claimed[tx.txid] += credits[-1].sats
                 waiting[tx.txid, vout] = output.script, credits[-1:]

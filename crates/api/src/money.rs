@@ -63,7 +63,7 @@ pub struct Quote {
     pub delay: Option<Delay>,
 }
 
-/// How to deposit: one Basalt transaction that pays `script`, with `memo` as the very next output.
+/// How to deposit: one Basalt transaction that pays `script`, and has an output of 0 sat to `memo` anywhere.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DepositAddress {
     /// The account that is credited.

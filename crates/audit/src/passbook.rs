@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::{TxOut, Txid};
 use chain::{BURIED_DEPTH, BlockId, Credit, Genesis, Peg, Seq};
 use cosign::basalt::BasaltBlock;
-use cosign::{Baton, Books, PayoutRecord};
+use cosign::{Baton, Books, PayoutRecord, Rescan};
 use vault::BasaltHeight;
 
 use crate::Finding;
@@ -36,13 +36,18 @@ impl Passbook {
         Ok(Self { genesis, books, credits: Vec::new(), payouts: Vec::new(), batons })
     }
 
-    /// Reads the next block.
-    pub fn enter(&mut self, block: &BasaltBlock) -> Result<(), Finding> {
+    /// Says which earlier blocks must be read again before `block`, the next, can be entered.
+    pub fn rescan_for(&self, block: &BasaltBlock) -> Rescan {
+        self.books.rescan_for(&self.genesis, block)
+    }
+
+    /// Reads the next block, once its rescan wants nothing more.
+    pub fn enter(&mut self, block: &BasaltBlock, rescan: &Rescan) -> Result<(), Finding> {
         if block.parent != self.books.block() {
             return Err(Finding::BasaltMoved);
         }
         let before = *self.books.baton();
-        let entries = self.books.enter(&self.genesis, block)?;
+        let entries = self.books.enter(&self.genesis, block, rescan)?;
         self.credits.extend(entries.credits);
         self.payouts.extend(entries.payouts.iter().map(|record| Payout::of(record, block)));
         if *self.books.baton() != before {

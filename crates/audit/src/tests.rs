@@ -64,8 +64,13 @@ impl History {
         };
         let block = |hash, tx| BasaltBlock { hash, parent: BlockHash::all_zeros(), transactions: vec![tx] };
 
-        let mut basalt = Passbook::open(genesis.clone(), &block(BlockHash::all_zeros(), grant))?;
-        basalt.enter(&block(BlockHash::hash(b"next"), payout))?;
+        let (first, next) = (block(BlockHash::all_zeros(), grant), block(BlockHash::hash(b"next"), payout));
+        let mut basalt = Passbook::open(genesis.clone(), &first)?;
+        let mut rescan = basalt.rescan_for(&next);
+        if rescan.wanted().is_some() {
+            rescan.read(&first).unwrap();
+        }
+        basalt.enter(&next, &rescan)?;
         let mut replay = Replay::new(genesis, self.seals.clone()).unwrap();
         self.blocks.iter().try_for_each(|block| replay.enter(block.clone(), &basalt, Millis(1 << 40)))?;
         replay.reconcile(&basalt)

@@ -4,7 +4,7 @@
 //! credited once, and no node keeps a set of the deposits it has seen.
 
 use bitcoin::opcodes::all::{OP_PUSHBYTES_36, OP_RETURN};
-use bitcoin::{OutPoint, Script, ScriptBuf};
+use bitcoin::{OutPoint, Script, ScriptBuf, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vault::{BasaltHeight, Key, Sats};
@@ -43,7 +43,7 @@ pub trait Peg {
     fn credit(&self, number: u64) -> Option<Credit>;
 }
 
-/// The script of the output that follows a deposit and names the account to credit.
+/// The script of the output that names the account to credit for a transaction's payments to the vault.
 pub fn deposit_memo(account: Key) -> ScriptBuf {
     ScriptBuf::from_bytes([memo_prefix().as_slice(), &account.0].concat())
 }
@@ -51,6 +51,20 @@ pub fn deposit_memo(account: Key) -> ScriptBuf {
 /// The account that `script` names, if it is exactly a [`deposit_memo`].
 pub fn memo_account(script: &Script) -> Option<Key> {
     script.as_bytes().strip_prefix(&memo_prefix())?.try_into().ok().map(Key)
+}
+
+/// For each of a transaction's outputs, the account to credit if it pays the vault.
+///
+/// One memo stands for the whole transaction wherever it is, since wallets sort or shuffle their outputs. If there are
+/// several, an output takes the first memo after it, or else the last.
+pub fn depositors(outputs: &[TxOut]) -> Vec<Option<Key>> {
+    let mut accounts: Vec<_> = outputs.iter().map(|output| memo_account(&output.script_pubkey)).collect();
+    let mut next = accounts.iter().rev().find_map(|&account| account);
+    for account in accounts.iter_mut().rev() {
+        next = account.or(next);
+        *account = next;
+    }
+    accounts
 }
 
 fn memo_prefix() -> [u8; 6] {

@@ -139,13 +139,7 @@ pub(crate) fn admit(
     available: Sats,
 ) -> Result<Sats, Refusal> {
     match &request.action {
-        Action::Transfer { .. } => {}
-        // A withdrawal leaves the vault: it pays no address that was ever elected, in office or not.
-        Action::Withdraw { script, .. } => {
-            if let Some(epoch) = state.vault_paid_by(script) {
-                return Err(Refusal::RecipientIsVault(epoch));
-            }
-        }
+        Action::Transfer { .. } | Action::Withdraw { .. } => {}
         Action::Advertise { replaces } => {
             // No key sits in both layers.
             if genesis.federation.index_of(&request.account).is_some() {

@@ -1,6 +1,6 @@
 //! Why a request is not taken, in words for the person who sent it.
 
-use vault::{Epoch, Key, Sats};
+use vault::{Key, Sats};
 
 /// Why a request cannot be recorded on top of one node's chain. A block that holds such a request is invalid.
 ///
@@ -29,9 +29,6 @@ pub enum Refusal {
         /// The limit for the recipient's kind.
         least: Sats,
     },
-    /// The money would never leave.
-    #[error("the recipient is the vault itself (its address for {0}): withdraw to an address of your own")]
-    RecipientIsVault(Epoch),
     /// The account cannot pay.
     #[error(
         "the balance is too low for now: this takes {needed}, fee included, and the account has {available}"

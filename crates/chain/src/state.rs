@@ -4,11 +4,10 @@
 //! block, at the tip, and at the last block it saw off the best chain. It reaches any other by walking
 //! [`Delta`]s, which are kept on disk and apply in both directions.
 
-use bitcoin::Script;
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
-use vault::{Epoch, Key, Sats, Vault, Weight};
+use vault::{Key, Sats, Vault, Weight};
 
 use crate::{Credit, Genesis, Slot, Ticket, Turnout};
 
@@ -113,11 +112,6 @@ impl State {
 
     pub(crate) fn next_credit(&self) -> u64 {
         self.last_credit.as_ref().map_or(0, |credit| credit.number.saturating_add(1))
-    }
-
-    /// The epoch whose address `script` pays, if it is any that this chain has elected.
-    pub(crate) fn vault_paid_by(&self, script: &Script) -> Option<Epoch> {
-        self.elections.iter().find(|vault| vault.script_pubkey() == script).map(Vault::epoch)
     }
 
     /// Moves from a block's parent to the block.

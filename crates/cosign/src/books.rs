@@ -1,7 +1,8 @@
 //! The vault's books: what follows from genesis and Basalt's blocks, and from nothing else.
 //!
 //! The books need no Larkspur block. They learn the vault's addresses by following the baton, so every node
-//! that reads the same Basalt chain has the same coins and the same log of credits, whenever it reads it.
+//! that reads the same Basalt chain has the same coins and the same log of credits, whenever it reads it. They
+//! keep nothing about any other address (see [`flow`]), and catch up on a new one by a [`Rescan`].
 //!
 //! **A deposit is credited when its coin and the baton stand at the same address.** One made to the baton's
 //! address is credited at once. One made anywhere else is only a claim that travels with its coin, through
@@ -18,24 +19,22 @@ use vault::{BasaltHeight, Sats, Vault};
 use crate::basalt::{BasaltBlock, BasaltTx};
 use crate::baton::{Baton, FIRST_PAYMENT};
 use crate::coins::{Address, Claim, Coin, Coins, Holding};
+use crate::flow::{self, Addresses};
+use crate::mark::Mark;
+use crate::rescan::{self, Rescan};
 use crate::status::{Alarm, Balance, PayoutRecord};
 
 /// How many blocks can be taken back. After a deeper reorg the books are read again from the start.
 const UNDO_DEPTH: usize = 24;
 
-/// A reorg can leave a plain payment at an address of the vault that the baton has not reached, or has skipped. With no
-/// memo it looks like any stranger's, so this many of the newest Taproot outputs are followed just in case.
-const MAX_STRAYS: usize = 16_384;
-
 /// The vault as it stands after some Basalt block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Books {
     page: Page,
-    /// Every coin at an address in `homes`, coins elsewhere that came from a deposit or a sweep, and the newest
-    /// strays. The baton is not among them.
+    /// Every coin at one of `addresses`, and the outputs of sweeps from them. The baton is not among them.
     coins: Coins,
-    /// The addresses that the baton has had, oldest first.
-    homes: Vec<Address>,
+    /// The addresses that the baton has had, and those that a handover has named as skipped.
+    addresses: Addresses,
     /// Oldest first.
     undo: VecDeque<Undo>,
 }
@@ -58,7 +57,7 @@ struct Page {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Undo {
     page: Page,
-    homes: u32,
+    addresses: u32,
     changes: Vec<Change>,
 }
 
@@ -89,13 +88,8 @@ impl Books {
         let mut coins = Coins::default();
         for (outpoint, output) in outputs() {
             if outpoint != baton.outpoint && Address::of(&output.script_pubkey) == Some(baton.address) {
-                coins.insert(Coin {
-                    outpoint,
-                    address: baton.address,
-                    amount: output.value.into(),
-                    claims: vec![],
-                    stray_since: None,
-                });
+                let amount = output.value.into();
+                coins.insert(Coin { outpoint, address: baton.address, amount, claims: vec![] });
             }
         }
         let page = Page {
@@ -106,19 +100,55 @@ impl Books {
             owed: genesis.supply(),
             dust_loss: Sats::ZERO,
         };
-        Ok(Self { page, coins, homes: vec![baton.address], undo: VecDeque::new() })
+        let mut addresses = Addresses::default();
+        addresses.extend([baton.address]);
+        Ok(Self { page, coins, addresses, undo: VecDeque::new() })
     }
 
-    /// Enters the next block, which must be a child of [`block`](Self::block). An error changes nothing.
-    pub fn enter(&mut self, genesis: &Genesis, block: &BasaltBlock) -> Result<Entries, Alarm> {
-        let undo = Undo { page: self.page, homes: self.homes.len() as u32, changes: Vec::new() };
+    /// Says which earlier blocks must be read again before `block` can be entered.
+    pub fn rescan_for(&self, genesis: &Genesis, block: &BasaltBlock) -> Rescan {
+        let (mut addresses, mut next) = (Addresses::default(), self.page.height.plus(1));
+        for (address, elected_at) in self.named_by(block).filter(|(it, _)| !self.addresses.contains(*it)) {
+            addresses.extend([address]);
+            let start = elected_at.min(self.page.height).0.saturating_sub(rescan::MARGIN);
+            next = next.min(BasaltHeight(start).max(genesis.basalt.height));
+        }
+        let mut coins = Coins::default();
+        let swept_ahead = addresses.iter().flat_map(|address| self.at(address).largest_first());
+        swept_ahead.filter_map(|(coin, _)| self.coin(&coin)).for_each(|coin| coins.insert(coin.clone()));
+        let (deposit_fee, end) = (genesis.params.deposit_fee, (self.page.height, self.page.block));
+        Rescan { addresses, coins, deposit_fee, next, end, last_read: None }
+    }
+
+    /// The addresses that the payouts in `block` name, oldest first, each with a height that its election was not before.
+    fn named_by(&self, block: &BasaltBlock) -> impl Iterator<Item = (Address, BasaltHeight)> {
+        let (mut baton, height) = (self.page.baton, self.page.height);
+        let payouts = block.transactions.iter().filter_map(move |tx| {
+            baton = baton.pass(tx)?;
+            Some((baton.address, Mark::of(tx)?.handover))
+        });
+        payouts.flat_map(move |(to, handover)| {
+            let (elected_at, skipped) =
+                handover.map_or((height, Vec::new()), |it| (it.elected_at, it.skipped));
+            skipped.into_iter().chain([to]).map(move |address| (address, elected_at))
+        })
+    }
+
+    /// Enters the next block, which must be a child of [`block`](Self::block), once its [`rescan`](Self::rescan_for)
+    /// wants nothing more. An error changes nothing.
+    pub fn enter(
+        &mut self,
+        genesis: &Genesis,
+        block: &BasaltBlock,
+        rescan: &Rescan,
+    ) -> Result<Entries, Alarm> {
+        debug_assert!(rescan.wanted().is_none() && rescan.end.1 == self.page.block);
+        let undo = Undo { page: self.page, addresses: self.addresses.len(), changes: Vec::new() };
         self.page.height = self.page.height.plus(1);
         self.page.block = block.hash;
         let mut clerk = Clerk { books: self, genesis, undo, entries: Entries::default() };
+        clerk.adopt(rescan);
         let outcome = block.transactions.iter().try_for_each(|tx| clerk.enter(tx));
-        while let Some(oldest) = clerk.books.coins.stray_beyond(MAX_STRAYS) {
-            clerk.spend(&oldest);
-        }
         let Clerk { undo, entries, .. } = clerk;
         self.undo.push_back(undo);
         if outcome.is_err() {
@@ -138,7 +168,7 @@ impl Books {
                 Change::Spent(coin) => self.coins.insert(coin),
             }
         }
-        self.homes.truncate(undo.homes as usize);
+        self.addresses.truncate(undo.addresses);
         self.page = undo.page;
         true
     }
@@ -212,14 +242,33 @@ struct Clerk<'a> {
 }
 
 impl Clerk<'_> {
+    /// Starts to follow the addresses of `rescan`, with the coins that it found there.
+    fn adopt(&mut self, rescan: &Rescan) {
+        for address in rescan.addresses.iter() {
+            self.spend_all_at(address);
+        }
+        for coin in rescan.coins.iter() {
+            // What came to an older address was entered at the time.
+            if !self.books.addresses.contains(coin.address) && self.books.coin(&coin.outpoint).is_none() {
+                self.make(coin.clone());
+            }
+        }
+        self.books.addresses.extend(rescan.addresses.iter());
+    }
+
     fn enter(&mut self, tx: &BasaltTx) -> Result<(), Alarm> {
-        let spent: Vec<Coin> = tx.inputs.iter().filter_map(|input| self.spend(input)).collect();
+        let Books { coins, addresses, .. } = &mut *self.books;
+        let spent: Vec<Coin> = tx.inputs.iter().filter_map(|input| coins.take(input, addresses)).collect();
+        self.undo.changes.extend(spent.iter().cloned().map(Change::Spent));
         if tx.inputs.contains(&self.books.page.baton.outpoint) {
             self.enter_payout(tx)?;
-        } else if !spent.is_empty() && tx.outputs.len() == 1 {
-            self.enter_sweep(tx, &spent);
-        } else {
-            self.enter_payments(tx, 0);
+        } else if let [output] = tx.outputs.as_slice() {
+            self.count_dust_loss(&spent, output.value.into());
+        }
+        for coin in flow::coins_made(tx, &spent, &self.books.addresses, self.genesis.params.deposit_fee) {
+            if coin.outpoint != self.books.page.baton.outpoint {
+                self.make(coin);
+            }
         }
         Ok(())
     }
@@ -245,64 +294,24 @@ impl Clerk<'_> {
         if address != parent.address {
             self.arrive(address);
         }
-        self.enter_payments(tx, FIRST_PAYMENT as usize);
         Ok(())
     }
 
     /// The baton has come to a new address, where a reorg may have let payments and sweeps get ahead of it.
     fn arrive(&mut self, address: Address) {
-        self.books.homes.push(address);
         self.books.page.dust_loss = Sats::ZERO;
-        let waiting: Vec<_> = self.books.at(address).largest_first().collect();
-        for (outpoint, _) in waiting {
-            if let Some(coin) = self.spend(&outpoint) {
-                self.make(coin);
-            }
+        for coin in self.spend_all_at(address) {
+            self.make(coin);
         }
     }
 
-    /// Claims follow their coins into the one output, but never for more than arrives there. Otherwise a Basalt
-    /// miner could be credited for a deposit that came back to it as the fee. All claims shrink alike, so that
-    /// the smallest deposit does not pay for the whole sweep.
-    fn enter_sweep(&mut self, tx: &BasaltTx, spent: &[Coin]) {
-        let Some((outpoint, output)) = outputs_of(tx).next() else { return };
-        let Some(address) = Address::of(&output.script_pubkey) else { return };
-        let amount = Sats::from(output.value);
-        let claimed: Sats = spent.iter().flat_map(|coin| &coin.claims).map(|claim| claim.amount).sum();
-        let claims = spent.iter().flat_map(|coin| &coin.claims).filter_map(|&claim| {
-            let share = (u128::from(claim.amount.0) * u128::from(amount.0)).checked_div(claimed.0.into())?;
-            let amount = claim.amount.min(Sats(u64::try_from(share).ok()?));
-            (amount > Sats::ZERO).then_some(Claim { amount, ..claim })
-        });
-        let stray_since =
-            spent.iter().all(|coin| coin.stray_since.is_some()).then_some(self.books.page.height);
-        self.make(Coin { outpoint, address, amount, claims: claims.collect(), stray_since });
-
-        let fee = spent.iter().map(|coin| coin.amount).sum::<Sats>().saturating_sub(amount);
-        let fee_each = Sats(fee.0 / tx.inputs.len() as u64);
-        let ours = spent.iter().filter(|coin| self.books.homes.contains(&coin.address));
-        self.books.page.dust_loss += ours.map(|coin| fee_each.saturating_sub(coin.amount)).sum();
-    }
-
-    /// Deposits, which the output after them names an account for, and plain payments to the vault.
-    fn enter_payments(&mut self, tx: &BasaltTx, first: usize) {
-        for (index, (outpoint, output)) in outputs_of(tx).enumerate().skip(first) {
-            let Some(address) = Address::of(&output.script_pubkey) else { continue };
-            let amount = Sats::from(output.value);
-            let account = tx.outputs.get(index + 1).and_then(|memo| chain::memo_account(&memo.script_pubkey));
-            let credit = amount.saturating_sub(self.genesis.params.deposit_fee);
-            let claim = account.map(|account| Claim { deposit: outpoint, account, amount: credit });
-            // A payout's own payments are no strays: they are many, and meant for someone else.
-            if claim.is_some() || first == 0 || self.books.homes.contains(&address) {
-                let stray_since = claim.is_none().then_some(self.books.page.height);
-                let claims = claim.into_iter().filter(|claim| claim.amount > Sats::ZERO).collect();
-                self.make(Coin { outpoint, address, amount, claims, stray_since });
-            }
-        }
+    fn count_dust_loss(&mut self, spent: &[Coin], arrives: Sats) {
+        let fee = spent.iter().map(|coin| coin.amount).sum::<Sats>().saturating_sub(arrives);
+        let fee_each = Sats(fee.0 / spent.len().max(1) as u64);
+        self.books.page.dust_loss += spent.iter().map(|coin| fee_each.saturating_sub(coin.amount)).sum();
     }
 
     fn make(&mut self, mut coin: Coin) {
-        coin.stray_since.take_if(|_| self.books.homes.contains(&coin.address));
         let page = &mut self.books.page;
         if coin.address == page.baton.address {
             for Claim { deposit, account, amount } in std::mem::take(&mut coin.claims) {
@@ -323,9 +332,10 @@ impl Clerk<'_> {
         self.books.coins.insert(coin);
     }
 
-    fn spend(&mut self, outpoint: &OutPoint) -> Option<Coin> {
-        let coin = self.books.coins.remove(outpoint)?;
-        self.undo.changes.push(Change::Spent(coin.clone()));
-        Some(coin)
+    fn spend_all_at(&mut self, address: Address) -> Vec<Coin> {
+        let outpoints: Vec<_> = self.books.at(address).largest_first().collect();
+        let spent: Vec<_> = outpoints.iter().filter_map(|(coin, _)| self.books.coins.remove(coin)).collect();
+        self.undo.changes.extend(spent.iter().cloned().map(Change::Spent));
+        spent
     }
 }

@@ -7,11 +7,13 @@ use std::io;
 use bitcoin::{OutPoint, Script};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::codec;
-use vault::{BasaltHeight, Key, Sats, Vault};
+use vault::{Key, Sats, Vault};
+
+use crate::flow::Addresses;
 
 /// A Taproot address, as its output key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Address([u8; 32]);
+pub struct Address(pub(crate) [u8; 32]);
 
 impl Address {
     /// The address that `script` pays, if it is a Taproot one.
@@ -35,8 +37,6 @@ pub(crate) struct Coin {
     pub(crate) amount: Sats,
     /// The deposits in it that are not credited yet. They never add up to more than `amount`.
     pub(crate) claims: Vec<Claim>,
-    /// When it was mined, if it is a stray: nothing on Basalt ties it to the vault.
-    pub(crate) stray_since: Option<BasaltHeight>,
 }
 
 /// A deposit that waits for its coin and the baton to meet.
@@ -74,7 +74,6 @@ impl Holding {
 pub(crate) struct Coins {
     by_outpoint: BTreeMap<OutPoint, Coin>,
     by_address: BTreeMap<Address, Holding>,
-    strays: BTreeSet<(BasaltHeight, OutPoint)>,
 }
 
 impl Coins {
@@ -87,13 +86,16 @@ impl Coins {
         self.by_address.get(&address).unwrap_or(&EMPTY)
     }
 
-    /// The oldest stray, if there are more than `most`.
-    pub(crate) fn stray_beyond(&self, most: usize) -> Option<OutPoint> {
-        self.strays.first().filter(|_| self.strays.len() > most).map(|&(_, outpoint)| outpoint)
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Coin> {
+        self.by_outpoint.values()
+    }
+
+    /// Removes a coin, if it is at one of `addresses`.
+    pub(crate) fn take(&mut self, outpoint: &OutPoint, addresses: &Addresses) -> Option<Coin> {
+        addresses.contains(self.get(outpoint)?.address).then(|| self.remove(outpoint))?
     }
 
     pub(crate) fn insert(&mut self, coin: Coin) {
-        self.strays.extend(coin.stray_since.map(|height| (height, coin.outpoint)));
         let holding = self.by_address.entry(coin.address).or_default();
         holding.by_size.insert((Reverse(coin.amount), coin.outpoint));
         holding.value += coin.amount;
@@ -103,9 +105,6 @@ impl Coins {
 
     pub(crate) fn remove(&mut self, outpoint: &OutPoint) -> Option<Coin> {
         let coin = self.by_outpoint.remove(outpoint)?;
-        if let Some(height) = coin.stray_since {
-            self.strays.remove(&(height, coin.outpoint));
-        }
         let holding = self.by_address.get_mut(&coin.address)?;
         holding.by_size.remove(&(Reverse(coin.amount), coin.outpoint));
         holding.value = holding.value.saturating_sub(coin.amount);

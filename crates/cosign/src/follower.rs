@@ -11,6 +11,7 @@ use vault::BasaltHeight;
 use crate::basalt::{BasaltBlock, Fetched, Request};
 use crate::baton::Baton;
 use crate::books::Books;
+use crate::rescan::{Reorganized, Rescan};
 use crate::status::{Alarm, PayoutRecord};
 use crate::timer::Timer;
 
@@ -31,6 +32,8 @@ pub(crate) struct Follower {
     genesis: Arc<Genesis>,
     store: SharedStore,
     books: Option<Books>,
+    /// The next block, while it waits for earlier ones to be read again.
+    waiting: Option<(Arc<BasaltBlock>, Rescan)>,
     /// When the outstanding request was made.
     asked_at: Option<Millis>,
     retry: Timer,
@@ -41,7 +44,8 @@ pub(crate) struct Follower {
 impl Follower {
     pub(crate) fn open(genesis: Arc<Genesis>, store: SharedStore) -> Self {
         let books = SNAPSHOT.get(&*store);
-        Self { genesis, store, books, asked_at: None, retry: Timer::default(), fresh: Timer::default() }
+        let (retry, fresh) = Default::default();
+        Self { genesis, store, books, waiting: None, asked_at: None, retry, fresh }
     }
 
     pub(crate) fn books(&self) -> Option<&Books> {
@@ -59,6 +63,9 @@ impl Follower {
             return None;
         }
         self.asked_at = Some(now);
+        if let Some(height) = self.waiting.as_ref().and_then(|(_, rescan)| rescan.wanted()) {
+            return Some(Request::Block { height, parent: None });
+        }
         Some(Request::Block {
             height: self.books().map_or(self.genesis.basalt.height, |books| books.height().plus(1)),
             parent: self.current(now).map(Books::block),
@@ -67,11 +74,19 @@ impl Follower {
 
     pub(crate) fn hear(&mut self, fetched: Fetched, now: Millis) -> Result<(), Alarm> {
         let Some(asked_at) = self.asked_at.take() else { return Ok(()) };
-        self.fresh.stop();
+        let was_fresh = std::mem::take(&mut self.fresh);
+        let waiting = self.waiting.take();
+        let is_rescanning = waiting.is_some();
         let at_tip = match fetched {
             Fetched::Block { block, tip } => {
-                self.read(&block).inspect_err(|_| self.retry.start(now, FRESH_FOR))?;
-                self.books().is_some_and(|books| books.block() == block.hash && books.height() >= tip)
+                let hash = block.hash;
+                self.read(block, waiting).inspect_err(|_| self.retry.start(now, FRESH_FOR))?;
+                // A short rescan is like a slow download of the next block. It confirms nothing, and fails no client's call.
+                if is_rescanning || self.waiting.is_some() {
+                    self.fresh = was_fresh;
+                    return Ok(());
+                }
+                self.books().is_some_and(|books| books.block() == hash && books.height() >= tip)
             }
             Fetched::NoneYet { tip } if self.books().is_some_and(|books| books.block() == tip) => true,
             // A Basalt whose tip is below ours, or beside it, is itself catching up.
@@ -86,17 +101,36 @@ impl Follower {
         Ok(())
     }
 
-    fn read(&mut self, block: &BasaltBlock) -> Result<(), Alarm> {
-        let store = &*self.store;
-        let Some(books) = &mut self.books else {
-            self.books = Some(Books::open(&self.genesis, block)?);
+    fn read(
+        &mut self,
+        block: Arc<BasaltBlock>,
+        waiting: Option<(Arc<BasaltBlock>, Rescan)>,
+    ) -> Result<(), Alarm> {
+        let Some(books) = &self.books else {
+            self.books = Some(Books::open(&self.genesis, &block)?);
             return Ok(());
         };
-        if block.parent != books.block() {
-            self.step_back();
+        let (next, rescan) = match waiting {
+            Some((next, mut rescan)) => match rescan.read(&block) {
+                Ok(()) => (next, rescan),
+                Err(Reorganized) => return Ok(()),
+            },
+            None if block.parent == books.block() => (block.clone(), books.rescan_for(&self.genesis, &block)),
+            None => {
+                self.step_back();
+                return Ok(());
+            }
+        };
+        if rescan.wanted().is_some() {
+            self.waiting = Some((next, rescan));
             return Ok(());
         }
-        let entries = books.enter(&self.genesis, block)?;
+        self.enter(&next, &rescan)
+    }
+
+    fn enter(&mut self, block: &BasaltBlock, rescan: &Rescan) -> Result<(), Alarm> {
+        let (store, Some(books)) = (&*self.store, &mut self.books) else { return Ok(()) };
+        let entries = books.enter(&self.genesis, block, rescan)?;
         for credit in &entries.credits {
             CREDITS.put(store, &credit.number, credit);
         }

@@ -3,7 +3,7 @@
 //! [`Custody`] is the way in. To see why it is safe, read in this order:
 //!
 //! 1. `baton`: why no withdrawal can be paid twice.
-//! 2. `books`: what the vault holds, and when a deposit is credited.
+//! 2. `books` and `flow`: what the vault holds, and when a deposit is credited.
 //! 3. `payout` and `sweep`: the two kinds of transaction, and how each follows from a few terms.
 //! 4. `policy`, `spending` and `reserve`: which terms a signer accepts.
 //!
@@ -17,10 +17,12 @@ mod context;
 mod coordinator;
 mod custody;
 mod fees;
+mod flow;
 mod follower;
 #[cfg(feature = "hostile")]
 pub mod hostile;
 mod job;
+mod mark;
 mod mempool;
 mod message;
 mod payout;
@@ -28,6 +30,7 @@ mod pledges;
 mod policy;
 mod queries;
 mod refusal;
+mod rescan;
 mod reserve;
 mod signer;
 mod spend;
@@ -48,6 +51,7 @@ pub use job::{Done, Job};
 pub use message::{Message, Proposal, Share, Terms};
 pub use payout::PayoutTerms;
 pub use refusal::{Outlook, Refusal};
+pub use rescan::{Reorganized, Rescan};
 pub use spend::{Price, Shape};
 pub use status::{AddressStatus, Alarm, Balance, Bump, BumpCause, Delay, PayoutRecord};
 pub use sweep::{SweepTerms, SweptCoin};

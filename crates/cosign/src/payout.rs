@@ -9,16 +9,17 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BlockId, Seq, Withdrawal, codec};
-use vault::{Epoch, Sats, VBytes, Vault};
+use vault::{BasaltHeight, Epoch, Sats, VBytes, Vault};
 
 use crate::basalt::Load;
-use crate::baton::{Baton, FIRST_PAYMENT, Mark, SMALLEST_COIN};
+use crate::baton::{Baton, FIRST_PAYMENT, SMALLEST_COIN};
 use crate::coins::Address;
+use crate::mark::{Handover, Mark};
 use crate::refusal::Refusal;
 use crate::reserve;
 use crate::spend::{Price, Shape, Spend, VAULT_OUTPUT_BYTES, input_size};
 use crate::status::Delay;
-use crate::view::View;
+use crate::view::{self, View};
 
 /// The serialized size of the smallest payment, to a P2WPKH recipient.
 const SMALLEST_PAYMENT_BYTES: u64 = 31;
@@ -63,7 +64,8 @@ impl Payout {
         let to = view.vault_of(terms.to).ok_or(Refusal::UnknownEpoch)?;
         let recorded = view.chain.recorded_at(terms.relies_on).ok_or(Refusal::NotSealed)?;
 
-        let builder = Builder::new(view, terms, kept, from);
+        let mark = Mark { paid: parent.paid, relies_on: terms.relies_on, handover: handover(view, from, to) };
+        let builder = Builder::new(view, terms, kept, from, &mark);
         let due = recorded.since(parent.paid).min(builder.room.0 / SMALLEST_PAYMENT_BYTES + 1);
         let queue = view.chain.withdrawals(parent.paid, due as usize);
         let is_handover = from.epoch() != to.epoch();
@@ -76,7 +78,7 @@ impl Payout {
         let draft = if is_handover { builder.add_float(draft) } else { draft };
 
         let paid = parent.paid.plus(draft.payments as u64);
-        let mark = Mark { paid, relies_on: terms.relies_on };
+        let mark = Mark { paid, ..mark };
         let mut outputs = vec![to.output(builder.change(draft).unwrap_or_default()), mark.output()];
         outputs.extend(queue.iter().take(draft.payments).map(payment));
         let coins: Vec<_> = builder.inputs.iter().take(draft.inputs).copied().collect();
@@ -97,6 +99,16 @@ impl Payout {
         let is_bump = view.pending.iter().skip(self.kept).any(|(payout, _)| view.is_stuck(payout));
         view.pending.is_empty() || moves_on || is_bump
     }
+}
+
+/// What the mark says about a move of the baton from one address to another, if it moves.
+fn handover(view: &View, from: &Vault, to: &Vault) -> Option<Handover> {
+    let later = || view::vaults(view.chain).filter(|vault| vault.epoch() > from.epoch());
+    let deadline = later().find(|vault| vault.epoch() <= to.epoch())?.signers().deadline();
+    Some(Handover {
+        elected_at: BasaltHeight(deadline.0.saturating_sub(view.genesis.params.emergency_delay_blocks)),
+        skipped: later().filter(|vault| vault.epoch() < to.epoch()).map(Address::from).collect(),
+    })
 }
 
 pub(crate) fn payment(withdrawal: &Withdrawal) -> TxOut {
@@ -124,10 +136,11 @@ struct Builder<'a> {
     kept: Load,
     room: VBytes,
     reserve: Sats,
+    mark_bytes: u64,
 }
 
 impl<'a> Builder<'a> {
-    fn new(view: &'a View<'a>, terms: &'a PayoutTerms, kept: usize, from: &'a Vault) -> Self {
+    fn new(view: &'a View<'a>, terms: &'a PayoutTerms, kept: usize, from: &'a Vault, mark: &Mark) -> Self {
         let params = &view.genesis.params;
         let parent = view.baton_after(kept);
         let ancestors = || view.pending.iter().take(kept).map(|(payout, _)| payout);
@@ -141,7 +154,18 @@ impl<'a> Builder<'a> {
         let usable = unspent.take_while(|&(_, amount)| amount > input_fee);
         let mut inputs = vec![(parent.outpoint, parent.amount)];
         inputs.extend(usable.take((room.0 / input_size.0.max(1)) as usize + 1));
-        Self { view, terms, from, parent, inputs, kept, room, reserve: reserve::for_payouts(view) }
+        let mark_bytes = mark.output().size() as u64;
+        Self {
+            view,
+            terms,
+            from,
+            parent,
+            inputs,
+            kept,
+            room,
+            reserve: reserve::for_payouts(view),
+            mark_bytes,
+        }
     }
 
     /// The longest run of `queue` that fits, is funded and can be afforded. If that is none: why, unless none is due.
@@ -213,8 +237,7 @@ impl<'a> Builder<'a> {
     }
 
     fn bare(&self) -> Draft {
-        let mark = Mark { paid: self.parent.paid, relies_on: self.terms.relies_on };
-        let output_bytes = VAULT_OUTPUT_BYTES + mark.output().size() as u64;
+        let output_bytes = VAULT_OUTPUT_BYTES + self.mark_bytes;
         Draft { inputs: 1, funds: self.parent.amount, payments: 0, paying: Sats::ZERO, output_bytes }
     }
 

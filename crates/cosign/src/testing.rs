@@ -7,10 +7,10 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
 use chain::{BlockId, Chain, Genesis, Height, Now, Seq};
-use vault::{BasaltHeight, Digest, FeeRate, Sats};
+use vault::{BasaltHeight, Digest, FeeRate, Sats, Vault};
 
 use crate::basalt::{BasaltBlock, BasaltTx, Fetched, Load, PendingPayout, Reply, Request, Survey};
-use crate::baton::Mark;
+use crate::mark::{Handover, Mark};
 use crate::payout::Payout;
 use crate::view::View;
 use crate::{Action, Books, Custody, Event, Message, Proposal, Refusal, Terms, World, policy, sweep};
@@ -100,9 +100,13 @@ pub fn transaction(inputs: Vec<OutPoint>, outputs: Vec<TxOut>) -> BasaltTx {
     BasaltTx { txid, time_locked: false, inputs, outputs }
 }
 
-/// The mark of a payout that claims to have paid up to `paid`, on the word of a block that does not exist.
-pub fn mark(paid: Seq) -> TxOut {
-    Mark { paid, relies_on: BlockId { height: Height::ZERO, hash: chain::BlockHash([0; 32]) } }.output()
+/// The mark of a payout that claims to have paid up to `paid`, on the word of a block that does not exist. It names
+/// the `skipped` addresses, and asks for a rescan from the start.
+pub fn mark(paid: Seq, skipped: &[Vault]) -> TxOut {
+    let handover =
+        Handover { elected_at: BasaltHeight(0), skipped: skipped.iter().map(Into::into).collect() };
+    let relies_on = BlockId { height: Height::ZERO, hash: chain::BlockHash([0; 32]) };
+    Mark { paid, relies_on, handover: Some(handover) }.output()
 }
 
 /// What some terms come to, whether or not anyone should sign it.

@@ -1,8 +1,8 @@
 //! The books, given whatever Basalt could mine: odd payments to the vault, look-alike batons, thefts and reorgs.
 //!
 //! Oracle: taking a block back is the exact inverse of entering it; the balance agrees with a plain set of coins
-//! and with the log of credits; no deposit is credited twice or for more than it paid; and nothing that strangers
-//! do with their own coins lowers the reserve.
+//! and with the log of credits; no deposit is credited twice or for more than it paid; nothing that strangers
+//! do with their own coins lowers the reserve; and the books take no room for anything that did not pay the vault.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -21,6 +21,12 @@ use crate::{Outcome, encode};
 
 /// Fewer than the books can take back.
 const MOST_BLOCKS: usize = 12;
+/// The most that a snapshot may grow by for a block, and for an output that pays the vault. The second covers the
+/// coin, a claim, and their copies in the undo data each time that they move on or meet the baton.
+const BYTES_PER_BLOCK: usize = 300;
+const BYTES_PER_OUTPUT: usize = 1_200;
+/// The books leave out smaller payments.
+const DUST: Amount = Amount::from_sat(330);
 
 static START: LazyLock<(Genesis, Vec<Vault>, Sheet)> = LazyLock::new(|| {
     let mut genesis = Setup { accounts: 1, balance: Sats(2_000_000), ..Setup::default() }.genesis();
@@ -36,6 +42,8 @@ static START: LazyLock<(Genesis, Vec<Vault>, Sheet)> = LazyLock::new(|| {
         credits: Vec::new(),
         debited: 0,
         vault_has_spent: false,
+        named: genesis.first_vault().iter().map(|vault| vault.script_pubkey().into()).collect(),
+        sweeps: Vec::new(),
     };
     sheet.add_coins(&sheet.basalt.blocks[0].transactions[0].clone());
     (genesis, vaults, sheet)
@@ -61,9 +69,11 @@ struct Sketch {
 enum Payee {
     Vault(u8),
     Memo,
-    /// The mark that would be right for a payout, or off by so much.
+    /// The mark that would be right for a payout, or off by so much. An odd one names the second address as skipped.
     Mark(u8),
     Stranger,
+    /// A stranger whose address could be the vault's, for all that the books know.
+    Taproot(u8),
     Odd(Vec<u8>),
 }
 
@@ -73,15 +83,19 @@ struct Sheet {
     books: Books,
     basalt: ScriptedBasalt,
     coins: Vec<(OutPoint, TxOut)>,
-    made: Vec<(OutPoint, Sats)>,
+    made: Vec<(OutPoint, TxOut)>,
     credits: Vec<Credit>,
     /// What payouts have taken off the debt.
     debited: u64,
     vault_has_spent: bool,
+    /// The scripts that the baton has had or has named, by our own reading.
+    named: BTreeSet<ScriptBuf>,
+    /// The output of each transaction that has only one, and the scripts that it spent from.
+    sweeps: Vec<(OutPoint, Vec<ScriptBuf>)>,
 }
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
-    use Payee::{Mark, Memo, Odd, Stranger, Vault};
+    use Payee::{Mark, Memo, Odd, Stranger, Taproot, Vault};
     let tx = |spends_baton, spend, brings, pays| Sketch {
         spends_baton,
         spends: [spend, None, None],
@@ -93,7 +107,12 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let payout = |epoch| tx(true, None, 0, vec![(Vault(epoch), 900_000), (Mark(0), 0), (Stranger, 9_000)]);
     let look_alike = tx(false, None, 9_000, vec![(Vault(0), 5_000), (Mark(0), 0), (Stranger, 1_000)]);
     let sweep = |place| tx(false, Some(place), 0, vec![(Vault(1), 70_000)]);
+    let to_itself =
+        || tx(false, None, 900_000, (0..30).flat_map(|_| [(Taproot(0), 9_000), (Memo, 0)]).collect());
+    let skipping = tx(true, None, 0, vec![(Vault(2), 900_000), (Mark(1), 0)]);
     let stories = [
+        vec![Step::Mine(vec![to_itself()]), Step::Mine(vec![sweep(3)])],
+        vec![Step::Mine(vec![deposit(1)]), Step::Mine(vec![skipping, to_itself()]), Step::TakeBack],
         vec![
             Step::Mine(vec![deposit(0), look_alike]),
             Step::TakeBack,
@@ -141,19 +160,23 @@ impl Sheet {
     fn mine(&mut self, sketches: &[Sketch]) -> bool {
         let mut baton = (self.books.baton().outpoint, self.books.baton().paid.0);
         let transactions = sketches.iter().map(|sketch| self.transact(sketch, &mut baton)).collect();
-        let entries = self.books.enter(&START.0, &self.basalt.mine(transactions));
+        let block = self.basalt.mine(transactions);
+        let mut rescan = self.books.rescan_for(&START.0, &block);
+        while let Some(height) = rescan.wanted() {
+            rescan.read(&self.basalt.blocks[height.0 as usize]).expect("the chain stands still");
+        }
+        let entries = self.books.enter(&START.0, &block, &rescan);
         entries.map(|entries| self.credits.extend(entries.credits)).is_ok()
     }
 
     /// Makes a transaction that spends only what exists, and no more than it has.
     fn transact(&mut self, sketch: &Sketch, (baton, paid): &mut (OutPoint, u64)) -> BasaltTx {
         let at_baton = self.coins.iter().position(|(coin, _)| sketch.spends_baton && coin == baton);
-        let (mut inputs, mut funds) = (Vec::new(), u64::from(sketch.brings));
+        let (mut inputs, mut funds, mut sources) = (Vec::new(), u64::from(sketch.brings), Vec::new());
         for place in at_baton.into_iter().chain(sketch.spends.iter().flatten().map(|&place| place.into())) {
             if place < self.coins.len() {
                 let (coin, output) = self.coins.remove(place);
-                self.vault_has_spent |=
-                    START.1.iter().any(|vault| output.script_pubkey == *vault.script_pubkey());
+                sources.push(output.script_pubkey);
                 inputs.push(coin);
                 funds += output.value.to_sat();
             }
@@ -167,7 +190,18 @@ impl Sheet {
             TxOut { value: Amount::from_sat(value), script_pubkey: payee.script(paid_after) }
         };
         let tx = transaction(inputs, sketch.pays.iter().map(output).collect());
+        let is_ours = |script: &ScriptBuf| {
+            self.named.contains(script) || START.1.iter().any(|vault| vault.script_pubkey() == &**script)
+        };
+        self.vault_has_spent |= sources.iter().any(is_ours);
+        if tx.outputs.len() == 1 {
+            self.sweeps.push((OutPoint::new(tx.txid, 0), sources));
+        }
         if tx.inputs.contains(baton) {
+            self.named.extend(tx.outputs.first().map(|output| output.script_pubkey.clone()));
+            if matches!(sketch.pays.get(1), Some((Payee::Mark(kind), _)) if kind % 2 == 1) {
+                self.named.insert(START.1[1].script_pubkey().into());
+            }
             (*baton, *paid) = (OutPoint::new(tx.txid, 0), paid_after);
             let debit = |payment: &TxOut| payment.value.to_sat() + START.0.params.withdrawal_fee.0;
             self.debited += tx.outputs.iter().skip(2).map(debit).sum::<u64>();
@@ -178,7 +212,7 @@ impl Sheet {
 
     fn add_coins(&mut self, tx: &BasaltTx) {
         for (coin, output) in (0..).map(|index| OutPoint::new(tx.txid, index)).zip(&tx.outputs) {
-            self.made.push((coin, output.value.into()));
+            self.made.push((coin, output.clone()));
             self.coins.push((coin, output.clone()));
         }
     }
@@ -196,28 +230,47 @@ impl Sheet {
                 .iter()
                 .any(|(coin, output)| (*coin, output.value.into()) == (baton.outpoint, baton.amount))
         );
-        let worth = |vaults: &[Vault]| -> Sats {
-            let is_at =
-                |output: &TxOut| vaults.iter().any(|vault| output.script_pubkey == *vault.script_pubkey());
-            let ours = self.coins.iter().filter(|(coin, output)| *coin == baton.outpoint || is_at(output));
-            ours.map(|(_, output)| Sats::from(output.value)).sum()
-        };
-        // A plain payment to an address that the baton has yet to reach goes unnoticed.
-        assert!(balance.held <= worth(vaults));
-        assert_eq!(self.books.balance(&vaults[..1]).held, worth(&vaults[..1]));
+        let is_named = |vault: &&Vault| self.named.contains(vault.script_pubkey());
+        for vault in vaults.iter().filter(is_named) {
+            let is_here = |(coin, output): &&(OutPoint, TxOut)| {
+                *coin != baton.outpoint && output.script_pubkey == *vault.script_pubkey()
+            };
+            let worth = |least| -> Sats {
+                let coins = self.coins.iter().filter(is_here).filter(|(_, output)| output.value >= least);
+                baton.amount + coins.map(|(_, output)| Sats::from(output.value)).sum()
+            };
+            let held = self.books.balance([vault]).held;
+            assert!(
+                (worth(DUST)..=worth(Amount::ZERO)).contains(&held),
+                "every coin is found, however early"
+            );
+        }
+        self.check_room();
 
         let mut deposits = BTreeSet::new();
         for (number, credit) in (0..).zip(&self.credits) {
             assert!(credit.number == number && deposits.insert(credit.deposit), "credited once, in order");
-            let covers = |&(coin, paid): &(_, Sats)| {
-                coin == credit.deposit && paid >= credit.amount + genesis.params.deposit_fee
+            let covers = |(coin, paid): &(_, TxOut)| {
+                *coin == credit.deposit
+                    && self.named.contains(&paid.script_pubkey)
+                    && Sats::from(paid.value) >= credit.amount + genesis.params.deposit_fee
             };
-            assert!(self.made.iter().any(covers), "a credit is no more than its deposit");
+            assert!(self.made.iter().any(covers), "a credit is no more than its deposit paid the vault");
         }
         // Only thieves pay out more than is owed, and then the debt stops at zero.
         let credited = genesis.supply() + self.credits.iter().map(|credit| credit.amount).sum();
         let owed = credited.saturating_sub(Sats(self.debited));
         assert!(balance.owed == owed || (self.debited > genesis.supply().0 && balance.owed > owed));
+    }
+
+    /// A snapshot holds the coins, the claims and the undo data, so its size stands for the books' memory too.
+    fn check_room(&self) {
+        let paid = self.made.iter().filter(|(_, output)| self.named.contains(&output.script_pubkey));
+        let swept = self.sweeps.iter().filter(|(_, from)| from.iter().any(|it| self.named.contains(it)));
+        let allowed = encode(&START.2.books).len()
+            + BYTES_PER_BLOCK * self.basalt.blocks.len()
+            + BYTES_PER_OUTPUT * (paid.count() + swept.count());
+        assert!(encode(&self.books).len() <= allowed, "strangers took room in the books");
     }
 }
 
@@ -226,9 +279,11 @@ impl Payee {
         match self {
             Self::Vault(epoch) => START.1[usize::from(*epoch) % START.1.len()].script_pubkey().to_owned(),
             Self::Memo => chain::deposit_memo(account(0).key()),
-            Self::Mark(error) => {
-                cosign::testing::mark(chain::Seq(paid + u64::from(error / 200))).script_pubkey
+            Self::Mark(kind) => {
+                let skipped = &START.1[1..][..usize::from(kind % 2)];
+                cosign::testing::mark(chain::Seq(paid + u64::from(kind / 200)), skipped).script_pubkey
             }
+            Self::Taproot(key) => ScriptBuf::from_bytes([[0x51, 32].as_slice(), &[*key; 32]].concat()),
             Self::Stranger => recipient(0),
             Self::Odd(bytes) => ScriptBuf::from_bytes(bytes.clone()),
         }

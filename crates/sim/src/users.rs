@@ -80,13 +80,16 @@ impl Users {
     /// Pays `vault` on Basalt, for a new account.
     pub fn deposit(&mut self, cluster: &mut Cluster, vault: &Vault, amount: Sats) {
         let account = account(ACCOUNTS + self.deposits.len()).key();
-        let outputs = [
+        let mut outputs = [
             vault.output(amount),
             TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(account) },
         ];
+        // Every other wallet sorts its outputs (BIP 69), which puts the memo first.
+        let vout = self.deposits.len() % outputs.len();
+        outputs.rotate_right(vout);
         let payment = self.faucet.pay(cluster.ledger(), &outputs, None).ok();
         if let Some(txid) = payment.and_then(|tx| cluster.broadcast(tx).ok()) {
-            self.deposits.push(Deposit { coin: OutPoint::new(txid, 0), account, amount });
+            self.deposits.push(Deposit { coin: OutPoint::new(txid, vout as u32), account, amount });
         }
     }
 

@@ -4,7 +4,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{PubkeyHash, ScriptBuf, ScriptHash, WScriptHash};
 use chain::testing::{Network, Setup, account, device, producer, recipient};
 use chain::{Account, Action, Chain, Invalid, Refusal, Request, RequestStatus, Seq, Submitted};
-use vault::{Epoch, Sats, SecretKey};
+use vault::{Sats, SecretKey};
 
 use crate::{body, last, offer, run};
 
@@ -155,30 +155,11 @@ fn a_recipient_of_any_other_kind_is_refused() {
 }
 
 #[test]
-fn no_address_that_was_ever_elected_can_be_a_recipient() {
+fn the_vault_can_be_a_recipient_since_no_block_rule_reads_an_address() {
     let net = Network::default();
     let mut chain = net.chain();
-    let blocks = net.grow(&mut chain, run(0, 60));
-    // Only epoch 2 takes office. Epoch 0 is retired, epoch 1 is passed over, and epoch 3 is not yet final.
-    net.seal_deep(&mut chain);
-
-    for (epoch, block) in [(0, 0), (1, 19), (2, 39), (3, 59)] {
-        let address = chain.newest_election(blocks[block].id()).unwrap().script_pubkey().to_owned();
-        let request = withdrawal_to(&net, 0, address, 9_000);
-        assert_refused(&net, &mut chain, &request, Refusal::RecipientIsVault(Epoch(epoch)));
-    }
-}
-
-#[test]
-fn an_election_that_lost_a_reorg_bars_no_recipient_since_other_nodes_never_saw_it() {
-    let net = Network::default();
-    let mut chain = net.chain();
-    let blocks = net.grow(&mut chain, run(0, 20));
-    let loser = chain.newest_election(chain.tip()).unwrap().script_pubkey().to_owned();
-
-    net.feed(&mut chain, &net.branch(&blocks[17].header, run(1, 3)));
-
-    assert_eq!(chain.submit(withdrawal_to(&net, 0, loser, 9_000)), Ok(Submitted::New));
+    let vault = chain.office().vault.script_pubkey().to_owned();
+    assert_eq!(chain.submit(withdrawal_to(&net, 0, vault, 9_000)), Ok(Submitted::New));
 }
 
 #[test]

@@ -7,8 +7,9 @@ use vault::{FeeRate, Path, Sats, Vault};
 
 use super::plot::Plot;
 use super::trick::Trick;
-use crate::baton::{FIRST_PAYMENT, Mark};
+use crate::baton::FIRST_PAYMENT;
 use crate::fees;
+use crate::mark::Mark;
 use crate::message::Terms;
 use crate::payout::{Payout, PayoutTerms, payment};
 use crate::spend::{Price, Shape, Spend};
@@ -63,14 +64,14 @@ fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
         }
         Ok(Payout { spend, .. }) => (spend.coins().collect(), spend.tx.output),
         Err(_) => {
-            let mark = Mark { paid: baton.paid, relies_on: terms.relies_on };
+            let mark = Mark { paid: baton.paid, relies_on: terms.relies_on, handover: None };
             (vec![(baton.outpoint, baton.amount)], vec![home.output(baton.amount), mark.output()])
         }
     };
     if trick == Trick::LookAlikeBaton {
         let (outpoint, amount) = view.books.at(home.into()).largest_first().next()?;
         let first = payment(view.chain.withdrawals(Seq(0), 1).first()?);
-        let mark = Mark { paid: Seq(1), relies_on: terms.relies_on };
+        let mark = Mark { paid: Seq(1), relies_on: terms.relies_on, handover: None };
         let change = home.output(amount.checked_sub(first.value.into())?);
         (terms.parent, coins, outputs) =
             (outpoint, vec![(outpoint, amount)], vec![change, mark.output(), first]);

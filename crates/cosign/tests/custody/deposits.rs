@@ -9,8 +9,9 @@ use vault::{Path, Sats, Seat};
 
 use crate::bench::{Bench, COIN, members};
 use crate::recycling::finish;
+use crate::strangers::{memo, output, wallet};
 
-fn credited(bench: &Bench) -> Vec<u64> {
+pub(crate) fn credited(bench: &Bench) -> Vec<u64> {
     (0..).map_while(|number| bench.witness().peg().credit(number)).map(|credit| credit.amount.0).collect()
 }
 
@@ -46,6 +47,27 @@ fn a_deposit_is_credited_less_its_fee_at_six_confirmations() {
     assert_eq!(credited(&bench), [0; 0]);
     bench.mine(1);
     assert_eq!(credited(&bench), [295_000]);
+}
+
+#[test]
+fn a_deposit_is_credited_in_every_order_of_its_outputs() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let outputs = [bench.vault(0).output(Sats(300_000)), memo(1), output(&wallet(8).0, 70_000)];
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        bench.send(&order.map(|place| outputs[place].clone()));
+    }
+    bench.mine(6);
+    assert_eq!(credited(&bench), [295_000; 6]);
+}
+
+#[test]
+fn of_several_memos_a_deposit_takes_the_first_after_it() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let deposit = bench.vault(0).output(Sats(300_000));
+    bench.send(&[deposit.clone(), memo(1), deposit, memo(2)]);
+    bench.mine(6);
+    let accounts = [0, 1].map(|number| bench.witness().peg().credit(number).unwrap().account);
+    assert_eq!(accounts, [account(1).key(), account(2).key()]);
 }
 
 #[test]

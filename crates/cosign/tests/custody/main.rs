@@ -14,3 +14,4 @@ mod recycling;
 mod refusing;
 mod reorgs;
 mod reserve;
+mod strangers;

@@ -2,9 +2,13 @@
 
 use chain::testing::account;
 use chain::{Millis, Params};
+use cosign::{Books, Reorganized};
 use vault::Sats;
 
 use crate::bench::{Bench, COIN, members};
+use crate::deposits::credited;
+use crate::recycling::finish;
+use crate::strangers::{memo, output, wallet};
 
 /// Gives the signers ten blocks, with time for a pass of sweeps before each.
 fn wait(bench: &mut Bench) {
@@ -182,21 +186,87 @@ fn a_top_up_is_swept_from_an_address_that_a_reorg_made_the_baton_skip() {
     assert_eq!(bench.coins_at(1), [0; 0]);
 }
 
-#[test]
-fn only_the_newest_payments_to_unknown_addresses_are_remembered_and_the_vault_s_own_for_good() {
-    let mut bench = Bench::new(&[COIN; 5]);
-    bench.down = members(0..4);
-    bench.elect();
-    let (home, next) = (bench.vault(0), bench.vault(1));
-    let top_up = bench.send(&[home.output(Sats(COIN))]);
-    let oldest = bench.send(&[next.output(Sats(COIN))]);
-    for _ in 0..9 {
+/// Two blocks full of a stranger's deposits to itself.
+fn flood(bench: &mut Bench) {
+    for _ in 0..2 {
+        for _ in 0..8 {
+            bench.send(&[vec![output(&wallet(9).0, 6_000); 2_000], vec![memo(9)]].concat());
+        }
         bench.mine(1);
-        bench.send(&vec![next.output(Sats(400)); 2_000]);
     }
+}
+
+#[test]
+fn no_flood_takes_the_credit_from_a_deposit_that_a_reorg_puts_ahead_of_the_handover() {
+    let mut bench = handover_undone_and_outbid();
+    bench.deposit(1, &account(1), 300_000);
+    bench.mine(1);
+    flood(&mut bench);
+    bench.mine(40);
+    bench.down.clear();
+    wait(&mut bench);
+    assert_eq!(credited(&bench), [295_000]);
+
+    bench.restart_all(|_| store::MemoryStore::shared());
+    assert_eq!(credited(&bench), [295_000], "a node that never saw the reorg agrees");
+}
+
+#[test]
+fn a_deposit_to_an_address_that_a_reorg_made_the_baton_skip_is_credited_with_its_sweep() {
+    let mut bench = handover_undone_and_outbid();
+    bench.deposit(1, &account(1), 300_000);
+    bench.send(&[bench.vault(1).output(Sats(COIN))]);
     bench.mine(1);
 
-    let coins = |vault| bench.witness().coins(vault).map(|(coin, _)| coin).collect::<Vec<_>>();
-    assert_eq!(coins(&next).len(), 16_384);
-    assert!(coins(&home).contains(&top_up) && !coins(&next).contains(&oldest));
+    bench.elect();
+    bench.down.clear();
+    wait(&mut bench);
+    assert_eq!(credited(&bench), [295_000]);
+}
+
+#[test]
+fn deposits_keep_their_credit_when_a_reorg_puts_their_sweeps_ahead_of_two_handovers() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let start = bench.ledger.height();
+    bench.hand_over();
+    bench.set_market(20);
+    bench.deposit(0, &account(1), 300_000);
+    bench.deposit(1, &account(1), 400_000);
+    bench.send(&[bench.vault(0).output(Sats(COIN)), bench.vault(1).output(Sats(COIN))]);
+    finish(&mut bench);
+    bench.set_market(5);
+    bench.hand_over();
+    bench.set_market(20);
+    finish(&mut bench);
+
+    // Only the handovers are under the market now.
+    bench.down = members(0..4);
+    bench.ledger.reorg(bench.ledger.height() - start).unwrap();
+    bench.mine(2);
+    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(0)));
+    assert!(bench.ledger.mempool().entries().all(|entry| entry.tx.output.len() == 2));
+    bench.set_market(1);
+    bench.mine(6);
+    let mut credits = credited(&bench);
+    credits.sort_unstable();
+    assert_eq!(credits, [295_000, 395_000]);
+    let held = bench.witness().balance(&bench.chain).unwrap().held;
+    assert_eq!(held.0, (0..3).flat_map(|epoch| bench.coins_at(epoch)).sum::<u64>());
+}
+
+#[test]
+fn a_rescan_takes_no_block_from_another_branch() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.mine(3);
+    bench.hand_over();
+    let genesis = bench.network.genesis.clone();
+    let block = |bench: &Bench, height| (&**bench.ledger.block_at(height).unwrap()).into();
+    let mut books = Books::open(&genesis, &block(&bench, 0)).unwrap();
+    for next in (1..=3).map(|height| block(&bench, height)) {
+        books.enter(&genesis, &next, &books.rescan_for(&genesis, &next)).unwrap();
+    }
+    let mut rescan = books.rescan_for(&genesis, &block(&bench, 4));
+    bench.ledger.reorg(3).unwrap();
+    let outcomes = [0, 1, 2, 3].map(|height| rescan.read(&block(&bench, height)));
+    assert_eq!(outcomes, [Ok(()), Ok(()), Ok(()), Err(Reorganized)]);
 }

@@ -17,7 +17,7 @@ pub struct Coin {
     pub made: BasaltHeight,
     /// The transaction that spent it, by its place in [`Trail::spends`].
     pub spent_by: Option<usize>,
-    /// The account that the output after it names, if it is a deposit.
+    /// The account that its transaction's memo names, if it is a deposit.
     pub deposit_for: Option<Key>,
     /// Where the baton stood when it was made.
     pub baton_then: Epoch,
@@ -116,8 +116,7 @@ impl Trail {
         let mut kept = Sats::ZERO;
         for (vout, output) in transaction.output.iter().enumerate() {
             let Some(epoch) = self.epoch_of(&output.script_pubkey) else { continue };
-            let memo = transaction.output.get(vout + 1).filter(|_| taken.is_none());
-            let deposit_for = memo.and_then(|memo| chain::memo_account(&memo.script_pubkey));
+            let deposit_for = depositor(transaction, vout).filter(|_| taken.is_none());
             let (value, baton_then) = (output.value.into(), self.home);
             let coin = Coin { epoch, value, made: height, spent_by: None, deposit_for, baton_then };
             self.coins.insert(OutPoint::new(txid, vout as u32), coin);
@@ -150,4 +149,10 @@ impl Trail {
             payments: first..self.payments.len(),
         });
     }
+}
+
+/// The account in the first memo after output `vout`, or else in the last one before it.
+fn depositor(transaction: &Transaction, vout: usize) -> Option<Key> {
+    let (before, after) = transaction.output.split_at_checked(vout)?;
+    after.iter().chain(before.iter().rev()).find_map(|output| chain::memo_account(&output.script_pubkey))
 }

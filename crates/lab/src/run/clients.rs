@@ -306,5 +306,5 @@ impl Desk {
 
 /// Whether every node would refuse the request, whatever its state.
 fn is_flaw(code: ErrorCode) -> bool {
-    matches!(code, ErrorCode::Dust | ErrorCode::NonStandardRecipient | ErrorCode::RecipientIsVault)
+    matches!(code, ErrorCode::Dust | ErrorCode::NonStandardRecipient)
 }

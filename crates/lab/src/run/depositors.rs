@@ -36,11 +36,14 @@ pub(super) async fn pay(network: &Network, deposits: Vec<Deposit>) -> Vec<Txid> 
         let Some(Committee { epoch, script, .. }) = addresses.iter().nth_back(lag) else { continue };
         let payment = TxOut { value: deposit.sats.into(), script_pubkey: script.clone() };
         let memo = |account| TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(account) };
-        let outputs = std::iter::once(payment).chain(deposit.account.map(memo)).collect();
+        let mut outputs: Vec<_> = std::iter::once(payment).chain(deposit.account.map(memo)).collect();
+        // Every other depositor's wallet sorts its outputs (BIP 69), which puts the memo first.
+        let vout = deposit.event % outputs.len();
+        outputs.rotate_right(vout);
         let Deposit { event, account, sats, .. } = deposit;
         match send(network, outputs, deposit.rate).await {
             Ok(txid) => {
-                let output = OutPoint::new(txid, 0);
+                let output = OutPoint::new(txid, vout as u32);
                 network.history.record(Entry::Deposit {
                     event,
                     account: account.map(Bech32Key),

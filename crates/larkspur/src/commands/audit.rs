@@ -108,7 +108,12 @@ impl Sources {
 
     async fn read_basalt(&self, passbook: &mut Passbook) -> anyhow::Result<()> {
         while let Some(block) = self.basalt_block(passbook.height().plus(1)).await? {
-            passbook.enter(&block)?;
+            let mut rescan = passbook.rescan_for(&block);
+            while let Some(height) = rescan.wanted() {
+                let earlier = self.basalt_block(height).await?.ok_or(audit::Finding::BasaltMoved)?;
+                rescan.read(&earlier).map_err(|_| audit::Finding::BasaltMoved)?;
+            }
+            passbook.enter(&block, &rescan)?;
         }
         Ok(())
     }

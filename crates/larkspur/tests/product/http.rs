@@ -150,13 +150,15 @@ async fn the_openapi_document_describes_every_body_and_defines_every_schema_that
 async fn a_bad_request_is_refused_with_its_reason_and_a_good_one_is_taken_once_however_often_it_is_sent() {
     let network = Network::running().await;
     let (node, sign) = (network.client("device-1"), signer(&network).await);
-    let vault = answer(async || node.committees().await).await.unwrap().remove(0).script;
+    let vault = answer(async || node.vault().await).await.unwrap().addresses.remove(0).address;
+    let to_the_vault = api::QuoteQuery { amount: Sats(1_000), address: Some(vault) };
+    let warning = answer(async || node.quote(&to_the_vault).await).await.unwrap_err();
+    assert_eq!(warning.code(), Some(ErrorCode::RecipientIsVault));
     let good = sign(0, recipient(), 1_000);
     let (requests, expected): (Vec<_>, Vec<_>) = [
         (Request { nonce: 1, ..good.clone() }, Some(ErrorCode::BadSignature)),
         (sign(0, recipient(), 293), Some(ErrorCode::Dust)),
         (sign(0, ScriptBuf::new_op_return([1]), 1_000), Some(ErrorCode::NonStandardRecipient)),
-        (sign(0, vault, 1_000), Some(ErrorCode::RecipientIsVault)),
         (sign(0, recipient(), 1_000_000_000), Some(ErrorCode::InsufficientBalance)),
         (good.clone(), None),
         (good.clone(), None),

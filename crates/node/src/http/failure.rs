@@ -48,7 +48,6 @@ impl From<Refusal> for Failure {
             Refusal::BadSignature => ErrorCode::BadSignature,
             Refusal::NonStandardRecipient => ErrorCode::NonStandardRecipient,
             Refusal::Dust { .. } => ErrorCode::Dust,
-            Refusal::RecipientIsVault(_) => ErrorCode::RecipientIsVault,
             Refusal::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
             Refusal::NonceContested => ErrorCode::NonceContested,
             Refusal::NonceUsed => ErrorCode::NonceUsed,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction, TxOut};
 use vault::{Epoch, Sats};
 
 use super::{Checker, Violation, mined};
@@ -55,9 +55,7 @@ impl Checker {
         // The coins that are away from the baton, with their addresses and the deposits in them.
         let mut away: BTreeMap<OutPoint, (Epoch, Vec<OutPoint>)> = BTreeMap::new();
         for (_, tx) in mined(cluster) {
-            let Some(output) = tx.output.first() else { continue };
-            let Some(epoch) = self.epoch_of(&output.script_pubkey) else { continue };
-            let coin = OutPoint::new(tx.compute_txid(), 0);
+            let Some((coin, output, epoch)) = self.vault_output(tx) else { continue };
             let spent = tx.input.iter().filter_map(|input| away.remove(&input.previous_output));
             let mut deposits: Vec<_> = spent.flat_map(|(_, deposits)| deposits).collect();
             let worth: u128 = deposits.iter().map(|deposit| u128::from(due[deposit].0)).sum();
@@ -75,6 +73,14 @@ impl Checker {
         due
     }
 
+    /// The first output of `tx` that pays the vault. In the simulation, no deposit or sweep has a second.
+    fn vault_output<'a>(&self, tx: &'a Transaction) -> Option<(OutPoint, &'a TxOut, Epoch)> {
+        (0..).zip(&tx.output).find_map(|(vout, output)| {
+            let epoch = self.epoch_of(&output.script_pubkey)?;
+            Some((OutPoint::new(tx.compute_txid(), vout), output, epoch))
+        })
+    }
+
     /// A deposit is credited once, and to the satoshi.
     fn check_credit(&self, deposit: &Deposit, due: Sats) -> Result<Sats, Violation> {
         let credits = self.blocks.iter().flat_map(|block| &block.body.credits);
@@ -86,16 +92,12 @@ impl Checker {
         let (mut baton, mut home) = (cluster.genesis().basalt.baton, Epoch::ZERO);
         let (mut late, mut spent_at) = (BTreeSet::new(), BTreeMap::new());
         for (height, tx) in mined(cluster) {
-            let txid = tx.compute_txid();
             spent_at.extend(tx.input.iter().map(|input| (input.previous_output, height)));
-            let Some(epoch) = tx.output.first().and_then(|output| self.epoch_of(&output.script_pubkey))
-            else {
-                continue;
-            };
+            let Some((coin, _, epoch)) = self.vault_output(tx) else { continue };
             if tx.input.iter().any(|input| input.previous_output == baton) {
-                (baton, home) = (OutPoint::new(txid, 0), epoch);
+                (baton, home) = (coin, epoch);
             } else if epoch < home {
-                late.insert(OutPoint::new(txid, 0));
+                late.insert(coin);
             }
         }
         for block in &self.blocks {

@@ -36,7 +36,7 @@ impl Wallet {
             return self.tap(&basalt::control::Client::new(args.basalt, credential)?, amount, to).await;
         }
         let rows = [
-            ("", "Send one Basalt transaction with these two outputs, one right after the other:\n".into()),
+            ("", "Send one Basalt transaction with these two outputs, in any order:\n".into()),
             ("  the amount", format!("to {}", to.address)),
             ("  0 sat", format!("to the script {:x}\n", to.memo)),
             ("", "The second names your account. Without it the payment cannot be credited.".into()),

@@ -3,13 +3,15 @@
 use std::cmp::Ordering;
 
 use api::{
-    Account, AddressRole, Balance, Coin, DepositAddress, Page, PageQuery, Quote, VaultAddress, VaultSummary,
+    Account, AddressRole, Balance, Coin, DepositAddress, ErrorCode, Page, PageQuery, Quote, VaultAddress,
+    VaultSummary,
 };
 use bitcoin::ScriptBuf;
 use chain::{BURIED_DEPTH, Refusal};
 use vault::{Epoch, Key, Sats, Vault};
 
 use super::View;
+use crate::http::failure::Failure;
 
 /// The dust limit of P2PKH, which is the highest.
 const ENOUGH_FOR_ANY_RECIPIENT: Sats = Sats(546);
@@ -38,14 +40,15 @@ impl View<'_> {
         })
     }
 
-    pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, Refusal> {
+    pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, Failure> {
         let minimum = script.as_deref().map_or(Some(ENOUGH_FOR_ANY_RECIPIENT), chain::dust_limit);
         let minimum = minimum.ok_or(Refusal::NonStandardRecipient)?;
         if amount < minimum {
-            return Err(Refusal::Dust { amount, least: minimum });
+            return Err(Refusal::Dust { amount, least: minimum }.into());
         }
-        if let Some(vault) = self.vaults().find(|vault| script.as_deref() == Some(vault.script_pubkey())) {
-            return Err(Refusal::RecipientIsVault(vault.epoch()));
+        // The chain allows it, but the sender would only be giving the money to the reserve.
+        if self.vaults().any(|vault| script.as_deref() == Some(vault.script_pubkey())) {
+            return Err(Failure::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
         let (counts, fee) = (self.counts(), self.genesis.params.withdrawal_fee);
         let (ahead, delay) = (counts.recorded.saturating_sub(counts.paid), self.delay(counts));

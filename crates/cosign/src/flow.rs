@@ -1,0 +1,101 @@
+//! Which coins of the vault a transaction makes, and which deposits they carry.
+//!
+//! One rule decides: **only outputs at an address that the baton has named count.** A memo beside a payment to anyone
+//! else means nothing, so strangers can neither fill the books with their own coins nor attach a claim to a coin that
+//! its next owner may pay to the vault.
+
+use std::collections::BTreeMap;
+
+use bitcoin::OutPoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+use vault::Sats;
+
+use crate::basalt::BasaltTx;
+use crate::baton::SMALLEST_COIN;
+use crate::coins::{Address, Claim, Coin};
+
+/// Addresses of the vault, in the order in which they took office.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Addresses(BTreeMap<Address, u32>);
+
+impl Addresses {
+    pub(crate) fn contains(&self, address: Address) -> bool {
+        self.0.contains_key(&address)
+    }
+
+    /// Oldest first.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Address> {
+        let by_place: BTreeMap<_, _> = self.0.iter().map(|(&address, &place)| (place, address)).collect();
+        by_place.into_values()
+    }
+
+    pub(crate) fn len(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    pub(crate) fn truncate(&mut self, len: u32) {
+        self.0.retain(|_, place| *place < len);
+    }
+
+    /// An address that is not here yet comes after all that are.
+    fn place(&self, address: Address) -> u32 {
+        self.0.get(&address).copied().unwrap_or(u32::MAX)
+    }
+}
+
+impl Extend<Address> for Addresses {
+    fn extend<I: IntoIterator<Item = Address>>(&mut self, addresses: I) {
+        for address in addresses {
+            let place = self.len();
+            self.0.entry(address).or_insert(place);
+        }
+    }
+}
+
+/// The coins that `tx` makes, given that it spends the coins `spent` from `addresses`.
+pub(crate) fn coins_made(
+    tx: &BasaltTx,
+    spent: &[Coin],
+    addresses: &Addresses,
+    deposit_fee: Sats,
+) -> Vec<Coin> {
+    match swept(tx, spent, addresses) {
+        Some(coin) => vec![coin],
+        None => paid(tx, addresses, deposit_fee),
+    }
+}
+
+/// The one output of `tx`, if it is a sweep. This is the only coin that is kept at an address which the baton has not
+/// named, since a reorg can put a sweep ahead of its handover. Only the vault's signers can make one.
+///
+/// Claims follow their coins into it, but never for more than arrives there. Otherwise a Basalt miner could be credited
+/// for a deposit that came back to it as the fee. All claims shrink alike, so that the smallest deposit does not pay
+/// for the whole sweep. They move only to later addresses, so that not even the thieves of a retired address can make
+/// every node copy them again and again.
+fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
+    let ([output], [_, ..]) = (tx.outputs.as_slice(), spent) else { return None };
+    let (address, amount) = (Address::of(&output.script_pubkey)?, Sats::from(output.value));
+    let moving_on = spent.iter().filter(|coin| addresses.place(coin.address) < addresses.place(address));
+    let carried = moving_on.flat_map(|coin| &coin.claims);
+    let claimed: Sats = carried.clone().map(|claim| claim.amount).sum();
+    let claims = carried.filter_map(|&claim| {
+        let share = (u128::from(claim.amount.0) * u128::from(amount.0)).checked_div(claimed.0.into())?;
+        let amount = claim.amount.min(Sats(u64::try_from(share).ok()?));
+        (amount > Sats::ZERO).then_some(Claim { amount, ..claim })
+    });
+    Some(Coin { outpoint: OutPoint::new(tx.txid, 0), address, amount, claims: claims.collect() })
+}
+
+/// Deposits and plain payments to `addresses`. Outputs too small to be relayed are left out: only a miner can make
+/// them, and they would let it fill every node's memory for nothing.
+fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats) -> Vec<Coin> {
+    let outputs = (0..).map(|index| OutPoint::new(tx.txid, index)).zip(&tx.outputs);
+    let coins = outputs.zip(chain::depositors(&tx.outputs)).filter_map(|((outpoint, output), account)| {
+        let address = Address::of(&output.script_pubkey).filter(|&address| addresses.contains(address))?;
+        let amount = Some(Sats::from(output.value)).filter(|&amount| amount >= SMALLEST_COIN)?;
+        let credit = Some(amount.saturating_sub(deposit_fee)).filter(|&credit| credit > Sats::ZERO);
+        let claim = account.zip(credit).map(|(account, amount)| Claim { deposit: outpoint, account, amount });
+        Some(Coin { outpoint, address, amount, claims: claim.into_iter().collect() })
+    });
+    coins.collect()
+}

@@ -1,0 +1,68 @@
+//! The mark: what a payout records in its `OP_RETURN`, so that the books can be kept from Basalt alone.
+
+use bitcoin::opcodes::all::OP_RETURN;
+use bitcoin::script::{Instruction, PushBytesBuf};
+use bitcoin::{Amount, ScriptBuf, TxOut};
+use borsh::BorshDeserialize;
+use chain::{BlockId, Seq};
+use vault::BasaltHeight;
+
+use crate::basalt::BasaltTx;
+use crate::coins::Address;
+
+const TAG: [u8; 3] = *b"LKB";
+
+/// A payout's second output.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Mark {
+    pub(crate) paid: Seq,
+    pub(crate) relies_on: BlockId,
+    pub(crate) handover: Option<Handover>,
+}
+
+/// What the books need to find every coin at the addresses that took office since the last handover.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Handover {
+    /// The Basalt height that was buried when the first of them was elected. Nobody knew any of them before.
+    pub(crate) elected_at: BasaltHeight,
+    /// Those that left office before the baton reached them, oldest first. Usually there is none.
+    pub(crate) skipped: Vec<Address>,
+}
+
+impl Mark {
+    pub(crate) fn output(&self) -> TxOut {
+        let mut data = TAG.to_vec();
+        data.extend(self.paid.0.to_le_bytes());
+        data.extend(self.relies_on.height.0.to_le_bytes());
+        data.extend(self.relies_on.hash.0);
+        if let Some(Handover { elected_at, skipped }) = &self.handover {
+            data.extend(elected_at.0.to_le_bytes());
+            data.extend(skipped.iter().flat_map(|address| address.0));
+        }
+        // Only 4 GB or more cannot be pushed.
+        let data = PushBytesBuf::try_from(data).unwrap_or_default();
+        TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return(data) }
+    }
+
+    /// The mark that `tx` has in a payout's place for it.
+    pub(crate) fn of(tx: &BasaltTx) -> Option<Self> {
+        let mut script = tx.outputs.get(1)?.script_pubkey.instructions();
+        let (Some(Ok(Instruction::Op(OP_RETURN))), Some(Ok(Instruction::PushBytes(data))), None) =
+            (script.next(), script.next(), script.next())
+        else {
+            return None;
+        };
+        let mut data = data.as_bytes().strip_prefix(&TAG)?;
+        let (paid, relies_on) = BorshDeserialize::deserialize(&mut data).ok()?;
+        let handover = if data.is_empty() { None } else { Some(Handover::read(data)?) };
+        Some(Self { paid, relies_on, handover })
+    }
+}
+
+impl Handover {
+    fn read(mut data: &[u8]) -> Option<Self> {
+        let elected_at = BasaltHeight::deserialize(&mut data).ok()?;
+        let skipped = data.chunks(32).map(|key| key.try_into().ok().map(Address)).collect::<Option<_>>()?;
+        Some(Self { elected_at, skipped })
+    }
+}

@@ -1,0 +1,62 @@
+//! Finding what was paid to an address of the vault before the baton named it.
+//!
+//! Until then such an output looks like any stranger's, and a reorg or a withdrawal can make one. Remembering all the
+//! candidates would let strangers either exhaust a node's memory or push the real one out. So the books remember none.
+//! Before they enter a handover they read the last blocks again, as a wallet does when it imports a key. How far back
+//! follows from the handover's mark, so the result still depends on Basalt's chain alone.
+
+use bitcoin::BlockHash;
+use vault::{BasaltHeight, Sats};
+
+use crate::basalt::BasaltBlock;
+use crate::coins::Coins;
+use crate::flow::{self, Addresses};
+
+/// A rescan starts this many blocks before the height that was buried when the address was elected. That allows for
+/// a reorg three times as deep as deposits are meant to survive, and for a good guess at how the election will end.
+pub(crate) const MARGIN: u32 = 12;
+
+/// The reading that must come before [`Books::enter`](crate::Books::enter). For most blocks it is none.
+#[derive(Debug)]
+pub struct Rescan {
+    /// The addresses that the block names for the first time.
+    pub(crate) addresses: Addresses,
+    /// What they hold after the blocks read so far.
+    pub(crate) coins: Coins,
+    pub(crate) deposit_fee: Sats,
+    pub(crate) next: BasaltHeight,
+    /// The newest block in the books, which is the last to read.
+    pub(crate) end: (BasaltHeight, BlockHash),
+    pub(crate) last_read: Option<BlockHash>,
+}
+
+/// Basalt reorganized during a rescan. Drop it, and ask for the books' next block again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reorganized;
+
+impl Rescan {
+    /// The height of the next block to [`read`](Self::read), until there is none.
+    pub fn wanted(&self) -> Option<BasaltHeight> {
+        (self.next <= self.end.0).then_some(self.next)
+    }
+
+    /// Reads the block at the height that is [`wanted`](Self::wanted).
+    pub fn read(&mut self, block: &BasaltBlock) -> Result<(), Reorganized> {
+        let is_linked = self.last_read.is_none_or(|last| last == block.parent);
+        if !is_linked || (self.next == self.end.0 && block.hash != self.end.1) {
+            return Err(Reorganized);
+        }
+        for tx in &block.transactions {
+            let spent = tx.inputs.iter().filter_map(|input| self.coins.take(input, &self.addresses));
+            let spent: Vec<_> = spent.collect();
+            for coin in flow::coins_made(tx, &spent, &self.addresses, self.deposit_fee) {
+                // A sweep from an older address is here already, with the claims that it carries.
+                if self.coins.get(&coin.outpoint).is_none() {
+                    self.coins.insert(coin);
+                }
+            }
+        }
+        (self.next, self.last_read) = (self.next.plus(1), Some(block.hash));
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! What strangers do with their own coins is nothing to the books, and no coin of the vault escapes them.
+
+use bitcoin::key::{Secp256k1, XOnlyPublicKey};
+use bitcoin::taproot::{LeafVersion, TaprootBuilder};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
+use chain::Request;
+use chain::testing::account;
+use cosign::Books;
+use vault::Sats;
+
+use crate::bench::{Bench, COIN, open_script};
+use crate::deposits::credited;
+use crate::recycling::finish;
+
+/// Somebody's own Taproot address, and the witness that spends from it.
+pub(crate) fn wallet(owner: usize) -> (ScriptBuf, Witness) {
+    let (leaf, key) = (open_script(owner), XOnlyPublicKey::from_slice(&account(owner).key().0).unwrap());
+    let tree = TaprootBuilder::new().add_leaf(0, leaf.clone()).unwrap();
+    let tree = tree.finalize(&Secp256k1::new(), key).unwrap();
+    let proof = tree.control_block(&(leaf.clone(), LeafVersion::TapScript)).unwrap().serialize();
+    (ScriptBuf::new_p2tr_tweaked(tree.output_key()), Witness::from_slice(&[leaf.into_bytes(), proof]))
+}
+
+pub(crate) fn output(script: &ScriptBuf, sats: u64) -> TxOut {
+    TxOut { value: Amount::from_sat(sats), script_pubkey: script.clone() }
+}
+
+pub(crate) fn memo(owner: usize) -> TxOut {
+    output(&chain::deposit_memo(account(owner).key()), 0)
+}
+
+/// Spends coins of `owner` into one output, as a sweep does, and mines that.
+fn merge(bench: &mut Bench, owner: usize, coins: &[OutPoint], into: TxOut) -> OutPoint {
+    let witness = wallet(owner).1;
+    let spend = |&previous_output| TxIn { previous_output, witness: witness.clone(), ..TxIn::default() };
+    let (version, lock_time) = (transaction::Version::TWO, absolute::LockTime::ZERO);
+    let tx = Transaction { version, lock_time, input: coins.iter().map(spend).collect(), output: vec![into] };
+    let txid = bench.ledger.submit(tx).unwrap();
+    bench.mine(1);
+    assert!(bench.ledger.locate(&txid).is_some());
+    OutPoint::new(txid, 0)
+}
+
+/// The size of a snapshot of the books, on a chain without handovers.
+fn snapshot_bytes(bench: &Bench) -> usize {
+    let genesis = &bench.network.genesis;
+    let block = |height| (&**bench.ledger.block_at(height).unwrap()).into();
+    let mut books = Books::open(genesis, &block(0)).unwrap();
+    for block in (1..=bench.ledger.height()).map(block) {
+        books.enter(genesis, &block, &books.rescan_for(genesis, &block)).unwrap();
+    }
+    borsh::object_length(&books).unwrap()
+}
+
+#[test]
+fn a_memo_does_not_follow_a_coin_that_its_recipient_pays_to_the_reserve() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let before = bench.witness().balance(&bench.chain).unwrap().reserve;
+    let wages = bench.send(&[output(&wallet(8).0, COIN + 10_000), memo(9)]);
+    let top_up = bench.vault(0).output(Sats(COIN));
+    merge(&mut bench, 8, &[wages], top_up);
+    bench.mine(6);
+    assert_eq!(credited(&bench), [0; 0]);
+    assert_eq!(bench.witness().balance(&bench.chain).unwrap().reserve, before + Sats(COIN));
+}
+
+#[test]
+fn memos_piled_on_a_strangers_coin_take_no_room_in_the_books() {
+    let (mut bench, own) = (Bench::new(&[COIN; 5]), wallet(9).0);
+    let deposits = (0..100).map(|_| bench.send(&[output(&own, 100_000), memo(9)]));
+    let mut coins: Vec<_> = deposits.collect();
+    bench.mine(1);
+    for turn in 1..10 {
+        coins = vec![merge(&mut bench, 9, &coins, output(&own, (100 - turn) * 100_000))];
+    }
+    let mut quiet = Bench::new(&[COIN; 5]);
+    quiet.mine(bench.ledger.height());
+    assert_eq!(snapshot_bytes(&bench), snapshot_bytes(&quiet));
+}
+
+#[test]
+fn a_withdrawal_to_a_past_present_or_future_address_of_the_vault_is_swept() {
+    // The same blocks elect the same sets, so a rehearsal tells the future.
+    let mut rehearsal = Bench::new(&[COIN; 5]);
+    (0..3).for_each(|_| rehearsal.elect());
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.hand_over();
+    let before = bench.witness().balance(&bench.chain).unwrap().reserve;
+    for epoch in 0..4 {
+        let script = rehearsal.vault(epoch).script_pubkey().to_owned();
+        let request = Request::withdraw(bench.network.id(), &account(0), epoch as u64, script, Sats(COIN));
+        bench.chain.submit(request).unwrap();
+    }
+    bench.save(&[]);
+    bench.mine(1);
+    // The baton skips epoch 2.
+    bench.elect();
+    bench.hand_over();
+    finish(&mut bench);
+
+    assert_eq!((bench.vault(3), bench.witness().baton().unwrap().paid.0), (rehearsal.vault(3), 4));
+    assert_eq!((0..3).flat_map(|epoch| bench.coins_at(epoch)).count(), 0);
+    let balance = bench.witness().balance(&bench.chain).unwrap();
+    assert_eq!(balance.held.0, bench.coins_at(3).iter().sum::<u64>());
+    assert!(balance.reserve > before + Sats(4 * COIN - COIN / 100));
+}

@@ -1,0 +1,47 @@
+# The books keep nothing for strangers, and rescan at a handover
+
+## The problem
+
+An outside review found four faults in the books.
+
+1. A memo counted only directly after its output. A wallet that sorts outputs (BIP 69) puts it first, and the deposit was lost.
+2. A claim followed any coin through any one-output spend. A stranger who paid an operator, with a memo, was credited with the
+   operator's later top-up of the reserve.
+3. A withdrawal to a future address of the vault was never listed or swept.
+4. A stranger could merge thousands of claims into one coin and pay it to himself over and over. Each spend copied them into the
+   undo data, and 0.01 BTC of fees took every node from 25 MB to 1 GB.
+
+The last three have one cause. A reorg can put a deposit ahead of the handover that reveals its address, so the books guessed which
+of the strangers' outputs might turn out to be ours. They followed too many (2 and 4) and too few (3).
+
+## The options
+
+Only the last was built. The figures for the others are arithmetic.
+
+| Option | Why not |
+|---|---|
+| A memo that commits to its output | It fixes 1. A stranger can commit to his own output just as well, so it does nothing for 2 or 4. A client that kept an old memo would lose money. |
+| Keep the newest N candidates | A flood pushes a real deposit out. With the old N of 16,384 that takes one block. |
+| Keep the largest N candidates | A sweep can get ahead of the handover too, so spent candidates must be kept, and the stranger can use the same money again and again. |
+| Keep all candidates for a day | 23,300 outputs a block at about 200 bytes come to 670 MB, and a handover can be later than a day. |
+| Show an address only when its handover is buried | It protects deposits but not withdrawals, and for an hour a day it sends deposits to a retired address. |
+| **Keep none, and read the last blocks again when a handover names an address** | Chosen. |
+
+Basalt already stores every candidate, so the books need not. What they lacked was where to start reading, and which addresses the
+baton had skipped. The handover's mark now says both. Signers build the mark themselves, so it is as trustworthy as the baton, and
+Basalt's chain alone still determines the log of credits.
+
+With only the vault's own outputs in play, a memo need not say which output it is for. It stands for its transaction, wherever it
+is. A memo that lists several accounts and amounts for one output will fit: a coin already carries a list of claims.
+
+No block rule needs to know the vault's addresses any more, so the rule against withdrawing to one is gone. A quote still warns.
+
+## What it costs
+
+- Each node fetches about 20 blocks again at each handover. We thought of going back a whole epoch, to catch even an address that was
+  guessed a day ahead. That is 150 blocks during which nobody signs, to save a coin that its sender meant to give away.
+- A mark that lists a skipped address is over 80 bytes. Basalt now relays large `OP_RETURN` outputs, as Bitcoin Core 30 does.
+- A sweep that gets ahead of its handover is still kept at an unnamed address, because its claims must not be lost. Only the
+  vault's signers can make one.
+
+[docs/security.md](../docs/security.md#what-a-basalt-block-can-make-a-node-keep) states the bound on memory.
