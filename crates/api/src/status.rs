@@ -43,6 +43,10 @@ pub struct Status {
     pub alarms: Vec<Alarm>,
     /// How many peers are connected.
     pub peers: usize,
+    /// How many of them are not the federation's hosts. Anyone can make such a peer, the federation too.
+    pub independent_peers: usize,
+    /// How many of those the operator listed. A producer with none can be surrounded.
+    pub configured_peers: usize,
     /// The node's clock.
     pub now_ms: Millis,
 }

@@ -76,7 +76,8 @@ pub struct RigConfig {
 pub struct P2p {
     /// Where to accept peers. Only the federation's hosts and bootstrap nodes must be reachable.
     pub listen: SocketAddr,
-    /// A few nodes to ask for others.
+    /// A few nodes to ask for others. The node keeps a link to each that is not a federation host, and always has room
+    /// for it. A producer should list other producers that list it in turn, so that nobody can surround it.
     pub bootstrap: Vec<PeerAddress>,
     /// All the federation's hosts. The list may include this node.
     pub federation: Vec<PeerAddress>,

@@ -179,9 +179,17 @@ pub(super) fn dir_name(node: NodeId) -> String {
     node.to_string().replace(':', "-")
 }
 
-/// Three devices, which differ from node to node so that no one of them is needed.
-pub(super) fn bootstrap(place: usize, federation: &[PeerAddress]) -> Vec<PeerAddress> {
-    federation.iter().cycle().skip(place + 1).take(federation.len().min(3)).cloned().collect()
+/// Three devices, which differ from node to node so that no one of them is needed. A producer also has its two
+/// neighbours in a ring of all the producers, as operators who know each other would list each other.
+pub(super) fn bootstrap(
+    place: usize,
+    federation: &[PeerAddress],
+    producers: &[PeerAddress],
+) -> Vec<PeerAddress> {
+    let devices = federation.iter().cycle().skip(place + 1).take(federation.len().min(3));
+    let steps = [1, producers.len().saturating_sub(1)].into_iter().take(producers.len().saturating_sub(1));
+    let neighbour = |step| producers.get((place.checked_sub(federation.len())? + step) % producers.len());
+    devices.chain(steps.filter_map(neighbour)).cloned().collect()
 }
 
 async fn keep_telling(

@@ -220,11 +220,12 @@ fn wire(
     basalt: &Basalt,
     testing: bool,
 ) -> Vec<(NodeId, Site, Wiring)> {
-    let devices = sites.iter().take(scenario.federation.n);
-    let federation: Vec<_> =
-        devices.map(|&(id, [_, p2p])| node::keys::peer_address(&keyring.identity(id), p2p.address)).collect();
+    let address =
+        |&(id, [_, p2p]): &(NodeId, [Site; 2])| node::keys::peer_address(&keyring.identity(id), p2p.address);
+    let mut federation: Vec<_> = sites.iter().map(address).collect();
+    let producers = federation.split_off(scenario.federation.n);
     let wiring = |(place, &(id, [api, p2p])): (usize, &(NodeId, [Site; 2]))| {
-        let bootstrap = managed::bootstrap(place, &federation);
+        let bootstrap = managed::bootstrap(place, &federation, &producers);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
         (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt: basalt.clone(), testing })
     };

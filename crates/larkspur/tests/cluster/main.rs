@@ -14,4 +14,5 @@ mod scenarios;
 mod splits;
 mod spread;
 mod stage;
+mod surrounded;
 mod workers;

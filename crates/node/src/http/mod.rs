@@ -132,6 +132,7 @@ impl App {
 
     async fn status(&self) -> Result<Status> {
         let identity = self.node.identity();
-        self.peek(move |view| view.status(identity)).await
+        let independent = self.node.traffic().independent;
+        self.peek(move |view| view.status(identity, independent)).await
     }
 }

@@ -1,14 +1,17 @@
 //! The addresses that a node knows, and when each may next be dialled.
+//!
+//! As in Bitcoin Core, addresses are kept in buckets by who told us of them, and a new one displaces only another of
+//! its own bucket. So no source can flush the book, however many addresses it invents.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::{Host, Identity, PeerAddress};
 
-const MAX_LEARNED: usize = 256;
+const BUCKET_SIZE: usize = 64;
 const MAX_LOST: usize = 8;
 
 /// A learned address that fails this often in a row is forgotten, unless it is that of a lost peer.
@@ -18,13 +21,21 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const FEDERATION_RETRY: Duration = Duration::from_millis(500);
 const LONGEST_RETRY: Duration = Duration::from_secs(4);
 
-/// Where an address came from, from the least trusted to the most.
+/// A configured peer is dialled for ever, so one that has no room is asked more rarely.
+const FULL_CONFIGURED_RETRY: Duration = Duration::from_secs(30);
+
+/// Where an address came from, which names its bucket. From the least trusted to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
-    Hearsay,
-    /// The peer itself dialled us from there.
-    FirstHand,
-    Bootstrap,
+    /// Any of the federation's hosts told us of it. They count as one source, since they may act as one.
+    ToldByHosts,
+    /// Any other peer told us of it, or it dialled us. The number stands for the network group that this came from.
+    ToldByStranger(u8),
+    /// This configured peer told us of it.
+    ToldByConfigured(Identity),
+    /// The operator listed it, and it is not one of the federation's hosts.
+    Configured,
+    /// The operator listed it as one of the federation's hosts.
     Federation,
 }
 
@@ -43,21 +54,27 @@ pub(super) struct Book {
 }
 
 impl Book {
-    /// Hearsay never changes an address, and nothing from the network displaces one from the configuration.
+    /// Only a more trusted source changes an entry. It must be able to, or a liar could block a peer by naming it first.
     pub(super) fn learn(&mut self, address: PeerAddress, source: Source, rng: &mut impl Rng) {
-        if let Some(known) = self.entries.get(&address.identity) {
-            if source == Source::Hearsay || source < known.source {
-                return;
-            }
-        } else {
-            let spare = || self.entries.iter().filter(|(peer, entry)| self.is_spare(peer, entry));
-            if spare().count() >= MAX_LEARNED
-                && let Some((&evicted, _)) = spare().choose(rng)
-            {
-                self.entries.remove(&evicted);
-            }
+        if self.source(&address.identity) >= Some(source) {
+            return;
+        }
+        let bucket =
+            || self.entries.iter().filter(|(peer, it)| it.source == source && self.is_spare(peer, it));
+        if bucket().count() >= BUCKET_SIZE
+            && let Some((&evicted, _)) = bucket().choose(rng)
+        {
+            self.entries.remove(&evicted);
         }
         self.entries.insert(address.identity, Entry { address, source, failures: 0, not_before: None });
+    }
+
+    /// The peer itself dialled us from `address`, which beats hearsay but not the configuration.
+    pub(super) fn called_from(&mut self, address: PeerAddress, source: Source, rng: &mut impl Rng) {
+        match self.entries.get_mut(&address.identity) {
+            Some(known) if known.source < Source::Configured => known.address = address,
+            _ => self.learn(address, source, rng),
+        }
     }
 
     pub(super) fn source(&self, peer: &Identity) -> Option<Source> {
@@ -70,11 +87,15 @@ impl Book {
         due.map(|entry| (&entry.address, entry.source))
     }
 
-    /// Some addresses to pass on. Names stay private: a stranger's name is a lookup that we were told to make.
+    /// Some addresses to pass on, taken from each bucket in turn so that no source fills the answer. Names stay
+    /// private: a stranger's name is a lookup that we were told to make.
     pub(super) fn sample(&self, count: usize, rng: &mut impl Rng) -> Vec<PeerAddress> {
         let sound = |entry: &&Entry| entry.failures == 0 && matches!(entry.address.host, Host::Ip(_));
-        let chosen = self.entries.values().filter(sound).choose_multiple(rng, count);
-        chosen.into_iter().map(|entry| entry.address.clone()).collect()
+        let mut entries: Vec<_> = self.entries.values().filter(sound).collect();
+        entries.shuffle(rng);
+        let mut taken = BTreeMap::<Source, usize>::new();
+        entries.sort_by_cached_key(|entry| *taken.entry(entry.source).and_modify(|n| *n += 1).or_default());
+        entries.into_iter().take(count).map(|entry| entry.address.clone()).collect()
     }
 
     pub(super) fn is_lost(&self, peer: &Identity) -> bool {
@@ -95,7 +116,8 @@ impl Book {
         self.lost.retain(|lost| lost != peer);
         if let Some(entry) = self.entries.get_mut(peer) {
             entry.failures = 0;
-            entry.not_before = full.then(|| now + LONGEST_RETRY);
+            let wait = if entry.source == Source::Configured { FULL_CONFIGURED_RETRY } else { LONGEST_RETRY };
+            entry.not_before = full.then(|| now + wait);
         }
     }
 
@@ -118,6 +140,6 @@ impl Book {
     }
 
     fn is_spare(&self, peer: &Identity, entry: &Entry) -> bool {
-        entry.source < Source::Bootstrap && !self.is_lost(peer)
+        entry.source < Source::Configured && !self.is_lost(peer)
     }
 }

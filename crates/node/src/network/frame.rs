@@ -45,6 +45,8 @@ pub enum Control {
     Claim,
     /// Sent when there has been nothing else to say, so that silence means trouble.
     StillHere,
+    /// The sender's operator listed the receiver. Both now relay all gossip to each other, whatever their meshes are.
+    RelayAll,
 }
 
 /// What a connection is for.

@@ -4,6 +4,11 @@
 //! keep the graph in one piece. A peer that was lost is dialled until it is back, even after it has been replaced,
 //! which mends a partition within seconds of its end. And now and then a node swaps its oldest peer for a random
 //! one, which in time mends any split that nobody remembers.
+//!
+//! Whoever surrounds a producer keeps its blocks out of an election, and the federation's hosts are well placed to try:
+//! everyone knows them, and they can invent any number of other peers. So they hold none of a node's places, and what
+//! they say can win only half. The one thing that no crowd of invented peers can break is the link to a *configured
+//! peer*: an entry of `p2p.bootstrap` that is not a federation host. It is always dialled and always admitted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -15,10 +20,15 @@ use rand::seq::IteratorRandom;
 
 use super::book::{Book, Source};
 use super::frame::{Control, Purpose};
+use super::groups::{Group, Groups};
 use crate::config::P2p;
 use crate::{Host, Identity, PeerAddress};
 
 const OUTBOUND: usize = 4;
+
+/// The outbound places that are kept for addresses which a configured peer told us of, while there are any.
+const OUTBOUND_RECOMMENDED: usize = 2;
+
 const MAX_INBOUND_GOSSIP: usize = 12;
 const MAX_INBOUND_FEDERATION: usize = 256;
 const ADDRESSES_SHARED: usize = 16;
@@ -36,6 +46,27 @@ pub(super) enum Step {
     Dial(PeerAddress),
     Send(Identity, Control),
     Close(Identity),
+    /// Pass all gossip to this peer, so that others cannot crowd it out of the mesh.
+    RelayAll(Identity),
+}
+
+/// How many of the admitted peers are not the federation's hosts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Independent {
+    /// All of them. Anyone can make such a peer, the federation too.
+    pub(crate) peers: usize,
+    /// Those that the operator listed.
+    pub(crate) configured: usize,
+}
+
+/// What a peer is to this node, which decides the places that it competes for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Host,
+    Configured,
+    /// A configured peer told us of it.
+    Recommended,
+    Stranger,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +90,7 @@ pub(super) struct Roster {
     me: Identity,
     port: u16,
     book: Book,
+    groups: Groups,
     dialling: BTreeMap<Identity, Instant>,
     connections: BTreeMap<Identity, Connection>,
     /// Whether this node must reach every one of the federation's hosts.
@@ -73,7 +105,7 @@ impl Roster {
     pub(super) fn new(me: Identity, config: &P2p, now: Instant, mut rng: StdRng) -> Self {
         let mut book = Book::default();
         for address in config.bootstrap.iter().filter(|address| address.identity != me) {
-            book.learn(address.clone(), Source::Bootstrap, &mut rng);
+            book.learn(address.clone(), Source::Configured, &mut rng);
             // A node that starts during a partition has then lost something on the far side too.
             book.mark_lost(address.identity);
         }
@@ -84,6 +116,7 @@ impl Roster {
             me,
             port: config.listen.port(),
             book,
+            groups: Groups::new(&config.federation, rng.random()),
             dialling: BTreeMap::new(),
             connections: BTreeMap::new(),
             in_federation: false,
@@ -101,6 +134,14 @@ impl Roster {
             steps.push(Step::Dial(address));
         }
         steps
+    }
+
+    pub(super) fn independent(&self) -> Independent {
+        let admitted = || self.connections.iter().filter(|(_, it)| it.stage == Stage::Admitted);
+        Independent {
+            peers: admitted().filter(|(peer, _)| self.class(peer) != Class::Host).count(),
+            configured: admitted().filter(|(peer, _)| self.class(peer) == Class::Configured).count(),
+        }
     }
 
     pub(super) fn connected(
@@ -124,7 +165,7 @@ impl Roster {
         self.dialling.remove(peer);
         !self.connections.contains_key(peer)
             && self.book.failed(peer, now, &mut self.rng)
-            && self.book.source(peer) >= Some(Source::Bootstrap)
+            && self.book.source(peer) >= Some(Source::Configured)
     }
 
     pub(super) fn disconnected(&mut self, peer: &Identity, now: Instant) {
@@ -141,7 +182,7 @@ impl Roster {
         let (ip, outbound) = (connection.ip, connection.outbound);
         match (connection.stage, control) {
             (Stage::Greeting, Control::Hello { port, purpose }) if !outbound => {
-                self.greet(PeerAddress { identity: peer, host: ip.into(), port }, purpose, now)
+                self.greet(PeerAddress { identity: peer, host: ip.into(), port }, ip, purpose, now)
             }
             (Stage::Greeting, Control::Welcome { addresses, full }) if outbound => {
                 connection.stage = if full { Stage::Closing } else { Stage::Admitted };
@@ -152,10 +193,18 @@ impl Roster {
                         matches!(address.host, Host::Ip(at) if ip.is_loopback() || !at.is_loopback());
                     routable && address.identity != self.me
                 };
+                let source = match self.class(&peer) {
+                    Class::Host => Source::ToldByHosts,
+                    Class::Configured => Source::ToldByConfigured(peer),
+                    Class::Recommended | Class::Stranger => Source::ToldByStranger(self.groups.bucket(ip)),
+                };
                 for address in addresses.into_iter().take(ADDRESSES_SHARED).filter(usable) {
-                    self.book.learn(address, Source::Hearsay, &mut self.rng);
+                    self.book.learn(address, source, &mut self.rng);
                 }
-                Vec::from_iter(full.then_some(Step::Close(peer)))
+                if full { vec![Step::Close(peer)] } else { self.relay_if_configured(peer) }
+            }
+            (Stage::Admitted, Control::RelayAll) if connection.purpose == Purpose::Gossip => {
+                vec![Step::RelayAll(peer)]
             }
             (Stage::Admitted, Control::Claim) if self.in_federation => {
                 connection.purpose = Purpose::Federation;
@@ -165,20 +214,49 @@ impl Roster {
         }
     }
 
-    fn greet(&mut self, address: PeerAddress, purpose: Purpose, now: Instant) -> Vec<Step> {
+    fn greet(&mut self, address: PeerAddress, ip: IpAddr, purpose: Purpose, now: Instant) -> Vec<Step> {
         let peer = address.identity;
         let purpose = if self.in_federation { purpose } else { Purpose::Gossip };
-        let taken = self.connections.values().filter(|c| !c.outbound && c.serves(Purpose::Gossip)).count();
-        let full = purpose == Purpose::Gossip && taken >= MAX_INBOUND_GOSSIP;
+        let crowded = purpose == Purpose::Gossip
+            && self.takes_a_place(&peer)
+            && self.callers().count() >= MAX_INBOUND_GOSSIP;
+        let evicted = if crowded { self.make_room_for_caller(ip) } else { None };
+        let full = crowded && evicted.is_none();
         let addresses = self.book.sample(ADDRESSES_SHARED, &mut self.rng);
-        self.book.learn(address, Source::FirstHand, &mut self.rng);
+        self.book.called_from(address, Source::ToldByStranger(self.groups.bucket(ip)), &mut self.rng);
         self.book.reached(&peer, false, now);
         if let Some(connection) = self.connections.get_mut(&peer) {
             connection.purpose = purpose;
             connection.stage = if full { Stage::TurnedAway } else { Stage::Admitted };
         }
-        let welcome = Step::Send(peer, Control::Welcome { addresses, full });
-        [welcome].into_iter().chain(self.make_room_for_signer()).collect()
+        let mut steps = vec![Step::Send(peer, Control::Welcome { addresses, full })];
+        steps.extend(self.relay_if_configured(peer));
+        steps.extend(evicted.into_iter().chain(self.make_room_for_signer()));
+        steps
+    }
+
+    fn relay_if_configured(&self, peer: Identity) -> Vec<Step> {
+        if self.class(&peer) == Class::Configured {
+            vec![Step::RelayAll(peer), Step::Send(peer, Control::RelayAll)]
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// The connections that hold the inbound places.
+    fn callers(&self) -> impl Iterator<Item = (&Identity, &Connection)> {
+        let connections = self.connections.iter();
+        connections
+            .filter(|(peer, it)| !it.outbound && it.serves(Purpose::Gossip) && self.takes_a_place(peer))
+    }
+
+    /// The newest caller of the largest network group goes, if that spreads the places more evenly. So one group cannot
+    /// keep others out, and reconnecting never displaces anyone.
+    fn make_room_for_caller(&mut self, ip: IpAddr) -> Option<Step> {
+        let held = |group: Group| self.callers().filter(|(_, it)| self.groups.of(it.ip) == group).count();
+        let callers = self.callers().map(|(peer, it)| (held(self.groups.of(it.ip)), it.since, *peer));
+        let (most, _, newest) = callers.max()?;
+        if most > held(self.groups.of(ip)) + 1 { self.close(newest) } else { None }
     }
 
     /// Anyone can claim to be a signer, so when the places run out, one that has not proved it goes.
@@ -210,39 +288,87 @@ impl Roster {
                 _ => {}
             }
         }
-        let chosen = || self.connections.iter().filter(|(_, connection)| connection.is_our_choice());
-        if chosen().count() > OUTBOUND {
-            unwanted.extend(chosen().min_by_key(|(_, connection)| connection.since).map(|(peer, _)| *peer));
-        }
+        unwanted.extend(self.surplus());
         steps.extend(unwanted.into_iter().filter_map(|peer| self.close(peer)));
         steps
+    }
+
+    /// The oldest outbound connection of a kind of which there are too many. One link to a host may always stay, and
+    /// more only stand in for peers that the node has yet to find.
+    fn surplus(&self) -> Option<Identity> {
+        let chosen = |class: Class| {
+            let ours = self
+                .connections
+                .iter()
+                .filter(move |(peer, it)| it.is_our_choice() && self.class(peer) == class);
+            ours.map(|(peer, connection)| (connection.since, *peer))
+        };
+        let recommended = chosen(Class::Recommended).count();
+        let taken = recommended + chosen(Class::Stranger).count();
+        let oldest = if taken > OUTBOUND {
+            chosen(if recommended > OUTBOUND_RECOMMENDED { Class::Recommended } else { Class::Stranger })
+                .min()
+        } else {
+            chosen(Class::Host).min().filter(|_| chosen(Class::Host).count() > (OUTBOUND - taken).max(1))
+        };
+        oldest.map(|(_, peer)| peer)
     }
 
     fn choose_dials(&mut self, now: Instant, barred: impl Fn(&Identity) -> bool) -> Vec<PeerAddress> {
         let free = |peer: &Identity| {
             !self.connections.contains_key(peer) && !self.dialling.contains_key(peer) && !barred(peer)
         };
-        let must_reach = |peer: &Identity| self.needs(peer) || self.book.is_lost(peer);
-        let (mut dials, others): (Vec<_>, Vec<_>) = self
+        let (mut dials, mut others): (Vec<_>, Vec<_>) = self
             .book
             .due(now)
             .filter(|(address, _)| free(&address.identity))
-            .partition(|(address, _)| must_reach(&address.identity));
+            .map(|(address, source)| (address, Class::of(Some(source))))
+            .partition(|(address, _)| self.must_reach(&address.identity));
+        let [hosts, recommended, strangers] =
+            [Class::Host, Class::Recommended, Class::Stranger].map(|class| self.outbound(class, now));
 
-        let on_the_way =
-            |(peer, since): &(&Identity, &Instant)| !must_reach(peer) && now < **since + DIAL_PATIENCE;
-        let ours = |c: &&Connection| c.outbound && c.purpose == Purpose::Gossip && c.stage != Stage::Closing;
-        let have =
-            self.connections.values().filter(ours).count() + self.dialling.iter().filter(on_the_way).count();
-        if have < OUTBOUND {
-            dials.extend(others.into_iter().choose_multiple(&mut self.rng, OUTBOUND - have));
-        } else if now >= self.next_swap {
+        let mut draw = |count: usize, wanted: &[Class]| {
+            let suitable = others.iter().copied().filter(|(_, class)| wanted.contains(class));
+            let drawn = suitable.choose_multiple(&mut self.rng, count);
+            others.retain(|(other, _)| drawn.iter().all(|(address, _)| address.identity != other.identity));
+            dials.extend(&drawn);
+            drawn.len()
+        };
+        let mut have = recommended + strangers;
+        have += draw(OUTBOUND_RECOMMENDED.saturating_sub(recommended), &[Class::Recommended]);
+        have += draw(OUTBOUND.saturating_sub(have), &[Class::Recommended, Class::Stranger]);
+        draw(OUTBOUND.saturating_sub(have + hosts), &[Class::Host]);
+        if now >= self.next_swap {
+            draw(1, &[Class::Recommended, Class::Stranger]);
+            // Parts that know nothing of each other still share the hosts, which can tell each of the other.
+            draw(1, &[Class::Host]);
             self.next_swap = now + SWAP_EVERY.mul_f64(self.rng.random_range(0.5..1.5));
-            // Parts that know nothing of each other still share the addresses in their configuration.
-            let least = if self.rng.random_ratio(1, 4) { Source::Bootstrap } else { Source::Hearsay };
-            dials.extend(others.into_iter().filter(|(_, source)| *source >= least).choose(&mut self.rng));
         }
         dials.into_iter().map(|(address, _)| address.clone()).collect()
+    }
+
+    /// The outbound gossip connections of a class, with those that are on their way.
+    fn outbound(&self, class: Class, now: Instant) -> usize {
+        let ours = |c: &Connection| c.outbound && c.purpose == Purpose::Gossip && c.stage != Stage::Closing;
+        let made = self.connections.iter().filter(|(_, connection)| ours(connection)).map(|(peer, _)| peer);
+        let dials = self
+            .dialling
+            .iter()
+            .filter(|(peer, since)| !self.must_reach(peer) && now < **since + DIAL_PATIENCE);
+        made.chain(dials.map(|(peer, _)| peer)).filter(|peer| self.class(peer) == class).count()
+    }
+
+    fn must_reach(&self, peer: &Identity) -> bool {
+        self.needs(peer) || self.book.is_lost(peer) || self.class(peer) == Class::Configured
+    }
+
+    fn class(&self, peer: &Identity) -> Class {
+        Class::of(self.book.source(peer))
+    }
+
+    /// The configuration bounds how many hosts and configured peers there are, so they need no place.
+    fn takes_a_place(&self, peer: &Identity) -> bool {
+        matches!(self.class(peer), Class::Recommended | Class::Stranger)
     }
 
     fn needs(&self, peer: &Identity) -> bool {
@@ -252,6 +378,17 @@ impl Roster {
     fn close(&mut self, peer: Identity) -> Option<Step> {
         self.connections.get_mut(&peer)?.stage = Stage::Closing;
         Some(Step::Close(peer))
+    }
+}
+
+impl Class {
+    fn of(source: Option<Source>) -> Self {
+        match source {
+            Some(Source::Federation) => Self::Host,
+            Some(Source::Configured) => Self::Configured,
+            Some(Source::ToldByConfigured(_)) => Self::Recommended,
+            Some(Source::ToldByHosts | Source::ToldByStranger(_)) | None => Self::Stranger,
+        }
     }
 }
 
@@ -265,5 +402,7 @@ impl Connection {
     }
 }
 
+#[cfg(test)]
+mod surrounded;
 #[cfg(test)]
 mod tests;

@@ -152,6 +152,7 @@ impl Switchboard {
             SwarmEvent::ConnectionClosed { peer_id, .. } => {
                 let peer = Identity::from_libp2p(&peer_id)?;
                 self.unlink(peer);
+                self.swarm.behaviour_mut().gossip.inner.remove_explicit_peer(&peer_id);
                 self.roster.disconnected(&peer, Instant::now());
             }
             SwarmEvent::OutgoingConnectionError { peer_id, error, .. } => {
@@ -216,6 +217,7 @@ impl Switchboard {
         }
         let steps = self.roster.plan(now, |peer| self.bars.contains(peer));
         self.take_steps(steps);
+        self.outlets.counters.set_independent(self.roster.independent());
     }
 
     fn take_steps(&mut self, steps: impl IntoIterator<Item = Step>) {
@@ -230,6 +232,11 @@ impl Switchboard {
                     }
                 }
                 Step::Close(peer) => self.unlink(peer),
+                Step::RelayAll(peer) => {
+                    if let Some(name) = peer.to_libp2p().filter(|_| self.links.contains_key(&peer)) {
+                        self.swarm.behaviour_mut().gossip.inner.add_explicit_peer(&name);
+                    }
+                }
             }
         }
     }

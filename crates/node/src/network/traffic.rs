@@ -1,7 +1,9 @@
 //! Counts of what crosses the peer-to-peer network.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use super::roster::Independent;
 
 /// What has crossed since the node started. Bytes are counted at the sockets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -14,6 +16,8 @@ pub(crate) struct Traffic {
     pub(crate) messages_dropped: u64,
     /// Times that a peer was dropped for an offence.
     pub(crate) peers_banned: u64,
+    /// The peers of the moment that are not the federation's hosts.
+    pub(crate) independent: Independent,
 }
 
 #[derive(Default)]
@@ -22,6 +26,8 @@ pub(super) struct Counters {
     bytes_received: AtomicU64,
     messages_dropped: AtomicU64,
     peers_banned: AtomicU64,
+    independent_peers: AtomicUsize,
+    configured_peers: AtomicUsize,
 }
 
 impl Counters {
@@ -43,12 +49,21 @@ impl Counters {
         self.peers_banned.fetch_add(1, Relaxed);
     }
 
+    pub(super) fn set_independent(&self, Independent { peers, configured }: Independent) {
+        self.independent_peers.store(peers, Relaxed);
+        self.configured_peers.store(configured, Relaxed);
+    }
+
     pub(super) fn read(&self) -> Traffic {
         Traffic {
             bytes_sent: self.bytes_sent.load(Relaxed),
             bytes_received: self.bytes_received.load(Relaxed),
             messages_dropped: self.messages_dropped.load(Relaxed),
             peers_banned: self.peers_banned.load(Relaxed),
+            independent: Independent {
+                peers: self.independent_peers.load(Relaxed),
+                configured: self.configured_peers.load(Relaxed),
+            },
         }
     }
 }

@@ -49,6 +49,16 @@ impl Sheet {
             u8::from(status.standing == Standing::Ready),
         );
         self.gauge("peers", "Connected peers", status.peers as f64);
+        self.gauge(
+            "independent_peers",
+            "Connected peers that are not the federation's hosts",
+            status.independent_peers as f64,
+        );
+        self.gauge(
+            "configured_peers",
+            "Those of them that the operator listed",
+            status.configured_peers as f64,
+        );
         self.gauge("tip_height", "The height of the best chain", status.tip.height.0 as f64);
         self.gauge("sealed_height", "The height of the sealed block", status.sealed.height.0 as f64);
         self.gauge("seal_number", "The number of the newest seal", status.seal_number.0 as f64);

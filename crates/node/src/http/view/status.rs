@@ -5,6 +5,7 @@ use chain::{BURIED_DEPTH, Header, Millis, SAVED_DEPTH, Seq};
 
 use super::View;
 use crate::Identity;
+use crate::network::Independent;
 
 /// A seal and a payout take a few message delays. Only a wait longer than this needs a reason.
 const GRACE: Millis = Millis(3_000);
@@ -59,7 +60,7 @@ impl View<'_> {
             && (self.replica.is_device() || self.out_of_touch().is_none())
     }
 
-    pub(in crate::http) fn status(&self, node: Identity) -> Status {
+    pub(in crate::http) fn status(&self, node: Identity, independent: Independent) -> Status {
         let (standing, reason) =
             self.unready().map_or((Standing::Ready, None), |it| (it.standing, Some(it.reason)));
         let withdrawals = self.counts();
@@ -81,6 +82,8 @@ impl View<'_> {
             delay,
             bump: self.custody.bump().map(describe),
             peers: self.replica.peers().count(),
+            independent_peers: independent.peers,
+            configured_peers: independent.configured,
             now_ms: self.now.wall,
         }
     }

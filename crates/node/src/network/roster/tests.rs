@@ -16,17 +16,17 @@ struct World {
     now: Instant,
 }
 
-fn address(node: usize) -> PeerAddress {
+pub(super) fn address(node: usize) -> PeerAddress {
     let mut identity = [0; 32];
     identity[..8].copy_from_slice(&node.to_le_bytes());
     PeerAddress { identity: Identity(identity), host: IpAddr::from(Ipv4Addr::LOCALHOST).into(), port: 7700 }
 }
 
-fn id(node: usize) -> Identity {
+pub(super) fn id(node: usize) -> Identity {
     address(node).identity
 }
 
-fn node(identity: &Identity) -> usize {
+pub(super) fn node(identity: &Identity) -> usize {
     usize::from_le_bytes(*identity.0.first_chunk().unwrap())
 }
 
@@ -66,6 +66,7 @@ impl World {
                     self.take(node(&to), answer);
                 }
                 Step::Close(peer) => self.sever(me, node(&peer)),
+                Step::RelayAll(_) => {}
             }
         }
     }
