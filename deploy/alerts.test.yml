@@ -3,7 +3,7 @@
 rule_files: [alerts.yml]
 
 tests:
-  - name: one host with a bad link, and dust past its deadline, alert nobody
+  - name: one host with a bad link, a slow start to an election, and dust past its deadline, alert nobody
     interval: 1m
     input_series:
       - { series: 'up{job="larkspur",instance="a"}', values: 1x20 }
@@ -22,6 +22,12 @@ tests:
       - { series: 'larkspur_address_deadline_blocks{instance="a",epoch="1"}', values: -5x20 }
       - { series: 'larkspur_address_sats{instance="a",epoch="30"}', values: 1099999100x20 }
       - { series: 'larkspur_address_deadline_blocks{instance="a",epoch="30"}', values: 4000x20 }
+      - { series: 'larkspur_election_block_seconds{instance="a",election="open"}', values: 45x20 }
+      - { series: 'larkspur_election_limit_block_seconds{instance="a",election="open"}', values: 40x20 }
+      - { series: 'larkspur_election_blocks{instance="a",election="open"}', values: 100x20 }
+      - { series: 'larkspur_hashrate_of_majority{instance="a"}', values: 0.48x20 }
+      - { series: 'larkspur_configured_peers{instance="c",role="producer"}', values: 1x20 }
+      - { series: 'larkspur_configured_peers{instance="a"}', values: 0x20 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 15m, exp_samples: [] }
 
@@ -43,6 +49,12 @@ tests:
       - { series: 'larkspur_reserve_sats{instance="a"}', values: 25000000x20 }
       - { series: 'larkspur_address_sats{instance="a",epoch="1"}', values: 5000000x20 }
       - { series: 'larkspur_address_deadline_blocks{instance="a",epoch="1"}', values: 1007x20 }
+      - { series: 'larkspur_election_block_seconds{instance="a",election="open"}', values: 45x20 }
+      - { series: 'larkspur_election_limit_block_seconds{instance="a",election="open"}', values: 40x20 }
+      - { series: 'larkspur_election_blocks{instance="a",election="open"}', values: 500x20 }
+      - { series: 'larkspur_hashrate_of_majority{instance="a"}', values: 0.3x20 }
+      - { series: 'larkspur_configured_peers{instance="c",role="producer"}', values: 0x20 }
+      - { series: 'larkspur_configured_peers{instance="a"}', values: 0x20 }
     promql_expr_test:
       - expr: count by (alertname, layer) (ALERTS{alertstate="firing"})
         eval_time: 15m
@@ -52,6 +64,9 @@ tests:
           - { labels: '{alertname="LarkspurQuorumLost",layer="members"}', value: 1 }
           - { labels: '{alertname="LarkspurQuorumMarginThin",layer="devices"}', value: 1 }
           - { labels: '{alertname="LarkspurQueueOld"}', value: 1 }
+          - { labels: '{alertname="LarkspurElectionSlow"}', value: 1 }
+          - { labels: '{alertname="LarkspurMajorityCheap"}', value: 1 }
+          - { labels: '{alertname="LarkspurProducerAlone"}', value: 1 }
           - { labels: '{alertname="LarkspurVaultShort"}', value: 1 }
           - { labels: '{alertname="LarkspurReserveLow"}', value: 1 }
           - { labels: '{alertname="LarkspurDeadlineNear"}', value: 1 }

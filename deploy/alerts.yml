@@ -37,6 +37,26 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A withdrawal has missed {{ $value }} Basalt blocks; /v1/status says why" }
 
+      # The early warning. Once such an election has closed, the alarm election_declined is raised.
+      - alert: LarkspurElectionSlow
+        expr: min(larkspur_election_block_seconds{election="open"} / larkspur_election_limit_block_seconds and larkspur_election_blocks > 360) > 1
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "Members will decline this election unless its blocks come faster" }
+
+      - alert: LarkspurMajorityCheap
+        expr: max(larkspur_hashrate_of_majority) < 1 / 3
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "Less than a third of the hashrate stands behind half the committee's weight" }
+
+      # Give the scrape targets that are producers the label role="producer".
+      - alert: LarkspurProducerAlone
+        expr: larkspur_configured_peers{role="producer"} == 0
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "{{ $labels.instance }} has no link to another producer that it knows, so it could be surrounded" }
+
       - alert: LarkspurVaultShort
         expr: larkspur_vault_sats < larkspur_owed_sats
         labels: { severity: page }

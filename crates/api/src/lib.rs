@@ -12,6 +12,7 @@ mod events;
 #[cfg(feature = "faults")]
 mod faults;
 mod money;
+mod pace;
 mod paging;
 mod requests;
 pub mod schema;
@@ -30,6 +31,7 @@ pub use faults::Fault;
 pub use money::{
     Account, AddressRole, Balance, Coin, DepositAddress, Quote, QuoteQuery, VaultAddress, VaultSummary,
 };
+pub use pace::{AcceptPace, AcceptedPace, ElectionPace, Pace};
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use requests::{Lookup, Outcome, Payment, RequestStatus, State, Submitted, WithdrawalStatus};
 pub use seen::{SEEN_HEADER, Seen};

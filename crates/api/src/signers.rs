@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vault::{BasaltHeight, Epoch, Key, Weight};
 
+use crate::Pace;
+
 /// A committee that took office in a seal. It is final.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Committee {
@@ -31,13 +33,13 @@ pub struct Candidate {
 }
 
 /// The election under way at the tip. Nothing here is final, so it names no address.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Election {
     /// The epoch whose committee is being elected.
     pub epoch: Epoch,
     /// The last block that counts.
     pub closes_at: Height,
-    /// How many blocks have been counted.
+    /// How many of the chain's blocks have been counted. The orphans that they name count as well.
     pub blocks_counted: u64,
     /// How many will be.
     pub epoch_blocks: u64,
@@ -45,6 +47,10 @@ pub struct Election {
     pub seats: usize,
     /// The leading keys, heaviest first: those that would win, and the next few.
     pub leaders: Vec<Candidate>,
+    /// Its pace so far, and that of the election before it.
+    pub pace: Pace,
+    /// If this node declines the election before it: what happened and what an operator can do, for people.
+    pub message: Option<String>,
 }
 
 /// Who can sign for the address in office, as far as this node hears.

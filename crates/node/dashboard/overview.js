@@ -7,6 +7,8 @@ import { whoCanSign } from "./signers.js";
 
 const LATEST = 6;
 const LEADERS = 6;
+// With fewer, an election's pace is mostly luck.
+const BLOCKS_FOR_A_PACE = 30;
 // Of the time from an election to its deadline. It is the week's warning of `LarkspurDeadlineNear`.
 const NEAR_DEADLINE = 1 / 4;
 const ROLES = { current: ["good", "Current"], incoming: ["accent", "Incoming"], retired: ["plain", "Retired"] };
@@ -24,7 +26,7 @@ export async function overview({ get, history, status, genesis }) {
     payments(status, samples.at(-1)),
     queue(samples),
     wait(samples),
-    whoCanSign(signers),
+    whoCanSign(signers, election.pace),
     race(election, signers, genesis),
     addresses(vault, samples, status, genesis),
     newest(latest),
@@ -128,9 +130,9 @@ function wait(samples) {
   );
 }
 
-function race({ epoch, blocks_counted, epoch_blocks, seats, leaders }, signers, { params, speed }) {
+function race({ epoch, blocks_counted, epoch_blocks, seats, leaders, pace }, signers, { speed }) {
   const sitting = new Set(signers.members.signers.map((signer) => signer.key));
-  const left = ((epoch_blocks - blocks_counted) * params.block_seconds) / speed;
+  const left = ((epoch_blocks - blocks_counted) * (isMeasured(pace.open) ? pace.open.block_seconds : pace.open.usual_block_seconds)) / speed;
   const newcomers = leaders.slice(0, seats).filter(({ key }) => !sitting.has(key)).length;
   return card(
     "",
@@ -151,11 +153,26 @@ function race({ epoch, blocks_counted, epoch_blocks, seats, leaders }, signers, 
             "li",
             h("code", { title: key }, short(key, 4)),
             meter(weight / leaders[0].weight),
-            h("span", percent(weight, blocks_counted)),
+            h("span", percent(weight, pace.open.blocks)),
           ),
         ),
     ),
+    figures(
+      ["Block time so far", isMeasured(pace.open) ? blockTime(pace.open.block_seconds) : "too early"],
+      ["Usual", blockTime(pace.open.usual_block_seconds)],
+      ["Declined above", blockTime(pace.open.limit_block_seconds)],
+    ),
+    pace.closed && lastElection(pace, signers.epoch),
   );
+}
+
+const isMeasured = ({ blocks }) => blocks >= BLOCKS_FOR_A_PACE;
+const blockTime = (seconds) => `${seconds.toFixed(1)} s`;
+
+function lastElection({ closed: { epoch, block_seconds, limit_block_seconds }, declined }, office) {
+  const verdict = declined ? ["warn", "Declined"] : office >= epoch ? ["good", "In office"] : ["plain", "Elected"];
+  const text = `${blockTime(block_seconds)} a block, limit ${blockTime(limit_block_seconds)}`;
+  return h("div.recycle.last", h("div.row", h("h3", `Epoch ${epoch}`), h("span.muted", text), pill(...verdict)));
 }
 
 function addresses(vault, samples, status, { params, speed }) {

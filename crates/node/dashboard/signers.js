@@ -5,7 +5,7 @@ import { percent, plural, short } from "./format.js";
 
 const ABSENT_NAMED = 6;
 
-export function whoCanSign({ epoch, emergency, hears_all, devices, members, fewest_members }) {
+export function whoCanSign({ epoch, emergency, hears_all, devices, members, fewest_members }, { hashrate_of_majority }) {
   const needed = (layer) => (emergency ? layer.needed_in_emergency : layer.needed);
   // Any node but a device's host knows only of those that it hears or finds in the newest seal.
   const hedged = ({ live, total }, text) => (hears_all || live === total ? text : live ? `at least ${text}` : "none heard");
@@ -29,6 +29,8 @@ export function whoCanSign({ epoch, emergency, hears_all, devices, members, fewe
       ["Fewest for a majority", plural(fewest_members, "member")],
       ["Heaviest member", percent(members.signers[0].weight, members.total)],
     ),
+    hashrate_of_majority !== null &&
+      h("p.caption", `Half of this committee's weight stands for ${percent(hashrate_of_majority, 1)} of the hashrate.`),
   );
 }
 

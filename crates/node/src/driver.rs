@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use api::Seen;
 use replica::{Action, Event, Replica, Report, Standing};
 use tokio::runtime;
-use tracing::{debug, error, info};
+use tracing::{debug, error, info, warn};
+use vault::Epoch;
 
 use crate::inbox::{Answer, Input, Priority};
 use crate::network::{Command, Lane};
 use crate::pool::Pool;
-use crate::{Error, Handle, basalt};
+use crate::{Error, Handle, basalt, pace};
 
 const PAYOUT_THREADS: usize = 4;
 const SWEEP_THREADS: usize = 2;
@@ -32,6 +33,8 @@ pub(crate) struct Driver {
     payouts: Pool,
     sweeps: Pool,
     named_signers_at: Instant,
+    /// The election that was open when the one before it was last judged for the log.
+    judged_during: Epoch,
 }
 
 impl Driver {
@@ -50,6 +53,7 @@ impl Driver {
             payouts: Pool::new("payouts", PAYOUT_THREADS).map_err(Error::System)?,
             sweeps: Pool::new("sweeps", SWEEP_THREADS).map_err(Error::System)?,
             named_signers_at: Instant::now(),
+            judged_during: Epoch::ZERO,
         })
     }
 
@@ -75,6 +79,7 @@ impl Driver {
         commands.extend(actions.into_iter().filter_map(|action| self.act(action)));
         self.node.network.command(commands).map_err(|_| Error::Crashed("network"))?;
         self.show_progress();
+        self.warn_of_declined_election();
         if !answers.is_empty() {
             self.replica.sync()?;
             answers.into_iter().for_each(|answer| answer());
@@ -86,6 +91,18 @@ impl Driver {
         let basalt = self.replica.custody().basalt_height().unwrap_or_default();
         let seen = Seen { sealed: self.replica.chain().sealed().height, basalt };
         self.node.seen.send_if_modified(|old| std::mem::replace(old, seen) != seen);
+    }
+
+    fn warn_of_declined_election(&mut self) {
+        let chain = self.replica.chain();
+        if chain.open_election() > self.judged_during
+            && self.replica.standing(self.node.now()) == Standing::Ready
+        {
+            self.judged_during = chain.open_election();
+            if let Some(message) = pace::warning(chain, &pace::of(chain)) {
+                warn!("{message}");
+            }
+        }
     }
 
     /// Starts an action, or turns it into a command if it is the network's to do.

@@ -17,6 +17,7 @@ mod http;
 mod inbox;
 pub mod keys;
 pub mod network;
+mod pace;
 mod peer_address;
 mod pool;
 mod run;

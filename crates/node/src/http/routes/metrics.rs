@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-use api::{ErrorCode, Layer, Sample, Signers, Standing, Status, VaultSummary};
+use api::{ElectionPace, ErrorCode, Layer, Pace, Sample, Signers, Standing, Status, VaultSummary};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -30,6 +30,7 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     if let Ok((sample, signers, vault)) = app.read(|view| (view.sample(), view.signers(), view.vault())).await
     {
         sheet.queue(&status, &sample);
+        sheet.pace(&status.pace);
         sheet.signers(&signers);
         vault.inspect(|vault| sheet.vault(vault, &status));
     }
@@ -129,6 +130,49 @@ impl Sheet {
             "payments_delayed",
             "1 while something holds payments up",
             u8::from(status.delay.is_some()),
+        );
+    }
+
+    fn pace(&mut self, pace: &Pace) {
+        let each = |value: fn(ElectionPace) -> f64| {
+            [("open", Some(pace.open)), ("closed", pace.closed)]
+                .into_iter()
+                .filter_map(move |(name, it)| Some((name, value(it?))))
+        };
+        self.gauges(
+            "election_blocks",
+            "The blocks that an election counts",
+            "election",
+            each(|it| it.blocks as f64),
+        );
+        self.gauges(
+            "election_block_seconds",
+            "Its mean time between blocks",
+            "election",
+            each(|it| it.block_seconds),
+        );
+        self.gauges(
+            "election_usual_block_seconds",
+            "The usual time",
+            "election",
+            each(|it| it.usual_block_seconds),
+        );
+        self.gauges(
+            "election_limit_block_seconds",
+            "The time above which it is declined",
+            "election",
+            each(|it| it.limit_block_seconds),
+        );
+        self.gauge(
+            "election_declined",
+            "1 while this node declines the last election",
+            u8::from(pace.declined),
+        );
+        let share = pace.hashrate_of_majority.unwrap_or(f64::NAN);
+        self.gauge(
+            "hashrate_of_majority",
+            "The share of the hashrate behind half the weight in office",
+            share,
         );
     }
 

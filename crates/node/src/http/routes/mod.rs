@@ -7,6 +7,7 @@ mod events;
 mod faults;
 mod metrics;
 mod money;
+mod operator;
 mod requests;
 mod signers;
 mod status;
@@ -50,6 +51,7 @@ pub(super) fn all(testing: bool) -> Router<App> {
         .routes(routes!(signers::signers))
         .routes(routes!(signers::committees))
         .routes(routes!(signers::election))
+        .routes(routes!(operator::accept_pace))
         .routes(routes!(blocks::blocks, blocks::submit_block))
         .routes(routes!(blocks::raw_blocks))
         .routes(routes!(blocks::raw_seals));
