@@ -263,6 +263,23 @@ class PlantedFaults(unittest.TestCase):
         self.run_.larkspur[SCENARIO["epoch_blocks"] - 1]["replaced"] = replaced
         self.assertCountEqual(elect(self.run_.genesis, self.run_.larkspur)[1].members, [(successor, weight), *others])
 
+    def slow_down_the_first_election(self, accepted):
+        for block in self.run_.larkspur:
+            block["slot"] = 90 * block["height"]
+        self.run_.history.append({"type": "pace_accepted", "ms": 0, "node": "producer:0", **accepted})
+
+    def test_a_slow_election_that_took_office(self):
+        self.slow_down_the_first_election({"block_seconds": 40, "during": 2})
+        self.assert_reasons_once_paid("a slow election took office")
+
+    def test_a_slow_election_whose_pace_was_accepted_too_late(self):
+        self.slow_down_the_first_election({"block_seconds": 90, "during": 4})
+        self.assert_reasons_once_paid("a slow election took office")
+
+    def test_a_slow_election_whose_pace_was_accepted(self):
+        self.slow_down_the_first_election({"block_seconds": 90, "during": 2})
+        self.assert_reasons_once_paid()
+
     def test_a_node_that_missed_a_change_of_office(self):
         line = next(line for line in self.run_.committees if line["epoch"] == 1)
         line["in_office_basalt_height"] += 1

@@ -1,6 +1,8 @@
-"""Promise 3: every node reports the committees that Larkspur's blocks elect, and the same ones in office."""
+"""Promise 3: every node reports the committees that Larkspur's blocks elect, and the same ones in office. None was slow."""
 
 from collections import defaultdict
+
+from pace import slow_epochs
 
 
 def one_committee(run):
@@ -27,4 +29,7 @@ def one_committee(run):
     for history, node in histories.items():
         if history != longest[: len(history)]:
             yield "split over who took office", f"{node} says {history}, and {histories[longest]} says {longest}"
+    slow = set(slow_epochs(run.genesis, run.larkspur, elected.values(), run.recorded("pace_accepted")))
+    for epoch in sorted(slow & {epoch for history in histories for epoch, _ in history}):
+        yield "a slow election took office", f"epoch {epoch}"
     return f"{len(longest)} committees in {len(reports)} reports from {len({node for node, _ in reports})} nodes"

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use api::Committee;
 use vault::{Epoch, Key, SignerSet, Vault};
 
-use super::{Evidence, Promise, Trail};
+use super::{Election, Evidence, Promise, Trail};
 use crate::cluster::founding::elect;
 
 /// The vault of every election that has closed. Orphans count, and a replaced key's blocks go to its successor.
@@ -44,6 +44,11 @@ pub(super) fn one_committee(trail: &Trail, evidence: &Evidence) -> Promise {
         let epochs: BTreeSet<Epoch> = reported.iter().map(|committee| committee.epoch).collect();
         let skipped = offices.keys().filter(|epoch| Some(*epoch) < epochs.last() && !epochs.contains(epoch));
         breaches.extend(skipped.map(|epoch| format!("{node} does not know that {epoch} took office")));
+    }
+    for election in Election::all(evidence, &trail.vaults).iter().filter(|it| it.declined && it.seated) {
+        let Election { epoch, block_seconds, .. } = election;
+        breaches
+            .push(format!("{epoch} took office, though its election was slow: {block_seconds:.1} s a block"));
     }
     if evidence.unfinished.is_none() {
         let holders: BTreeSet<Epoch> = trail.coins.values().map(|coin| coin.epoch).collect();

@@ -5,6 +5,7 @@ mod claims;
 mod committees;
 mod evidence;
 mod layers;
+mod pace;
 mod payments;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use vault::BasaltHeight;
 
 pub(crate) use evidence::BlockTree;
 pub use evidence::{Asked, Books, Comeback, Evidence, Meters, Reading};
+pub use pace::Election;
 pub use timeline::Timeline;
 pub use trail::{Coin, Payment, Spend, Trail};
 

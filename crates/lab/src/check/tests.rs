@@ -271,3 +271,22 @@ fn a_reorg_above_a_block_does_not_move_the_time_it_reached_depth_12() {
 
     assert_eq!(times, [(Height(1), Millis(12)), (Height(2), Millis(99))].into());
 }
+
+#[test]
+fn a_slow_election_that_took_office_breaks_a_promise_unless_its_pace_was_accepted_in_time() {
+    let seats = |block_seconds: u64, accepted: Option<(u32, u32)>| {
+        let mut run = Run::honest();
+        run.evidence.larkspur.extend((13..=2_880).map(|_| block(13, 0, 0)));
+        (0..).zip(&mut run.evidence.larkspur).for_each(|(at, block)| block.slot = Slot(at * block_seconds));
+        let elected = committee(&committees::elections(&run.evidence)[&Epoch(1)]);
+        run.evidence.committees.values_mut().for_each(|list| list.push(elected.clone()));
+        let accepted = accepted
+            .map(|(block_seconds, during)| api::AcceptedPace { block_seconds, during: Epoch(during) });
+        run.evidence.notes.accepted_paces.extend(accepted);
+        !run.broken().contains(&"one_committee")
+    };
+
+    assert!(seats(39, None) && !seats(41, None));
+    assert!(seats(60, Some((46, 2))) && !seats(60, Some((44, 2))));
+    assert!(!seats(60, Some((60, 4))));
+}

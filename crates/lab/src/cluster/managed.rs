@@ -149,6 +149,11 @@ impl ManagedNode {
         })
     }
 
+    /// Each of its rigs, with the hashrate that it is set to.
+    pub(super) fn hashrates(&self) -> Vec<(u32, u64)> {
+        self.wanted.borrow().rigs.iter().filter_map(|rig| Some((rig.index, rig.hashrate?))).collect()
+    }
+
     pub(super) fn is_compromised(&self) -> bool {
         self.wanted.borrow().faults.compromised
     }

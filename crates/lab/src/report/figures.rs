@@ -7,7 +7,7 @@ use vault::{BasaltHeight, Sats};
 
 use super::roles::{Roles, usage_by_role};
 use super::{NetworkFigures, Recycle, RecycleCpu, RoleUsage, Term, costs, ratio};
-use crate::check::{Audit, Comeback, Evidence, Fate, Spend};
+use crate::check::{Audit, Comeback, Election, Evidence, Fate, Spend};
 
 /// The figures of one run.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -34,6 +34,8 @@ pub struct Figures {
     pub fees_paid: Sats,
     /// The most payments in one Basalt block.
     pub most_payments_in_a_block: usize,
+    /// One for each election that closed.
+    pub elections: Vec<Election>,
     /// One for each change of office.
     pub recycles: Vec<Recycle>,
     /// The waits of the withdrawals that reached depth 12 during the first of them, whether they are measured or not.
@@ -158,6 +160,7 @@ impl Figures {
             most_payments_in_a_block: by_block.into_values().max().unwrap_or(0),
             during_recycle: recycles.first().and_then(|first| Waits::during(first, evidence, audit)),
             recycle_cpu: recycles.first().and_then(|first| RecycleCpu::of(first, evidence, audit, &roles)),
+            elections: Election::all(evidence, &trail.vaults),
             recycles,
             terms: costs::terms(evidence, audit, &roles),
             comebacks: evidence.comebacks.clone(),

@@ -36,6 +36,7 @@ fn larkspur_blocks(evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = V
             "height": block.height,
             "hash": block.hash,
             "parent": block.parent,
+            "slot": block.slot,
             "producer": block.producer,
             "orphans": block.orphans,
             "produced_ms": block.time_ms,

@@ -141,6 +141,22 @@ fn tables(out: &mut String, report: &Report, evidence: &Evidence) -> fmt::Result
     });
     table(out, "Waits from depth 12", ["", "Median", "p95", "p99", "Longest"], waits)?;
 
+    let elections = figures.elections.iter().map(|election| {
+        let limit = election.limit_block_seconds.max(election.accepted_limit_block_seconds.unwrap_or(0.0));
+        let outcome = match (election.seated, election.declined) {
+            (true, _) => "took office",
+            (false, true) => "declined",
+            (false, false) => "did not take office",
+        };
+        [
+            election.epoch.0.to_string(),
+            format!("{:.1}", election.block_seconds),
+            format!("{limit:.1}"),
+            outcome.into(),
+        ]
+    });
+    table(out, "Elections", ["Epoch", "Seconds a block", "Limit", "Outcome"], elections)?;
+
     let recycles = figures.recycles.iter().map(|recycle| {
         [
             recycle.epoch.0.to_string(),

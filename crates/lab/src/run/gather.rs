@@ -27,6 +27,7 @@ impl Player {
     /// Reads both chains and stops the cluster.
     pub(super) async fn gather(mut self, scenario: &Scenario, ending: Result<Closing, String>) -> Evidence {
         self.tasks.shutdown().await;
+        drop(std::mem::take(&mut self.operators));
         let network = self.network.clone();
         let (history, ended) = (&network.history, crate::now());
         let warn = |what: &str, error: anyhow::Error| history.warn(format!("{what}: {error:#}"));

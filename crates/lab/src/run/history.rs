@@ -1,13 +1,14 @@
 //! `history.jsonl`: every request, answer and fault of a run, for a checker that someone else writes.
 //! `docs/scenarios.md` describes each kind of line.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::Context;
-use api::{ErrorCode, State};
+use api::{AcceptedPace, ErrorCode, State};
 use bitcoin::{OutPoint, Script};
 use chain::{Height, Millis, RequestId, Seq};
 use serde::Serialize;
@@ -85,6 +86,11 @@ pub(super) enum Entry<'a> {
         processes: Vec<String>,
         outcome: &'a str,
     },
+    PaceAccepted {
+        node: NodeId,
+        #[serde(flatten)]
+        accepted: AcceptedPace,
+    },
     Warning {
         message: &'a str,
     },
@@ -111,6 +117,8 @@ pub(super) enum Answer {
 pub struct Notes {
     /// Each fault, and what came of it.
     pub faults: Vec<(Millis, String)>,
+    /// Every different pace that an operator accepted.
+    pub accepted_paces: BTreeSet<AcceptedPace>,
     /// What went wrong that is no broken promise.
     pub warnings: Vec<String>,
     /// Answers of nodes that were seen to be wrong during the run.
@@ -164,6 +172,11 @@ impl History {
         let label = format!("{} {named}", verb["do"].as_str().unwrap_or_default());
         self.lock().notes.faults.push((crate::now(), format!("{}: {outcome}", label.trim_end())));
         self.record(Entry::Fault { event, action, processes, outcome });
+    }
+
+    pub(super) fn pace_accepted(&self, node: NodeId, accepted: AcceptedPace) {
+        self.record(Entry::PaceAccepted { node, accepted });
+        self.lock().notes.accepted_paces.insert(accepted);
     }
 
     pub(super) fn warn(&self, message: String) {

@@ -13,6 +13,7 @@ mod history;
 mod lead;
 mod meters;
 mod network;
+mod operators;
 mod pin;
 mod player;
 mod queue;

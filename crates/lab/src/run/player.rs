@@ -16,6 +16,7 @@ use super::depositors::Deposit;
 use super::errands::Errands;
 use super::faults::{self, Saboteur};
 use super::network::Network;
+use super::operators::Operators;
 use super::{Phase, Progress, comeback, queue, watcher};
 use crate::check::Reading;
 use crate::cluster::Cluster;
@@ -32,6 +33,7 @@ pub(super) struct Player {
     pub(super) network: Arc<Network>,
     pub(super) clients: Clients,
     pub(super) errands: Errands,
+    pub(super) operators: Operators,
     pub(super) tasks: JoinSet<()>,
     pub(super) progress: watch::Sender<Progress>,
     scenario: Arc<Scenario>,
@@ -69,6 +71,7 @@ impl Player {
             errands: Errands::spawn(&network, &scenario, seed, &mut tasks),
             clock: EventClock::new(now, network.genesis.speed.into()),
             height: network.height.subscribe(),
+            operators: Operators::default(),
             saboteur: Saboteur::default(),
             wiped: BTreeSet::new(),
             shares: scenario.producers.clone(),
@@ -160,6 +163,10 @@ impl Player {
             Action::Hashrate { producer, share } => {
                 self.shares.get_mut(producer).into_iter().for_each(|old| *old = share);
                 self.sabotage(event, action);
+            }
+            Action::AcceptPace => {
+                self.network.history.fault(event, action, Vec::new(), "done");
+                self.operators.accept_pace(&self.cluster, &self.network);
             }
             _ => self.sabotage(event, action),
         }

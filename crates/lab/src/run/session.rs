@@ -48,6 +48,11 @@ impl Session {
         }
     }
 
+    /// Does what the event `accept_pace` does.
+    pub fn accept_pace(&mut self) {
+        self.player.operators.accept_pace(&self.player.cluster, &self.player.network);
+    }
+
     /// Pins the pending payout with a child that pays `rate`, and returns the child.
     pub async fn pin(&self, rate: Rate) -> anyhow::Result<Txid> {
         let Player { network, clients, .. } = &self.player;

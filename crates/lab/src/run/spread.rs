@@ -17,6 +17,7 @@ use super::clock::EventClock;
 use super::faults::Saboteur;
 use super::history::History;
 use super::network::Network;
+use super::operators::Operators;
 use super::tally::Tally;
 use super::{Options, lead, watcher};
 use crate::cluster::{Cluster, Layout};
@@ -80,6 +81,7 @@ impl Machine {
         let start = Instant::now() + Duration::from(genesis.start_ms.since(crate::now()));
         let mut clock = EventClock::new(start, genesis.speed.into());
         let (mut height, mut saboteur) = (self.network.height.subscribe(), Saboteur::default());
+        let mut operators = Operators::default();
         // Other people's events are waited for too, since the time of each can depend on the one before.
         for (index, event) in scenario.events.iter().enumerate() {
             loop {
@@ -94,7 +96,10 @@ impl Machine {
                 }
             }
             clock.fired(event.at);
-            if is_done_to_processes(&event.action) {
+            if event.action == Action::AcceptPace {
+                self.network.history.fault(index, &event.action, Vec::new(), "done");
+                operators.accept_pace(&self.cluster, &self.network);
+            } else if is_done_to_processes(&event.action) {
                 saboteur.strike(&mut self.cluster, &self.network, index, &event.action);
             }
         }

@@ -158,6 +158,8 @@ pub enum Action {
     Pin,
     /// The process turns hostile for good.
     Compromise { who: Who },
+    /// Every node's operator accepts the present pace of blocks.
+    AcceptPace,
 }
 
 /// One of the two chains.

@@ -125,6 +125,7 @@ enum Verb {
     Reorg,
     Pin,
     Compromise,
+    AcceptPace,
 }
 
 /// Every field that any event can have. Serde reads a tagged enum through a buffer, which loses the name of a
@@ -184,6 +185,7 @@ impl Fields {
             Verb::Reorg => {
                 Action::Reorg { chain: self.chain.ok_or("chain")?, depth: self.depth.ok_or("depth")? }
             }
+            Verb::AcceptPace => Action::AcceptPace,
             Verb::Pin => Action::Pin,
             Verb::Compromise => Action::Compromise { who: who? },
         })

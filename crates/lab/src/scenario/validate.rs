@@ -106,7 +106,7 @@ impl Scenario {
             Action::Compromise { who } | Action::FillDisk { who } | Action::SkewClock { who, .. } => {
                 self.validate_node(*who, "who")
             }
-            Action::Heal | Action::Pin => Ok(()),
+            Action::Heal | Action::AcceptPace | Action::Pin => Ok(()),
         }
     }
 

@@ -9,6 +9,7 @@ mod fees;
 mod hostile;
 mod members;
 mod old_addresses;
+mod pace;
 mod rejoining;
 mod scenarios;
 mod splits;

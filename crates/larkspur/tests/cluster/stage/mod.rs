@@ -38,7 +38,7 @@ fn cores() -> usize {
 }
 
 /// Every block costs the devices a round of votes, which is what a small machine runs out of.
-fn speed() -> u32 {
+pub(crate) fn speed() -> u32 {
     (75 * cores() as u32).clamp(100, 300)
 }
 
