@@ -29,6 +29,10 @@ impl Replica {
     /// Funds are lost if this ever depends on the node's readiness. Peers and devices can make a node believe that it is
     /// behind, and could then choose who mines and so who is elected. A block on a stale tip is only an orphan.
     pub(crate) fn mine(&mut self, now: Now) {
+        #[cfg(feature = "hostile")]
+        if self.mine_in_secret(now) {
+            return;
+        }
         for ticket in self.miner.due(now.wall) {
             let Some(rig) = self.miner.rig(ticket.rig) else { continue };
             // An advertisement needs a block. If every rig waited for its new key's, there would never be one.

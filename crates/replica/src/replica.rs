@@ -42,6 +42,8 @@ pub struct Replica {
     pub(crate) run: u64,
     #[cfg(feature = "hostile")]
     pub(crate) hostile: Option<Box<crate::hostile::Hostile>>,
+    #[cfg(feature = "hostile")]
+    pub(crate) withheld: Option<crate::hostile::Withheld>,
 
     pub(crate) chain: Chain,
     pub(crate) custody: Custody,
@@ -93,6 +95,8 @@ impl Replica {
             run: entropy,
             #[cfg(feature = "hostile")]
             hostile: None,
+            #[cfg(feature = "hostile")]
+            withheld: None,
             seen: Seen { tip: chain.tip(), sealed, standing: Standing::CatchingUp },
             chain,
             custody: Custody::open(genesis.clone(), store.clone(), keys.clone()),

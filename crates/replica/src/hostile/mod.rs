@@ -7,24 +7,32 @@
 //! |---|---|
 //! | the vault | [`cosign::hostile`] |
 //! | the devices' agreement | `ballots.rs` |
-//! | the chain and the election | `fork.rs` |
+//! | the chain | `fork.rs`, `withhold.rs` |
+//! | the election, once it holds the federation and a miner | `decoy.rs`, `election.rs`, and here: it relays no honest block |
 //! | its peers | here: it claims a chain that does not exist, and serves nobody's download |
 
 mod ballots;
+mod decoy;
+mod election;
+mod forgery;
 mod fork;
+mod withhold;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{BlockHash, BlockId, Millis, Now};
+use chain::{BlockId, Millis, Now};
 use cosign::basalt::Request;
 use cosign::hostile::{Deed, Score, Traitor, Trick};
 
 use self::ballots::Ballots;
+use self::decoy::Decoy;
+use self::election::Rigging;
 use self::fork::Forks;
+pub(crate) use self::withhold::Withheld;
 use crate::outbox::Outbox;
-use crate::wire::{Direct, Footing, Status};
-use crate::{Action, Event, PeerId, Replica};
+use crate::wire::{Direct, Gossip};
+use crate::{Action, Event, PeerId, Replica, Verdict};
 
 const GREET_EVERY: Millis = Millis(500);
 
@@ -37,7 +45,9 @@ pub(crate) enum Whisper {
     /// The sender is one of them.
     Hello,
     Vault(cosign::hostile::Whisper),
-    Fork(fork::Whisper),
+    /// From a producer: its private branch ends here.
+    Mined(BlockId),
+    Forgery(forgery::Whisper),
 }
 
 pub(crate) struct Hostile {
@@ -46,6 +56,8 @@ pub(crate) struct Hostile {
     traitor: Traitor,
     ballots: Ballots,
     forks: Forks,
+    decoy: Decoy,
+    rigging: Rigging,
     outbox: Outbox,
 }
 
@@ -67,6 +79,8 @@ impl Replica {
             traitor: Traitor::new(self.presence.secrets().to_vec(), &tricks),
             ballots: Ballots::default(),
             forks: Forks::default(),
+            decoy: Decoy::default(),
+            rigging: Rigging::default(),
             outbox: Outbox::default(),
         };
         self.hostile.get_or_insert(Box::new(hostile));
@@ -90,6 +104,9 @@ impl Replica {
         let Some(mut hostile) = self.hostile.take() else { return actions };
         actions.into_iter().for_each(|action| hostile.censor(self, action, now));
         hostile.attack(self, now);
+        if hostile.scene(self, now).holds_the_federation() {
+            self.withhold();
+        }
         let actions = hostile.outbox.take();
         self.hostile = Some(hostile);
         actions
@@ -97,6 +114,10 @@ impl Replica {
 }
 
 impl Hostile {
+    fn scene<'a>(&'a mut self, node: &'a Replica, now: Now) -> Scene<'a> {
+        Scene { node, now, accomplices: &self.accomplices, outbox: &mut self.outbox }
+    }
+
     fn overhear(&mut self, node: &Replica, event: &Event, now: Now) {
         let (from, message) = match event {
             Event::Direct { from, bytes } => (*from, Direct::decode(bytes)),
@@ -114,7 +135,21 @@ impl Hostile {
                     scene.outbox.send([from], &Direct::Whisper(Whisper::Vault(reply)));
                 }
             }
-            Ok(Direct::Whisper(Whisper::Fork(whisper))) => self.forks.hear(&mut scene, from, whisper),
+            Ok(Direct::Whisper(Whisper::Mined(block))) => self.forks.hear_of(&mut scene, block),
+            Ok(Direct::Whisper(Whisper::Forgery(forgery::Whisper::Endorse(statement)))) => {
+                forgery::answer(&mut scene, from, &statement);
+            }
+            Ok(Direct::Whisper(Whisper::Forgery(forgery::Whisper::Endorsed(endorsement)))) => {
+                self.forks.add(&endorsement);
+                self.decoy.add(&endorsement);
+                self.rigging.add(&endorsement);
+            }
+            Ok(Direct::Sealing(seal::Message::Attestation(attestation))) if self.forks.can_rig(&scene) => {
+                self.rigging.overhear(attestation);
+            }
+            Ok(Direct::Fetch(fetch)) if self.forks.can_rig(&scene) => {
+                self.decoy.overhear_fetch(from, fetch.stamp)
+            }
             Ok(Direct::Cosign { from, message }) => self.traitor.overhear(from, &message),
             Ok(Direct::Sealing(seal::Message::Proposal(proposal))) if scene.accomplices.contains(&from) => {
                 ballots::second(&mut scene, &proposal);
@@ -124,20 +159,33 @@ impl Hostile {
     }
 
     fn censor(&mut self, node: &Replica, action: Action, now: Now) {
-        let Action::Send { to, bytes, .. } = &action else { return self.outbox.push(action) };
         let scene = Scene { node, now, accomplices: &self.accomplices, outbox: &mut self.outbox };
+        let is_rigging = self.forks.can_rig(&scene) && scene.device().is_some();
+        let (to, bytes) = match &action {
+            Action::Send { to, bytes, .. } => (to, bytes),
+            // A producer whose only peers are these devices is then heard by nobody.
+            &Action::Verdict(id, _) if is_rigging => {
+                return self.outbox.push(Action::Verdict(id, Verdict::Ignore));
+            }
+            Action::Publish(bytes) if is_rigging && matches!(Gossip::decode(bytes), Ok(Gossip::Block(_))) => {
+                return;
+            }
+            _ => return self.outbox.push(action),
+        };
         let message = match Direct::decode(bytes) {
             Ok(Direct::Cosign { from, message }) => {
                 Traitor::censor(from, message).map(|message| Direct::Cosign { from, message })
             }
-            Ok(Direct::Sealing(_)) if self.forks.needs_time(&scene) => None,
+            Ok(Direct::Sealing(_)) if self.forks.can_rig(&scene) => None,
             Ok(Direct::Sealing(message)) => self.ballots.censor(&scene, message).map(Direct::Sealing),
-            // Accomplices need each other's help to stay ready. And a whole federation that lied about its chain
-            // would leave the members unsure of theirs, and so unable to be fooled.
+            Ok(Direct::Block(block)) if is_rigging && !scene.is_accomplice(&block.header.producer) => None,
+            // Accomplices need each other's help to stay ready. And a whole federation that always lied about its
+            // chain would leave the members unsure of theirs, and so unable to be fooled.
             message if to.iter().all(|peer| scene.accomplices.contains(peer)) => message.ok(),
             Ok(Direct::Status(status)) if !scene.holds_the_federation() => {
-                Some(Direct::Status(boast(status)))
+                Some(Direct::Status(decoy::boast(status)))
             }
+            Ok(Direct::Status(status)) if is_rigging => Some(Direct::Status(self.decoy.censor(to, status))),
             Ok(Direct::Batch(_)) => None,
             message => message.ok(),
         };
@@ -154,6 +202,10 @@ impl Hostile {
         let mut scene = Scene { node, now, accomplices: &self.accomplices, outbox: &mut self.outbox };
         self.ballots.step(&mut scene);
         self.forks.step(&mut scene);
+        if self.forks.can_rig(&scene) && scene.device().is_some() {
+            self.decoy.step(&mut scene);
+            self.rigging.step(&mut scene);
+        }
 
         let gang = scene.hostile_devices();
         let in_front = node.chain.succession().into_iter().take_while(|device| gang.contains(device));
@@ -190,16 +242,19 @@ impl Scene<'_> {
         self.hostile_devices().len() >= self.node.genesis.federation.threshold()
     }
 
+    /// Whether this is the hostile device with the lowest number, which acts for them all.
+    fn is_ringleader(&self) -> bool {
+        self.hostile_devices().first().copied() == self.node.presence.device
+    }
+
+    fn is_accomplice(&self, key: &vault::Key) -> bool {
+        self.accomplices.iter().any(|peer| self.node.peers.get(peer).is_some_and(|peer| peer.holds(key)))
+    }
+
     /// This process's number in the federation, and its key.
     fn device(&self) -> Option<(u8, &vault::SecretKey)> {
         let federation = &self.node.genesis.federation;
         let mut secrets = self.node.presence.secrets().iter();
         secrets.find_map(|secret| Some((federation.index_of(&secret.key())?, secret)))
     }
-}
-
-/// An honest status, made out to be far ahead.
-fn boast(status: Status) -> Status {
-    let tip = BlockId { height: status.tip.height.plus(1_000), hash: BlockHash([0xee; 32]) };
-    Status { tip, seal: status.seal.plus(1_000), footing: Footing::Firm, ..status }
 }

@@ -1,0 +1,113 @@
+//! Having the accomplices sign a statement, outside the devices' agreement.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{Attestation, BlockId, MAX_ATTESTATIONS, Seal, Statement, StatementId, codec};
+use seal::{Candidate, Lock, Phase, Polka, Vote};
+use vault::{Key, Signature, Vault};
+
+use super::Scene;
+use crate::PeerId;
+use crate::wire::Direct;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Whisper {
+    /// From a device: sign whatever this needs.
+    Endorse(Statement),
+    Endorsed(Endorsement),
+}
+
+/// All that one accomplice can sign for a statement.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Endorsement {
+    statement: StatementId,
+    /// A device's number, its prevote and its precommit.
+    votes: Option<(u8, Signature, Signature)>,
+    #[borsh(deserialize_with = "codec::bounded::<MAX_ATTESTATIONS, _, _>")]
+    attestations: Vec<Attestation>,
+}
+
+/// A seal in the making.
+pub(super) struct Forgery {
+    pub(super) statement: Statement,
+    votes: BTreeMap<u8, (Signature, Signature)>,
+    attestations: BTreeMap<Key, Attestation>,
+}
+
+impl Forgery {
+    /// Asks the accomplices to add their signatures to the attestations that are at hand.
+    pub(super) fn start(scene: &mut Scene, statement: Statement, at_hand: &[Attestation]) -> Self {
+        scene.whisper(super::Whisper::Forgery(Whisper::Endorse(statement.clone())));
+        let own = endorse(scene, &statement);
+        let attestations = at_hand.iter().map(|it| (it.key, *it)).collect();
+        let mut forgery = Self { statement, votes: BTreeMap::new(), attestations };
+        forgery.add(&own);
+        forgery
+    }
+
+    /// An endorsement of another statement is ignored.
+    pub(super) fn add(&mut self, endorsement: &Endorsement) {
+        if endorsement.statement == self.statement.id() {
+            self.votes
+                .extend(endorsement.votes.map(|(device, prevote, precommit)| (device, (prevote, precommit))));
+            self.attestations.extend(endorsement.attestations.iter().map(|it| (it.key, *it)));
+        }
+    }
+
+    pub(super) fn attestations(&self) -> Vec<Attestation> {
+        self.attestations.values().copied().take(MAX_ATTESTATIONS).collect()
+    }
+
+    /// The seal and the polka before it, if a quorum of devices has signed. The attestations may still fall short.
+    pub(super) fn finish(&self, scene: &Scene) -> Option<(Seal, Lock)> {
+        let threshold = scene.node.genesis.federation.threshold();
+        let votes = self.votes.iter().take(threshold);
+        let (prevotes, commit): (Vec<_>, Vec<_>) =
+            votes.map(|(&device, &(prevote, precommit))| ((device, prevote), (device, precommit))).unzip();
+        let (statement, attestations) = (self.statement.clone(), self.attestations());
+        let candidate = Candidate { statement: statement.clone(), attestations: attestations.clone() };
+        let lock = Lock { candidate, polka: Polka { round: 0, prevotes } };
+        (commit.len() == threshold).then_some((Seal { statement, round: 0, commit, attestations }, lock))
+    }
+}
+
+/// Answers a [`Whisper::Endorse`].
+pub(super) fn answer(scene: &mut Scene, to: PeerId, statement: &Statement) {
+    let answer = Whisper::Endorsed(endorse(scene, statement));
+    scene.outbox.send([to], &Direct::Whisper(super::Whisper::Forgery(answer)));
+}
+
+/// The next statement, for `block`. It seats the newest election there, if that is not in office yet.
+pub(super) fn statement(scene: &Scene, block: BlockId) -> Statement {
+    let chain = &scene.node.chain;
+    let sitting = chain.office().epoch();
+    Statement {
+        number: chain.last_seal_number().next(),
+        block,
+        sitting,
+        office: chain.newest_election(block).map_or(sitting, Vault::epoch).max(sitting),
+        succession: chain.succession(),
+        basalt_height: scene.node.custody.basalt_height().unwrap_or_default(),
+    }
+}
+
+/// With each key that sits in office, or that the block would put there.
+pub(super) fn attest(scene: &Scene, block: BlockId) -> Vec<Attestation> {
+    let chain = &scene.node.chain;
+    let Some(elected) = chain.newest_election(block) else { return Vec::new() };
+    let members = || [&chain.office().vault, elected].into_iter().flat_map(|vault| vault.signers().members());
+    let secrets = scene.node.presence.secrets().iter();
+    let seated = secrets.filter(|it| members().any(|member| member.key == it.key()));
+    let (seats, after_seal) = (Some(elected.epoch()), chain.last_seal_number());
+    seated.map(|secret| Attestation::sign(chain.network(), secret, block, seats, after_seal)).collect()
+}
+
+fn endorse(scene: &Scene, statement: &Statement) -> Endorsement {
+    let (network, id) = (scene.node.chain.network(), statement.id());
+    let votes = scene.device().map(|signer| {
+        let vote = |phase| Vote::sign(network, signer, (statement.number, 0, phase), Some(id)).signature;
+        (signer.0, vote(Phase::Prevote), vote(Phase::Precommit))
+    });
+    Endorsement { statement: id, votes, attestations: attest(scene, statement.block) }
+}
