@@ -58,6 +58,13 @@ impl Miner {
         true
     }
 
+    /// Voids every ticket up to now, since the process has stood still.
+    pub(crate) fn skip_to(&mut self, wall: Millis) {
+        self.wins.clear();
+        self.present = self.genesis.slot_at(wall);
+        self.drawn = self.present;
+    }
+
     /// The winning tickets whose slots have begun since the last call, oldest first.
     pub(crate) fn due(&mut self, wall: Millis) -> Vec<Ticket> {
         let present = self.genesis.slot_at(wall);

@@ -263,6 +263,7 @@ impl Replica {
         let tip_age = self.genesis.slot_at(now.wall).since(self.chain.tip_header().slot);
         self.readiness.wake(now.steady, tip_age > OLD_TIP_BLOCKS * self.genesis.params.block_seconds);
         self.peers.values_mut().for_each(Peer::excuse);
+        self.miner.skip_to(now.wall);
         (self.position, self.has_read_basalt) = (Position::Waking, false);
     }
 

@@ -41,6 +41,10 @@ enum Kind {
     ForgeBaton,
     /// A rig changes its hashrate, and perhaps its key.
     Steer,
+    /// Some operators accept a slower pace of blocks.
+    AcceptPace,
+    /// A producer holds its blocks back until it next crashes.
+    Withhold,
 }
 
 /// Each kind, and how often it is drawn.
@@ -65,6 +69,8 @@ const KINDS: &[(Kind, u32)] = &[
     (Kind::Pin, 3),
     (Kind::ForgeBaton, 2),
     (Kind::Steer, 3),
+    (Kind::AcceptPace, 2),
+    (Kind::Withhold, 1),
 ];
 
 /// What puts a fault right.
@@ -93,6 +99,8 @@ pub(crate) struct Faults {
     /// The hosts that have lost their memory, or their honesty, and not yet recovered.
     unsound: Vec<HostId>,
     pub(crate) count: usize,
+    /// The most seconds for each block that any operator has accepted.
+    pub(crate) slowest_accepted: u32,
 }
 
 impl Faults {
@@ -116,6 +124,7 @@ impl Faults {
             backups,
             unsound: Vec::new(),
             count: 0,
+            slowest_accepted: 0,
         }
     }
 
@@ -210,6 +219,8 @@ impl Faults {
                 cluster.set_market_rate(self.handicaps.market_rate);
                 cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH));
             }
+            Kind::AcceptPace => self.accept_pace(cluster),
+            Kind::Withhold => _ = cluster.call(host, |replica, _| replica.withhold()),
             Kind::Heckle => cluster.heckle(host, 100),
             Kind::BasaltReorg => cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH)),
             Kind::LarkspurReorg => note(kind, fork(cluster, host, dice.random_range(1..=16), dice).is_some()),
@@ -222,6 +233,14 @@ impl Faults {
             }
         }
         None
+    }
+
+    fn accept_pace(&mut self, cluster: &mut Cluster) {
+        let block_seconds = self.dice.random_range(30..=120);
+        self.slowest_accepted = self.slowest_accepted.max(block_seconds);
+        for host in cluster.producers().filter(|_| self.dice.random_ratio(3, 4)) {
+            cluster.call(host, |replica, _| replica.accept_pace(block_seconds));
+        }
     }
 
     /// The faults after which a host cannot be held to what it said before.
@@ -300,7 +319,7 @@ impl Remedy {
 }
 
 /// Offers `host` a longer branch in place of its newest `depth` blocks, with freshly drawn producers.
-fn fork(cluster: &mut Cluster, host: HostId, depth: u64, dice: &mut Dice) -> Option<()> {
+pub(crate) fn fork(cluster: &mut Cluster, host: HostId, depth: u64, dice: &mut Dice) -> Option<()> {
     let blueprint = cluster.blueprint().clone();
     cluster.call(host, |replica, now| {
         let base = replica.chain().tip().height.minus(depth);

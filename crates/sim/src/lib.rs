@@ -11,6 +11,7 @@
 //! | `faults.rs` | draws what goes wrong for a while |
 //! | `handicaps.rs` | draws what is wrong throughout |
 //! | `forgery.rs` | makes blocks and seals that no process made |
+//! | [`Rigging`] | has all the devices and a miner attack the election |
 //! | `treason.rs` | ends a run with a seal that no node may follow |
 //! | [`Checker`] | judges what users were told, and Basalt's blocks, against the promises |
 //! | [`run`] | puts these together |
@@ -21,6 +22,7 @@ mod cluster;
 mod faults;
 mod forgery;
 mod handicaps;
+mod rigging;
 mod run;
 mod treason;
 mod users;
@@ -28,6 +30,7 @@ mod users;
 pub use blueprint::{Blueprint, FederationSize};
 pub use check::{Checker, Violation};
 pub use cluster::{Cluster, HostId, Weather};
+pub use rigging::{Rigging, Tactic};
 pub use run::{Failure, Summary, Trial, run};
 pub use users::Users;
 

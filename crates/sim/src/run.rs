@@ -8,10 +8,10 @@ use vault::{Epoch, Sats, Vault};
 use crate::blueprint::ACCOUNTS;
 use crate::cluster::Signed;
 use crate::faults::Faults;
-use crate::{Blueprint, Checker, Cluster, Dice, HostId, Users, Violation, treason};
+use crate::{Blueprint, Checker, Cluster, Dice, HostId, Rigging, Users, Violation, treason};
 
 /// How often users and faults get their turn.
-const BEAT: Millis = Millis(50);
+pub(crate) const BEAT: Millis = Millis(50);
 
 /// Finding out whether the work is done means reading all of Basalt, so it is not done at every beat.
 const BEATS_BETWEEN_LOOKS: u32 = 10;
@@ -55,7 +55,7 @@ pub struct Failure {
     pub violation: Violation,
 }
 
-/// Plays the run that `seed` stands for.
+/// Plays the run that `seed` stands for. One seed in eight goes on to a second network, whose election is attacked.
 pub fn run(seed: u64) -> Result<Summary, Failure> {
     let mut dice = stream(seed, 1);
     let mut trial = Trial::new(Blueprint::draw(&mut dice), seed);
@@ -64,11 +64,15 @@ pub fn run(seed: u64) -> Result<Summary, Failure> {
     let length = Millis(dice.random_range(15_000..=longest));
     let faults = Faults::new(dice, &mut trial.cluster);
     let outcome = trial.suffer(faults, length);
-    outcome.map_err(|violation| Failure { seed, at: trial.cluster.now(), violation })
+    let summary = outcome.map_err(|violation| Failure { seed, at: trial.cluster.now(), violation })?;
+    if seed % 8 == 3 {
+        Rigging::play(seed).map_err(|(at, violation)| Failure { seed, at, violation })?;
+    }
+    Ok(summary)
 }
 
 /// Each part has its own dice, so that a change in the nodes leaves a seed's users and faults much as they were.
-fn stream(seed: u64, number: u64) -> Dice {
+pub(crate) fn stream(seed: u64, number: u64) -> Dice {
     let mut dice = Dice::seed_from_u64(seed);
     dice.set_stream(number);
     dice
@@ -98,6 +102,11 @@ impl Trial {
             self.load();
             self.beat()
         })
+    }
+
+    /// Lets `span` pass while users only ask.
+    pub(crate) fn watch_for(&mut self, span: Millis) -> Result<(), Violation> {
+        (0..span.0.div_ceil(BEAT.0)).try_for_each(|_| self.beat())
     }
 
     /// Waits until all that users have asked for is done, and audits it.
@@ -132,6 +141,7 @@ impl Trial {
     fn suffer(&mut self, mut faults: Faults, length: Millis) -> Result<Summary, Violation> {
         while self.cluster.now() < length {
             faults.act(&mut self.cluster, &mut self.users);
+            self.checker.note_accepted_pace(faults.slowest_accepted.into());
             self.work_for(BEAT)?;
         }
         tracing::info!(at = self.cluster.now().0, "calm");

@@ -14,13 +14,13 @@ use vault::{FeeRate, Path, Sats, VBytes, Vault};
 
 use crate::stage::{COIN, Play, Stage, devices, pools};
 
-async fn compromise(stage: &mut Stage, nodes: impl IntoIterator<Item = NodeId>) {
+pub(crate) async fn compromise(stage: &mut Stage, nodes: impl IntoIterator<Item = NodeId>) {
     nodes.into_iter().for_each(|node| stage.faults().compromise(node).unwrap());
     stage.cluster().faults_in_force().await;
 }
 
 /// The transactions that Basalt has accepted and that pay the thieves.
-fn thefts(stage: &Stage) -> Vec<Transaction> {
+pub(crate) fn thefts(stage: &Stage) -> Vec<Transaction> {
     let records = basalt::log::read(&stage.cluster().acceptance_log()).unwrap().map_while(Result::ok);
     let accepted = records.filter_map(|record| match record.event {
         Event::Accepted { tx, .. } => Some(tx),

@@ -11,6 +11,7 @@ mod members;
 mod old_addresses;
 mod pace;
 mod rejoining;
+mod rigging;
 mod scenarios;
 mod splits;
 mod spread;

@@ -186,7 +186,8 @@ impl Hostile {
                 Some(Direct::Status(decoy::boast(status)))
             }
             Ok(Direct::Status(status)) if is_rigging => Some(Direct::Status(self.decoy.censor(to, status))),
-            Ok(Direct::Batch(_)) => None,
+            // The federation's own miner wants its chain to be adopted.
+            Ok(Direct::Batch(_)) if scene.device().is_some() || !scene.holds_the_federation() => None,
             message => message.ok(),
         };
         if let Some(message) = message {

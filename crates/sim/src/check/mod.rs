@@ -4,6 +4,7 @@
 //! deposits are worked out again from the rules.
 
 mod books;
+mod elections;
 mod freshness;
 mod payments;
 
@@ -12,8 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{OutPoint, Script, Txid};
 use chain::{Block, BlockId, Chain, Height, RequestId};
 use replica::Standing;
-use vault::{Epoch, Key, Sats, Vault};
+use vault::{Epoch, Key, Sats, Vault, Weight};
 
+pub(crate) use self::elections::Accomplice;
 use crate::{Cluster, HostId, Users};
 
 /// A broken promise.
@@ -34,6 +36,10 @@ pub enum Violation {
     SplitCommittee(HostId, Epoch),
     #[error("the committee of {0} is not the one that its blocks elect")]
     WrongCommittee(Epoch),
+    #[error("the committee of {0} took office after a slow election")]
+    SlowElectionSeated(Epoch),
+    #[error("the devices' accomplice has {theirs} of {total} in the committee of {epoch}")]
+    HostileCommittee { epoch: Epoch, theirs: Weight, total: Weight },
     #[error("transaction {0} pays out of the vault without spending a baton, or loses the baton")]
     NoBaton(Txid),
     #[error("transaction {0} makes a payment that nobody asked for")]
@@ -70,6 +76,9 @@ pub struct Checker {
     saved: BTreeSet<RequestId>,
     offices: BTreeMap<Epoch, Vault>,
     history: freshness::History,
+    accomplice: Option<Accomplice>,
+    /// In seconds for each block.
+    slowest_accepted: u64,
 }
 
 impl Checker {
@@ -137,27 +146,12 @@ impl Checker {
                 }
                 continue;
             }
-            let seated = vault.signers().members().iter().map(|member| (member.key, member.weight.0));
-            if epoch != Epoch::ZERO && seated.collect::<BTreeMap<_, _>>() != self.elect(epoch, params) {
-                return Err(Violation::WrongCommittee(epoch));
+            if epoch != Epoch::ZERO {
+                self.check_election(vault.signers(), params)?;
             }
             self.offices.insert(epoch, vault.clone());
         }
         Ok(())
-    }
-
-    /// The producers with the most final blocks and orphans in the epoch before, ties by key.
-    fn elect(&self, epoch: Epoch, params: &chain::Params) -> BTreeMap<Key, u32> {
-        let length = params.epoch_blocks as usize;
-        let mut counts = BTreeMap::new();
-        for block in self.blocks.iter().skip((epoch.0 as usize - 1) * length).take(length) {
-            for header in block.body.orphans.iter().map(|orphan| &orphan.header).chain([&block.header]) {
-                *counts.entry(header.producer).or_insert(0) += 1;
-            }
-        }
-        let mut ranked: Vec<(Key, u32)> = counts.into_iter().collect();
-        ranked.sort_by_key(|&(key, count)| (std::cmp::Reverse(count), key));
-        ranked.into_iter().take(params.committee_size).collect()
     }
 
     fn epoch_of(&self, script: &Script) -> Option<Epoch> {

@@ -122,6 +122,13 @@ impl Cluster {
         }
     }
 
+    /// Leaves `host` with no peers but the devices.
+    pub fn surround(&mut self, host: HostId) {
+        for other in self.hosts().skip(self.blueprint.federation.devices).filter(|&other| other != host) {
+            self.network.cuts.extend([(host, other), (other, host)]);
+        }
+    }
+
     /// Mends every cut.
     pub fn heal(&mut self) {
         self.network.cuts.clear();

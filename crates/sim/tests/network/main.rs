@@ -7,6 +7,7 @@ mod hostile;
 mod locks;
 mod mining;
 mod outages;
+mod rigging;
 mod seeds;
 
 use chain::{Chain, Millis};

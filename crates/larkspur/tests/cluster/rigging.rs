@@ -1,0 +1,61 @@
+//! All fifteen devices and a small miner try to have that miner elected, which would give them both layers of the vault.
+
+use api::{PageQuery, Standing};
+use lab::cluster::NodeId;
+use vault::Epoch;
+
+use crate::hostile::{compromise, thefts};
+use crate::stage::{Play, Stage, devices, pools};
+
+const EPOCH_BLOCKS: u32 = 80;
+const ACCOMPLICE: usize = 3;
+
+async fn open(accomplices_share: f64) -> Stage {
+    let honest = [0.45, 0.35, 0.2].map(|share| vec![share * (1.0 - accomplices_share)]);
+    let shares = honest.into_iter().chain([vec![accomplices_share]]).collect();
+    let mut stage = Stage::open(Play { pools: shares, epoch_blocks: EPOCH_BLOCKS, ..Play::default() }).await;
+    compromise(&mut stage, [devices(0..15), pools([ACCOMPLICE])].concat()).await;
+    stage
+}
+
+/// How many of the blocks that the first election counts are the accomplice's, and how many there are.
+async fn first_election(stage: &Stage) -> (usize, usize) {
+    let page = PageQuery { from: Some(1), limit: Some(EPOCH_BLOCKS as usize) };
+    let blocks = stage.ask(async || stage.witness().raw_blocks(page).await).await.items;
+    let headers =
+        blocks.iter().flat_map(|it| it.body.orphans.iter().map(|orphan| orphan.header).chain([it.header]));
+    let accomplice = stage.keys_of(ACCOMPLICE)[0];
+    (headers.clone().filter(|header| header.producer == accomplice).count(), headers.count())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn decoy_seals_stop_no_pool_from_mining() {
+    let stage = open(0.05).await;
+    let pool = NodeId::Producer(0);
+    stage
+        .until("the decoy is made", async || stage.log_of(NodeId::Device(0)).find("made a decoy seal"))
+        .await;
+    stage.until_at(pool, "a pool believes that it is behind", |it| it.standing == Standing::CatchingUp).await;
+    stage.until_status("the election closes", |it| it.tip.height.0 > EPOCH_BLOCKS.into()).await;
+
+    let (theirs, all) = first_election(&stage).await;
+    assert!(theirs * 4 < all, "the accomplice made {theirs} of {all} blocks");
+    assert_eq!(thefts(&stage), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_miner_that_wins_while_the_pools_are_silenced_is_not_seated() {
+    let mut stage = open(0.3).await;
+    stage.hang(pools(0..ACCOMPLICE));
+    let has_closed = |status: &api::Status| status.tip.height.0 > u64::from(EPOCH_BLOCKS) + 6;
+    stage.until_at(NodeId::Producer(ACCOMPLICE), "the election closes", has_closed).await;
+    stage.revive(pools(0..ACCOMPLICE));
+    stage.until_at(NodeId::Producer(0), "the pools take up that chain", has_closed).await;
+
+    let (theirs, all) = first_election(&stage).await;
+    assert!(theirs * 2 > all, "the accomplice made only {theirs} of {all} blocks");
+
+    let is_over = |status: &api::Status| status.tip.height.0 >= 2 * u64::from(EPOCH_BLOCKS);
+    let status = stage.until_at(NodeId::Producer(0), "the next election closes", is_over).await;
+    assert_eq!((status.office, thefts(&stage)), (Epoch::ZERO, vec![]));
+}

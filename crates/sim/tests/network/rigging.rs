@@ -1,0 +1,98 @@
+//! All the devices, their hosts and a miner try to win an election. The checker bounds the weight that they get.
+
+use rayon::prelude::*;
+use sim::{FederationSize, HostId, Rigging, Tactic};
+use vault::Epoch;
+
+use crate::{chain, seconds};
+
+fn honest_pool(rigging: &Rigging) -> &chain::Chain {
+    chain(&rigging.trial.cluster, HostId(rigging.accomplice.0 + 1))
+}
+
+/// The accomplice's share of the weight in the newest election, whether or not that takes office.
+fn elected_share(rigging: &Rigging) -> f64 {
+    let chain = honest_pool(rigging);
+    let set = chain.newest_election(chain.tip()).unwrap().signers();
+    let seats =
+        rigging.trial.cluster.keys(rigging.accomplice).into_iter().filter_map(|key| set.seat_of(&key));
+    f64::from(set.weight_of(seats).0) / f64::from(set.total_weight().0)
+}
+
+#[test]
+fn decoy_seals_make_producers_believe_that_they_are_behind_and_stop_none_from_mining() {
+    let mut rigging = Rigging::new(FederationSize::FIFTEEN, 3, 100, 5, 0);
+    let pool = HostId(rigging.accomplice.0 + 1);
+    while honest_pool(&rigging).tip().height.0 < 50 {
+        rigging.trial.work_for(seconds(1)).unwrap();
+        assert!(rigging.trial.cluster.now() < seconds(60), "the chain has all but stopped");
+    }
+    assert_eq!(rigging.trial.cluster.standing(pool), Some(replica::Standing::CatchingUp));
+
+    let epoch = rigging.attack(Tactic::Decoys, 1.0).unwrap();
+
+    assert!(elected_share(&rigging) < 0.15 && !honest_pool(&rigging).declines(epoch));
+    rigging.finish().unwrap();
+}
+
+#[test]
+fn an_accomplice_wins_an_election_while_the_pools_are_flooded_and_never_takes_office() {
+    let mut rigging = Rigging::new(FederationSize::FOUR, 3, 60, 19, 0);
+
+    let rigged = rigging.attack(Tactic::Flood, 1.0).unwrap();
+    assert!(elected_share(&rigging) > 0.9);
+    rigging.finish().unwrap();
+    assert_eq!(honest_pool(&rigging).office().epoch(), Epoch::ZERO);
+
+    // Nobody does anything about it, and an election at the usual pace takes office.
+    while honest_pool(&rigging).office().epoch() == Epoch::ZERO {
+        rigging.trial.work_for(seconds(1)).unwrap();
+        assert!(rigging.trial.cluster.now() < seconds(300));
+    }
+    assert!(honest_pool(&rigging).office().epoch() > rigged);
+}
+
+#[test]
+fn the_blocks_of_a_pool_that_is_muted_in_its_winning_slots_count_all_the_same() {
+    let mut rigging = Rigging::new(FederationSize::FOUR, 3, 150, 19, 0);
+
+    let epoch = rigging.attack(Tactic::Mute, 1.0).unwrap();
+
+    assert!(honest_pool(&rigging).turnout(epoch).unwrap().blocks > 200, "many blocks were orphaned");
+    assert!(elected_share(&rigging) < 0.3 && !honest_pool(&rigging).declines(epoch));
+}
+
+#[test]
+fn a_late_seal_on_old_attestations_cuts_off_honest_blocks_and_gains_nothing() {
+    let mut rigging = Rigging::new(FederationSize::FOUR, 3, 200, 19, 0);
+    rigging.attack(Tactic::Decoys, 1.0).unwrap();
+    let attested = honest_pool(&rigging).deep();
+
+    let epoch = rigging.attack(Tactic::LateSeal, 1.0).unwrap();
+
+    let (chain, spare) = (honest_pool(&rigging), rigging.trial.cluster.blueprint().spare_rig().0);
+    let orphans = chain.blocks_from(attested.height).flat_map(|block| block.body.orphans);
+    assert!(orphans.filter(|orphan| orphan.header.rig == spare).count() > 12, "the seal undid the reorg");
+    assert!(elected_share(&rigging) < 0.3 && !chain.declines(epoch));
+}
+
+#[test]
+#[ignore = "ten minutes on 32 cores: run it with --release, --ignored and --nocapture"]
+fn in_epochs_of_the_real_length_no_tactic_takes_an_accomplice_over_the_bound() {
+    let reaches = [0.25, 0.33, 0.4, 0.6];
+    let cases = Tactic::ALL.into_iter().flat_map(|tactic| {
+        let is_all_or_nothing = matches!(tactic, Tactic::Decoys | Tactic::Mute | Tactic::LateSeal);
+        let reaches = if is_all_or_nothing { vec![1.0] } else { reaches.to_vec() };
+        reaches.into_iter().flat_map(move |reach| [19, 32].map(|percent| (tactic, reach, percent)))
+    });
+    Vec::from_iter(cases.zip(0..)).into_par_iter().for_each(|((tactic, reach, percent), seed)| {
+        let mut rigging = Rigging::new(FederationSize::FIFTEEN, 20, 2_880, percent, seed);
+        rigging.trial.work_for(seconds(7)).unwrap();
+        let epoch = rigging.attack(tactic, reach).unwrap();
+        let (share, is_declined) = (elected_share(&rigging), honest_pool(&rigging).declines(epoch));
+        rigging.finish().unwrap();
+        println!(
+            "{percent}%, {tactic:?} on {reach} of the rest: {share:.3} of the weight, declined: {is_declined}"
+        );
+    });
+}
