@@ -23,6 +23,8 @@ pub const COOKIE_FILE: &str = "cookie";
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node with no event to send still shows that it is there, every 15 s.
 const STREAM_SILENCE: Duration = Duration::from_secs(45);
+/// Half of the node's, so that a call is not sent on a connection that the node is just closing.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 const MAX_EVENT_BYTES: usize = 1 << 20;
 
@@ -83,8 +85,11 @@ impl ClientError {
 impl Client {
     /// A client for the node at `url`, such as `http://127.0.0.1:7780`. The scheme may be left out.
     pub fn new(url: impl Into<String>) -> Self {
-        let http =
-            reqwest::Client::builder().no_proxy().build().expect("a client without TLS has nothing to fail");
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build()
+            .expect("a client without TLS has nothing to fail");
         Self { http, url: base_url(&url.into()), timeout: DEFAULT_TIMEOUT, seen: None, authorization: None }
     }
 

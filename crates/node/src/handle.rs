@@ -51,7 +51,8 @@ impl Handle {
     ) -> Result<T, Stopped> {
         let (reply, answer) = oneshot::channel();
         let call: Call = Box::new(move |replica, now| {
-            let value = call(replica, now);
+            // The caller may have hung up while it waited. Its answer would take memory that nobody is charged for.
+            let value = (!reply.is_closed()).then(|| call(replica, now))?;
             Some(Box::new(move || drop(reply.send(value))))
         });
         self.ask(call, answer).await

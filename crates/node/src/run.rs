@@ -9,7 +9,6 @@ use std::{fs, io, thread};
 use chain::{Genesis, Hashrate, RigId};
 use replica::{OpenError, Replica};
 use store::StoreError;
-use tokio::net::TcpListener;
 use tokio::sync::{broadcast, oneshot, watch};
 use tracing::{error, info};
 use vault::SecretKey;
@@ -116,7 +115,7 @@ async fn run_on(
     let cookie = Cookie::create(&config.data_dir)
         .map_err(|error| StoreError::Disk(format!("writing the cookie: {error}")))?;
     let api = config.api.listen;
-    let listener = TcpListener::bind(api).await.map_err(|error| Error::Listen(api, error))?;
+    let listener = http::listen(api).map_err(|error| Error::Listen(api, error))?;
 
     let inbox = Inbox::default();
     let (network, network_thread) = network::start(&identity, &config.p2p, cut_off, inbox.clone())

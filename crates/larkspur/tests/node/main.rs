@@ -5,6 +5,7 @@
 mod bad_disk;
 mod bad_peers;
 mod credentials;
+mod floods;
 mod lagging;
 mod network;
 mod stranger;

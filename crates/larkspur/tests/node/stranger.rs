@@ -20,6 +20,8 @@ use vault::SecretKey;
 
 use crate::network::PATIENCE;
 
+pub(crate) const GOSSIP_NEGOTIATION: &[u8] = b"\x13/multistream/1.0.0\n\x0f/meshsub/1.1.0\n";
+
 type Deed = Box<dyn FnOnce(&mut Gossip) + Send>;
 
 pub(crate) struct Stranger {
@@ -34,6 +36,10 @@ pub(crate) struct Stranger {
 impl Stranger {
     /// Connects and says hello. `None` if the node hangs up first.
     pub(crate) async fn call(name: &str, victim: &node::Config) -> Option<Self> {
+        Self::call_for(Purpose::Gossip, name, victim).await
+    }
+
+    pub(crate) async fn call_for(purpose: Purpose, name: &str, victim: &node::Config) -> Option<Self> {
         let secret = SecretKey::from_seed(name.as_bytes());
         let mut swarm = network::swarm(&secret).unwrap();
         swarm.dial(network::multiaddr(victim.p2p.listen)).unwrap();
@@ -60,7 +66,7 @@ impl Stranger {
             gossip,
             connection: tokio::spawn(drive(swarm, deeds)),
         };
-        stranger.send(Frame::Control(Control::Hello { port: 1, purpose: Purpose::Gossip })).await;
+        stranger.send(Frame::Control(Control::Hello { port: 1, purpose })).await;
         Some(stranger)
     }
 
@@ -109,10 +115,9 @@ pub(crate) async fn connect(name: &str, versions: Versions, victim: &node::Confi
 
 /// Connects, writes `bytes` on a gossip stream as no gossipsub would, ends the stream, and waits to be hung up on.
 pub(crate) async fn scribble(name: &str, victim: &node::Config, bytes: &[u8]) {
-    const NEGOTIATION: &[u8] = b"\x13/multistream/1.0.0\n\x0f/meshsub/1.1.0\n";
     let mut muxer = connect(name, Versions::OURS, victim).await.unwrap();
     let mut stream = poll_fn(|context| muxer.poll_outbound_unpin(context)).await.unwrap();
-    stream.write_all(&[NEGOTIATION, bytes].concat()).await.unwrap();
+    stream.write_all(&[GOSSIP_NEGOTIATION, bytes].concat()).await.unwrap();
     stream.close().await.unwrap();
     let hung_up = async { while poll_fn(|context| muxer.poll_inbound_unpin(context)).await.is_ok() {} };
     tokio::time::timeout(PATIENCE, hung_up).await.unwrap();

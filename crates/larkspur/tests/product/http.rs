@@ -24,17 +24,17 @@ pub(crate) async fn answer<T>(call: impl AsyncFn() -> Result<T, ClientError>) ->
     .await
 }
 
-async fn signer(network: &Network) -> impl Fn(u64, ScriptBuf, u64) -> Request + use<> {
+pub(crate) async fn signer(network: &Network) -> impl Fn(u64, ScriptBuf, u64) -> Request + use<> {
     let genesis = network.client("device-1").status().await.unwrap().genesis;
     let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
     move |nonce, script, sats| Request::withdraw(genesis, &secret, nonce, script, Sats(sats))
 }
 
-fn recipient() -> ScriptBuf {
+pub(crate) fn recipient() -> ScriptBuf {
     api::script_of(RECIPIENT).unwrap()
 }
 
-async fn lone_node() -> Network {
+pub(crate) async fn lone_node() -> Network {
     let mut network = Network::founded().await;
     network.start("device-1");
     network.until("device-1", "it is cut off", |status| status.standing == Standing::CutOff).await;

@@ -164,6 +164,10 @@ impl Network {
         self.processes.remove(node).unwrap();
     }
 
+    pub(crate) fn peak_mib(&self, node: &str) -> u64 {
+        node::Usage::of(self.processes[node].0.id()).unwrap().peak_kib / 1024
+    }
+
     pub(crate) fn url(&self, node: &str) -> String {
         format!("http://127.0.0.1:{}", self.api_ports[node])
     }

@@ -12,18 +12,29 @@ use axum::response::Response;
 use governor::{DefaultKeyedRateLimiter, Quota};
 
 use super::failure::{Failure, Result};
-use crate::doors::{Doors, subscriber};
+use crate::limiter::{Limits, subscriber};
 
 /// The largest block, in hex.
 pub(super) const MAX_BODY_BYTES: usize = 2 * chain::MAX_BLOCK_BYTES + 1024;
-pub(super) const MAX_HEAD_BYTES: usize = 64 << 10;
+/// It is also the size of a connection's buffers for reading and for writing.
+pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
 
+/// For all request bodies, answers and unsent events together.
+const MEMORY_BUDGET: usize = 64 << 20;
 const MAX_CONNECTIONS: usize = 512;
-const MAX_CONNECTIONS_EACH: usize = 64;
 /// A lab plays thousands of clients from one address.
 const MAX_TEST_CONNECTIONS: usize = 4096;
 
-/// From the request's head to the answer's. It covers a slow body and the longest long poll.
+/// Left to itself, Linux keeps several megabytes for each socket whose other end does not read. It doubles this figure.
+pub(super) const SOCKET_BUFFER_BYTES: u32 = 128 << 10;
+
+/// How many long answers may be in the making, and so not yet charged to the budget.
+pub(super) const LONG_ANSWERS_AT_ONCE: usize = 16;
+
+/// How long the node waits for a client: for its next request's head, for that request's body, and for it to read on.
+pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// From the request's head to the answer's. It covers the longest long poll.
 const DEADLINE: Duration = Duration::from_secs(40);
 
 /// A page or a batch costs one more call for every so many items.
@@ -89,11 +100,7 @@ pub(super) async fn admit(
     answer.map_err(|_| Failure::new(ErrorCode::Busy, "the call took too long"))
 }
 
-/// The bound on open connections.
-pub(super) fn doors(testing: bool) -> Doors {
-    if testing {
-        Doors::new(MAX_TEST_CONNECTIONS, MAX_TEST_CONNECTIONS)
-    } else {
-        Doors::new(MAX_CONNECTIONS, MAX_CONNECTIONS_EACH)
-    }
+/// What all clients may hold together.
+pub(super) fn limits(testing: bool) -> Limits {
+    Limits { connections: if testing { MAX_TEST_CONNECTIONS } else { MAX_CONNECTIONS }, bytes: MEMORY_BUDGET }
 }

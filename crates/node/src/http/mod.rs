@@ -4,91 +4,56 @@ mod bookmark;
 mod cookie;
 mod failure;
 mod limits;
+mod listener;
+mod memory;
 mod monitor;
 mod routes;
 mod seen;
 mod view;
 
-use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
 use api::Status;
-use axum::extract::{ConnectInfo, DefaultBodyLimit};
-use axum::{Extension, Router, middleware};
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
+use axum::body::Bytes;
+use axum::middleware;
 use replica::Replica;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::net::TcpListener;
 
 pub(crate) use self::cookie::Cookie;
 use self::failure::Result;
 use self::limits::Rates;
+pub(crate) use self::listener::listen;
 use self::monitor::Monitor;
 use self::view::View;
-use crate::doors::Doors;
+use crate::limiter::Limiter;
 use crate::{Handle, config};
-
-/// How long a connection may sit without sending a whole request head.
-const IDLE: Duration = Duration::from_secs(120);
-
-/// Even an event stream is hung up on in the end, so that a reader which has stopped reading frees its place.
-const LIFETIME: Duration = Duration::from_secs(3600);
-
-/// After a failed `accept`, which usually means that the process is out of file descriptors.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What every route works with.
 #[derive(Clone)]
 struct App {
     node: Handle,
     monitor: Arc<Monitor>,
+    /// The genesis file can run to megabytes, so it is written out once and every answer shares it.
+    genesis_json: Arc<OnceLock<Bytes>>,
 }
 
 /// Serves until it is dropped.
 pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::Api, cookie: Cookie) {
     let testing = node.testing;
     let rates = Arc::new(Rates::new((!testing).then_some(config.calls_per_second)));
-    let app = App { monitor: Arc::new(Monitor::new(node.genesis())), node };
+    let app = App { monitor: Arc::new(Monitor::new(node.genesis())), genesis_json: Arc::default(), node };
     let router = routes::all(testing)
         .route_layer(middleware::from_fn_with_state(cookie, cookie::require))
-        .layer(DefaultBodyLimit::max(limits::MAX_BODY_BYTES))
         .layer(middleware::from_fn_with_state(app.node.seen.subscribe(), seen::keep_up))
+        .layer(middleware::from_fn(memory::charge))
         .layer(middleware::from_fn_with_state(rates.clone(), limits::admit))
         .layer(middleware::map_response(failure::in_one_format))
         .with_state(app.clone());
     tokio::join!(
-        accept(listener, router, limits::doors(testing)),
+        listener::accept(listener, router, Limiter::new(limits::limits(testing))),
         app.monitor.watch(&app),
         rates.forget_idle()
     );
-}
-
-async fn accept(listener: TcpListener, router: Router, doors: Doors) {
-    let mut connections = JoinSet::new();
-    loop {
-        let Ok((socket, client)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_PAUSE).await;
-            continue;
-        };
-        while connections.try_join_next().is_some() {}
-        if let Some(place) = doors.enter(client.ip()) {
-            let conversation = converse(socket, client, router.clone());
-            connections.spawn(async move { drop((conversation.await, place)) });
-        }
-    }
-}
-
-async fn converse(socket: TcpStream, client: SocketAddr, router: Router) {
-    _ = socket.set_nodelay(true);
-    let service = tower_layer::Layer::layer(&Extension(ConnectInfo(client)), router);
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(limits::MAX_HEAD_BYTES);
-    let connection = http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(service));
-    // A client that hangs up or talks nonsense is its own problem.
-    _ = tokio::time::timeout(LIFETIME, connection).await;
 }
 
 impl App {

@@ -12,9 +12,6 @@ const MESSAGE: u8 = 0;
 const CONTROL: u8 = 1;
 const MAX_CONTROL_BYTES: usize = 4096;
 
-/// Memory is set aside this much at a time, so a length alone costs nothing.
-const FIRST_ALLOCATION: usize = 64 << 10;
-
 /// One unit of a lane's traffic.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
@@ -61,12 +58,23 @@ pub enum Purpose {
 impl Frame {
     /// Reads the next frame. One that breaks the format or its bounds is [`io::ErrorKind::InvalidData`].
     pub async fn read(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        Self::read_announcing(reader, drop).await
+    }
+
+    /// The same, and tells `announce` the length of a message before any memory is set aside for it.
+    pub(super) async fn read_announcing(
+        reader: &mut (impl AsyncRead + Unpin),
+        announce: impl FnOnce(usize),
+    ) -> io::Result<Self> {
         let mut header = [0; 5];
         reader.read_exact(&mut header).await?;
         let [kind, length @ ..] = header;
         let length = u32::from_be_bytes(length) as usize;
         match kind {
-            MESSAGE if length <= MAX_DIRECT_BYTES => Ok(Self::Message(body(reader, length).await?.into())),
+            MESSAGE if length <= MAX_DIRECT_BYTES => {
+                announce(length);
+                Ok(Self::Message(body(reader, length).await?.into()))
+            }
             CONTROL if length <= MAX_CONTROL_BYTES => borsh::from_slice(&body(reader, length).await?)
                 .map(Self::Control)
                 .map_err(|_| io::ErrorKind::InvalidData.into()),
@@ -86,11 +94,10 @@ impl Frame {
     }
 }
 
+/// A buffer that grew step by step would leave the allocator with as much again in holes, which no budget sees.
 async fn body(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Vec<u8>> {
-    let mut body = Vec::with_capacity(length.min(FIRST_ALLOCATION));
-    if reader.take(length as u64).read_to_end(&mut body).await? < length {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
+    let mut body = vec![0; length];
+    reader.read_exact(&mut body).await?;
     Ok(body)
 }
 

@@ -25,6 +25,8 @@ use libp2p::{Multiaddr, PeerId};
 use replica::{MAX_GOSSIP_BYTES, Offence};
 
 use super::reader::{Malformed, Reader};
+use super::socket::socket_of;
+use crate::limiter::{Connection, Limiter};
 
 const TOPIC: &str = "larkspur";
 
@@ -46,6 +48,7 @@ pub struct Gossip {
     /// When each connected peer will have paid off all that it sent.
     paid_off: BTreeMap<PeerId, Instant>,
     offenders: VecDeque<(PeerId, Offence)>,
+    limiter: Limiter,
 }
 
 /// What comes of gossip.
@@ -67,7 +70,7 @@ pub fn topic() -> IdentTopic {
 
 impl Gossip {
     /// Every message carries its own proofs, so gossipsub signs nothing, and passes nothing on before the verdict.
-    pub(super) fn new() -> io::Result<Self> {
+    pub(super) fn new(limiter: Limiter) -> io::Result<Self> {
         let config = gossipsub::ConfigBuilder::default()
             .validation_mode(ValidationMode::Anonymous)
             .validate_messages()
@@ -89,7 +92,12 @@ impl Gossip {
         let mut inner = Gossipsub::new_with_subscription_filter_and_transform(unsigned, config, filter, gate)
             .map_err(io::Error::other)?;
         inner.subscribe(&topic()).map_err(io::Error::other)?;
-        Ok(Self { inner, units, paid_off: BTreeMap::new(), offenders: VecDeque::new() })
+        Ok(Self { inner, units, paid_off: BTreeMap::new(), offenders: VecDeque::new(), limiter })
+    }
+
+    fn payer(&self, remote: &Multiaddr) -> Result<Connection, ConnectionDenied> {
+        let connection = socket_of(remote).and_then(|remote| self.limiter.find(remote));
+        connection.ok_or_else(|| ConnectionDenied::new("the socket has closed"))
     }
 
     fn convict(&mut self, peer: PeerId, offence: Offence) {
@@ -125,7 +133,9 @@ impl NetworkBehaviour for Gossip {
         local: &Multiaddr,
         remote: &Multiaddr,
     ) -> Result<THandler<Self>, ConnectionDenied> {
-        self.inner.handle_established_inbound_connection(connection, peer, local, remote).map(Reader::new)
+        let payer = self.payer(remote)?;
+        let handler = self.inner.handle_established_inbound_connection(connection, peer, local, remote)?;
+        Ok(Reader::new(handler, payer))
     }
 
     fn handle_established_outbound_connection(
@@ -136,9 +146,10 @@ impl NetworkBehaviour for Gossip {
         role: Endpoint,
         port: PortUse,
     ) -> Result<THandler<Self>, ConnectionDenied> {
-        self.inner
-            .handle_established_outbound_connection(connection, peer, remote, role, port)
-            .map(Reader::new)
+        let payer = self.payer(remote)?;
+        let handler =
+            self.inner.handle_established_outbound_connection(connection, peer, remote, role, port)?;
+        Ok(Reader::new(handler, payer))
     }
 
     fn on_swarm_event(&mut self, event: FromSwarm) {

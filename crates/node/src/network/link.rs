@@ -22,6 +22,7 @@ use super::traffic::Counters;
 use crate::Identity;
 use crate::budget::{Budget, Charge, Room};
 use crate::inbox::{Inbox, Input, Priority};
+use crate::limiter::{self, Connection};
 
 /// The longest that the prompt lane stays quiet.
 const STILL_HERE_EVERY: Duration = Duration::from_secs(2);
@@ -68,13 +69,18 @@ pub(super) struct Link {
     pub(super) connection: ConnectionId,
     /// For this peer's gossip, while it waits for the replica.
     pub(super) gossip: Budget,
+    /// Is charged, against the budget of all peers, for messages that are still arriving and for unsent sync data.
+    pub(super) payer: Connection,
     lanes: [LaneEnd; 2],
     _tasks: JoinSet<()>,
 }
 
+/// A frame, with its share of the lane's room and of the node's.
+type Unsent = (Frame, Charge, limiter::Charge);
+
 struct LaneEnd {
     stream: Option<oneshot::Sender<Stream>>,
-    queue: mpsc::UnboundedSender<(Frame, Charge)>,
+    queue: mpsc::UnboundedSender<Unsent>,
     budget: Budget,
 }
 
@@ -82,20 +88,29 @@ struct LaneTask {
     peer: Identity,
     connection: ConnectionId,
     lane: Lane,
+    payer: Connection,
     outlets: Outlets,
 }
 
 impl Link {
     /// Frames can be sent at once. They wait in the queue until their lane opens.
-    pub(super) fn new(peer: Identity, connection: ConnectionId, outlets: &Outlets) -> Self {
+    pub(super) fn new(
+        peer: Identity,
+        connection: ConnectionId,
+        payer: Connection,
+        outlets: &Outlets,
+    ) -> Self {
         let mut tasks = JoinSet::new();
         let lanes = [Lane::Prompt, Lane::Bulk].map(|lane| {
             let (stream, opened) = oneshot::channel();
             let (queue, queued) = mpsc::unbounded_channel();
-            tasks.spawn(LaneTask { peer, connection, lane, outlets: outlets.clone() }.run(opened, queued));
+            tasks.spawn(
+                LaneTask { peer, connection, lane, payer: payer.clone(), outlets: outlets.clone() }
+                    .run(opened, queued),
+            );
             LaneEnd { stream: Some(stream), queue, budget: Budget::new(UNSENT) }
         });
-        Self { connection, gossip: Budget::new(UNJUDGED_GOSSIP), lanes, _tasks: tasks }
+        Self { connection, gossip: Budget::new(UNJUDGED_GOSSIP), payer, lanes, _tasks: tasks }
     }
 
     pub(super) fn open(&mut self, lane: Lane, stream: Stream) {
@@ -108,12 +123,15 @@ impl Link {
     pub(super) fn send(&self, lane: Lane, frame: Frame) -> bool {
         let end = &self.lanes[lane as usize];
         let length = if let Frame::Message(bytes) = &frame { bytes.len() } else { 0 };
-        end.budget.try_charge(length).is_some_and(|charge| end.queue.send((frame, charge)).is_ok())
+        let Some(room) = end.budget.try_charge(length) else { return false };
+        // A prompt message is one allocation that all its recipients share. Sync data is made for one peer, at its asking.
+        let charge = self.payer.charge(if lane == Lane::Bulk { length } else { 0 });
+        end.queue.send((frame, room, charge)).is_ok()
     }
 }
 
 impl LaneTask {
-    async fn run(self, opened: oneshot::Receiver<Stream>, queued: mpsc::UnboundedReceiver<(Frame, Charge)>) {
+    async fn run(self, opened: oneshot::Receiver<Stream>, queued: mpsc::UnboundedReceiver<Unsent>) {
         let Ok(Ok(stream)) = timeout(SILENCE, opened).await else {
             return self.tell(News::Silent).await;
         };
@@ -133,7 +151,9 @@ impl LaneTask {
         let budget = Budget::new(UNREAD);
         let (started, mut controls) = (Instant::now(), 0);
         loop {
-            match timeout(patience, Frame::read(&mut reader)).await {
+            let mut arriving = self.payer.charge(0);
+            match timeout(patience, Frame::read_announcing(&mut reader, |length| arriving.set(length))).await
+            {
                 Ok(Ok(Frame::Message(bytes))) => {
                     // While this waits the lane is not read, so flow control slows the sender and nobody else.
                     let charge = budget.charge(bytes.len()).await;
@@ -161,13 +181,13 @@ impl LaneTask {
     async fn write(
         &self,
         writer: impl AsyncWrite + Unpin,
-        mut queued: mpsc::UnboundedReceiver<(Frame, Charge)>,
+        mut queued: mpsc::UnboundedReceiver<Unsent>,
     ) -> io::Result<()> {
         let mut writer = BufWriter::new(writer);
         let patience = if self.lane == Lane::Prompt { STILL_HERE_EVERY } else { Duration::MAX };
         loop {
             match timeout(patience, queued.recv()).await {
-                Ok(Some((frame, _charge))) => frame.write(&mut writer).await?,
+                Ok(Some((frame, _room, _charge))) => frame.write(&mut writer).await?,
                 Ok(None) => return Ok(()),
                 Err(_) => Frame::Control(Control::StillHere).write(&mut writer).await?,
             }

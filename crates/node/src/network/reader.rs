@@ -15,6 +15,8 @@ use libp2p::swarm::{
     ConnectionHandler, ConnectionHandlerEvent, SubstreamProtocol, THandler, THandlerOutEvent,
 };
 
+use crate::limiter::Connection;
+
 // Gossipsub does not export the names of these two.
 type Handler = THandler<gossipsub::Behaviour>;
 type Heard = THandlerOutEvent<gossipsub::Behaviour>;
@@ -26,12 +28,14 @@ pub struct Malformed;
 /// Gossipsub's handler for one connection, less its reading.
 pub struct Reader {
     handler: Handler,
+    /// Is charged for the frame that is still arriving.
+    payer: Connection,
     inbound: Option<BoxStream<'static, io::Result<Heard>>>,
 }
 
 impl Reader {
-    pub(super) fn new(handler: Handler) -> Self {
-        Self { handler, inbound: None }
+    pub(super) fn new(handler: Handler, payer: Connection) -> Self {
+        Self { handler, payer, inbound: None }
     }
 
     fn poll_inbound(&mut self, context: &mut Context<'_>) -> Poll<Result<Heard, Malformed>> {
@@ -82,11 +86,17 @@ impl ConnectionHandler for Reader {
     fn on_connection_event(&mut self, event: ConnectionEvent<Self::InboundProtocol, Self::OutboundProtocol>) {
         match event {
             ConnectionEvent::FullyNegotiatedInbound(FullyNegotiatedInbound {
-                protocol: Either::Left((frames, kind)),
+                protocol: Either::Left((mut frames, kind)),
                 ..
             }) => {
                 // Gossipsub lets a peer into its mesh only once it knows which version that peer speaks.
                 let version = stream::iter([Ok(Heard::PeerKind(kind))]);
+                let mut charge = self.payer.charge(0);
+                let frames = stream::poll_fn(move |context| {
+                    let frame = frames.poll_next_unpin(context);
+                    charge.set(frames.read_buffer().len());
+                    frame
+                });
                 self.inbound = Some(version.chain(frames.map(|frame| Ok(frame?))).boxed());
             }
             event => self.handler.on_connection_event(event),

@@ -1,11 +1,13 @@
 //! The libp2p stack: TCP, Noise and Yamux, carrying gossipsub and the lanes.
 
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use libp2p::allow_block_list::{self, BlockedPeers};
 use libp2p::connection_limits::{self, ConnectionLimits};
+use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::upgrade::Version;
 use libp2p::{Swarm, Transport, swarm, tcp, yamux};
 use vault::SecretKey;
@@ -13,10 +15,11 @@ use vault::SecretKey;
 use super::gossip::Gossip;
 use super::handshake::{Handshake, Versions};
 use super::lanes::Lanes;
+use super::limits::{FewStreams, LIMITS, Limited, MAX_STREAMS};
 use super::meter::Metered;
-use super::porter::Porter;
 use super::traffic::Counters;
 use crate::Identity;
+use crate::limiter::Limiter;
 
 pub use derived::{Behaviour, BehaviourEvent};
 
@@ -30,7 +33,6 @@ mod derived {
     #[derive(swarm::NetworkBehaviour)]
     pub struct Behaviour {
         pub barred: allow_block_list::Behaviour<BlockedPeers>,
-        pub porter: Porter,
         pub limits: connection_limits::Behaviour,
         pub gossip: Gossip,
         pub lanes: Lanes,
@@ -39,26 +41,33 @@ mod derived {
 
 /// A swarm that speaks Larkspur's protocols and has joined its topic.
 pub fn swarm(identity: &SecretKey) -> io::Result<Swarm<Behaviour>> {
-    metered_swarm(identity, Arc::default())
+    metered_swarm(identity, Arc::default(), Limiter::new(LIMITS))
 }
 
-pub(super) fn metered_swarm(identity: &SecretKey, counters: Arc<Counters>) -> io::Result<Swarm<Behaviour>> {
+pub(super) fn metered_swarm(
+    identity: &SecretKey,
+    counters: Arc<Counters>,
+    limiter: Limiter,
+) -> io::Result<Swarm<Behaviour>> {
     let keypair = Identity::keypair(identity);
+    let gossip = Gossip::new(limiter.clone())?;
     let transport = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
         .map(|socket, _| Metered { socket, counters })
+        .and_then(move |socket, endpoint| ready(Limited::new(socket, &endpoint, &limiter)))
         .upgrade(Version::V1Lazy)
         .authenticate(Handshake::new(&keypair, Versions::OURS)?)
         .multiplex(yamux::Config::default())
         .timeout(HANDSHAKE_TIMEOUT)
+        .map(|(peer, muxer), _| (peer, StreamMuxerBox::new(FewStreams::new(muxer))))
         .boxed();
     let limits = ConnectionLimits::default().with_max_established_per_peer(Some(1));
     let behaviour = Behaviour {
         barred: allow_block_list::Behaviour::default(),
-        porter: Porter::default(),
         limits: connection_limits::Behaviour::new(limits),
-        gossip: Gossip::new()?,
+        gossip,
         lanes: Lanes::default(),
     };
-    let config = swarm::Config::with_tokio_executor().with_max_negotiating_inbound_streams(8);
+    // With fewer, further streams would wait inside Yamux, where they are not counted.
+    let config = swarm::Config::with_tokio_executor().with_max_negotiating_inbound_streams(MAX_STREAMS + 1);
     Ok(Swarm::new(transport, behaviour, keypair.public().to_peer_id(), config))
 }

@@ -22,14 +22,16 @@ use tracing::{debug, info, warn};
 use vault::SecretKey;
 
 use super::bars::Bars;
+use super::limits::LIMITS;
 use super::link::{Link, News, Notice, Outlets};
 use super::roster::{Roster, Step};
-use super::socket::{ip_of, multiaddr};
+use super::socket::{multiaddr, socket_of};
 use super::traffic::Counters;
-use super::{Behaviour, BehaviourEvent, Command, Frame, GossipEvent, Lane, Opened, stack, topic};
+use super::{Behaviour, BehaviourEvent, Command, Control, Frame, GossipEvent, Lane, Opened, stack, topic};
 use crate::Identity;
 use crate::config::P2p;
 use crate::inbox::{Inbox, Input, Priority};
+use crate::limiter::Limiter;
 
 const PLAN_EVERY: Duration = Duration::from_millis(250);
 const MAX_NOTICES: usize = 256;
@@ -41,6 +43,7 @@ pub(super) struct Switchboard {
     swarm: Swarm<Behaviour>,
     roster: Roster,
     bars: Bars,
+    limiter: Limiter,
     links: BTreeMap<Identity, Link>,
     outlets: Outlets,
     notices: mpsc::Receiver<Notice>,
@@ -60,7 +63,8 @@ impl Switchboard {
     ) -> io::Result<Self> {
         // libp2p would silently share a port that is taken, and each process would get half of the callers.
         let config = P2p { listen: TcpListener::bind(config.listen)?.local_addr()?, ..config.clone() };
-        let mut swarm = stack::metered_swarm(identity, counters.clone())?;
+        let limiter = Limiter::new(LIMITS);
+        let mut swarm = stack::metered_swarm(identity, counters.clone(), limiter.clone())?;
         swarm.listen_on(multiaddr(config.listen)).map_err(io::Error::other)?;
         let identity = Identity::of(identity);
         info!(address = %format_args!("{identity}@{}", config.listen), "listening for peers");
@@ -70,6 +74,7 @@ impl Switchboard {
             swarm,
             roster: Roster::new(identity, &config, Instant::now(), StdRng::from_os_rng()),
             bars: Bars::default(),
+            limiter,
             links: BTreeMap::new(),
             outlets: Outlets { inbox, notices: notify, counters },
             notices,
@@ -165,18 +170,19 @@ impl Switchboard {
     }
 
     fn on_connection(&mut self, peer: &libp2p::PeerId, connection: ConnectionId, endpoint: &ConnectedPoint) {
-        let (Some(peer), Some(ip)) = (Identity::from_libp2p(peer), ip_of(endpoint.get_remote_address()))
-        else {
+        let remote = socket_of(endpoint.get_remote_address());
+        let payer = remote.and_then(|remote| self.limiter.find(remote));
+        let (Some(peer), Some(remote), Some(payer)) = (Identity::from_libp2p(peer), remote, payer) else {
             self.swarm.close_connection(connection);
             return;
         };
-        let hello = self.roster.connected(peer, ip, endpoint.is_dialer(), Instant::now());
+        let hello = self.roster.connected(peer, remote.ip(), endpoint.is_dialer(), Instant::now());
         if self.bars.contains(&peer) || self.outlets.inbox.backlog(Priority::Prompt) > MAX_BACKLOG {
             self.swarm.close_connection(connection);
             return;
         }
         debug!(?peer, outbound = endpoint.is_dialer(), "connected");
-        self.links.insert(peer, Link::new(peer, connection, &self.outlets));
+        self.links.insert(peer, Link::new(peer, connection, payer, &self.outlets));
         self.take_steps(hello);
         self.announce(Event::Connected(peer.into()));
     }
@@ -228,6 +234,9 @@ impl Switchboard {
                 }
                 Step::Send(peer, control) => {
                     if let Some(link) = self.links.get(&peer) {
+                        if matches!(control, Control::Welcome { full: false, .. }) {
+                            link.payer.protect();
+                        }
                         link.send(Lane::Prompt, Frame::Control(control));
                     }
                 }

@@ -3,12 +3,16 @@
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
-use libp2p::swarm::{ConnectionId, NetworkBehaviour};
+use futures::AsyncReadExt;
+use futures::executor::block_on;
+use libp2p::core::ConnectedPoint;
 use replica::Event;
 
+use super::limits::{LIMITS, Limited};
 use super::*;
 use crate::PeerAddress;
 use crate::inbox::Input;
+use crate::limiter::Limiter;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -185,15 +189,21 @@ fn a_port_that_is_taken_is_refused_rather_than_shared() {
     assert_eq!(second.err().unwrap().kind(), io::ErrorKind::AddrInUse);
 }
 
-#[tokio::test]
-async fn a_stranger_who_opens_connections_and_says_nothing_does_not_lock_the_door_for_others() {
-    let mut node = swarm(&SecretKey::from_seed(b"host")).unwrap();
-    let mut knock = |number, ip: [u8; 4]| {
-        let (connection, caller) = (ConnectionId::new_unchecked(number), multiaddr((ip, 1).into()));
-        node.behaviour_mut().handle_pending_inbound_connection(connection, &caller, &caller).is_ok()
+#[test]
+fn a_stranger_who_opens_connections_and_says_nothing_does_not_lock_the_door_for_others() {
+    let limiter = Limiter::new(LIMITS);
+    let accept = |ip: [u8; 4]| {
+        let caller = multiaddr((ip, 1).into());
+        let endpoint = ConnectedPoint::Listener { local_addr: caller.clone(), send_back_addr: caller };
+        Limited::new(futures::io::empty(), &endpoint, &limiter).unwrap()
     };
+    let is_open = |socket: &mut Limited<_>| block_on(socket.read(&mut [0])).is_ok();
 
-    let let_in = (0..10_000).filter(|&number| knock(number, [192, 0, 2, 1])).count();
-    assert!(let_in < 1_000);
-    assert!(knock(10_000, [192, 0, 2, 2]));
+    let mut earlier = accept([192, 0, 2, 2]);
+    let mut silent = Vec::from_iter((0..2_000).map(|_| accept([192, 0, 2, 1])));
+    let mut later = accept([192, 0, 2, 3]);
+
+    silent.retain_mut(is_open);
+    assert_eq!(silent.len(), LIMITS.connections - 2);
+    assert!(is_open(&mut earlier) && is_open(&mut later));
 }

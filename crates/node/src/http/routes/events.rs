@@ -19,8 +19,11 @@ use crate::http::bookmark::{self, Bookmark};
 use crate::http::failure::{Failure, Result};
 use crate::http::limits::Allowance;
 use crate::http::view::View;
+use crate::limiter::{Charge, Connection};
 
 const PAGE: usize = 200;
+/// An event with its script and its address, rounded up.
+const EVENT_BYTES: usize = size_of::<Event>() + 256;
 const BACK_OFF: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize, IntoParams)]
@@ -36,6 +39,7 @@ pub(super) struct Start {
 pub(super) async fn events(
     State(app): State<App>,
     Extension(allowance): Extension<Allowance>,
+    Extension(connection): Extension<Connection>,
     Query(start): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse> {
@@ -47,7 +51,15 @@ pub(super) async fn events(
     let mut statuses = app.monitor.subscribe();
     statuses.mark_changed();
     let bookmark = Bookmark::new(asked.unwrap_or(now), now);
-    let reader = Reader { app, allowance, statuses, bookmark, must_read: true, unsent: VecDeque::new() };
+    let reader = Reader {
+        app,
+        allowance,
+        statuses,
+        bookmark,
+        must_read: true,
+        unsent: VecDeque::new(),
+        charge: connection.charge(0),
+    };
     let stream = futures::stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
     Ok(Sse::new(stream).keep_alive(KeepAlive::default()))
 }
@@ -60,11 +72,15 @@ struct Reader {
     /// Whether the queue may hold something that has not been read.
     must_read: bool,
     unsent: VecDeque<Event>,
+    /// For the page that was read last, until all of it is sent.
+    charge: Charge,
 }
 
 impl Reader {
     async fn next(&mut self) -> Option<std::result::Result<sse::Event, axum::Error>> {
         while self.unsent.is_empty() {
+            self.unsent.shrink_to_fit();
+            self.charge.set(0);
             if self.must_read { self.read().await } else { self.await_status().await? }
         }
         let event = self.unsent.pop_front()?;
@@ -90,6 +106,7 @@ impl Reader {
             tokio::time::sleep(BACK_OFF).await;
             return self.statuses.mark_changed();
         };
+        self.charge.set(events.capacity() * EVENT_BYTES);
         while self.allowance.spend_on(events.len()).is_err() {
             tokio::time::sleep(BACK_OFF).await;
         }

@@ -12,14 +12,18 @@ mod requests;
 mod signers;
 mod status;
 
+use std::sync::Arc;
+
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Json, Router, middleware};
+use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::App;
+use super::limits::LONG_ANSWERS_AT_ONCE;
+use super::{App, memory};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -32,29 +36,33 @@ use super::App;
 struct Document;
 
 pub(super) fn all(testing: bool) -> Router<App> {
+    let turns = Arc::new(Semaphore::new(LONG_ANSWERS_AT_ONCE));
+    let long_answers = OpenApiRouter::new()
+        .routes(routes!(requests::lookup))
+        .routes(routes!(requests::withdrawals))
+        .routes(routes!(money::coins))
+        .routes(routes!(signers::committees))
+        .routes(routes!(signers::election))
+        .routes(routes!(blocks::blocks, blocks::submit_block))
+        .routes(routes!(blocks::raw_blocks))
+        .routes(routes!(blocks::raw_seals))
+        .route_layer(middleware::from_fn_with_state(turns, memory::take_turns));
     let v1 = OpenApiRouter::new()
+        .merge(long_answers)
         .routes(routes!(status::status))
         .routes(routes!(status::history))
         .routes(routes!(status::genesis))
         .routes(routes!(requests::submit))
         .routes(routes!(requests::submit_batch))
         .routes(routes!(requests::request))
-        .routes(routes!(requests::lookup))
         .routes(routes!(requests::withdrawal))
-        .routes(routes!(requests::withdrawals))
         .routes(routes!(events::events))
         .routes(routes!(money::account))
         .routes(routes!(money::deposit_address))
         .routes(routes!(money::quote))
         .routes(routes!(money::vault))
-        .routes(routes!(money::coins))
         .routes(routes!(signers::signers))
-        .routes(routes!(signers::committees))
-        .routes(routes!(signers::election))
-        .routes(routes!(operator::accept_pace))
-        .routes(routes!(blocks::blocks, blocks::submit_block))
-        .routes(routes!(blocks::raw_blocks))
-        .routes(routes!(blocks::raw_seals));
+        .routes(routes!(operator::accept_pace));
     let (router, mut document) =
         OpenApiRouter::with_openapi(Document::openapi()).nest("/v1", v1).split_for_parts();
     describe_outcomes(&mut document);

@@ -1,12 +1,12 @@
 //! The routes that answer in any standing, because they say what it is or do not depend on it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use api::{HistoryQuery, Sample, Status, StatusQuery};
 use axum::Json;
 use axum::extract::{Query, State};
-use chain::Genesis;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use replica::Report;
 use tokio::time::{Instant, timeout_at};
 
@@ -48,8 +48,9 @@ pub(super) async fn history(
 
 /// The network's genesis file.
 #[utoipa::path(get, path = "/genesis", tag = "node", responses((status = OK, body = Object)))]
-pub(super) async fn genesis(State(app): State<App>) -> Json<Arc<Genesis>> {
-    Json(app.node.genesis().clone())
+pub(super) async fn genesis(State(app): State<App>) -> impl IntoResponse {
+    let write = || serde_json::to_vec(app.node.genesis()).expect("genesis has a JSON form").into();
+    ([(CONTENT_TYPE, "application/json")], app.genesis_json.get_or_init(write).clone())
 }
 
 /// The replica's thread is turning and its disk works.

@@ -1,0 +1,98 @@
+//! Crowds of strangers can neither fill a node's memory through its port for peers nor keep others out of it.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+
+use futures::AsyncWriteExt;
+use futures::future::join_all;
+use lab::cluster::NodeId;
+use libp2p::core::muxing::StreamMuxerExt;
+use node::network::{Purpose, Versions};
+use replica::{MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES};
+use tokio::net::TcpSocket;
+
+use crate::network::Network;
+use crate::stranger::{GOSSIP_NEGOTIATION, Stranger, connect};
+
+const VICTIM: NodeId = NodeId::Device(0);
+
+/// The budget of 128 MiB, the connections' own buffers, and what the allocator keeps back.
+const MOST_GROWTH_MIB: u64 = 256;
+
+fn peak_mib(network: &mut Network) -> u64 {
+    let usage = network.cluster.usage();
+    usage.iter().find(|(process, _)| *process == VICTIM.into()).unwrap().1.peak_kib / 1024
+}
+
+/// The attack takes a bounded amount of memory, and the victim goes on paying while the attackers hold on.
+async fn assert_withstands<T>(attack: impl AsyncFnOnce(&node::Config) -> T) {
+    let mut network = Network::start().await;
+    let before = peak_mib(&mut network);
+
+    let _held = attack(&network.config(VICTIM)).await;
+    network.still_pays_through(VICTIM).await;
+    let peak = peak_mib(&mut network);
+    println!("the peak went from {before} to {peak} MiB");
+    assert!(peak - before < MOST_GROWTH_MIB);
+}
+
+/// Opens a stream for each of `writes`, and holds the connection until it is dropped.
+async fn open_streams(name: String, victim: &node::Config, writes: &[Vec<u8>]) -> Option<impl Sized + use<>> {
+    let (mut muxer, mut streams) = (connect(&name, Versions::OURS, victim).await?, Vec::new());
+    for bytes in writes {
+        let mut stream = poll_fn(|context| muxer.poll_outbound_unpin(context)).await.ok()?;
+        let hung_up = async { while poll_fn(|context| muxer.poll_unpin(context)).await.is_ok() {} };
+        tokio::select! {
+            written = stream.write_all(bytes) => written.ok()?,
+            () = hung_up => return None,
+        }
+        streams.push(stream);
+    }
+    Some((muxer, streams))
+}
+
+#[tokio::test]
+async fn unfinished_handshakes_from_a_hundred_addresses_keep_no_peer_out() {
+    assert_withstands(async |victim| {
+        let mut held = Vec::new();
+        for n in 0..800_u16 {
+            let socket = TcpSocket::new_v4().unwrap();
+            // A few addresses take all that they can, and the others then take whatever was kept for the modest.
+            let address = if n < 640 { n % 8 } else { 8 + n % 92 };
+            socket.bind(SocketAddr::from(([127, 1, address as u8, 1], 0))).unwrap();
+            held.push(socket.connect(victim.p2p.listen).await.unwrap());
+        }
+        assert!(Stranger::call("newcomer", victim).await.is_some());
+        held
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn unfinished_frames_from_admitted_peers_stay_within_the_budget() {
+    let header = [&[0][..], &(MAX_DIRECT_BYTES as u32).to_be_bytes()].concat();
+    let unfinished = [header, vec![1; MAX_DIRECT_BYTES - 1]].concat();
+    assert_withstands(async |victim| {
+        let attackers = (0..120).map(async |n| {
+            let mut stranger =
+                Stranger::call_for(Purpose::Federation, &format!("hoarder {n}"), victim).await?;
+            stranger.write(&unfinished).await;
+            Some(stranger)
+        });
+        join_all(attackers).await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn unfinished_gossip_and_streams_that_nobody_reads_stay_within_the_budget() {
+    const VARINT_OF_2_MIB: &[u8] = &[0x80, 0x80, 0x80, 0x01];
+    let gossip = [[GOSSIP_NEGOTIATION, VARINT_OF_2_MIB, &vec![1; MAX_GOSSIP_BYTES - 1]].concat()];
+    // The first streams stall in their negotiation, so that libp2p leaves the rest unread.
+    let unread = [vec![b"\x13/multi".to_vec(); 8], vec![vec![1; 250_000]; 200]].concat();
+    assert_withstands(async |victim| {
+        let writes = |n| if n < 10 { &unread[..] } else { &gossip[..] };
+        join_all((0..200).map(|n| open_streams(format!("hoarder {n}"), victim, writes(n)))).await
+    })
+    .await;
+}

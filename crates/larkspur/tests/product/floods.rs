@@ -1,0 +1,110 @@
+//! Strangers at many addresses can neither fill a node's memory through its API nor keep others out of it.
+
+use std::net::SocketAddr;
+
+use futures::future::join_all;
+use reqwest::Method;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use crate::http::{answer, call, lone_node, recipient, signer};
+use crate::network::{Network, PATIENCE, until};
+
+const VICTIM: &str = "device-1";
+
+/// The budget of 64 MiB, the connections' own buffers, and what the allocator keeps back.
+const MOST_GROWTH_MIB: u64 = 160;
+
+/// Two floods at once would need more than the usual 1,024 file descriptors.
+static ONE_FLOOD: Mutex<()> = Mutex::const_new(());
+
+/// Connects from the loopback address with this number, each in a /24 of its own, and sends `bytes`.
+/// `None` if the node hangs up first.
+async fn send_from(address: u16, network: &Network, bytes: &[u8]) -> Option<TcpStream> {
+    let ([high, low], socket) = (address.to_be_bytes(), TcpSocket::new_v4().unwrap());
+    socket.bind(SocketAddr::from(([127, high, low, 2], 0))).unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let victim = network.url(VICTIM).replace("http://", "").parse().unwrap();
+    let mut stream = socket.connect(victim).await.ok()?;
+    stream.write_all(bytes).await.ok()?;
+    Some(stream)
+}
+
+async fn flood(network: &Network, addresses: u16, each: u16, bytes: &[u8]) -> Vec<TcpStream> {
+    let sending = (0..addresses * each).map(|n| send_from(n / each, network, bytes));
+    let held = Vec::from_iter(timeout(PATIENCE, join_all(sending)).await.unwrap().into_iter().flatten());
+    assert!(!held.is_empty(), "the flood never reached the node");
+    held
+}
+
+fn unfinished_body(length: usize) -> Vec<u8> {
+    let head = "POST /v1/blocks HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length";
+    format!("{head}: {}\r\n\r\n{}", length + 1, " ".repeat(length)).into_bytes()
+}
+
+/// At the first attempt, a health check is answered and a large body is read to its end.
+async fn assert_serves_others(network: &Network) {
+    assert_eq!(call(Method::GET, network.url(VICTIM) + "/healthz", "").await.0, 200);
+    let batch = format!("{}[]", " ".repeat(400_000));
+    assert_eq!(call(Method::POST, network.url(VICTIM) + "/v1/requests/batch", batch).await.0, 200);
+}
+
+fn assert_within_budget(network: &Network, before_mib: u64) {
+    let peak = network.peak_mib(VICTIM);
+    println!("the peak went from {before_mib} to {peak} MiB");
+    assert!(peak - before_mib < MOST_GROWTH_MIB);
+}
+
+#[tokio::test]
+async fn unfinished_bodies_from_twenty_addresses_stay_within_the_budget() {
+    let (_turn, network) = (ONE_FLOOD.lock().await, lone_node().await);
+    let before = network.peak_mib(VICTIM);
+
+    let _held = flood(&network, 20, 25, &unfinished_body(1_200_000)).await;
+    assert_serves_others(&network).await;
+    assert_within_budget(&network, before);
+}
+
+#[tokio::test]
+async fn slow_heads_and_idle_connections_from_a_hundred_addresses_shut_nobody_out() {
+    let (_turn, network) = (ONE_FLOOD.lock().await, lone_node().await);
+
+    for bytes in ["GET /healthz HTTP/1.1\r\nHost: ", "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n", ""] {
+        let _held = flood(&network, 100, 8, bytes.as_bytes()).await;
+        assert_serves_others(&network).await;
+    }
+}
+
+#[tokio::test]
+async fn long_answers_and_event_streams_that_nobody_reads_stay_within_the_budget() {
+    let (_turn, network) = (ONE_FLOOD.lock().await, Network::running().await);
+    let (node, sign) = (network.client(VICTIM), signer(&network).await);
+    let requests: Vec<_> = (0..1_000).map(|nonce| sign(nonce, recipient(), 1_000)).collect();
+    answer(async || node.submit_batch(&requests).await).await.unwrap();
+    network.until(VICTIM, "all are paid", |status| status.withdrawals.paid == 1_000).await;
+    let before = network.peak_mib(VICTIM);
+
+    for path in ["withdrawals?limit=1000", "events?cursor=0-0"] {
+        let pipelined = format!("GET /v1/{path} HTTP/1.1\r\nHost: x\r\n\r\n").repeat(2);
+        let mut held = flood(&network, 700, 1, pipelined.as_bytes()).await;
+        // Each gets the start of its answer, or is evicted.
+        timeout(PATIENCE, join_all(held.iter_mut().map(|stream| stream.read_u8()))).await.unwrap();
+        assert_serves_others(&network).await;
+    }
+    assert_within_budget(&network, before);
+}
+
+#[tokio::test]
+async fn a_client_that_stops_sending_or_stops_reading_is_hung_up_on() {
+    let network = lone_node().await;
+    let many_answers = "GET /v1/openapi.json HTTP/1.1\r\nHost: x\r\n\r\n".repeat(90);
+    let mut not_reading = send_from(1, &network, many_answers.as_bytes()).await.unwrap();
+
+    let stalls = [Vec::new(), b"GET / HTTP/1.1\r\n".to_vec(), unfinished_body(10)].map(async |bytes| {
+        _ = send_from(2, &network, &bytes).await.unwrap().read_to_end(&mut Vec::new()).await;
+    });
+    timeout(PATIENCE, join_all(stalls)).await.unwrap();
+    until("the node hangs up", async || not_reading.write_all(b"\r\n").await.err()).await;
+}

@@ -1,0 +1,86 @@
+//! Charges a connection for its request's body and for its answer, as long as the node holds them.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use api::ErrorCode;
+use axum::Extension;
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use futures::{StreamExt, stream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::failure::{Failure, Result};
+use super::limits::{CLIENT_TIMEOUT, MAX_BODY_BYTES};
+use crate::limiter::{Charge, Connection};
+
+/// A chunk's place in the list and the allocator's header, which matter if a body comes a byte at a time.
+const CHUNK_OVERHEAD_BYTES: usize = 80;
+
+/// An answer that pays for itself until its last byte has gone to the socket.
+struct Charged {
+    bytes: Bytes,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Reads the whole body before any route sees it, so that no route can be kept waiting by its client.
+pub(super) async fn charge(
+    Extension(connection): Extension<Connection>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    connection.touch();
+    let (head, body) = request.into_parts();
+    let mut charge = connection.charge(0);
+    let body = timeout(CLIENT_TIMEOUT, read(body, &connection, &mut charge)).await;
+    let body = body.map_err(|_| Failure::new(ErrorCode::Busy, "the body took too long to arrive"))??;
+
+    let (head, answer) = next.run(Request::from_parts(head, body)).await.into_parts();
+    drop(charge);
+    // The event stream has no length. It charges for each page that it reads.
+    if answer.size_hint().exact().is_none() {
+        return Ok(Response::from_parts(head, answer));
+    }
+    let bytes = to_bytes(answer, usize::MAX).await.map_err(|why| Failure::new(ErrorCode::Other, why))?;
+    let answer = Charged { _charge: connection.charge(bytes.len()), bytes };
+    Ok(Response::from_parts(head, Bytes::from_owner(answer).into()))
+}
+
+/// Memory is taken as the bytes arrive, so a length alone takes nothing from other clients. The chunks are kept apart,
+/// because buffers that grow leave holes in the heap that no budget sees.
+async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Result<Body> {
+    let (mut arriving, mut chunks, mut length) = (body.into_data_stream(), Vec::new(), 0);
+    while let Some(chunk) = arriving.next().await {
+        let chunk = chunk.map_err(|why| Failure::new(ErrorCode::Malformed, why))?;
+        length += chunk.len();
+        if length > MAX_BODY_BYTES {
+            return Err(Failure::new(ErrorCode::TooLarge, "the body is too large"));
+        }
+        // Without the copy, a chunk of one byte would keep hyper's whole buffer alive.
+        chunks.push(chunk.to_vec());
+        charge.set(length + chunks.len() * CHUNK_OVERHEAD_BYTES);
+        poll_fn(|context| connection.poll_room(context)).await;
+    }
+    Ok(Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>)))
+}
+
+/// An answer can be charged only once it exists, so the routes with long answers take turns to make theirs. A turn
+/// never waits for the client.
+pub(super) async fn take_turns(
+    State(turns): State<Arc<Semaphore>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let _turn = turns.acquire().await;
+    next.run(request).await
+}
