@@ -9,6 +9,7 @@ from typing import NamedTuple
 import basalt
 import formats
 from basalt import Block, Outpoint, Output, Reader, Transaction
+from fees import fees_by_block
 
 
 class Withdrawal(NamedTuple):
@@ -94,6 +95,11 @@ class Evidence:
             for block in self.larkspur
             for id in (block["ids"] if "ids" in block else [by_event[event] for event in block["withdrawals"]])
         ]
+
+    @cached_property
+    def fees(self):
+        """What each recorded request must have paid, by id."""
+        return {id: fee for _, fees in fees_by_block(self) for id, fee in fees.items()}
 
     @cached_property
     def signer_sets(self):

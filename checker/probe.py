@@ -22,16 +22,18 @@ from roaming import Roamer, follow
 # The first answer of a node that is coming back is the likeliest to be wrong, so one that is away is asked more often.
 POLL_S, POLL_WHILE_AWAY_S = 0.25, 0.02
 RESEND_S = 2
+MAX_FEE = 200_000
 ROAMERS, FOLLOWERS = 4, 3
 
 
 def signed(secret, genesis, nonce, script, sats):
     account = secret.public_key_xonly.format()
+    message = genesis + withdrawal_id(account, nonce, script, sats) + MAX_FEE.to_bytes(8, "little")
     return {
         "account": account_name(account),
         "nonce": nonce,
-        "action": {"withdraw": {"script": script.hex(), "amount": sats}},
-        "signature": secret.sign_schnorr(digest("request", genesis + withdrawal_id(account, nonce, script, sats))).hex(),
+        "action": {"withdraw": {"script": script.hex(), "amount": sats, "max_fee": MAX_FEE}},
+        "signature": secret.sign_schnorr(digest("request", message)).hex(),
     }
 
 
@@ -124,19 +126,18 @@ class Probe:
         """Each request goes to several nodes, and again to others until it is saved: it must still be paid once."""
         account = secret.public_key_xonly.format()
         genesis = bytes.fromhex(self.insist(nodes, "/v1/status")["genesis"])
-        fee = self.insist(nodes, "/v1/genesis")["params"]["withdrawal_fee"]
         opening = self.insist(nodes, f"/v1/accounts/{account_name(account)}")["saved"]
         self.write("opening", account=account_name(account), **opening)
         self.account, nonce, balance, resent = account_name(account), opening["nonce"], opening["balance"], time.monotonic()
         while not self.stop.wait(1 / per_second):
             script, sats = b"\0\x14" + random.randbytes(20), random.randrange(10_000, 20_000)
-            if self.height < until_height and balance >= sats + fee:
+            if self.height < until_height and balance >= sats + MAX_FEE:
                 id = withdrawal_id(account, nonce, script, sats)
                 self.write("request", id=id.hex(), account=self.account, nonce=nonce, script=script.hex(), sats=sats)
                 request = signed(secret, genesis, nonce, script, sats)
                 with self.lock:
                     self.unsaved[id.hex()] = request
-                nonce, balance = nonce + 1, balance - sats - fee
+                nonce, balance = nonce + 1, balance - sats - MAX_FEE
                 for node in random.sample(nodes, min(2, len(nodes))):
                     self.submit(node, [request])
             if time.monotonic() > resent + RESEND_S:
@@ -200,10 +201,12 @@ def collect(out, nodes, basalt):
     for block in blocks:
         block["produced_ms"] = block.pop("time_ms")
         block["replaced"] = [request["replaces"] for request in block["requests"] if "replaces" in request]
-        block["ids"] = [request["id"] for request in block.pop("requests") if request["kind"] == "withdraw"]
+        requests = [{**request, "place": place} for place, request in enumerate(block.pop("requests"))]
+        block["ids"] = [request["id"] for request in requests if request["kind"] == "withdraw"]
+        block["others"] = [request for request in requests if request["kind"] != "withdraw"]
     write("larkspur-blocks.jsonl", blocks)
     queue = [(each["id"], each["withdrawal"]) for each in ready[0].pages("/v1/withdrawals", 0)]
-    write("withdrawals.jsonl", [{"id": id, "script": each["script"], "sats": each["amount"]} for id, each in queue])
+    write("withdrawals.jsonl", [{"id": id, "script": each["script"], "sats": each["amount"], "fee": each["fee"]} for id, each in queue])
 
 
 def main():

@@ -32,6 +32,9 @@ SCENARIO = {
     "traffic": {"until": 3600, "withdrawals_per_hour": 100, "vault_outputs": 10},
     "events": [
         {"at": 30, "do": "deposit", "account": 1, "sats": 1_000_000},
+        {"at": 60, "do": "transfer", "account": 2, "to": 1, "sats": 5_000},
+        {"at": 60, "do": "transfer", "account": 2, "to": 10**6, "sats": 5_000},
+        {"at": 60, "do": "advertise", "account": 2},
         {"at": 900, "do": "kill", "who": "device:3"},
         {"at": 900, "do": "wipe", "who": "device:3"},
         {"at": 1500, "do": "restart", "who": "device:3"},
@@ -47,7 +50,7 @@ class PlantedFaults(unittest.TestCase):
         scratch = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         (scratch / "in.json").write_text(json.dumps(SCENARIO))
         cls.out = scratch / "out"
-        if campaign.play(os.environ["LARKSPUR_BINARY"], scratch / "in.json", cls.out, speed=150, seed=1):
+        if campaign.play(os.environ["LARKSPUR_BINARY"], scratch / "in.json", cls.out, speed=150, seed=1, larkspurd=None):
             raise AssertionError((cls.out / "lab.log").read_text())
         files = cls.out.glob("cluster/*/signing.key")
         secrets = (PrivateKey(secret_in(file)) for file in files)
@@ -63,10 +66,17 @@ class PlantedFaults(unittest.TestCase):
         for depth in range(12):
             top, ids = blocks[-1], ["alice", "bob"] if depth == 0 else []
             fresh = {"height": top["height"] + 1, "hash": f"{depth:064x}", "produced_ms": self.later_ms + depth}
-            blocks.append({**top, **fresh, "parent": top["hash"], "ids": ids})
+            blocks.append({**top, **fresh, "parent": top["hash"], "ids": ids, "others": [], "credited": []})
         self.saved_in = blocks[-12]
         for id, output in ("alice", ALICE), ("bob", BOB):
             self.run_.withdrawals.append({"id": id, "script": output.script.hex(), "sats": output.sats})
+        fees = Evidence.fees.func(self.run_)
+        for line in self.run_.withdrawals[-2:]:
+            line["fee"] = fees[line["id"]]
+            for block in blocks[-12:]:
+                block["fees"] += line["fee"]
+        # Some tests go on to change the queue.
+        del self.run_.queue, self.run_.asked
 
     def signed(self, spends, outputs, devices=True, members=True, leaf=None, lock_time=0):
         signers, leaf = self.signers, leaf or self.signers.normal
@@ -408,6 +418,14 @@ class PlantedFaults(unittest.TestCase):
         for ms in self.later_ms, self.later_ms + 5_000:
             self.run_.probe.append({**last, "ms": ms, "event": "status", "standing": "ready", "saved": last["cursor"][0] + 1})
         self.assert_check_says("event streams", "a stream stalled")
+
+    def test_a_fee_is_exact(self):
+        self.run_.withdrawals[-1]["fee"] += 1
+        self.assert_check_says("fees are exact", "wrong fee")
+
+    def test_a_new_account_is_not_free(self):
+        self.run_.larkspur[0]["credited"] = [self.real.recorded("transfer")[1]["to"]]
+        self.assert_check_says("fees are exact", "wrong total of fees")
 
     def test_a_late_deposit_is_credited_with_all_but_the_deposit_fee(self):
         for off_by, reasons in (0, []), (-1, ["credited too little"]), (1, ["credited too much or too soon"]):

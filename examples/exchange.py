@@ -81,14 +81,15 @@ def account_name(key):
     return bech32.bech32_encode(bech32.Encoding.BECH32M, "lark", bech32.convertbits(key, 8, 5))
 
 
-def sign_withdrawal(secret, account, genesis, nonce, script, amount):
+def sign_withdrawal(secret, account, genesis, nonce, script, amount, max_fee):
     action = struct.pack("<BIB", 1, len(script) + 1, len(script)) + script + struct.pack("<Q", amount)
     request_id = digest(b"payment-id", account + struct.pack("<Q", nonce) + action)
+    message = digest(b"request", genesis + request_id + struct.pack("<Q", max_fee))
     return {
         "account": account_name(account),
         "nonce": nonce,
-        "action": {"withdraw": {"script": script.hex(), "amount": amount}},
-        "signature": secret.schnorr_sign(digest(b"request", genesis + request_id)).serialize().hex(),
+        "action": {"withdraw": {"script": script.hex(), "amount": amount, "max_fee": max_fee}},
+        "signature": secret.schnorr_sign(message).serialize().hex(),
     }
 
 
@@ -97,14 +98,18 @@ def withdraw(secret, genesis, script, amount):
     account = secret.xonly()
     while True:
         nonce = call(f"accounts/{account_name(account)}")["next_nonce"]
+        max_fee = call(f"quote?amount={amount}")["max_fee"]
         # A real exchange stores the signed request here, and goes on with that very request after a crash.
-        request = sign_withdrawal(secret, account, genesis, nonce, script, amount)
+        request = sign_withdrawal(secret, account, genesis, nonce, script, amount, max_fee)
         try:
             while True:
                 request_id = call("requests", request)["id"]
                 [status] = call("requests/lookup", {"ids": [request_id]})
                 if status and status["state"] in ("saved", "pending", "paid") and not status["provisional"]:
                     return request_id
+                if status and status["waiting"] and status["waiting"]["cause"] == "fee_too_low":
+                    # Under the same nonce it keeps its id, and is still paid once.
+                    request = sign_withdrawal(secret, account, genesis, nonce, script, amount, 2 * status["waiting"]["fee"])
                 time.sleep(1)
         except NonceUsed:
             print(f"another request took nonce {nonce} for good; signing again")
@@ -131,7 +136,7 @@ def main():
 
     status, quote = call("status"), call("quote?amount=5000000")
     genesis = bytes.fromhex(status["genesis"])
-    print(f"withdrawing {quote['amount']} sat for a fee of {quote['fee']} sat")
+    print(f"withdrawing {quote['amount']} sat for a fee of about {quote['fee']} sat")
     request_id = withdraw(secret, genesis, RECIPIENT, quote["amount"])
 
     for event in events("{saved}-{paid}".format(**status["withdrawals"])):

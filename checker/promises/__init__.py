@@ -10,6 +10,7 @@ CHECKS = {
     "both layers": layers.both_layers,
     "one committee": committees.one_committee,
     "nothing stranded": books.nothing_stranded,
+    "fees are exact": books.fees_are_exact,
     "the books balance": books.books_balance,
     "deposits are credited": deposits.credited_in_full_and_no_sooner,
     "the baton goes first": deposits.baton_goes_first,

@@ -57,14 +57,14 @@ def told(run):
 
 def answers_are_true(run):
     places = {withdrawal.id: seq for seq, withdrawal in enumerate(run.queue)}
-    transfers = {line["id"] for line in run.recorded("filler")}
+    others = {line["id"] for kind in ("transfer", "advertisement", "filler") for line in run.recorded(kind)}
     undone = run.undone
     count = 0
     for answer in told(run):
         count += 1
         if answer.provisional and run.basalt_tip(answer.ms) < run.first_deadline:
             yield "provisional with no emergency", str(answer)
-        if answer.state in FINAL and answer.id not in transfers:
+        if answer.state in FINAL and answer.id not in others:
             yield from judge_final(run, answer, places.get(answer.id), undone)
     yield from judge_requests(run, places)
     yield from judge_statuses(run, undone)
@@ -128,10 +128,9 @@ def judge_statuses(run, undone):
 
 def judge_balances(run):
     """The probe's account gets nothing, so its saved nonce says what must have left it."""
-    fee = run.genesis["params"]["withdrawal_fee"]
     for opening in run.recorded("opening"):
         own = [line for line in run.probe if line["type"] == "request" and line["account"] == opening["account"]]
-        spent = [0, *accumulate(line["sats"] + fee for line in own)]
+        spent = [0, *accumulate(line["sats"] + run.fees.get(line["id"], 0) for line in own)]
         for line in run.recorded("account"):
             made = line["nonce"] - opening["nonce"]
             if line["account"] == opening["account"] and made >= 0:

@@ -1,6 +1,7 @@
 """Promise 4 and the balance sheet, from Basalt's own coins."""
 
 from basalt import Outpoint
+from fees import fees_by_block
 
 from .deposits import follow_deposits
 
@@ -40,11 +41,22 @@ def nothing_stranded(run):
     return f"the baton is at epoch {home and home.epoch}, and {dust} coins of dust are elsewhere"
 
 
+def fees_are_exact(run):
+    total = 0
+    for block, fees in fees_by_block(run):
+        if block["fees"] != total + sum(fees.values()):
+            yield "wrong total of fees", f"block {block['height']} adds {block['fees'] - total} sat, not {sum(fees.values())}"
+        total = block["fees"]
+    for line in run.withdrawals:
+        if line["id"] in run.fees and line["fee"] != run.fees[line["id"]]:
+            yield "wrong fee", f"{line['id']} paid {line['fee']} sat, not {run.fees[line['id']]}"
+    return f"{total} sat from {len(run.fees)} requests"
+
+
 def books_balance(run):
     """After every block the vault holds the balances and the unpaid withdrawals, and at the end the nodes say the same."""
-    params, (unspent, _) = run.genesis["params"], run.replayed
     # Basalt does not show when a withdrawal's fee was earned, so all are taken as earned from the start.
-    owed = sum(sats for _, sats in run.genesis["accounts"]) - params["withdrawal_fee"] * len(run.queue)
+    owed = sum(sats for _, sats in run.genesis["accounts"]) - sum(run.fees[each.id] for each in run.queue)
     credits, claimed = follow_deposits(run)
     held, deposits = 0, len(credits)
     for height, block in enumerate(run.basalt):

@@ -58,11 +58,14 @@ def credited_in_full_and_no_sooner(run):
     """A saved balance is that of a sealed block between the client's `Larkspur-Seen` and the answer's."""
     if run.halted:
         return "nothing, since Basalt has undone a credit"
-    fee, opening = run.genesis["params"]["withdrawal_fee"], dict(map(tuple, run.genesis["accounts"]))
-    recorded, requests, credits = {withdrawal.id for withdrawal in run.queue}, defaultdict(list), defaultdict(list)
-    for line in run.recorded("request"):
-        if line["id"] in recorded:
+    opening = dict(map(tuple, run.genesis["accounts"]))
+    requests, incoming, credits = defaultdict(list), defaultdict(list), defaultdict(list)
+    for line in run.recorded("request") + run.recorded("transfer") + run.recorded("advertisement") + run.recorded("filler"):
+        if line["id"] in run.fees:
             requests[line["account"]].append(line)
+    for block in run.larkspur:
+        for transfer in (request["transfer"] for request in block["others"] if "transfer" in request):
+            incoming[transfer["to"]].append((block["height"], transfer["amount"]))
     everyones, _ = follow_deposits(run)
     for credit in everyones:
         credits[credit.account].append(credit)
@@ -72,13 +75,14 @@ def credited_in_full_and_no_sooner(run):
     answers, shown = [line for line in run.recorded("depositor") if line["seen"] and line["seen"][0] < len(buried)], {}
     for line in answers:
         account = line["account"]
-        spent = sum(each["sats"] + fee for each in requests[account] if each["nonce"] < line["nonce"])
+        spent = sum(each.get("sats", 0) + run.fees[each["id"]] for each in requests[account] if each["nonce"] < line["nonce"])
         credited = line["balance"] - opening.get(account, 0) + spent
         newest = min(buried[line["seen"][0]], run.basalt_tip(line["ms"]) - CONFIRMATIONS + 1)
         due = [credit for credit in credits[account] if credit.height < waiting_from[min(line["demand"][0], line["seen"][0])]]
-        if credited < sum(credit.sats for credit in due):
-            yield "credited too little", f"{sum(credit.sats for credit in due) - credited} sat short: {line}"
-        elif credited > sum(credit.sats for credit in credits[account] if credit.height <= newest):
+        least, most = (sum(sats for height, sats in incoming[account] if height <= sealed) for sealed in sorted([line["demand"][0], line["seen"][0]]))
+        if credited - least < sum(credit.sats for credit in due):
+            yield "credited too little", f"{sum(credit.sats for credit in due) + least - credited} sat short: {line}"
+        elif credited - most > sum(credit.sats for credit in credits[account] if credit.height <= newest):
             yield "credited too much or too soon", f"{credited} sat, with Basalt buried to {newest}: {line}"
         shown.update({id(credit): credit.late for credit in due})
     return f"{len(answers)} balances, which show {len(shown)} credits, {sum(shown.values())} of them for late deposits"

@@ -3,7 +3,7 @@
 use chain::{BlockHash, BlockId, Height, Millis, RequestId, Slot};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use vault::{BasaltHeight, Key};
+use vault::{BasaltHeight, Bech32Key, FeeRate, Key, Sats};
 
 /// Names a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -37,6 +37,15 @@ pub struct BlockSummary {
     pub basalt_height: BasaltHeight,
     /// How many withdrawals the chain records up to and including it.
     pub withdrawals: u64,
+    /// The price that it repeats from the newest buried baton, in satoshis per 1,000 vB.
+    pub price: FeeRate,
+    /// How many withdrawals that baton has paid.
+    pub paid: u64,
+    /// All the fees that requests have paid, up to and including it.
+    pub fees: Sats,
+    /// The accounts to which it credits a deposit.
+    #[schema(value_type = Vec<String>)]
+    pub credited: Vec<Bech32Key>,
     /// Its requests, in order.
     pub requests: Vec<Recorded>,
     /// Whether it can never be undone.
@@ -50,6 +59,12 @@ pub struct Recorded {
     pub id: RequestId,
     /// What it asks for.
     pub kind: RequestKind,
+    /// Who asked.
+    #[serde(with = "vault::as_bech32")]
+    pub account: Key,
+    /// What it moves, if it is a transfer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transfer: Option<Transfer>,
     /// The producer key that it replaces, and by which.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaces: Option<Replacement>,
@@ -64,6 +79,16 @@ pub struct Replacement {
     pub new: Key,
 }
 
+/// A payment from one Larkspur account to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Transfer {
+    /// The recipient.
+    #[serde(with = "vault::as_bech32")]
+    pub to: Key,
+    /// What it gets.
+    pub amount: Sats,
+}
+
 /// What a request asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -74,6 +99,8 @@ pub enum RequestKind {
     Withdraw,
     /// To make a key eligible for the committee.
     Advertise,
+    /// To use up a nonce.
+    Cancel,
 }
 
 impl From<BlockId> for BlockRef {

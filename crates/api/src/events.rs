@@ -11,7 +11,6 @@ use crate::{RequestStatus, Status};
 /// The `data` of a server-sent event.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "event", rename_all = "snake_case")]
-#[expect(clippy::large_enum_variant, reason = "events are made and read one at a time")]
 pub enum Event {
     /// The node's status, whenever it changes. Only the latest is ever sent.
     Status(Status),

@@ -21,7 +21,7 @@ mod signers;
 mod status;
 
 pub use address::{NETWORK, address_of, script_of};
-pub use blocks::{BlockRef, BlockSummary, Recorded, Replacement, RequestKind};
+pub use blocks::{BlockRef, BlockSummary, Recorded, Replacement, RequestKind, Transfer};
 pub use client::{COOKIE_FILE, Client, ClientError, EventStream};
 pub use encoded::Encoded;
 pub use error::{Error, ErrorCode};
@@ -29,11 +29,14 @@ pub use events::{Cursor, Event};
 #[cfg(feature = "faults")]
 pub use faults::Fault;
 pub use money::{
-    Account, AddressRole, Balance, Coin, DepositAddress, Quote, QuoteQuery, VaultAddress, VaultSummary,
+    Account, AddressRole, Balance, Coin, DepositAddress, Prices, Quote, QuoteQuery, VaultAddress,
+    VaultSummary,
 };
 pub use pace::{AcceptPace, AcceptedPace, ElectionPace, Pace};
 pub use paging::{MAX_PAGE, Page, PageQuery};
-pub use requests::{Lookup, Outcome, Payment, RequestStatus, State, Submitted, WithdrawalStatus};
+pub use requests::{
+    Lookup, Outcome, Payment, RequestStatus, State, Submitted, Waiting, WaitingCause, WithdrawalStatus,
+};
 pub use seen::{SEEN_HEADER, Seen};
 pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
 pub use status::{

@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, ScriptBuf};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use vault::{BasaltHeight, Epoch, Key, Sats};
+use vault::{BasaltHeight, Epoch, FeeRate, Key, Sats};
 
 use crate::Delay;
 
@@ -42,14 +42,35 @@ pub struct QuoteQuery {
     pub address: Option<String>,
 }
 
-/// What a withdrawal costs, and how long it should take. The fee is fixed by genesis, so a quote never expires.
+/// What requests cost on top of the node's best chain. Fee rates are in satoshis per 1,000 vB.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Prices {
+    /// The price in the newest buried baton: Basalt's market fee rate, plus a margin while the reserve is low.
+    pub base_rate: FeeRate,
+    /// How many recorded withdrawals that baton has not paid. A large backlog raises the rate.
+    pub backlog: u64,
+    /// What the next withdrawal pays for the size that it adds to a payout.
+    pub rate: FeeRate,
+    /// Its fee, if the recipient is a P2WPKH address.
+    pub withdrawal_fee: Sats,
+    /// The fee of a transfer or a cancellation.
+    pub transfer_fee: Sats,
+    /// What a transfer pays on top to open an account, and the fee of an advertisement.
+    pub account_fee: Sats,
+}
+
+/// What a withdrawal costs now, and how long it should take. The block that records it sets the fee.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Quote {
     /// What the recipient gets.
     pub amount: Sats,
-    /// The exact fee.
+    /// The fee at the present price: for this recipient, or for the most expensive kind if none was named.
     pub fee: Sats,
-    /// What leaves the account.
+    /// A `max_fee` that leaves room for the price to rise. The account pays only the fee.
+    pub max_fee: Sats,
+    /// Where the fee comes from.
+    pub prices: Prices,
+    /// The amount and the fee.
     pub total: Sats,
     /// The least that can be withdrawn to this recipient, or to any if none was named.
     pub minimum: Sats,

@@ -62,6 +62,8 @@ pub struct RequestStatus {
     pub height: Option<Height>,
     /// That block and those above it; 0 while it is only submitted.
     pub depth: u64,
+    /// Why the next block will not record it, if it is only submitted and something stands in its way.
+    pub waiting: Option<Waiting>,
     /// For a withdrawal, once it is recorded.
     pub withdrawal: Option<WithdrawalStatus>,
 }
@@ -71,6 +73,34 @@ impl RequestStatus {
     pub fn is_saved(&self) -> bool {
         self.state >= State::Saved && !self.provisional
     }
+}
+
+/// Why a submitted request is not being recorded. None of these is final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Waiting {
+    /// For programs.
+    pub cause: WaitingCause,
+    /// For people, with the figures.
+    pub message: String,
+    /// The maximum fee that would be enough just now, if the cause is `fee_too_low`.
+    pub fee: Option<Sats>,
+}
+
+/// What keeps a submitted request out of the next block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitingCause {
+    /// The fee is above its maximum. Wait, sign it again with a higher maximum, or cancel it.
+    FeeTooLow,
+    /// The account can no longer pay for it.
+    InsufficientBalance,
+    /// A request of the same account with a lower nonce is missing, or is itself waiting.
+    EarlierRequest,
+    /// It is a free advertisement, which waits for its producer's next block.
+    OwnBlock,
+    /// Something else; see the message.
+    #[serde(other)]
+    Other,
 }
 
 /// A recorded withdrawal.
@@ -87,6 +117,8 @@ pub struct WithdrawalStatus {
     pub address: Option<String>,
     /// What the recipient gets, exactly.
     pub amount: Sats,
+    /// What the account paid on top. It is final once the withdrawal is saved.
+    pub fee: Sats,
     /// How many unpaid withdrawals are ahead of it; null once it is paid.
     pub ahead: Option<u64>,
     /// The output that pays it, once it is pending or paid.

@@ -15,7 +15,7 @@ pub struct SignedRequest {
     pub nonce: u64,
     /// What is asked.
     pub action: Action,
-    /// BIP 340, over the genesis hash and the request's id.
+    /// BIP 340, over the genesis hash, the request's id and the maximum fee.
     pub signature: Signature,
 }
 
@@ -37,12 +37,16 @@ pub enum Action {
         script: ScriptBuf,
         /// Exactly what it gets.
         amount: Sats,
+        /// The most that the account will pay as the fee. It is signed, but is no part of the id.
+        max_fee: Sats,
     },
     /// Makes the account's key eligible for the committee.
     Advertise {
         /// A key that gives way to this one.
         replaces: Option<Replaced>,
     },
+    /// Only uses up the nonce, so that no other request with it can be recorded.
+    Cancel,
 }
 
 /// An advertised key's consent to being replaced.
@@ -67,7 +71,13 @@ mod tests {
         let (network, secret) = (GenesisHash([7; 32]), SecretKey::from_seed(b"account"));
         for request in [
             Request::transfer(network, &secret, 0, secret.key(), Sats(1)),
-            Request::withdraw(network, &secret, 1, ScriptBuf::from_bytes(vec![0x51]), Sats(2)),
+            Request::sign(
+                network,
+                &secret,
+                1,
+                chain::Action::Withdraw { script: ScriptBuf::new(), amount: Sats(2), max_fee: Sats(3) },
+            ),
+            Request::sign(network, &secret, 1, chain::Action::Cancel),
             Request::advertise(network, &secret, 2, Some(&SecretKey::from_seed(b"old"))),
         ] {
             let json = to_value(request).unwrap();

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use vault::{BasaltHeight, Epoch};
 
-use crate::{BlockRef, Pace};
+use crate::{BlockRef, Pace, Prices};
 
 /// A node's view at one instant. It is given in any standing, so read `standing` before the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -35,6 +35,8 @@ pub struct Status {
     pub basalt_height: Option<BasaltHeight>,
     /// How far the queue has come.
     pub withdrawals: Counts,
+    /// What requests cost.
+    pub prices: Prices,
     /// Why payments are late, if they are.
     pub delay: Option<Delay>,
     /// Why the pending payout had its fee raised, if this node saw that happen.

@@ -58,7 +58,7 @@ impl Replay {
         self.accounts.extend(block.body.credits.iter().map(|credit| credit.account));
         self.accounts.extend(block.body.requests.iter().filter_map(|request| match request.action {
             Action::Transfer { to, .. } => Some(to),
-            Action::Withdraw { .. } | Action::Advertise { .. } => None,
+            Action::Withdraw { .. } | Action::Advertise { .. } | Action::Cancel => None,
         }));
         let added = self.chain.add_block(block, Now { wall: now, steady: now }, basalt);
         if added.map_err(|why| Finding::BadBlock(id, why))? == Added::Parked {
@@ -137,9 +137,12 @@ impl Replay {
     /// The debt by Larkspur's own accounts and queue, as of the deposits and payments that `basalt` shows.
     fn claims(&self, basalt: &Passbook) -> Sats {
         let balances: Sats = self.accounts.iter().map(|&key| self.chain.account(key).balance).sum();
-        let fee = self.chain.genesis().params.withdrawal_fee;
-        let unpaid = self.chain.withdrawals(basalt.books.baton().paid, usize::MAX);
-        let queued: Sats = unpaid.iter().map(|withdrawal| withdrawal.amount + fee).sum();
+        let paid = basalt.books.baton().paid;
+        // Basalt's books count a fee as owed until a payout shows that it was earned.
+        let earned = self.chain.genesis().params.withdrawal_fee.saturating_mul(paid.0);
+        let unpaid = self.chain.withdrawals(paid, usize::MAX);
+        let queued = unpaid.iter().map(|withdrawal| withdrawal.amount).sum::<Sats>()
+            + self.chain.tip_header().fees.saturating_sub(earned);
 
         let credited = self.chain.last_credit().map(|credit| credit.number);
         let on_the_way = basalt.credits.iter().filter(|credit| Some(credit.number) > credited);

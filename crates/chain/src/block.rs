@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vault::{BasaltHeight, Digest, Key, SecretKey, Signature};
+use vault::{BasaltHeight, Digest, FeeRate, Key, Sats, SecretKey, Signature};
 
 use crate::lottery::{RigId, Ticket};
 use crate::{BlockHash, BlockId, Credit, GenesisHash, Height, Request, Seq, Slot, codec};
@@ -36,6 +36,12 @@ pub struct Header {
     pub basalt_height: BasaltHeight,
     /// How many withdrawals this block and its ancestors record.
     pub withdrawals: Seq,
+    /// The price in the newest baton at that Basalt height. It sets the fees of this block's withdrawals.
+    pub price: FeeRate,
+    /// How many withdrawals that baton has paid.
+    pub paid: Seq,
+    /// All the fees that the requests of this block and its ancestors have paid.
+    pub fees: Sats,
     /// The [`Body::digest`].
     pub body: Digest,
 }
@@ -75,7 +81,7 @@ pub struct Block {
 }
 
 impl Header {
-    /// The header of `body` on top of this block.
+    /// The header of `body` on top of this block. The caller adds the fees of its requests, and any new price.
     pub fn child(&self, ticket: Ticket, producer: Key, basalt_height: BasaltHeight, body: &Body) -> Self {
         Self {
             parent: self.hash(),
@@ -85,6 +91,9 @@ impl Header {
             producer,
             basalt_height,
             withdrawals: self.withdrawals.plus(body.withdrawal_count()),
+            price: self.price,
+            paid: self.paid,
+            fees: self.fees,
             body: body.digest(),
         }
     }

@@ -6,22 +6,49 @@
 use vault::{BasaltHeight, Key, Sats, Weight};
 
 use crate::state::{Account, Candidacy, Change, Delta, State};
-use crate::{Action, CheckedRequest, Credit, Genesis, Header, Invalid, Refusal, Request, Ticket, election};
+use crate::{
+    Action, CheckedRequest, Credit, Genesis, Header, Invalid, Refusal, Request, Tariff, Ticket, election,
+};
 
 /// A state part of the way through a block. A step that fails changes nothing.
 pub(crate) struct Draft<'a> {
     genesis: &'a Genesis,
     state: State,
     delta: Delta,
+    /// For the next withdrawal.
+    tariff: Tariff,
+    /// The key whose advertisement would be free, until the block has its first request.
+    producer: Option<Key>,
+    fees: Sats,
+}
+
+/// Everything that decides whether a request can be recorded next.
+#[derive(Clone, Copy)]
+pub(crate) struct Context<'a> {
+    pub(crate) genesis: &'a Genesis,
+    pub(crate) state: &'a State,
+    pub(crate) tariff: Tariff,
 }
 
 impl<'a> Draft<'a> {
-    pub(crate) fn on(genesis: &'a Genesis, parent: State) -> Self {
-        Self { genesis, state: parent, delta: Delta::default() }
+    pub(crate) fn on(genesis: &'a Genesis, parent: State, producer: Key, tariff: Tariff) -> Self {
+        Self {
+            genesis,
+            state: parent,
+            delta: Delta::default(),
+            tariff,
+            producer: Some(producer),
+            fees: Sats::ZERO,
+        }
     }
 
     pub(crate) fn state(&self) -> &State {
         &self.state
+    }
+
+    /// What the requests so far have paid.
+    pub(crate) fn fees(&self) -> Sats {
+        self.fees
     }
 
     /// Records `credit` in a block that names Basalt height `recorded`.
@@ -36,7 +63,10 @@ impl<'a> Draft<'a> {
         }
         let account = self.state.account(&credit.account);
         let balance = account.balance.checked_add(credit.amount).ok_or(Invalid::CreditOverflows)?;
-        self.set_account(credit.account, Account { balance, ..account });
+        // A deposit that did not cover its fee has not paid for an account.
+        if credit.amount > Sats::ZERO {
+            self.set_account(credit.account, Account { balance, ..account });
+        }
 
         let previous = self.state.last_credit.replace(credit.clone());
         let before_block = self.delta.last_credit.take().map_or(previous, |(before, _)| before);
@@ -54,7 +84,11 @@ impl<'a> Draft<'a> {
         if request.nonce > sender.nonce {
             return Err(Refusal::NonceAhead { next: sender.nonce });
         }
-        let balance = admit(self.genesis, &self.state, request, sender.balance)?;
+        let context = Context { genesis: self.genesis, state: &self.state, tariff: self.tariff };
+        // A producer needs no funds, which could be traced. It has paid for its key with the work of a block.
+        let is_free = self.producer.is_some_and(|producer| request.advertises(producer));
+        let fee = if is_free { Sats::ZERO } else { context.fee(request) };
+        let balance = context.admit_for(fee, request, sender.balance)?;
         let sender = Account { balance, nonce: sender.nonce.checked_add(1).ok_or(Refusal::Overflow)? };
 
         match request.action {
@@ -64,7 +98,11 @@ impl<'a> Draft<'a> {
                 self.set_account(request.account, sender);
                 self.set_account(to, Account { balance, ..payee });
             }
-            Action::Withdraw { .. } => self.set_account(request.account, sender),
+            Action::Withdraw { .. } => {
+                self.set_account(request.account, sender);
+                self.tariff = self.tariff.next();
+            }
+            Action::Cancel => self.set_account(request.account, sender),
             Action::Advertise { replaces } => {
                 self.set_account(request.account, sender);
                 self.set_candidacy(request.account, Candidacy::Eligible);
@@ -76,6 +114,7 @@ impl<'a> Draft<'a> {
                 }
             }
         }
+        (self.fees, self.producer) = (self.fees + fee, None);
         Ok(())
     }
 
@@ -131,31 +170,48 @@ impl<'a> Draft<'a> {
     }
 }
 
-/// Every rule on a request but its nonce's, for an account with `available` to spend. Returns what is left.
-pub(crate) fn admit(
-    genesis: &Genesis,
-    state: &State,
-    request: &Request,
-    available: Sats,
-) -> Result<Sats, Refusal> {
-    match &request.action {
-        Action::Transfer { .. } | Action::Withdraw { .. } => {}
-        Action::Advertise { replaces } => {
-            // No key sits in both layers.
-            if genesis.federation.index_of(&request.account).is_some() {
-                return Err(Refusal::DeviceKey);
+impl Context<'_> {
+    /// What a request pays into the reserve. Nothing that grows every node's state is free.
+    pub(crate) fn fee(&self, request: &Request) -> Sats {
+        let params = &self.genesis.params;
+        match &request.action {
+            Action::Withdraw { script, .. } => self.tariff.withdrawal_fee(params, script),
+            Action::Transfer { to, .. } if !self.state.accounts.contains_key(to) => {
+                params.transfer_fee + params.account_fee
             }
-            // A key is advertised once, so whoever steals a replaced key cannot bring it back.
-            if state.producers.contains_key(&request.account) {
-                return Err(Refusal::AlreadyAdvertised);
-            }
-            // Only an eligible key can be replaced.
-            if let Some(old) = replaces.filter(|old| !state.is_eligible(&old.key)) {
-                return Err(Refusal::NothingToReplace(old.key));
-            }
+            Action::Transfer { .. } | Action::Cancel => params.transfer_fee,
+            Action::Advertise { .. } => params.account_fee,
         }
     }
-    // The account pays the amount and the fee.
-    let needed = request.cost(&genesis.params).ok_or(Refusal::Overflow)?;
-    available.checked_sub(needed).ok_or(Refusal::InsufficientBalance { needed, available })
+
+    /// Every rule on a request but its nonce's, for an account with `available` to spend. Returns what is left.
+    pub(crate) fn admit(&self, request: &Request, available: Sats) -> Result<Sats, Refusal> {
+        self.admit_for(self.fee(request), request, available)
+    }
+
+    pub(crate) fn admit_for(&self, fee: Sats, request: &Request, available: Sats) -> Result<Sats, Refusal> {
+        match &request.action {
+            Action::Transfer { .. } | Action::Withdraw { .. } | Action::Cancel => {}
+            Action::Advertise { replaces } => {
+                // No key sits in both layers.
+                if self.genesis.federation.index_of(&request.account).is_some() {
+                    return Err(Refusal::DeviceKey);
+                }
+                // A key is advertised once, so whoever steals a replaced key cannot bring it back.
+                if self.state.producers.contains_key(&request.account) {
+                    return Err(Refusal::AlreadyAdvertised);
+                }
+                // Only an eligible key can be replaced.
+                if let Some(old) = replaces.filter(|old| !self.state.is_eligible(&old.key)) {
+                    return Err(Refusal::NothingToReplace(old.key));
+                }
+            }
+        }
+        // The account pays the amount and the fee.
+        let max_fee = request.action.max_fee().unwrap_or(fee);
+        let needed = request.action.amount().checked_add(fee.min(max_fee)).ok_or(Refusal::Overflow)?;
+        let left = available.checked_sub(needed).ok_or(Refusal::InsufficientBalance { needed, available })?;
+        // It never pays more than it agreed to. This comes last, since the pool overlooks it.
+        if fee > max_fee { Err(Refusal::FeeTooLow { fee, max_fee }) } else { Ok(left) }
+    }
 }

@@ -113,6 +113,7 @@ impl Genesis {
             ("epoch_blocks", params.epoch_blocks, any / 2),
             ("committee_size", params.committee_size as u64, MAX_MEMBERS as u64),
             ("emergency_delay_blocks", params.emergency_delay_blocks.into(), any),
+            ("backlog_per_doubling", params.backlog_per_doubling, any),
             ("max_block_requests", params.max_block_requests as u64, MAX_BLOCK_REQUESTS as u64),
         ] {
             if !(1..=most).contains(&value) {
@@ -157,6 +158,9 @@ impl Genesis {
             producer: Key([0; 32]),
             basalt_height: self.basalt.height,
             withdrawals: Seq::ZERO,
+            price: self.params.opening_price,
+            paid: Seq::ZERO,
+            fees: Sats::ZERO,
             body: Body::default().digest(),
         }
     }

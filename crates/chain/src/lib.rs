@@ -9,7 +9,8 @@
 //! |---|---|
 //! | who may make a block | [`lottery`] |
 //! | what makes one valid | `validate.rs`, then `request.rs` and `draft.rs` |
-//! | what waits for a block | `pool.rs`, `spares.rs` |
+//! | what waits for a block | `pool/` |
+//! | what a withdrawal pays | `tariff.rs` |
 //! | who is elected, and when members decline to seat them | `election.rs`, `pace.rs` |
 //! | which chain is best | `chain/fork_choice.rs`, `tree.rs` |
 //! | what makes a block final | `chain/seals.rs` |
@@ -31,9 +32,9 @@ mod refusal;
 mod request;
 mod seal;
 mod seal_error;
-mod spares;
 mod state;
 mod tables;
+mod tariff;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod time;
@@ -56,11 +57,12 @@ pub use ids::{
 pub use lottery::{Hashrate, Lottery, Rig, RigId, Ticket};
 pub use pace::{AcceptedPace, Pace, Turnout};
 pub use params::Params;
-pub use pool::{MAX_PENDING, MAX_PENDING_PER_ACCOUNT};
+pub use pool::{MAX_PENDING_OTHERS, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle};
 pub use refusal::Refusal;
 pub use request::{Action, CheckedRequest, Replaced, Request, Withdrawal, dust_limit};
 pub use seal::{Attestation, Conflict, MAX_ATTESTATIONS, Office, Seal, Statement, precommit_digest};
 pub use seal_error::{Never, NotYet, SealError};
 pub use state::{Account, Candidacy};
+pub use tariff::Tariff;
 pub use time::{Millis, Now};
 pub use validate::Invalid;

@@ -39,6 +39,14 @@ pub enum Refusal {
         /// The balance, less the account's earlier requests.
         available: Sats,
     },
+    /// The pool keeps such a withdrawal; a block may not hold it.
+    #[error("the fee is now {fee}, and the withdrawal offers at most {max_fee}")]
+    FeeTooLow {
+        /// What it would have to pay.
+        fee: Sats,
+        /// The most that it will.
+        max_fee: Sats,
+    },
     /// Another request with this nonce is waiting, or is in a block that a reorg can undo. Either may win.
     #[error("another request holds this nonce for now, and either of the two may be recorded in the end")]
     NonceContested,

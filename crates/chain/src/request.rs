@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vault::{Digest, Key, Sats, SecretKey, Signature};
 
-use crate::{GenesisHash, Height, Params, Refusal, RequestId, Seq, codec};
+use crate::{GenesisHash, Height, Refusal, RequestId, Seq, codec};
 
 /// Bounds the decoder. No recipient that can be paid takes more than 35 bytes.
 const MAX_SCRIPT_BYTES: usize = 128;
@@ -20,7 +20,7 @@ pub struct Request {
     pub nonce: u64,
     /// What is asked.
     pub action: Action,
-    /// The account's signature over the network and the request's [`id`](Self::id).
+    /// The account's signature over the network, the request's [`id`](Self::id) and any maximum fee.
     pub signature: Signature,
 }
 
@@ -36,7 +36,7 @@ pub enum Action {
         /// What it gets.
         amount: Sats,
     },
-    /// Joins the queue of payments on Basalt. The account pays the withdrawal fee on top.
+    /// Joins the queue of payments on Basalt. The account pays the fee on top.
     Withdraw {
         /// The recipient.
         #[borsh(
@@ -46,12 +46,19 @@ pub enum Action {
         script: ScriptBuf,
         /// Exactly what it gets.
         amount: Sats,
+        /// The most that the account will pay as the fee. The request waits while the fee is higher.
+        ///
+        /// It is signed, but is no part of the id. A withdrawal that is signed again with a higher maximum is thus
+        /// the same withdrawal, and its sender need not find out which version was recorded.
+        max_fee: Sats,
     },
     /// Makes the account's key a producer key. The request's signature is the proof of possession.
     Advertise {
         /// A key that gives way to this one, and can never be elected again.
         replaces: Option<Replaced>,
     },
+    /// Only uses up the nonce, so that no other request which was signed with it can be recorded.
+    Cancel,
 }
 
 /// An advertised key's consent to being replaced.
@@ -78,6 +85,8 @@ pub struct Withdrawal {
     pub script: ScriptBuf,
     /// Exactly what the recipient gets.
     pub amount: Sats,
+    /// What the account paid on top.
+    pub fee: Sats,
     /// The height of the block that records it.
     pub height: Height,
 }
@@ -93,7 +102,7 @@ impl Request {
     /// Signs `action` as the account's request number `nonce`.
     pub fn sign(network: GenesisHash, secret: &SecretKey, nonce: u64, action: Action) -> Self {
         let account = secret.key();
-        let signature = secret.sign(&request_digest(network, request_id(account, nonce, &action)));
+        let signature = secret.sign(&request_digest(network, action.id(account, nonce), &action));
         Self { account, nonce, action, signature }
     }
 
@@ -102,7 +111,8 @@ impl Request {
         Self::sign(network, secret, nonce, Action::Transfer { to, amount })
     }
 
-    /// A signed [`Action::Withdraw`].
+    /// A signed [`Action::Withdraw`] that accepts any fee.
+    #[cfg(feature = "testing")]
     pub fn withdraw(
         network: GenesisHash,
         secret: &SecretKey,
@@ -110,7 +120,7 @@ impl Request {
         script: ScriptBuf,
         amount: Sats,
     ) -> Self {
-        Self::sign(network, secret, nonce, Action::Withdraw { script, amount })
+        Self::sign(network, secret, nonce, Action::Withdraw { script, amount, max_fee: Sats::MAX })
     }
 
     /// A signed [`Action::Advertise`] for `secret`'s key, in place of `old`'s if there is one.
@@ -122,24 +132,18 @@ impl Request {
 
     /// Names this request.
     pub fn id(&self) -> RequestId {
-        request_id(self.account, self.nonce, &self.action)
+        self.action.id(self.account, self.nonce)
     }
 
-    pub(crate) fn is_withdrawal(&self) -> bool {
+    /// Whether it joins the queue of payments on Basalt.
+    pub fn is_withdrawal(&self) -> bool {
         matches!(self.action, Action::Withdraw { .. })
     }
 
-    pub(crate) fn is_advertisement(&self) -> bool {
-        matches!(self.action, Action::Advertise { .. })
-    }
-
-    /// What the request takes from its account, unless that overflows.
-    pub fn cost(&self, params: &Params) -> Option<Sats> {
-        match self.action {
-            Action::Transfer { amount, .. } => Some(amount),
-            Action::Withdraw { amount, .. } => amount.checked_add(params.withdrawal_fee),
-            Action::Advertise { .. } => Some(Sats::ZERO),
-        }
+    /// Whether it advertises `producer` or its successor. A block of that producer may begin with it for free.
+    pub fn advertises(&self, producer: Key) -> bool {
+        let Action::Advertise { replaces } = self.action else { return false };
+        self.account == producer || replaces.is_some_and(|old| old.key == producer)
     }
 
     /// Runs the checks that need no state. What fails them can never be recorded.
@@ -149,9 +153,9 @@ impl Request {
             Action::Transfer { amount: Sats::ZERO, .. } => return Err(Refusal::NothingToTransfer),
             // Somebody must be able to spend it.
             Action::Transfer { to, .. } if !to.is_valid() => return Err(Refusal::RecipientIsNoKey),
-            Action::Transfer { .. } | Action::Advertise { replaces: None } => {}
+            Action::Transfer { .. } | Action::Advertise { replaces: None } | Action::Cancel => {}
             // Basalt must relay the payment, or it would block the queue for ever.
-            Action::Withdraw { script, amount } => {
+            Action::Withdraw { script, amount, .. } => {
                 let least = dust_limit(script).ok_or(Refusal::NonStandardRecipient)?;
                 if *amount < least {
                     return Err(Refusal::Dust { amount: *amount, least });
@@ -166,10 +170,41 @@ impl Request {
         }
         // The account signed this very request, for this network.
         let id = self.id();
-        if !self.account.verify(&request_digest(network, id), &self.signature) {
+        if !self.account.verify(&request_digest(network, id, &self.action), &self.signature) {
             return Err(Refusal::BadSignature);
         }
         Ok(CheckedRequest { id, request: self })
+    }
+}
+
+impl Action {
+    /// The id of the request that asks for this.
+    pub fn id(&self, account: Key, nonce: u64) -> RequestId {
+        let digest = match self {
+            Self::Advertise { replaces } => {
+                Digest::of("advertisement-id", &(account, nonce, replaces.map(|old| old.key)))
+            }
+            // The action's encoding, without the maximum fee.
+            Self::Withdraw { script, amount, .. } => Digest::of(
+                "payment-id",
+                &(account, nonce, 1_u8, bitcoin::consensus::serialize(script), amount),
+            ),
+            Self::Transfer { .. } | Self::Cancel => Digest::of("payment-id", &(account, nonce, self)),
+        };
+        RequestId(digest.0)
+    }
+
+    /// What leaves the account, besides the fee.
+    pub fn amount(&self) -> Sats {
+        match *self {
+            Self::Transfer { amount, .. } | Self::Withdraw { amount, .. } => amount,
+            Self::Advertise { .. } | Self::Cancel => Sats::ZERO,
+        }
+    }
+
+    /// The maximum fee of a withdrawal. The fees of other requests do not follow the market, so they name none.
+    pub fn max_fee(&self) -> Option<Sats> {
+        if let Self::Withdraw { max_fee, .. } = *self { Some(max_fee) } else { None }
     }
 }
 
@@ -198,18 +233,8 @@ pub fn dust_limit(script: &Script) -> Option<Sats> {
     payable.then(|| script.minimal_non_dust().into())
 }
 
-fn request_id(account: Key, nonce: u64, action: &Action) -> RequestId {
-    let digest = match action {
-        Action::Advertise { replaces } => {
-            Digest::of("advertisement-id", &(account, nonce, replaces.map(|old| old.key)))
-        }
-        payment => Digest::of("payment-id", &(account, nonce, payment)),
-    };
-    RequestId(digest.0)
-}
-
-fn request_digest(network: GenesisHash, id: RequestId) -> Digest {
-    Digest::of("request", &(network, id))
+fn request_digest(network: GenesisHash, id: RequestId, action: &Action) -> Digest {
+    Digest::of("request", &(network, id, action.max_fee().unwrap_or_default()))
 }
 
 fn replacement_digest(network: GenesisHash, new: Key) -> Digest {

@@ -10,7 +10,7 @@ use vault::{Key, Vault, Weight};
 use crate::state::{Account, Candidacy, Change, Delta, State};
 use crate::{
     AcceptedPace, Action, Block, BlockHash, BlockId, Conflict, Credit, GenesisHash, Header, Height, Office,
-    RequestId, Seal, SealNumber, Seq, Ticket, Turnout, Withdrawal,
+    Params, RequestId, Seal, SealNumber, Seq, Tariff, Ticket, Turnout, Withdrawal,
 };
 
 /// Rows read at a time when a whole table is loaded.
@@ -96,20 +96,23 @@ pub(crate) fn promised<V: BorshSerialize + BorshDeserialize>(
 }
 
 /// Indexes a block that has joined the best chain.
-pub(crate) fn connect(store: &dyn Store, block: &Block) {
+pub(crate) fn connect(store: &dyn Store, block: &Block, params: &Params) {
     let height = block.header.height;
     BEST.put(store, &height, &block.header);
     let mut seq = block.header.withdrawals.minus(block.body.withdrawal_count());
+    let mut tariff = Tariff::opening(block);
     for request in &block.body.requests {
         let id = request.id();
-        let Action::Withdraw { script, amount } = request.action.clone() else {
+        let Action::Withdraw { script, amount, .. } = request.action.clone() else {
             REQUESTS.put(store, &id, &(height, None));
             continue;
         };
-        let withdrawal = Withdrawal { seq, request: id, account: request.account, script, amount, height };
+        let fee = tariff.withdrawal_fee(params, &script);
+        let withdrawal =
+            Withdrawal { seq, request: id, account: request.account, script, amount, fee, height };
         WITHDRAWALS.put(store, &seq, &withdrawal);
         REQUESTS.put(store, &id, &(height, Some(seq)));
-        seq = seq.next();
+        (seq, tariff) = (seq.next(), tariff.next());
     }
 }
 

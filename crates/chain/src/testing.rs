@@ -11,8 +11,9 @@ pub use vault::testing::{device, federation, producer};
 use vault::{BasaltHeight, Digest, Federation, Key, Member, Sats, SecretKey, Vault, Weight};
 
 use crate::{
-    Attestation, BasaltStart, Block, BlockId, Body, Chain, Credit, Genesis, GenesisHash, Hashrate, Header,
-    Lottery, Millis, Now, Params, Peg, Request, Rig, RigId, Seal, Slot, Statement, Ticket, precommit_digest,
+    Action, Attestation, BasaltStart, Block, BlockId, Body, Chain, Credit, Genesis, GenesisHash, Hashrate,
+    Header, Lottery, Millis, Now, Params, Peg, Request, Rig, RigId, Seal, Slot, Statement, Tariff, Ticket,
+    precommit_digest,
 };
 
 /// The shares of the hashrate of twenty pools, in the proportions that Bitcoin's have. Small producers have the other 3%.
@@ -198,7 +199,28 @@ impl Network {
         let basalt_height = credited.fold(parent.basalt_height, Ord::max);
         let header =
             parent.child(self.ticket(by, parent.slot), self.producers[by].key(), basalt_height, &body);
-        self.sign(header, body)
+        self.sign(
+            Header { fees: parent.fees + self.fees(&header, Tariff::after(parent), &body), ..header },
+            body,
+        )
+    }
+
+    /// What `body` pays, if no account but those of genesis exists.
+    fn fees(&self, header: &Header, mut tariff: Tariff, body: &Body) -> Sats {
+        let params = &self.genesis.params;
+        let fee = |(place, request): (usize, &Request)| match &request.action {
+            Action::Withdraw { script, .. } => {
+                let next = tariff.next();
+                std::mem::replace(&mut tariff, next).withdrawal_fee(params, script)
+            }
+            Action::Transfer { to, .. } if self.genesis.accounts.iter().all(|(key, _)| key != to) => {
+                params.transfer_fee + params.account_fee
+            }
+            Action::Transfer { .. } | Action::Cancel => params.transfer_fee,
+            Action::Advertise { .. } if place == 0 && request.advertises(header.producer) => Sats::ZERO,
+            Action::Advertise { .. } => params.account_fee,
+        };
+        body.requests.iter().enumerate().map(fee).sum()
     }
 
     /// Any header, signed by the owner of its rig.

@@ -3,13 +3,13 @@
 //!
 //! Nothing here reads a clock or Basalt, so every node reaches the same verdict at any time.
 
-use vault::Key;
+use vault::{Key, Sats};
 
 use crate::draft::Draft;
 use crate::state::{Delta, State};
 use crate::{
     Block, CheckedRequest, Genesis, Hashrate, Header, Lottery, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, Refusal,
-    Request, RequestId, SignedHeader,
+    Request, RequestId, SignedHeader, Tariff,
 };
 
 /// A rule that a block breaks. No honest node relays such a block.
@@ -39,6 +39,12 @@ pub enum Invalid {
     /// The header misstates the length of the queue.
     #[error("its count of withdrawals is wrong")]
     WrongWithdrawalCount,
+    /// Withdrawals would pay another fee than the baton sets.
+    #[error("its price is not its parent's")]
+    WrongPrice,
+    /// The books would owe more or less than the accounts hold.
+    #[error("its total of fees is wrong")]
+    WrongFees,
     /// Nobody has shown that they hold the key.
     #[error("its producer {0} is not an advertised key")]
     UnknownProducer(Key),
@@ -66,6 +72,8 @@ pub(crate) struct WonBlock(Block);
 pub(crate) struct CheckedBlock {
     block: Block,
     requests: Vec<CheckedRequest>,
+    /// The parent's total of fees.
+    earlier_fees: Sats,
 }
 
 /// A block that breaks no rule, with what it does.
@@ -126,16 +134,20 @@ impl WonBlock {
         if parent.withdrawals.0.checked_add(body.withdrawal_count()) != Some(header.withdrawals.0) {
             return Err(Invalid::WrongWithdrawalCount);
         }
+        // The price is the opening one, since batons carry none yet.
+        if (header.price, header.paid) != (parent.price, parent.paid) {
+            return Err(Invalid::WrongPrice);
+        }
         // Every request passes the checks that need no state.
         let check = |request| check_request(request).map_err(|why| Invalid::Request(request.id(), why));
         let requests = body.requests.iter().map(check).collect::<Result<_, _>>()?;
-        Ok(CheckedBlock { block: self.0, requests })
+        Ok(CheckedBlock { block: self.0, requests, earlier_fees: parent.fees })
     }
 }
 
 impl CheckedBlock {
     pub(crate) fn execute(self, genesis: &Genesis, parent: State) -> Result<ValidBlock, Invalid> {
-        let mut draft = Draft::on(genesis, parent);
+        let mut draft = Draft::on(genesis, parent, self.block.header.producer, Tariff::opening(&self.block));
         for credit in &self.block.body.credits {
             draft.credit(credit, self.block.header.basalt_height)?;
         }
@@ -144,6 +156,10 @@ impl CheckedBlock {
         }
         for orphan in &self.block.body.orphans {
             draft.orphan(&orphan.header, self.block.header.ticket())?;
+        }
+        // The header adds up the fees.
+        if self.earlier_fees.checked_add(draft.fees()) != Some(self.block.header.fees) {
+            return Err(Invalid::WrongFees);
         }
         let (state, delta) = draft.finish(&self.block.header)?;
         Ok(ValidBlock { block: self.block, delta, state })

@@ -5,11 +5,11 @@ import { STATES, btc, count, duration, plural, sentence } from "./format.js";
 
 const SAVED_DEPTH = 12;
 
-export async function withdrawal({ get, genesis, status }, id) {
+export async function withdrawal({ get, status }, id) {
   const back = h("a.back", { href: "#/" }, "← Overview");
   try {
     const request = await get(/^\d{1,15}$/.test(id) ? `withdrawals/${id}` : `requests/${encodeURIComponent(id)}`);
-    return [back, progress(request, status), details(request, genesis)];
+    return [back, progress(request, status), details(request)];
   } catch (error) {
     if (error.retryable !== false) throw error;
     const advice =
@@ -27,7 +27,7 @@ function progress(request, { alarms, withdrawals }) {
   const unsealed = alarms.some(({ name }) => name === "emergency") && withdrawal?.seq >= withdrawals.saved;
   const passed = (step) => steps.indexOf(step) <= reached && !(step === "saved" && state !== "saved" && unsealed);
   const done = reached === steps.length - 1;
-  const tone = done ? "good" : withdrawal?.delay ? "warn" : "moving";
+  const tone = done ? "good" : withdrawal?.delay || request.waiting ? "warn" : "moving";
   return card(
     "hero.full",
     withdrawal ? `Withdrawal #${count(withdrawal.seq)} · ${btc(withdrawal.amount)}` : "Request",
@@ -50,7 +50,10 @@ function progress(request, { alarms, withdrawals }) {
 
 const filled = ({ depth }, step, reached) => (reached ? 1 : step === "saved" ? Math.min(depth / SAVED_DEPTH, 0.95) : 0);
 
-function outlook({ state, withdrawal }) {
+function outlook({ state, waiting, withdrawal }) {
+  if (waiting?.cause === "fee_too_low")
+    return `It is waiting. ${sentence(waiting.message)} Its sender can wait for the price to fall, offer more, or cancel it.`;
+  if (waiting) return `It is waiting. ${sentence(waiting.message)}`;
   if (state === "submitted") return "It waits for the next Larkspur block.";
   if (!withdrawal) return "This request is not a withdrawal, so nothing is paid on Basalt.";
   if (state === "paid") return `The recipient got exactly ${btc(withdrawal.amount)}.`;
@@ -74,13 +77,13 @@ function note({ height, depth, withdrawal }, step, reached) {
   }[step];
 }
 
-function details({ id, state, withdrawal }, { params }) {
+function details({ id, state, withdrawal }) {
   const payment = withdrawal?.payment;
   const rows = [
     ["Request id", h("code", id)],
     withdrawal && ["Recipient", h("code", withdrawal.address ?? withdrawal.script)],
     withdrawal && ["Amount", `${btc(withdrawal.amount)} (${count(withdrawal.amount)} sat)`],
-    withdrawal && ["Fee", `${count(params.withdrawal_fee)} sat, paid by the account`],
+    withdrawal && ["Fee", `${count(withdrawal.fee)} sat, paid by the account`],
     withdrawal && ["Account", h("code", withdrawal.account)],
     payment && [
       "Basalt transaction",

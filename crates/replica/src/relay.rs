@@ -37,7 +37,7 @@ impl Replica {
             let Some(rig) = self.miner.rig(ticket.rig) else { continue };
             // An advertisement needs a block. If every rig waited for its new key's, there would never be one.
             let mut keys = [rig.target].into_iter().chain(self.presence.secrets().iter().map(SecretKey::key));
-            let Some(producer) = keys.find(|&key| self.chain.candidacy(key).is_some()) else { continue };
+            let Some(producer) = keys.find(|&key| self.chain.can_produce_for(key)) else { continue };
             // A ticket is lost if its slot is taken.
             if let Ok(block) = self.chain.build_block(ticket, producer, &rig.owner, self.custody.peg()) {
                 let id = block.id();

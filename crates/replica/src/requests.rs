@@ -47,11 +47,17 @@ impl Replica {
     ///
     /// A refusal rests on this node's own chain, so it is worth passing on only while the node is ready.
     pub fn submit(&mut self, request: Request) -> Result<Submitted, Refusal> {
-        let submitted = self.chain.submit(request.clone())?;
-        if submitted == Submitted::New {
-            self.offers.unsent.push(request);
-        }
-        Ok(submitted)
+        let refusal = match self.chain.submit(request.clone()) {
+            Ok(submitted) => {
+                self.offers.unsent.extend((submitted == Submitted::New).then_some(request));
+                return Ok(submitted);
+            }
+            Err(refusal) => refusal,
+        };
+        // An advertisement that cannot pay, or finds the pool full, can still go in its producer's own block.
+        let mut targets = self.miner.rigs().iter().map(|rig| rig.target);
+        let producer = targets.find(|&target| request.advertises(target)).ok_or(refusal)?;
+        self.chain.submit_for_own_block(producer, request).map(|()| Submitted::New)
     }
 
     pub(crate) fn on_gossiped_requests(
@@ -59,8 +65,15 @@ impl Replica {
         from: PeerId,
         requests: Vec<Request>,
     ) -> Result<Verdict, Offence> {
+        let count = requests.len();
         let new = self.pool(from, requests)?;
-        Ok(if new.is_empty() { Verdict::Ignore } else { Verdict::Forward })
+        // Our peers charge us for every request that we forward. If one new request could carry a thousand useless
+        // ones, a stranger could cheaply make honest nodes ignore each other.
+        if 2 * new.len() >= count.max(1) {
+            return Ok(Verdict::Forward);
+        }
+        self.offers.unsent.extend(new);
+        Ok(Verdict::Ignore)
     }
 
     pub(crate) fn on_offered_requests(
@@ -120,17 +133,16 @@ impl Replica {
         self.outbox.send(self.peers.keys().nth(round % peers).copied(), &Direct::Requests(requests));
     }
 
-    /// Advertises each key that a rig is pointed at, if this node holds it.
+    /// Prepares the advertisement of each key that a rig is pointed at, if this node holds the key.
     fn advertise(&mut self) {
-        let targets = self.miner.rigs().iter().map(|rig| rig.target);
-        let unadvertised: BTreeSet<Key> =
-            targets.filter(|&key| self.chain.candidacy(key).is_none()).collect();
-        for key in unadvertised {
-            if let Some(secret) = self.presence.secrets().iter().find(|secret| secret.key() == key) {
+        for key in self.miner.rigs().iter().map(|rig| rig.target) {
+            if !self.chain.can_produce_for(key)
+                && let Some(secret) = self.presence.secrets().iter().find(|secret| secret.key() == key)
+            {
                 let request =
                     Request::advertise(self.chain.network(), secret, self.chain.account(key).nonce, None);
-                // Refused if its owner has a request of their own waiting. The next try comes after that.
-                _ = self.submit(request);
+                // Only a device's key is refused.
+                _ = self.chain.submit_for_own_block(key, request);
             }
         }
     }

@@ -166,6 +166,24 @@ fn a_forged_block_seal_or_request_drops_its_sender_and_the_real_one_is_still_tak
 }
 
 #[test]
+fn one_new_request_does_not_carry_a_batch_of_useless_ones_through_the_network() {
+    let mut bench = Bench::new(Vec::new());
+    let unfunded = (0..9).map(|nonce| bench.network.withdrawal(99, nonce, Sats(1_000)));
+    let new = bench.network.withdrawal(0, 0, Sats(1_000));
+    let padded =
+        Gossip::Requests { salt: bench.status().stamp, requests: unfunded.chain([new.clone()]).collect() };
+
+    let actions = bench.step(Event::Gossip { from: PEER, id: GossipId(0), bytes: padded.encode() });
+
+    assert!(actions.iter().any(|action| matches!(action, Action::Verdict(_, Verdict::Ignore))));
+    let published = actions.iter().find_map(|action| match action {
+        Action::Publish(bytes) => Gossip::decode(bytes).ok(),
+        _ => None,
+    });
+    assert!(matches!(published, Some(Gossip::Requests { requests, .. }) if requests == [new]));
+}
+
+#[test]
 fn a_forged_copy_of_a_known_block_is_not_passed_on_in_our_name() {
     let mut bench = Bench::new(vec![]);
     let block = bench.grow(1).remove(0);

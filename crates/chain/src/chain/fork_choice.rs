@@ -5,6 +5,7 @@
 use std::cmp::Reverse;
 
 use super::Chain;
+use crate::draft::Context;
 use crate::state::State;
 use crate::tables::{self, BLOCKS, DELTAS};
 use crate::{BlockId, CheckedRequest, Request};
@@ -106,6 +107,7 @@ impl Chain {
             }
         }
         self.forget_uncountable();
+        self.pool.sealed(&self.sealed_state);
         self.save_head();
         update
     }
@@ -162,13 +164,15 @@ impl Chain {
             }
         }
         for block in connected.iter().filter_map(load) {
-            tables::connect(store, &block);
+            tables::connect(store, &block, &self.genesis.params);
             for request in &block.body.requests {
-                self.pool.remove(request.account, request.nonce);
+                self.pool.remove((request.account, request.nonce));
             }
         }
+        self.pool.tip_moved();
         if to.height.0 / EXPIRY_INTERVAL_BLOCKS > from.height.0 / EXPIRY_INTERVAL_BLOCKS {
-            self.pool.expire(&self.genesis, &self.tip_state, to.height);
+            let context = Context { genesis: &self.genesis, state: &self.tip_state, tariff: self.tariff() };
+            self.pool.expire(context, to.height);
         }
         self.save_head();
         Update { disconnected, connected, requeued }

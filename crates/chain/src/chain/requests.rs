@@ -3,11 +3,11 @@
 use vault::{Key, SecretKey};
 
 use super::Chain;
-use crate::draft::Draft;
+use crate::draft::{Context, Draft};
 use crate::tables::REQUESTS;
 use crate::{
-    Block, BlockId, Body, Invalid, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, Peg, Refusal, Request, RequestId,
-    Seq, Ticket,
+    Block, BlockId, Body, CheckedRequest, Header, Invalid, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, Obstacle,
+    Peg, Refusal, Request, RequestId, Seq, Tariff, Ticket,
 };
 
 /// What became of a request that was not refused.
@@ -15,7 +15,7 @@ use crate::{
 pub enum Submitted {
     /// It has joined the pool. Pass it on.
     New,
-    /// It is already waiting, or recorded.
+    /// It is already waiting, perhaps with another maximum fee, or it is recorded.
     Known,
 }
 
@@ -40,28 +40,54 @@ pub enum RequestStatus {
 impl Chain {
     /// Offers a request to the pool. Offering the same one again is harmless.
     pub fn submit(&mut self, request: Request) -> Result<Submitted, Refusal> {
+        let Some(request) = self.check_unrecorded(request)? else { return Ok(Submitted::Known) };
+        let context = Context { genesis: &self.genesis, state: &self.tip_state, tariff: self.tariff() };
+        self.pool.submit(request, context, self.tree.tip().height)
+    }
+
+    /// Keeps an advertisement for the next block that this node builds for `producer`, in which it is free.
+    pub fn submit_for_own_block(&mut self, producer: Key, request: Request) -> Result<(), Refusal> {
+        let Some(request) = self.check_unrecorded(request)? else { return Ok(()) };
+        Draft::on(&self.genesis, self.tip_state.clone(), producer, self.tariff()).request(&request)?;
+        self.pool.keep_for_own_block(producer, request);
+        Ok(())
+    }
+
+    /// Whether this node can build a block for `producer`, which is advertised or will be by that block.
+    pub fn can_produce_for(&self, producer: Key) -> bool {
+        self.candidacy(producer).is_some() || self.pool.for_own_block(producer).is_some()
+    }
+
+    /// `None` if these very bytes are waiting, or if the request is recorded.
+    fn check_unrecorded(&self, request: Request) -> Result<Option<CheckedRequest>, Refusal> {
         if self.pool.checked(&request).is_some() {
-            return Ok(Submitted::Known);
+            return Ok(None);
         }
+        let (account, nonce) = (request.account, request.nonce);
         let request = request.check(self.network())?;
-        if self.request_status(request.id()).is_some() {
-            return Ok(Submitted::Known);
+        if REQUESTS.get(&*self.store, &request.id()).is_some() {
+            return Ok(None);
         }
         // No block of the best chain records it, so a sealed nonce belongs to some other request.
-        if request.request().nonce < self.sealed_account(request.request().account).nonce {
-            return Err(Refusal::NonceUsed);
-        }
-        let height = self.tip().height;
-        self.pool.submit(request, &self.genesis, &self.tip_state, height)?;
-        Ok(Submitted::New)
+        if nonce < self.sealed_account(account).nonce { Err(Refusal::NonceUsed) } else { Ok(Some(request)) }
+    }
+
+    /// What decides the fee of the next withdrawal.
+    pub fn tariff(&self) -> Tariff {
+        Tariff::after(&self.tip_header())
+    }
+
+    /// What keeps a request of the pool out of the next block, if anything does.
+    pub fn obstacle(&self, id: RequestId) -> Option<Obstacle> {
+        let context = Context { genesis: &self.genesis, state: &self.tip_state, tariff: self.tariff() };
+        self.pool.obstacle(id, context)
     }
 
     /// Where a request stands, if this node knows it.
     pub fn request_status(&self, id: RequestId) -> Option<RequestStatus> {
-        if self.pool.contains(id) {
-            return Some(RequestStatus::Pending);
-        }
-        let (height, seq) = REQUESTS.get(&*self.store, &id)?;
+        let Some((height, seq)) = REQUESTS.get(&*self.store, &id) else {
+            return self.pool.contains(id).then_some(RequestStatus::Pending);
+        };
         let depth = self.tip().height.next().since(height);
         Some(RequestStatus::Recorded {
             block: self.id_at(height)?,
@@ -100,7 +126,7 @@ impl Chain {
             return Err(Invalid::SlotNotLater);
         }
         let basalt_height = peg.buried().unwrap_or_default().max(parent.basalt_height);
-        let mut draft = Draft::on(&self.genesis, self.tip_state.clone());
+        let mut draft = Draft::on(&self.genesis, self.tip_state.clone(), producer, self.tariff());
         let mut credits = Vec::new();
         while credits.len() < MAX_BLOCK_CREDITS
             && let Some(credit) = peg.credit(draft.state().next_credit())
@@ -108,10 +134,13 @@ impl Chain {
         {
             credits.push(credit);
         }
-        let requests = self.pool.fill(&mut draft, self.genesis.params.max_block_requests);
+        let requests = self.pool.fill(&mut draft, producer, self.genesis.params.max_block_requests);
         let orphans = self.uncounted.values().filter(|orphan| draft.orphan(&orphan.header, ticket).is_ok());
         let body = Body { credits, requests, orphans: orphans.take(MAX_BLOCK_ORPHANS).copied().collect() };
-        let header = parent.child(ticket, producer, basalt_height, &body);
+        let header = Header {
+            fees: parent.fees + draft.fees(),
+            ..parent.child(ticket, producer, basalt_height, &body)
+        };
         if draft.state().heir(producer).is_none() {
             return Err(Invalid::UnknownProducer(producer));
         }

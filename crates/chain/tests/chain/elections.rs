@@ -93,7 +93,8 @@ fn a_key_replaced_in_mid_epoch_passes_its_blocks_to_its_successor_and_so_do_rigs
     let successor = producer(9);
     net.grow(&mut chain, run(0, 8));
 
-    chain.submit(Request::advertise(net.id(), &successor, 0, Some(&producer(0)))).unwrap();
+    let advertisement = Request::advertise(net.id(), &successor, 0, Some(&producer(0)));
+    chain.submit_for_own_block(successor.key(), advertisement).unwrap();
     let ticket = net.ticket(0, chain.tip_header().slot);
     let block = chain.build_block(ticket, successor.key(), &producer(0), &net.peg).unwrap();
     net.feed(&mut chain, [&block]);

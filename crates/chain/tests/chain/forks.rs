@@ -36,8 +36,10 @@ fn a_tie_in_one_slot_goes_by_the_coin_toss_whatever_the_loser_puts_in_its_block(
     let both_win = |tickets: &[Ticket; 2]| tickets.iter().all(|&ticket| lottery.wins(ticket, Hashrate::MAX));
     let mut tickets = (1..).map(in_slot).find(both_win).unwrap();
     tickets.sort_by_key(|&ticket| lottery.coin_toss(ticket));
-    let block =
-        |ticket, body| net.sign(origin.child(ticket, producer(0).key(), origin.basalt_height, &body), body);
+    let block = |Ticket { slot, rig }, body| {
+        let block = net.block(&origin, 0, body);
+        net.sign(chain::Header { slot, rig, ..block.header }, block.body)
+    };
 
     let winner = block(tickets[1], body([]));
     net.feed(&mut chain, [&winner]);

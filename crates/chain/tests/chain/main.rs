@@ -6,6 +6,7 @@ mod blocks;
 mod credits;
 mod elections;
 mod encoding;
+mod fees;
 mod forks;
 mod lottery;
 mod orphans;
@@ -17,8 +18,9 @@ mod seals;
 
 use std::iter::repeat_n;
 
-use chain::testing::Network;
+use chain::testing::{Network, recipient};
 use chain::{Added, Block, BlockError, Body, Chain, Request};
+use vault::Sats;
 
 /// `count` blocks, all by producer `by`.
 fn run(by: usize, count: usize) -> impl Iterator<Item = usize> {
@@ -31,6 +33,11 @@ fn body(requests: impl IntoIterator<Item = Request>) -> Body {
 
 fn offer(net: &Network, chain: &mut Chain, block: &Block) -> Result<Added, BlockError> {
     chain.add_block(block.clone(), Network::LATE, &net.peg)
+}
+
+/// What the next withdrawal to a test recipient pays.
+fn fee(chain: &Chain) -> Sats {
+    chain.tariff().withdrawal_fee(&chain.genesis().params, &recipient(0))
 }
 
 fn last(blocks: &[Block]) -> &Block {

@@ -1,10 +1,13 @@
 //! The pool: its order, its tolerance and its bounds.
 
 use chain::testing::{Network, Setup, account, producer};
-use chain::{MAX_PENDING, MAX_PENDING_PER_ACCOUNT, Refusal, Request, Submitted};
-use vault::{Sats, SecretKey};
+use chain::{
+    Chain, MAX_PENDING_OTHERS, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle, Refusal, Request,
+    Submitted,
+};
+use vault::Sats;
 
-use crate::{last, run};
+use crate::{fee, last, run};
 
 #[test]
 fn requests_are_recorded_as_they_came_and_a_gap_holds_up_only_its_own_account() {
@@ -31,8 +34,9 @@ fn waiting_requests_hold_their_nonce_and_their_money() {
     chain.submit(net.withdrawal(0, 0, Sats(9_000))).unwrap();
 
     assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(Refusal::NonceContested));
-    let short = Refusal::InsufficientBalance { needed: Sats(11_000), available: Sats(9_000) };
-    assert_eq!(chain.submit(net.withdrawal(0, 1, Sats(9_000))), Err(short));
+    let (needed, available) = (Sats(11_000) + fee(&chain), Sats(11_000 - fee(&chain).0));
+    let short = Refusal::InsufficientBalance { needed, available };
+    assert_eq!(chain.submit(net.withdrawal(0, 1, Sats(11_000))), Err(short));
 
     net.grow(&mut chain, [0]);
     assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(Refusal::NonceContested));
@@ -64,82 +68,99 @@ fn a_request_behind_a_gap_is_given_up_after_a_day() {
 }
 
 #[test]
-fn a_flood_cannot_overfill_the_pool_or_shut_out_a_newcomer() {
+fn a_flood_behind_gaps_cannot_overfill_the_pool_or_shut_out_a_newcomer() {
     let net = Network::new(&Setup { accounts: 7, ..Setup::default() });
     let mut chain = net.chain();
-    let too_far = net.withdrawal(0, MAX_PENDING_PER_ACCOUNT, Sats(1_000));
-    assert_eq!(chain.submit(too_far), Err(Refusal::NonceAhead { next: 0 }));
+    let request = |from, nonce| net.withdrawal(from, nonce, Sats(1_000));
+    assert_eq!(chain.submit(request(0, MAX_PENDING_PER_ACCOUNT)), Err(Refusal::NonceAhead { next: 0 }));
 
-    for flooder in (0..5).map(account) {
-        for nonce in (1..=MAX_PENDING as u64 / 5).rev() {
-            chain.submit(Request::transfer(net.id(), &flooder, nonce, flooder.key(), Sats(1))).unwrap();
-        }
+    let deepest = MAX_PENDING_WITHDRAWALS as u64 / 5;
+    for flooder in 0..5 {
+        (1..=deepest).rev().for_each(|nonce| _ = chain.submit(request(flooder, nonce)).unwrap());
     }
-    assert_eq!(chain.submit(net.withdrawal(5, 1, Sats(1_000))), Err(Refusal::PoolFull));
+    assert_eq!(chain.submit(request(5, deepest)), Err(Refusal::PoolFull));
 
-    let newcomer = net.withdrawal(6, 0, Sats(1_000));
-    assert_eq!(chain.submit(newcomer.clone()), Ok(Submitted::New));
-    assert_eq!(chain.pending_count(), MAX_PENDING);
-    assert_eq!(last(&net.grow(&mut chain, [0])).body.requests, [newcomer]);
-}
-
-#[test]
-fn free_advertisements_leave_room_for_payments() {
-    let net = Network::default();
-    let mut chain = net.chain();
-    let advertise = |index| Request::advertise(net.id(), &producer(index), 0, None);
-
-    let first_refusal = (10..1_000).find_map(|index| chain.submit(advertise(index)).err());
-
-    assert_eq!(first_refusal, Some(Refusal::PoolFull));
-    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Ok(Submitted::New));
+    // Gossip has reordered an exchange's requests.
+    for nonce in [2, 1, 0] {
+        assert_eq!(chain.submit(request(6, nonce)), Ok(Submitted::New));
+    }
+    assert_eq!(chain.pending_count(), MAX_PENDING_WITHDRAWALS);
+    assert_eq!(last(&net.grow(&mut chain, [0])).body.requests, [0, 1, 2].map(|nonce| request(6, nonce)));
 }
 
 #[test]
 fn requests_that_can_never_be_recorded_give_way_even_if_each_has_an_account_of_its_own() {
-    let net = Network::new(&Setup { accounts: MAX_PENDING + 1, ..Setup::default() });
+    let net = Network::new(&Setup { accounts: MAX_PENDING_WITHDRAWALS + 1, ..Setup::default() });
     let mut chain = net.chain();
-    for flooder in (1..=MAX_PENDING).map(account) {
-        chain.submit(Request::transfer(net.id(), &flooder, 1, flooder.key(), Sats(1))).unwrap();
+    for flooder in 1..=MAX_PENDING_WITHDRAWALS {
+        chain.submit(crate::fees::offering(&net, flooder, 0, Sats(1))).unwrap();
     }
 
     let withdrawals = [0, 1, 2].map(|nonce| net.withdrawal(0, nonce, Sats(1_000)));
     for withdrawal in &withdrawals {
         assert_eq!(chain.submit(withdrawal.clone()), Ok(Submitted::New));
     }
-    assert_eq!(chain.pending_count(), MAX_PENDING);
+    assert_eq!(chain.pending_count(), MAX_PENDING_WITHDRAWALS);
     assert_eq!(last(&net.grow(&mut chain, [0])).body.requests, withdrawals);
 }
 
-#[test]
-fn a_flood_of_free_transfers_does_not_shut_out_withdrawals() {
-    let net = Network::new(&Setup { accounts: MAX_PENDING + 2, ..Setup::default() });
-    let mut chain = net.chain();
-    let transfer = |from: SecretKey| Request::transfer(net.id(), &from, 0, from.key(), Sats(1));
-    for flooder in (2..MAX_PENDING + 2).map(account) {
-        chain.submit(transfer(flooder)).unwrap();
-    }
+fn transfer(net: &Network, from: usize, nonce: u64) -> Request {
+    Request::transfer(net.id(), &account(from), nonce, account(0).key(), Sats(1))
+}
 
-    assert_eq!(chain.submit(transfer(account(1))), Err(Refusal::PoolFull));
-    for nonce in 0..3 {
-        assert_eq!(chain.submit(net.withdrawal(0, nonce, Sats(1_000))), Ok(Submitted::New));
+/// Fills the room for transfers and advertisements from accounts 2 and up, so that no newcomer has a better claim.
+fn flooded() -> (Network, Chain) {
+    let net = Network::new(&Setup { accounts: MAX_PENDING_OTHERS + 2, ..Setup::default() });
+    let mut chain = net.chain();
+    for flooder in 2..MAX_PENDING_OTHERS + 2 {
+        let advertisement = || Request::advertise(net.id(), &account(flooder), 0, None);
+        chain.submit(if flooder % 2 == 0 { transfer(&net, flooder, 0) } else { advertisement() }).unwrap();
     }
-    assert_eq!((chain.pending_count(), chain.next_nonce(account(0).key())), (MAX_PENDING, 3));
+    assert_eq!(chain.submit(transfer(&net, 1, 0)), Err(Refusal::PoolFull));
+    (net, chain)
 }
 
 #[test]
-fn advertisements_that_can_never_be_recorded_keep_no_producer_out_of_the_election() {
-    let net = Network::default();
-    let behind_a_gap = |index| Request::advertise(net.id(), &producer(index), 1, None);
-    let for_one_seat = |index| Request::advertise(net.id(), &producer(index), 0, Some(&producer(3)));
-    for flood in [&behind_a_gap as &dyn Fn(_) -> _, &for_one_seat] {
-        let mut chain = net.chain();
-        (10..1_000).for_each(|index| _ = chain.submit(flood(index)));
-        net.grow(&mut chain, [0]);
-        chain.submit(behind_a_gap(1_000)).ok();
-
-        let newcomer = Request::advertise(net.id(), &producer(9), 0, None);
-        assert_eq!(chain.submit(newcomer.clone()), Ok(Submitted::New));
-        assert_eq!(last(&net.grow(&mut chain, [0])).body.requests, [newcomer]);
+fn withdrawals_go_before_a_flood_that_came_first_even_if_they_come_out_of_order() {
+    let (net, mut chain) = flooded();
+    let withdrawals = Vec::from_iter((0..50).map(|nonce| net.withdrawal(0, nonce, Sats(1_000))));
+    for withdrawal in withdrawals.iter().rev() {
+        assert_eq!(chain.submit(withdrawal.clone()), Ok(Submitted::New));
     }
+
+    let recorded = last(&net.grow(&mut chain, [0])).body.requests.clone();
+    assert_eq!((&recorded[..50], recorded.len()), (&withdrawals[..], net.genesis.params.max_block_requests));
+}
+
+#[test]
+fn a_producer_with_no_funds_advertises_itself_in_its_own_block_under_a_flood() {
+    let (net, mut chain) = flooded();
+    let newcomer = producer(9).key();
+    let advertisement = Request::advertise(net.id(), &producer(9), 0, None);
+    assert!(matches!(chain.submit(advertisement.clone()), Err(Refusal::InsufficientBalance { .. })));
+
+    chain.submit_for_own_block(newcomer, advertisement.clone()).unwrap();
+    assert!(!last(&net.grow(&mut chain, [0])).body.requests.contains(&advertisement));
+    assert_eq!(chain.obstacle(advertisement.id()), Some(Obstacle::OwnBlock(newcomer)));
+
+    // Its first block loses a reorg, and its second carries the advertisement again.
+    for _ in 0..2 {
+        let parent = chain.tip_header();
+        let block = chain.build_block(net.ticket(1, parent.slot), newcomer, &producer(1), &net.peg).unwrap();
+        net.feed(&mut chain, [&block]);
+        assert_eq!((&block.body.requests[0], chain.tip()), (&advertisement, block.id()));
+        net.feed(&mut chain, &net.branch(&parent, run(0, 2)));
+    }
+}
+
+#[test]
+fn accounts_take_turns_so_a_few_flooders_do_not_delay_anyone_elses_transfer() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    for nonce in 0..MAX_PENDING_OTHERS as u64 / 2 {
+        [2, 3].into_iter().for_each(|flooder| _ = chain.submit(transfer(&net, flooder, nonce)).unwrap());
+    }
+
+    assert_eq!(chain.submit(transfer(&net, 1, 0)), Ok(Submitted::New));
+    assert_eq!(last(&net.grow(&mut chain, [0])).body.requests[2], transfer(&net, 1, 0));
 }

@@ -6,7 +6,7 @@ use chain::testing::{Network, Setup, account, device, producer, recipient};
 use chain::{Account, Action, Chain, Invalid, Refusal, Request, RequestStatus, Seq, Submitted};
 use vault::{Sats, SecretKey};
 
-use crate::{body, last, offer, run};
+use crate::{body, fee, last, offer, run};
 
 #[track_caller]
 fn assert_refused(net: &Network, chain: &mut Chain, request: &Request, why: Refusal) {
@@ -38,7 +38,10 @@ fn a_withdrawal_goes_from_pending_to_recorded_to_sealed() {
     let at_depth_12 = |sealed| Some(RequestStatus::Recorded { block, seq: Some(Seq(0)), depth: 12, sealed });
     assert_eq!(chain.deep(), block);
     assert_eq!(chain.request_status(request.id()), at_depth_12(false));
-    assert_eq!(chain.account(key), Account { balance: Sats(1_000_000_000 - 52_000), nonce: 1 });
+    assert_eq!(
+        chain.account(key),
+        Account { balance: Sats(1_000_000_000 - 50_000 - fee(&chain).0), nonce: 1 }
+    );
     assert_eq!(chain.sealed_account(key).nonce, 0);
 
     net.seal_deep(&mut chain);
@@ -103,7 +106,7 @@ fn a_request_is_dead_only_once_a_sealed_block_has_used_its_nonce() {
 fn a_request_that_was_changed_or_signed_for_another_network_is_refused() {
     let net = Network::default();
     let mut chain = net.chain();
-    let action = Action::Withdraw { script: recipient(7), amount: Sats(9_000) };
+    let action = Action::Withdraw { script: recipient(7), amount: Sats(9_000), max_fee: Sats::MAX };
     let redirected = Request { action, ..net.withdrawal(0, 0, Sats(9_000)) };
     let foreign = Network::new(&Setup { accounts: 5, ..Setup::default() }).withdrawal(0, 0, Sats(9_000));
 
@@ -119,9 +122,10 @@ fn an_account_must_cover_the_amount_and_the_fee() {
     let mut chain = net.chain();
 
     let short = Refusal::InsufficientBalance { needed: Sats(10_001), available: Sats(10_000) };
-    assert_refused(&net, &mut chain, &net.withdrawal(0, 0, Sats(8_001)), short);
+    let most = Sats(10_000 - fee(&chain).0);
+    assert_refused(&net, &mut chain, &net.withdrawal(0, 0, most + Sats(1)), short);
     assert_refused(&net, &mut chain, &net.withdrawal(0, 0, Sats::MAX), Refusal::Overflow);
-    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(8_000))), Ok(Submitted::New));
+    assert_eq!(chain.submit(net.withdrawal(0, 0, most)), Ok(Submitted::New));
 }
 
 #[test]
@@ -163,7 +167,7 @@ fn the_vault_can_be_a_recipient_since_no_block_rule_reads_an_address() {
 }
 
 #[test]
-fn a_transfer_moves_money_and_makes_none() {
+fn a_transfer_pays_a_fee_and_more_if_it_opens_an_account() {
     let net = Network::new(&Setup { balance: Sats(10_000), ..Setup::default() });
     let mut chain = net.chain();
     let (payer, payee) = (account(0), account(9).key());
@@ -172,10 +176,12 @@ fn a_transfer_moves_money_and_makes_none() {
     assert_refused(&net, &mut chain, &transfer(0, payee, 0), Refusal::NothingToTransfer);
     assert_refused(&net, &mut chain, &transfer(0, vault::Key([0xff; 32]), 1), Refusal::RecipientIsNoKey);
     chain.submit(transfer(0, payer.key(), 4_000)).unwrap();
-    chain.submit(transfer(1, payee, 3_000)).unwrap();
+    chain.submit(transfer(1, payee, 2_000)).unwrap();
+    chain.submit(transfer(2, payee, 1_000)).unwrap();
     net.grow(&mut chain, [0]);
 
-    assert_eq!(chain.account(payer.key()), Account { balance: Sats(7_000), nonce: 2 });
+    assert_eq!(chain.account(payer.key()), Account { balance: Sats(7_000 - 1_300), nonce: 3 });
+    assert_eq!(chain.tip_header().fees, Sats(3 * 100 + 1_000));
     assert_eq!(chain.account(payee), Account { balance: Sats(3_000), nonce: 0 });
 }
 
@@ -200,7 +206,7 @@ fn a_key_is_replaced_only_with_its_consent_to_that_very_successor() {
     let usurper = Request::sign(net.id(), &producer(9), 0, proper.action.clone());
     assert_refused(&net, &mut chain, &usurper, Refusal::BadSignature);
 
-    chain.submit(proper).unwrap();
+    chain.submit_for_own_block(producer(0).key(), proper).unwrap();
     net.grow(&mut chain, [0]);
     let again = Request::advertise(net.id(), &producer(9), 0, Some(&producer(0)));
     assert_refused(&net, &mut chain, &again, Refusal::NothingToReplace(producer(0).key()));

@@ -84,7 +84,8 @@ fn take(step: &Step, net: &mut Network, chain: &mut Chain) {
             _ = chain.submit(request);
         }
         Step::Replace { old } => {
-            _ = chain.submit(Request::advertise(net.id(), &producer(old + 4), 0, Some(&producer(old))));
+            let advertisement = Request::advertise(net.id(), &producer(old + 4), 0, Some(&producer(old)));
+            _ = chain.submit_for_own_block(producer(old).key(), advertisement);
         }
         Step::Deposit { to } => drop(net.peg.deposit(account(to).key(), Sats(11_000))),
         Step::Mine { by, blocks } => drop(net.grow(chain, run(by, blocks))),
@@ -134,7 +135,7 @@ proptest! {
 
         let credited = books.last_credit.map_or(0, |credit| 11_000 * (credit.number + 1));
         let held: u64 = books.accounts.iter().map(|account| account.balance.0).sum();
-        prop_assert_eq!(held + 11_000 * books.queue.len() as u64, 4 * 20_000 + credited);
+        prop_assert_eq!(held + 9_000 * books.queue.len() as u64 + chain.tip_header().fees.0, 4 * 20_000 + credited);
     }
 }
 

@@ -36,10 +36,13 @@ struct Bounds {
 
 /// Every balance, and the node's totals, are what the two chains make them, and the vault covers what is owed.
 pub(super) fn balanced(audit: &Audit, evidence: &Evidence) -> Promise {
-    let (trail, fee) = (&audit.trail, evidence.genesis.params.withdrawal_fee);
+    let trail = &audit.trail;
     let held: Sats = trail.unspent().map(|coin| coin.value).sum();
     let unpaid = audit.fates.iter().filter(|fate| fate.recorded.is_some() && fate.mined.is_none());
-    let unpaid: Sats = unpaid.map(|fate| Sats::from(fate.output.value) + fee).sum();
+    // Basalt's books count a fee as owed until a payout shows that it was earned.
+    let earned: Sats = audit.fates.iter().filter_map(|fate| fate.mined.and(fate.fee)).sum();
+    let unpaid = unpaid.map(|fate| Sats::from(fate.output.value)).sum::<Sats>()
+        + audit.charges.fees.saturating_sub(earned);
     let is_settled =
         evidence.books.as_ref().is_some_and(|books| books.vault.deposits == books.vault.deposits_credited);
     let claims = Claims::follow(trail, evidence.genesis.params.deposit_fee);
@@ -47,7 +50,9 @@ pub(super) fn balanced(audit: &Audit, evidence: &Evidence) -> Promise {
     let least_owed = bounds.values().map(|bounds| bounds.least).sum::<Sats>() + unpaid;
     let most_owed = bounds.values().map(|bounds| bounds.most).sum::<Sats>() + claims.waiting + unpaid;
 
-    let mut breaches = Vec::new();
+    let miscounted = audit.charges.miscounted.iter();
+    let mut breaches: Vec<_> =
+        miscounted.map(|height| format!("block {} has the wrong total of fees", height.0)).collect();
     if held < least_owed && !evidence.basalt.is_empty() {
         breaches.push(format!("the vault holds {held}, but Larkspur owes at least {least_owed}"));
     }
@@ -90,20 +95,10 @@ pub(super) fn balanced(audit: &Audit, evidence: &Evidence) -> Promise {
 
 /// The bounds meet unless a deposit is still on its way to its account.
 fn balances(audit: &Audit, evidence: &Evidence, claims: &Claims, is_settled: bool) -> BTreeMap<Key, Bounds> {
-    let params = &evidence.genesis.params;
-    let mut bounds: BTreeMap<Key, Bounds> = evidence
-        .genesis
-        .accounts
-        .iter()
-        .map(|&(key, sats)| (key, Bounds { least: sats, most: sats }))
-        .collect();
-    for fate in audit.fates.iter().filter(|fate| fate.recorded.is_some()) {
-        if let Some(account) =
-            evidence.asked.get(&fate.event).and_then(|asked| bounds.get_mut(&asked.account))
-        {
-            let left = account.least.saturating_sub(Sats::from(fate.output.value) + params.withdrawal_fee);
-            *account = Bounds { least: left, most: left };
-        }
+    let mut bounds = BTreeMap::<Key, Bounds>::new();
+    for (key, sats) in evidence.genesis.accounts.iter().copied().chain(audit.charges.received.clone()) {
+        let account = bounds.entry(key).or_default();
+        *account = Bounds { least: account.least + sats, most: account.most + sats };
     }
     // A depositor who has earned nothing yet must hold nothing.
     for account in audit.trail.coins.values().filter_map(|coin| coin.deposit_for) {
@@ -115,6 +110,11 @@ fn balances(audit: &Audit, evidence: &Evidence, claims: &Claims, is_settled: boo
         if is_settled {
             account.least += credit;
         }
+    }
+    for (&key, &spent) in &audit.charges.spent {
+        let account = bounds.entry(key).or_default();
+        *account =
+            Bounds { least: account.least.saturating_sub(spent), most: account.most.saturating_sub(spent) };
     }
     bounds
 }

@@ -58,6 +58,8 @@ pub struct Asked {
     pub id: RequestId,
     /// Who signed it.
     pub account: Key,
+    /// Larkspur's height when it was signed, if one of the lab's clients did that.
+    pub submitted_at: Option<Height>,
     /// The reason that it was refused, if it was.
     pub refused: Option<String>,
     /// Each place at which some node said it was saved. There should be one.

@@ -1,6 +1,7 @@
 //! Judging a run from the two chains. What a node said is only ever something to be checked.
 
 mod books;
+mod charges;
 mod claims;
 mod committees;
 mod evidence;
@@ -19,8 +20,9 @@ use bitcoin::TxOut;
 use chain::{Height, Millis, RequestId, Seq};
 use rayon::prelude::*;
 use serde::Serialize;
-use vault::BasaltHeight;
+use vault::{BasaltHeight, Sats};
 
+pub use charges::Charges;
 pub(crate) use evidence::BlockTree;
 pub use evidence::{Asked, Books, Comeback, Evidence, Meters, Reading};
 pub use pace::Election;
@@ -39,6 +41,10 @@ pub struct Fate {
     pub event: usize,
     /// What it asks Basalt to pay.
     pub output: TxOut,
+    /// Larkspur's height when its client signed it.
+    pub submitted: Option<Height>,
+    /// What its account paid on top, once it is recorded.
+    pub fee: Option<Sats>,
     /// Its place in the final chain's order, and the block that records it.
     pub recorded: Option<(Seq, Height)>,
     /// When it reached depth 12, and Basalt's height then.
@@ -55,6 +61,8 @@ pub struct Audit {
     pub fates: Vec<Fate>,
     /// The final chain's withdrawals by `seq`, as places in `fates`. `None` is one that no client asked for.
     pub queue: Vec<Option<usize>>,
+    /// What requests took from the accounts.
+    pub charges: Charges,
     /// The vault's coins.
     pub trail: Trail,
     /// Basalt's clock.
@@ -124,6 +132,8 @@ impl Audit {
         let fates = outputs.chain(evidence.guests.clone()).map(|(event, output)| Fate {
             event,
             output,
+            submitted: evidence.asked.get(&event).and_then(|asked| asked.submitted_at),
+            fee: None,
             recorded: None,
             depth12: None,
             accepted: None,
@@ -131,6 +141,7 @@ impl Audit {
         });
         let mut fates: Vec<Fate> = fates.collect();
         let queue = read_queue(evidence, &mut fates);
+        let charges = Charges::of(evidence, &queue, &mut fates);
         let vaults = committees::elections(evidence);
         let trail = Trail::follow(&evidence.basalt, vaults, evidence.genesis.basalt.baton);
 
@@ -151,7 +162,7 @@ impl Audit {
             fate.mined =
                 payment.and_then(|payment| trail.spends.get(payment.spend)).map(|spend| spend.height);
         }
-        Self { fates, queue, trail, timeline, gap }
+        Self { fates, queue, charges, trail, timeline, gap }
     }
 
     /// The README's six promises, and the books.

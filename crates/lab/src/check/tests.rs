@@ -17,6 +17,7 @@ use crate::scenario::AccountId;
 const KEYRING: Keyring = Keyring { seed: 1 };
 const VAULT: u64 = 100_000_000;
 const BASALT_FEE: u64 = 1_000;
+const FEE: Sats = Sats(2_000);
 const QUORUM: [Seat; 3] = [Seat::Device(0), Seat::Device(1), Seat::Member(0)];
 
 /// Three withdrawals, of which the first two are identical, recorded in block 1 of 12.
@@ -58,9 +59,17 @@ impl Run {
         let mut first = block(1, 0, 0);
         for event in 0..3 {
             let id = RequestId([event as u8; 32]);
-            first.requests.push(Recorded { id, kind: RequestKind::Withdraw, replaces: None });
+            first.requests.push(Recorded {
+                id,
+                kind: RequestKind::Withdraw,
+                account,
+                transfer: None,
+                replaces: None,
+            });
             let told_saved = vec![Seq(event as u64)];
-            self.evidence.asked.insert(event, Asked { id, account, refused: None, told_saved });
+            self.evidence
+                .asked
+                .insert(event, Asked { id, account, submitted_at: None, refused: None, told_saved });
         }
         self.evidence.larkspur =
             [first].into_iter().chain((2..=12).map(|height| block(height, 0, 0))).collect();
@@ -151,6 +160,10 @@ fn block(height: u8, branch: u8, parent_branch: u8) -> BlockSummary {
         orphans: Vec::new(),
         basalt_height: BasaltHeight::ZERO,
         withdrawals: 0,
+        price: chain::Params::default().opening_price,
+        paid: 0,
+        fees: FEE.saturating_mul(3),
+        credited: Vec::new(),
         requests: Vec::new(),
         sealed: false,
     }

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use vault::{BasaltHeight, Federation, Key, Member, Sats, VBytes, Weight};
 
 use super::Keyring;
-use crate::scenario::{BLOCK_SECONDS, Scenario, WITHDRAWAL_FEE};
+use crate::scenario::{BLOCK_SECONDS, Scenario};
 
 /// Turns a file's relative hashrates into the lottery's. The opening ones add up to one block in 30 seconds.
 #[derive(Clone, Copy, Debug)]
@@ -39,12 +39,11 @@ pub(crate) struct Founding {
 
 impl Founding {
     pub(crate) fn new(scenario: &Scenario, keyring: Keyring, speed: u32) -> anyhow::Result<Self> {
-        let usual = Params::default();
+        let usual = scenario.fee_params();
         let params = Params {
             block_seconds: BLOCK_SECONDS,
             epoch_blocks: scenario.epoch_blocks.into(),
             emergency_delay_blocks: scenario.emergency_delay_blocks,
-            withdrawal_fee: WITHDRAWAL_FEE,
             reserve_target: scenario.funding().reserve,
             max_tx_size: VBytes(usual.max_tx_size.0 * scenario.basalt_limits),
             max_cluster_size: VBytes(usual.max_cluster_size.0 * scenario.basalt_limits),

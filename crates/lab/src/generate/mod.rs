@@ -2,6 +2,7 @@
 
 mod background;
 mod random_faults;
+mod spam;
 mod stress;
 mod traffic;
 
@@ -54,6 +55,12 @@ pub enum Preset {
     /// Ten times the peak for one hour, across a boundary.
     #[display("flood")]
     Flood,
+    /// An hour of the peak, under more transfers and advertisements than blocks hold.
+    #[display("spam")]
+    Spam,
+    /// Transfers that open a million accounts.
+    #[display("new-accounts")]
+    NewAccounts,
     /// An hour of the peak, with Basalt's limits ten times Bitcoin's.
     #[display("capacity, with Basalt's limits lifted")]
     Capacity,
@@ -112,6 +119,8 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         Preset::RandomFaults => random_faults(&mut traffic, scale, seed),
         Preset::Failover => stress::failover(&mut traffic, scale),
         Preset::Flood => stress::flood(&mut traffic, scale),
+        Preset::Spam => spam::spam(&mut traffic, scale),
+        Preset::NewAccounts => spam::new_accounts(&mut traffic, scale),
         Preset::Capacity => stress::capacity(&mut traffic, scale),
         Preset::Recycle => stress::recycle(&mut traffic, scale, &producers),
         Preset::LongRun => stress::long_run(&mut traffic, scale),
@@ -209,6 +218,13 @@ mod tests {
             for epoch_blocks in [5, 120] {
                 generate(preset, Scale { epoch_blocks, ..Scale::default() }, 1).scenario.validate().unwrap();
             }
+        }
+    }
+
+    #[test]
+    fn the_floods_of_cheap_requests_are_valid_scenarios() {
+        for preset in [Preset::Spam, Preset::NewAccounts] {
+            generate(preset, Scale { load: 0.1, ..Scale::default() }, 1).scenario.validate().unwrap();
         }
     }
 

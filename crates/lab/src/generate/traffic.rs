@@ -58,6 +58,14 @@ impl Traffic {
         }
     }
 
+    /// Withdrawals that are all made by `account`.
+    pub(super) fn withdrawals_by(&mut self, account: AccountId, span: Range<f64>, per_hour: f64) {
+        for at in self.arrivals(span, per_hour) {
+            let action = Action::Withdraw { account, recipient: self.recipient(), sats: self.amount(0.02) };
+            self.event(at, action);
+        }
+    }
+
     /// One deposit in thirty goes to an address that its sender saved an epoch or two ago.
     pub(super) fn deposits(&mut self, span: Range<f64>, per_hour: f64) {
         for at in self.arrivals(span, per_hour) {

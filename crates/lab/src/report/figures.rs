@@ -20,6 +20,16 @@ pub struct Figures {
     pub accepted_per_real_hour: Option<f64>,
     /// Depth 12 to mined, in Basalt blocks. The very next block counts as 1.
     pub wait_blocks: Option<Spread>,
+    /// Submission to recorded, in Larkspur blocks. The very next block counts as 1.
+    pub recording_wait_blocks: Option<Spread>,
+    /// The same for the account that made the most of them.
+    pub busiest_account_recording_wait_blocks: Option<Spread>,
+    /// What they paid as fees.
+    pub withdrawal_fee_sats: Option<Spread>,
+    /// What all requests paid into the reserve.
+    pub request_fees: Sats,
+    /// How many accounts transfers opened.
+    pub accounts_opened: usize,
     /// The part of them that the very next block paid.
     pub share_in_first_block: Option<f64>,
     /// Depth 12 to accepted by Basalt, in real milliseconds.
@@ -112,6 +122,11 @@ impl Fate {
         Some(self.mined?.0.saturating_sub(self.depth12?.1.0).max(1).into())
     }
 
+    /// Submission to recorded. A reorg can record a request below the height at which it was made, so it is at least 1.
+    pub fn recording_wait_blocks(&self) -> Option<i64> {
+        i64::try_from(self.recorded?.1.since(self.submitted?).max(1)).ok()
+    }
+
     /// Depth 12 to accepted.
     pub fn signing_wait_ms(&self) -> Option<i64> {
         Some(self.accepted?.0 as i64 - self.depth12?.0.0 as i64)
@@ -143,7 +158,17 @@ impl Figures {
         let accepting = accepted().max().unwrap_or_default().since(accepted().min().unwrap_or_default());
         let recycles = Recycle::all(evidence, trail);
         let roles = Roles::new(evidence, nodes);
+        let recording = |fates: &[&Fate]| {
+            Spread::of(fates.iter().filter_map(|fate| fate.recording_wait_blocks()).collect())
+        };
         Self {
+            recording_wait_blocks: recording(&measured),
+            busiest_account_recording_wait_blocks: recording(&of_busiest_account(evidence, &measured)),
+            withdrawal_fee_sats: Spread::of(
+                measured.iter().filter_map(|fate| fate.fee?.0.try_into().ok()).collect(),
+            ),
+            request_fees: audit.charges.fees,
+            accounts_opened: audit.charges.accounts_opened,
             accepted_per_real_hour: ratio(measured.len() as f64 * 3_600_000.0, accepting.0 as f64),
             withdrawals_measured: measured.len(),
             withdrawals_per_hour: ratio(measured.len() as f64, super::chain_hours(evidence, span)),
@@ -168,6 +193,14 @@ impl Figures {
             roles: usage_by_role(evidence, &roles),
         }
     }
+}
+
+fn of_busiest_account<'a>(evidence: &Evidence, fates: &[&'a Fate]) -> Vec<&'a Fate> {
+    let mut by_account = BTreeMap::<_, Vec<_>>::new();
+    for &fate in fates {
+        by_account.entry(evidence.asked.get(&fate.event).map(|asked| asked.account)).or_default().push(fate);
+    }
+    by_account.into_values().max_by_key(Vec::len).unwrap_or_default()
 }
 
 fn over_market<'a>(audit: &Audit, spends: impl Iterator<Item = &'a Spend>) -> Option<f64> {

@@ -25,10 +25,20 @@ fn lines(path: &Path, lines: impl Iterator<Item = impl std::fmt::Display>) -> io
     file.flush()
 }
 
+/// A request, and its place in its block.
+#[derive(serde::Serialize)]
+struct Placed<'a> {
+    place: usize,
+    #[serde(flatten)]
+    request: &'a api::Recorded,
+}
+
 fn larkspur_blocks(evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = Value> {
     let mut seqs = 0..;
     evidence.larkspur.iter().map(move |block| {
         let withdrawals = block.requests.iter().filter(|request| request.kind == RequestKind::Withdraw);
+        let others = (0..).zip(&block.requests).filter(|(_, request)| request.kind != RequestKind::Withdraw);
+        let others = others.map(|(place, request)| Placed { place, request });
         let ids: Vec<_> = withdrawals.map(|request| request.id).collect();
         let events: Vec<_> =
             seqs.by_ref().take(ids.len()).map(|seq| Some(audit.queued(seq)?.event)).collect();
@@ -43,6 +53,11 @@ fn larkspur_blocks(evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = V
             "basalt_height": block.basalt_height,
             "withdrawals": events,
             "ids": ids,
+            "price": block.price,
+            "paid": block.paid,
+            "fees": block.fees,
+            "credited": block.credited,
+            "others": Vec::from_iter(others),
             "replaced": Vec::from_iter(block.requests.iter().filter_map(|request| request.replaces)),
         })
     })
@@ -61,6 +76,9 @@ fn withdrawal(evidence: &Evidence, fate: &Fate) -> Value {
             "sats": sats,
             "id": id,
             "seq": fate.recorded.map(|(seq, _)| seq),
+            "fee": fate.fee,
+            "submitted_height": fate.submitted,
+            "recorded_height": fate.recorded.map(|(_, height)| height),
             "depth12_ms": fate.depth12.map(|(time, _)| time),
             "depth12_basalt_height": fate.depth12.map(|(_, height)| height),
             "accepted_ms": fate.accepted,

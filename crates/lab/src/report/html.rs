@@ -51,6 +51,10 @@ fn summary(out: &mut String, report: &Report) -> fmt::Result {
     for (value, label) in [
         (Some(figures.withdrawals_measured.to_string()), "withdrawals"),
         (figures.wait_blocks.map(|wait| wait.p99.to_string()), "p99 wait, in blocks"),
+        (
+            figures.recording_wait_blocks.map(|wait| wait.p99.to_string()),
+            "p99 until recorded, in Larkspur blocks",
+        ),
         (figures.share_in_first_block.map(|share| format!("{:.1}%", share * 100.0)), "in the first block"),
         (figures.signing_wait_ms.map(|wait| format!("{} ms", wait.p99)), "p99 signing wait"),
         (figures.vbytes_per_withdrawal.map(|size| format!("{size:.1} vB")), "a withdrawal"),
@@ -132,14 +136,18 @@ fn promises(out: &mut String, report: &Report) -> fmt::Result {
 
 fn tables(out: &mut String, report: &Report, evidence: &Evidence) -> fmt::Result {
     let figures = &report.figures;
-    let spreads =
-        [("Until mined, blocks", figures.wait_blocks), ("Until accepted, ms", figures.signing_wait_ms)];
+    let spreads = [
+        ("Depth 12 to mined, Basalt blocks", figures.wait_blocks),
+        ("Depth 12 to accepted, ms", figures.signing_wait_ms),
+        ("Submission to recorded, Larkspur blocks", figures.recording_wait_blocks),
+        ("The same for the busiest account", figures.busiest_account_recording_wait_blocks),
+    ];
     let waits = spreads.into_iter().filter_map(|(name, spread)| {
         let [p50, p95, p99, max] =
             spread.map(|s| [s.p50, s.p95, s.p99, s.max])?.map(|value| value.to_string());
         Some([name.into(), p50, p95, p99, max])
     });
-    table(out, "Waits from depth 12", ["", "Median", "p95", "p99", "Longest"], waits)?;
+    table(out, "Waits", ["", "Median", "p95", "p99", "Longest"], waits)?;
 
     let elections = figures.elections.iter().map(|election| {
         let limit = election.limit_block_seconds.max(election.accepted_limit_block_seconds.unwrap_or(0.0));

@@ -1,7 +1,7 @@
-//! The people who withdraw. Each signs a request once, and keeps at it until a node says that it is saved.
+//! The people who make requests. Each signs a request once, and keeps at it until a node says that it is saved.
 //!
 //! An account does not wait for one request before it signs the next, so a refusal leaves a hole in its nonces.
-//! The account fills it with a transfer to itself. Signing the later requests again would be the way to be paid twice.
+//! The account fills it with a cancellation. Signing the later requests again would be the way to be paid twice.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use api::{ErrorCode, Outcome, State};
 use bitcoin::TxOut;
-use chain::{Request, RequestId, Seq};
+use chain::{Action, Request, RequestId, Seq};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use vault::{Bech32Key, Sats, SecretKey};
@@ -38,6 +38,7 @@ const BLOCKS_UNTIL_SAVED: u64 = 24;
 #[derive(Clone)]
 pub(super) struct Clients {
     network: Arc<Network>,
+    max_fee: Sats,
     desk: Arc<Mutex<Desk>>,
 }
 
@@ -48,7 +49,9 @@ struct Desk {
     /// The requests that still need attention.
     open: HashMap<RequestId, OpenRequest>,
     /// When each is next due. Ties go by event, so that an account's nonces go out in order.
-    due: BinaryHeap<Reverse<(Instant, usize, RequestId)>>,
+    ///
+    /// Withdrawals have the second queue to themselves, so that a flood of transfers delays them only if the nodes do.
+    due: [BinaryHeap<Reverse<(Instant, usize, RequestId)>>; 2],
     asked: BTreeMap<usize, Asked>,
     events: HashMap<RequestId, usize>,
     /// The bystander's withdrawals, which some client outside the lab made.
@@ -56,7 +59,8 @@ struct Desk {
 }
 
 struct OpenRequest {
-    order: Order,
+    event: usize,
+    account: AccountId,
     request: Request,
     /// Whether some node is thought to have it, so that asking is enough.
     taken: bool,
@@ -66,32 +70,56 @@ struct OpenRequest {
 }
 
 impl Clients {
-    pub(super) fn spawn(network: &Arc<Network>, tasks: &mut JoinSet<()>) -> Self {
-        let clients = Self { network: network.clone(), desk: Arc::default() };
-        tasks.spawn(clients.clone().work());
+    pub(super) fn spawn(network: &Arc<Network>, max_fee: Sats, tasks: &mut JoinSet<()>) -> Self {
+        let clients = Self { network: network.clone(), max_fee, desk: Arc::default() };
+        for withdrawals in [true, false] {
+            tasks.spawn(clients.clone().work(withdrawals));
+        }
         clients
     }
 
-    /// Signs the request, and leaves the rest to the background.
-    pub(super) fn withdraw(&self, order: Order) {
-        let script = order.recipient.script();
-        let mut desk = self.desk();
-        let key = || (self.network.keyring.account(order.account), 0);
-        let (secret, next) = desk.accounts.entry(order.account).or_insert_with(key);
-        let nonce = std::mem::replace(next, *next + 1);
-        let request = Request::withdraw(self.network.hash, secret, nonce, script.clone(), order.sats);
-        let (event, id, account, sats) = (order.event, request.id(), request.account, order.sats);
-        self.network.history.record(Entry::Request {
-            event,
-            id,
-            account: Bech32Key(account),
-            nonce,
-            script: &script,
-            sats,
+    pub(super) fn withdraw(&self, Order { event, account, recipient, sats }: Order) {
+        let script = &recipient.script();
+        let action = Action::Withdraw { script: script.clone(), amount: sats, max_fee: self.max_fee };
+        self.ask(event, account, action, |desk, id, account, nonce| {
+            let submitted_at = Some(*self.network.height.borrow());
+            desk.events.insert(id, event);
+            desk.asked.insert(
+                event,
+                Asked { id, account: account.0, submitted_at, refused: None, told_saved: Vec::new() },
+            );
+            Entry::Request { event, id, account, nonce, script, sats }
         });
-        desk.events.insert(id, event);
-        desk.asked.insert(event, Asked { id, account, refused: None, told_saved: Vec::new() });
-        desk.open(order, request);
+    }
+
+    pub(super) fn transfer(&self, event: usize, account: AccountId, to: AccountId, sats: Sats) {
+        let to = Bech32Key(self.network.keyring.account(to).key());
+        self.ask(event, account, Action::Transfer { to: to.0, amount: sats }, |_, id, account, nonce| {
+            Entry::Transfer { event, id, account, nonce, to, sats }
+        });
+    }
+
+    pub(super) fn advertise(&self, event: usize, account: AccountId) {
+        self.ask(event, account, Action::Advertise { replaces: None }, |_, id, account, nonce| {
+            Entry::Advertisement { event, id, account, nonce }
+        });
+    }
+
+    /// Signs the account's next request, and leaves the rest to the background. `note` makes its line of the history.
+    fn ask<'a>(
+        &self,
+        event: usize,
+        account: AccountId,
+        action: Action,
+        note: impl FnOnce(&mut Desk, RequestId, Bech32Key, u64) -> Entry<'a>,
+    ) {
+        let mut desk = self.desk();
+        let key = || (self.network.keyring.account(account), 0);
+        let (secret, next) = desk.accounts.entry(account).or_insert_with(key);
+        let nonce = std::mem::replace(next, *next + 1);
+        let request = Request::sign(self.network.hash, secret, nonce, action);
+        self.network.history.record(note(&mut desk, request.id(), Bech32Key(request.account), nonce));
+        desk.open(event, account, request);
     }
 
     /// How many requests are neither saved nor refused.
@@ -115,7 +143,7 @@ impl Clients {
         });
         desk.open.remove(&id);
         if event.is_none() && account == self.network.keyring.bystander().key() {
-            let asked = Asked { id, account, refused: None, told_saved: vec![seq] };
+            let asked = Asked { id, account, submitted_at: None, refused: None, told_saved: vec![seq] };
             desk.guests.insert(seq, (asked, TxOut { value: amount.into(), script_pubkey: script.clone() }));
         }
         if let Some(asked) = event.and_then(|event| desk.asked.get_mut(&event))
@@ -140,13 +168,13 @@ impl Clients {
         std::mem::take(&mut self.desk().guests).into_values().collect()
     }
 
-    async fn work(self) {
+    async fn work(self, withdrawals: bool) {
         let slots = Arc::new(Semaphore::new(MAX_CALLS_AT_ONCE));
         let mut calls = JoinSet::new();
         while let Ok(slot) = slots.clone().acquire_owned().await {
             while calls.try_join_next().is_some() {}
             let Some(endpoint) = self.network.any_node() else { return };
-            let (submissions, lookups) = self.desk().take_due(Instant::now());
+            let (submissions, lookups) = self.desk().take_due(withdrawals, Instant::now());
             let is_all = submissions.len() + lookups.len() < MAX_BATCH;
             let clients = self.clone();
             calls.spawn(async move {
@@ -205,22 +233,22 @@ impl Clients {
     }
 
     fn refused(&self, desk: &mut Desk, id: RequestId, error: &api::Error) {
-        let Some(OpenRequest { order, request, .. }) = desk.open.remove(&id) else { return };
+        let Some(OpenRequest { event, account, request, .. }) = desk.open.remove(&id) else { return };
         if !is_flaw(error.code) {
-            let event = order.event;
-            self.network
-                .history
-                .wrong_answer(format!("event {event} is sound and funded, yet refused: {}", error.message));
+            let message = format!("event {event} is sound and funded, yet refused: {}", error.message);
+            self.network.history.wrong_answer(message);
         }
-        let Some(asked) = desk.asked.get_mut(&order.event).filter(|asked| asked.id == id) else { return };
+        let Some(asked) = desk.asked.get_mut(&event).filter(|asked| asked.id == id) else { return };
         asked.refused = Some(error.message.clone());
-        let (account, nonce, sats) = (request.account, request.nonce, Sats(1));
-        let secret = self.network.keyring.account(order.account);
-        let filler = Request::transfer(self.network.hash, &secret, nonce, account, sats);
-        let (event, id) = (order.event, filler.id());
-        let account = Bech32Key(account);
-        self.network.history.record(Entry::Filler { event, id, account, nonce, to: account, sats });
-        desk.open(order, filler);
+        let (secret, nonce) = (self.network.keyring.account(account), request.nonce);
+        let filler = Request::sign(self.network.hash, &secret, nonce, Action::Cancel);
+        self.network.history.record(Entry::Filler {
+            event,
+            id: filler.id(),
+            account: Bech32Key(filler.account),
+            nonce,
+        });
+        desk.open(event, account, filler);
     }
 
     async fn look_up(&self, endpoint: &Endpoint, ids: Vec<RequestId>) {
@@ -264,20 +292,21 @@ impl Clients {
 }
 
 impl Desk {
-    fn open(&mut self, order: Order, request: Request) {
+    fn open(&mut self, event: usize, account: AccountId, request: Request) {
         let id = request.id();
-        self.due.push(Reverse((Instant::now(), order.event, id)));
-        self.open.insert(id, OpenRequest { order, request, taken: false, setbacks: 0, refusals: 0 });
+        self.due[usize::from(request.is_withdrawal())].push(Reverse((Instant::now(), event, id)));
+        self.open.insert(id, OpenRequest { event, account, request, taken: false, setbacks: 0, refusals: 0 });
     }
 
     /// One call's worth of requests to submit, and of requests to look up.
-    fn take_due(&mut self, now: Instant) -> (Vec<Request>, Vec<RequestId>) {
+    fn take_due(&mut self, withdrawals: bool, now: Instant) -> (Vec<Request>, Vec<RequestId>) {
         let (mut submissions, mut lookups) = (Vec::new(), Vec::new());
-        while let Some(&Reverse((when, _, id))) = self.due.peek()
+        let due = &mut self.due[usize::from(withdrawals)];
+        while let Some(&Reverse((when, _, id))) = due.peek()
             && when <= now
             && submissions.len() + lookups.len() < MAX_BATCH
         {
-            self.due.pop();
+            due.pop();
             match self.open.get(&id) {
                 Some(open) if open.taken => lookups.push(id),
                 Some(open) => submissions.push(open.request.clone()),
@@ -293,7 +322,11 @@ impl Desk {
         open.setbacks = if open.taken == taken { open.setbacks + 1 } else { 0 };
         open.taken = taken;
         let wait = first.saturating_mul(2u32.saturating_pow(open.setbacks)).min(longest);
-        self.due.push(Reverse((Instant::now() + wait, open.order.event, id)));
+        self.due[usize::from(open.request.is_withdrawal())].push(Reverse((
+            Instant::now() + wait,
+            open.event,
+            id,
+        )));
     }
 
     fn believes(&mut self, id: RequestId, error: &api::Error) -> bool {

@@ -164,6 +164,10 @@ fn mined_now(header: &Header) -> BlockSummary {
         orphans: Vec::new(),
         basalt_height: header.basalt_height,
         withdrawals: header.withdrawals.0,
+        price: header.price,
+        paid: header.paid.0,
+        fees: header.fees,
+        credited: Vec::new(),
         requests: Vec::new(),
         sealed: false,
     }

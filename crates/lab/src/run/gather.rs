@@ -120,14 +120,12 @@ async fn last_word(network: &Network) -> Option<api::Status> {
 
 /// The balance of every account that the scenario names, and of the bystander.
 async fn read_books(network: &Network, scenario: &Scenario, closing: &Closing) -> anyhow::Result<Books> {
-    let depositors = scenario.events.iter().filter_map(|event| match event.action {
-        Action::Deposit { account, .. } => Some(account),
+    let payees = scenario.events.iter().filter_map(|event| match event.action {
+        Action::Deposit { account, .. } | Action::Transfer { to: account, .. } => Some(account),
         _ => None,
     });
-    let depositors =
-        depositors.collect::<BTreeSet<_>>().into_iter().map(|id| network.keyring.account(id).key());
-    let keys: BTreeSet<Key> =
-        network.genesis.accounts.iter().map(|&(key, _)| key).chain(depositors).collect();
+    let payees = payees.collect::<BTreeSet<_>>().into_iter().map(|id| network.keyring.account(id).key());
+    let keys: BTreeSet<Key> = network.genesis.accounts.iter().map(|&(key, _)| key).chain(payees).collect();
     let balances =
         futures::stream::iter(keys).map(|key| balance(&closing.endpoint, key)).buffer_unordered(64);
     Ok(Books { vault: closing.vault.clone(), balances: balances.try_collect().await? })

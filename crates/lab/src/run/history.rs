@@ -34,7 +34,19 @@ pub(super) enum Entry<'a> {
         script: &'a Script,
         sats: Sats,
     },
+    Advertisement {
+        event: usize,
+        id: RequestId,
+        account: Bech32Key,
+        nonce: u64,
+    },
     Filler {
+        event: usize,
+        id: RequestId,
+        account: Bech32Key,
+        nonce: u64,
+    },
+    Transfer {
         event: usize,
         id: RequestId,
         account: Bech32Key,

@@ -60,7 +60,7 @@ impl Player {
         let mut tasks = JoinSet::new();
         watcher::spawn(&network, &mut tasks);
         super::lead::spawn(&network, &scenario, &mut tasks);
-        let clients = Clients::spawn(&network, &mut tasks);
+        let clients = Clients::spawn(&network, scenario.funding().max_fee, &mut tasks);
         tasks.spawn(queue::follow(network.clone(), clients.clone()));
         let last_rate = scenario.events.iter().rev().find_map(|event| match event.action {
             Action::Feerate { sat_per_vb } => Some(sat_per_vb),
@@ -149,6 +149,8 @@ impl Player {
             Action::Withdraw { account, recipient, sats } => {
                 self.clients.withdraw(Order { event, account, recipient, sats });
             }
+            Action::Transfer { account, to, sats } => self.clients.transfer(event, account, to, sats),
+            Action::Advertise { account } => self.clients.advertise(event, account),
             Action::Deposit { account, sats, epoch_lag } => {
                 self.deposit(event, Some(self.network.keyring.account(account).key()), sats, epoch_lag);
             }

@@ -1,5 +1,6 @@
 //! A day in the life of the network, as a file describes it. The format is in `docs/scenarios.md`.
 
+mod funding;
 mod parse;
 mod recipient;
 #[cfg(test)]
@@ -7,20 +8,18 @@ mod tests;
 mod validate;
 mod who;
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use serde::{Deserialize, Serialize};
 use vault::Sats;
 
+pub use funding::{Funding, LEAST_MAX_FEE};
 pub use parse::{BadScenario, Parsed};
 pub use recipient::{Kind, Recipient};
 pub use who::Who;
 
 /// Seconds of chain time between Larkspur blocks, on average.
 pub const BLOCK_SECONDS: u64 = 30;
-/// What an account pays for a withdrawal in every scenario.
-pub const WITHDRAWAL_FEE: Sats = Sats(2_000);
 /// Basalt's market rate in sat/vB, until an event changes it.
 pub const OPENING_MARKET_RATE: f64 = 5.0;
 /// The length of an epoch in Larkspur blocks, unless the file says otherwise.
@@ -122,6 +121,10 @@ pub enum Action {
         recipient: Recipient,
         sats: Sats,
     },
+    /// `account` pays `sats` to account number `to`, which need not exist yet.
+    Transfer { account: AccountId, to: AccountId, sats: Sats },
+    /// `account` pays to advertise its key, which mines nothing.
+    Advertise { account: AccountId },
     /// A Basalt payment for `account`, to the address of `epoch_lag` epochs ago.
     Deposit { account: AccountId, sats: Sats, epoch_lag: u32 },
     /// A plain Basalt payment to the vault, which feeds the fee reserve.
@@ -185,17 +188,6 @@ pub struct Order {
     pub sats: Sats,
 }
 
-/// Whose the vault's coins are at the start. The three parts add up to the vault exactly.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Funding {
-    /// Each account that withdraws, with exactly what its withdrawals and their fees come to.
-    pub accounts: BTreeMap<AccountId, Sats>,
-    /// The fee reserve.
-    pub reserve: Sats,
-    /// The rest, which belongs to an account that does nothing.
-    pub bystander: Sats,
-}
-
 impl Action {
     /// Whether a node has to play along, which `larkspurd` cannot.
     pub fn needs_fault_controls(&self) -> bool {
@@ -229,18 +221,6 @@ impl Scenario {
             Action::Withdraw { account, recipient, sats } => Some(Order { event, account, recipient, sats }),
             _ => None,
         })
-    }
-
-    /// Shares out the vault. A valid scenario's vault covers its accounts.
-    pub fn funding(&self) -> Funding {
-        let mut accounts = BTreeMap::<AccountId, Sats>::new();
-        for order in self.orders() {
-            *accounts.entry(order.account).or_default() += order.sats + WITHDRAWAL_FEE;
-        }
-        let vault: Sats = self.vault_outputs.iter().sum();
-        let left = vault.saturating_sub(accounts.values().sum());
-        let reserve = left.min(Sats(vault.0 / 100));
-        Funding { accounts, reserve, bystander: left.saturating_sub(reserve) }
     }
 
     /// Each key's highest share at any time.

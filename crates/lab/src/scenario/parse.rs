@@ -107,6 +107,8 @@ struct File {
 #[serde(rename_all = "snake_case")]
 enum Verb {
     Withdraw,
+    Transfer,
+    Advertise,
     Deposit,
     TopUp,
     Hashrate,
@@ -162,6 +164,10 @@ impl Fields {
                 recipient: Recipient { to: self.to.ok_or("to")?, kind: self.kind.ok_or("kind")? },
                 sats: sats?,
             },
+            Verb::Transfer => {
+                Action::Transfer { account: account?, to: AccountId(self.to.ok_or("to")?), sats: sats? }
+            }
+            Verb::Advertise => Action::Advertise { account: account? },
             Verb::Deposit => {
                 Action::Deposit { account: account?, sats: sats?, epoch_lag: self.epoch_lag.unwrap_or(0) }
             }

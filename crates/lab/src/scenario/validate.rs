@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vault::{MAX_DEVICES, MAX_MEMBERS, Sats};
 
-use super::{Action, BadScenario, ChainTime, Event, Scenario, WITHDRAWAL_FEE, Who};
+use super::{AccountId, Action, BadScenario, ChainTime, Event, LEAST_MAX_FEE, Scenario, Who};
 
 /// All the coins that Basalt can ever have.
 const MAX_MONEY: Sats = Sats(21_000_000 * 100_000_000);
@@ -72,7 +72,15 @@ impl Scenario {
         })?;
         so_far.time = *at;
         match action {
-            Action::Withdraw { sats, .. } => so_far.withdraw(*sats),
+            Action::Withdraw { .. } => so_far.spend(action),
+            Action::Transfer { sats, .. } => {
+                require(*sats > Sats::ZERO, "sats", || "a transfer must move something".into())?;
+                so_far.spend(action)
+            }
+            Action::Advertise { account } => {
+                require(so_far.advertised.insert(*account), "account", || "a key is advertised once".into())?;
+                so_far.spend(action)
+            }
             Action::Deposit { sats, .. } | Action::TopUp { sats } => {
                 require(*sats <= MAX_MONEY, "sats", || "more than 21 million coins".into())
             }
@@ -146,13 +154,15 @@ struct SoFar {
     time: ChainTime,
     unspoken_for: Sats,
     killed: BTreeSet<Who>,
+    advertised: BTreeSet<AccountId>,
 }
 
 impl SoFar {
-    fn withdraw(&mut self, sats: Sats) -> Result<(), Flaw> {
-        self.unspoken_for = self.unspoken_for.checked_sub(sats + WITHDRAWAL_FEE).ok_or_else(|| {
-            let fee = WITHDRAWAL_FEE;
-            ("sats", format!("the withdrawals up to here, at {fee} each, come to more than `vault_outputs`"))
+    fn spend(&mut self, action: &Action) -> Result<(), Flaw> {
+        let cost = action.cost(LEAST_MAX_FEE).map_or(Sats::ZERO, |(_, cost)| cost);
+        self.unspoken_for = self.unspoken_for.checked_sub(cost).ok_or_else(|| {
+            let fees = format!("with {LEAST_MAX_FEE} for each withdrawal's fee");
+            ("sats", format!("the requests up to here, {fees}, come to more than `vault_outputs`"))
         })?;
         Ok(())
     }

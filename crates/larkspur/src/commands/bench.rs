@@ -85,6 +85,16 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
     line("vbytes_per_withdrawal", decimal(figures.vbytes_per_withdrawal));
     line("payout_fees_over_market", decimal(figures.payout_fees_over_market));
     line("fees_over_market", decimal(figures.fees_over_market));
+    line("accounts_opened", Some(figures.accounts_opened));
+    line("request_fees_sats", Some(figures.request_fees.0));
+    line("p50_withdrawal_fee_sats", figures.withdrawal_fee_sats.map(|fee| fee.p50));
+    line("max_withdrawal_fee_sats", figures.withdrawal_fee_sats.map(|fee| fee.max));
+    line(
+        "busiest_account_p99_recording_wait_blocks",
+        figures.busiest_account_recording_wait_blocks.map(|wait| wait.p99),
+    );
+    line("max_recording_wait_blocks", figures.recording_wait_blocks.map(|wait| wait.max));
+    line("p99_recording_wait_blocks", figures.recording_wait_blocks.map(|wait| wait.p99));
     line("p50_signing_wait_ms", signing_wait_ms.map(|wait| wait.p50));
     line("p99_signing_wait_ms", signing_wait_ms.map(|wait| wait.p99));
     line("max_signing_wait_ms", signing_wait_ms.map(|wait| wait.max));

@@ -68,6 +68,10 @@ pub(super) enum Kind {
     Failover,
     /// 25,000 in one hour across a recycle, and the usual load until the sweeps have had their time.
     Flood,
+    /// An hour at 2,500, half of them from one account, under more paid transfers and advertisements than blocks hold.
+    Spam,
+    /// Transfers that open a million accounts, times the load, beside the usual withdrawals.
+    NewAccounts,
     /// An hour at 2,500 times the load, with Basalt's limits LIFTED to ten times Bitcoin's.
     Capacity,
     /// An idle network and then one recycle, to tell what the recycle costs.
@@ -91,6 +95,8 @@ impl Size {
             Kind::RandomFaults => Preset::RandomFaults,
             Kind::Failover => Preset::Failover,
             Kind::Flood => Preset::Flood,
+            Kind::Spam => Preset::Spam,
+            Kind::NewAccounts => Preset::NewAccounts,
             Kind::Capacity => Preset::Capacity,
             Kind::Recycle => Preset::Recycle,
             Kind::LongRun => Preset::LongRun,

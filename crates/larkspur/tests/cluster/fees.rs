@@ -4,7 +4,7 @@ use api::DelayCause::{self, AwaitingSeal, CommitteeBelowQuorum, DevicesBelowQuor
 use api::{BumpCause, Status};
 use basalt::Rate;
 use bitcoin::{OutPoint, Txid};
-use lab::scenario::WITHDRAWAL_FEE;
+use lab::scenario::LEAST_MAX_FEE;
 use serde_json::json;
 use vault::Sats;
 
@@ -129,7 +129,7 @@ async fn a_pinned_payout_is_replaced_within_the_budget_and_beyond_it_the_next_wa
 async fn an_empty_reserve_delays_payments_until_anyone_tops_it_up() {
     // The vault holds just what it owes, and at this market the withdrawals' own fees do not cover a payout.
     let (withdrawals, amount) = (100, Sats(1_000_000));
-    let owed = (0..withdrawals).map(|number| amount + Sats(number) + WITHDRAWAL_FEE).sum();
+    let owed = (0..withdrawals).map(|number| amount + Sats(number) + LEAST_MAX_FEE).sum();
     let mut stage = Stage::open(Play { coins: vec![owed], withdrawals, amount, ..Play::default() }).await;
     stage.set_market(100).await;
 

@@ -23,11 +23,13 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
         from_value(wallet(&["withdraw", "0.25btc", RECIPIENT, "--wait"]).await.unwrap()).unwrap();
 
     assert_eq!(paid.state, State::Paid);
-    let payment = paid.withdrawal.unwrap().payment.unwrap();
+    let api::WithdrawalStatus { payment, fee, .. } = paid.withdrawal.unwrap();
+    let payment = payment.unwrap();
     let output: Value = network.basalt().rpc("gettxout", json!([payment.txid, payment.vout])).await.unwrap();
     assert_eq!((&output["value"], &output["scriptPubKey"]["hex"]), (&json!(0.25), &quote["script"]));
     let balance = wallet(&["balance"]).await.unwrap()["latest"]["balance"].as_u64().unwrap();
-    assert_eq!(balance + quote["total"].as_u64().unwrap(), 99_995_000);
+    assert_eq!(balance + 25_000_000 + fee.0, 99_995_000);
+    assert!(fee.0 <= quote["max_fee"].as_u64().unwrap());
     assert_eq!(wallet(&["status", "0"]).await.unwrap()["id"], json!(paid.id));
 }
 
@@ -90,6 +92,35 @@ async fn a_withdrawal_that_was_refused_but_gets_through_later_is_not_made_again(
 
     assert_eq!(wallet(&withdraw).await.unwrap()["id"], json!(kept.id()));
     assert_eq!(wallet(&["resend", &kept.id().to_string(), "--wait"]).await.unwrap()["state"], "paid");
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_offers_too_little_waits_says_so_and_can_be_repriced_or_cancelled() {
+    let network = Network::running().await;
+    let wallet = async |arguments: &[&str]| network.run(&[&["wallet"], arguments].concat()).await;
+    let mut ids = Vec::new();
+    for amount in ["1btc", "2btc"] {
+        let waiting = wallet(&["withdraw", amount, RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+        assert_eq!(
+            (&waiting["state"], &waiting["waiting"]["cause"]),
+            (&json!("submitted"), &json!("fee_too_low"))
+        );
+        ids.push(waiting["id"].as_str().unwrap().to_owned());
+    }
+
+    assert_eq!(wallet(&["cancel", &ids[0], "--wait"]).await.unwrap()["state"], "saved");
+    assert!(wallet(&["resend", &ids[0]]).await.unwrap_err().is_final);
+
+    let elsewhere = network.url("producer-2");
+    let paid = wallet(&["reprice", &ids[1], "--wait", "--node", &elsewhere]).await.unwrap();
+    assert_eq!(
+        (&paid["id"], &paid["state"], &paid["withdrawal"]["seq"]),
+        (&json!(ids[1]), &json!("paid"), &json!(0))
+    );
+    assert!(wallet(&["cancel", &ids[1]]).await.unwrap_err().message.contains("too late"));
+
+    let balance = wallet(&["balance"]).await.unwrap()["latest"]["balance"].as_u64().unwrap();
+    assert_eq!(balance + paid["withdrawal"]["fee"].as_u64().unwrap(), 800_000_000 - 100);
 }
 
 #[tokio::test]

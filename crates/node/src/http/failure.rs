@@ -58,6 +58,7 @@ impl From<Refusal> for Failure {
             | Refusal::AlreadyAdvertised
             | Refusal::DeviceKey
             | Refusal::NothingToReplace(_)
+            | Refusal::FeeTooLow { .. }
             | Refusal::Overflow => ErrorCode::InvalidRequest,
         };
         Self::new(code, refusal)

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use api::{ClientError, ErrorCode, RequestStatus, State};
+use api::{ClientError, ErrorCode, RequestStatus, State, WaitingCause};
 use chain::{Request, RequestId, SAVED_DEPTH, Seq};
 use indicatif::ProgressBar;
 
@@ -40,6 +40,10 @@ impl Wallet {
     ) -> anyhow::Result<()> {
         let status = if wait { self.follow(name, signed).await? } else { self.look(name, signed).await? };
         let mut rows = rows(&status);
+        if status.waiting.as_ref().is_some_and(|it| it.cause == WaitingCause::FeeTooLow) {
+            rows.push(("offer more", format!("larkspur wallet reprice {}", status.id)));
+            rows.push(("take it back", format!("larkspur wallet cancel {}", status.id)));
+        }
         if !is_done(&status) {
             rows.push(("follow it", format!("larkspur wallet status {} --wait", status.id)));
         }
@@ -68,7 +72,10 @@ impl Wallet {
                     // A reorg can give its number to another withdrawal.
                     name = Name::Id(status.id);
                     let cause = status.withdrawal.as_ref().and_then(|it| Some(it.delay.as_ref()?.cause));
-                    (Some((status.state, cause)), summary(&status))
+                    (
+                        Some((status.state, cause, status.waiting.as_ref().map(|it| it.cause))),
+                        summary(&status),
+                    )
                 }
                 Err(error) if error.is_retryable() => {
                     (None, format!("still trying: {}", explain(&error.into()).message))
@@ -104,7 +111,10 @@ fn is_done(status: &RequestStatus) -> bool {
 fn state(status: &RequestStatus) -> String {
     let payment = status.withdrawal.as_ref().and_then(|withdrawal| withdrawal.payment);
     match (status.state, payment.and_then(|payment| Some((payment.basalt_height?, payment.confirmations)))) {
-        (State::Submitted, _) => "submitted, waiting for a block".into(),
+        (State::Submitted, _) => match &status.waiting {
+            Some(waiting) => format!("submitted, but waiting: {}", waiting.message),
+            None => "submitted, waiting for a block".into(),
+        },
         (State::Recorded, _) if status.depth < SAVED_DEPTH => {
             format!("recorded, at depth {} of {SAVED_DEPTH}", status.depth)
         }
@@ -134,6 +144,7 @@ fn rows(status: &RequestStatus) -> Vec<(&'static str, String)> {
     let mut rows = vec![("id", status.id.to_string()), ("state", state(status))];
     let Some(withdrawal) = &status.withdrawal else { return rows };
     rows.push(("amount", Amount(withdrawal.amount).to_string()));
+    rows.push(("fee", Amount(withdrawal.fee).to_string()));
     rows.extend(withdrawal.address.clone().map(|address| ("to", address)));
     let ahead =
         withdrawal.ahead.map(|ahead| format!(", with {ahead} ahead of it in the queue")).unwrap_or_default();

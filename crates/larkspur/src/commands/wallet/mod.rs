@@ -1,5 +1,6 @@
 //! `larkspur wallet`: everything that an account's owner does, through any node's API. The key never leaves here.
 
+mod amend;
 mod deposit;
 mod follow;
 mod outbox;
@@ -47,7 +48,7 @@ enum Command {
         /// Someone else's account.
         account: Option<Bech32Key>,
     },
-    /// Show the exact fee and the expected wait of a withdrawal.
+    /// Show the present fee and the expected wait of a withdrawal.
     Quote {
         /// Such as 0.05btc or 5000000sat.
         amount: Amount,
@@ -60,10 +61,13 @@ enum Command {
         amount: Amount,
         /// The recipient's Basalt address.
         address: String,
+        /// Wait rather than pay a higher fee than this. The default is twice the present fee.
+        #[arg(long, value_name = "AMOUNT")]
+        max_fee: Option<Amount>,
         #[command(flatten)]
         options: send::Options,
     },
-    /// Pay another Larkspur account.
+    /// Pay another Larkspur account. There is a small fee, and a larger one if the account is new.
     Transfer {
         /// Such as 0.05btc or 5000000sat.
         amount: Amount,
@@ -85,6 +89,25 @@ enum Command {
         /// Its id.
         id: RequestId,
         /// Follow it until it is paid.
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Raise the maximum fee of a withdrawal that is waiting. It keeps its id, and is paid once.
+    Reprice {
+        /// Its id.
+        id: RequestId,
+        /// The new maximum. The default is twice the present fee.
+        #[arg(long, value_name = "AMOUNT")]
+        max_fee: Option<Amount>,
+        /// Follow it until it is paid.
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Take back a request that no block has recorded. That costs the fee of a transfer.
+    Cancel {
+        /// Its id.
+        id: RequestId,
+        /// Follow the cancellation until it is saved.
         #[arg(long)]
         wait: bool,
     },
@@ -113,10 +136,14 @@ pub(crate) async fn run(Args { node, key, output, command }: Args) -> anyhow::Re
         Command::Deposit(args) => wallet.deposit(args).await,
         Command::Balance { account } => wallet.balance(account).await,
         Command::Quote { amount, address } => wallet.quote(amount, address).await,
-        Command::Withdraw { amount, address, options } => wallet.withdraw(amount, &address, options).await,
+        Command::Withdraw { amount, address, max_fee, options } => {
+            wallet.withdraw(amount, &address, max_fee, options).await
+        }
         Command::Transfer { amount, account, options } => wallet.transfer(amount, account.0, options).await,
         Command::Advertise { replaces, options } => wallet.advertise(replaces, options).await,
         Command::Resend { id, wait } => wallet.resend(id, wait).await,
+        Command::Reprice { id, max_fee, wait } => wallet.reprice(id, max_fee, wait).await,
+        Command::Cancel { id, wait } => wallet.cancel(id, wait).await,
         Command::Status { id, wait } => wallet.report(id, None, wait).await,
     };
     output.finish(outcome.map(|()| ExitCode::SUCCESS))
@@ -169,10 +196,14 @@ impl Wallet {
         let quote = self.node.quote(&QuoteQuery { amount: amount.0, address }).await?;
         let mut rows = vec![
             ("recipient gets", Amount(quote.amount).to_string()),
-            ("fee", Amount(quote.fee).to_string()),
+            ("fee", format!("{}, at the present price of {}", Amount(quote.fee), quote.prices.rate)),
+            ("maximum fee", format!("{}, unless you give --max-fee", Amount(quote.max_fee))),
             ("you pay", Amount(quote.total).to_string()),
             ("ahead of you", quote.ahead.to_string()),
         ];
+        let api::Prices { base_rate, backlog, rate, .. } = quote.prices;
+        let surge = format!("a backlog of {backlog} withdrawals has raised the price from {base_rate}");
+        rows.extend((rate > base_rate).then_some(("expensive because", surge)));
         rows.extend(quote.expected_seconds.map(|wait| ("expected wait", format!("about {}", roughly(wait)))));
         rows.extend(quote.delay.as_ref().map(|delay| ("late because", delay.message.clone())));
         self.output.show(&quote, &rows)

@@ -41,8 +41,9 @@ impl Outbox {
         action: &Action,
         nonce: Option<u64>,
     ) -> Command<'_> {
+        // An id leaves the maximum fee out, which follows the market from one run to the next.
         let name =
-            format!("unfinished-{:.32}.json", Digest::of("outbox", &(network, account, action, nonce)));
+            format!("unfinished-{:.32}.json", Digest::of("outbox", &(network, action.id(account, 0), nonce)));
         Command { outbox: self, file: self.0.join(name) }
     }
 

@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use api::ErrorCode;
-use chain::{GenesisHash, Request, RequestId};
-use vault::{Key, SecretKey};
+use api::{ErrorCode, QuoteQuery};
+use bitcoin::Script;
+use chain::{Action, GenesisHash, Request};
+use vault::{Key, Sats, SecretKey};
 
 use super::Wallet;
 use super::follow::Name;
@@ -27,13 +28,27 @@ impl Wallet {
         &self,
         amount: Amount,
         address: &str,
+        max_fee: Option<Amount>,
         options: Options,
     ) -> anyhow::Result<()> {
-        // The address is decoded here: a node must have no say in what is signed.
+        // The address is decoded here: a node must have no say in who is paid.
         let script = api::script_of(address)?;
-        let sign =
-            |network, secret: &SecretKey, nonce| Request::withdraw(network, secret, nonce, script, amount.0);
-        self.send(sign, options).await
+        let max_fee = self.max_fee(max_fee, amount.0, &script).await?;
+        let action = Action::Withdraw { script, amount: amount.0, max_fee };
+        self.send(|network, secret, nonce| Request::sign(network, secret, nonce, action), options).await
+    }
+
+    /// What the owner chose, or else what the node suggests. Whatever a node says, the chain sets the fee itself.
+    pub(super) async fn max_fee(
+        &self,
+        chosen: Option<Amount>,
+        amount: Sats,
+        script: &Script,
+    ) -> anyhow::Result<Sats> {
+        let query = QuoteQuery { amount, address: api::address_of(script) };
+        // The quote also refuses a recipient that the money would be lost to.
+        let quote = self.node.quote(&query).await?;
+        Ok(chosen.map_or(quote.max_fee, |chosen| chosen.0))
     }
 
     pub(super) async fn transfer(&self, amount: Amount, to: Key, options: Options) -> anyhow::Result<()> {
@@ -46,8 +61,12 @@ impl Wallet {
 
     pub(super) async fn advertise(&self, replaces: Option<PathBuf>, options: Options) -> anyhow::Result<()> {
         let old = replaces.as_deref().map(node::keys::read_one).transpose()?;
-        self.send(|network, secret, nonce| Request::advertise(network, secret, nonce, old.as_ref()), options)
-            .await
+        let sign =
+            |network, secret: &SecretKey, nonce| Request::advertise(network, secret, nonce, old.as_ref());
+        self.send(sign, options).await.map_err(|error| match explain(&error).code {
+            ErrorCode::InsufficientBalance => with_advice(&error, "Run the same command with the node whose rig mines for this key, or for the key that it replaces. That node's next block carries it for free."),
+            _ => error,
+        })
     }
 
     async fn send(
@@ -89,13 +108,7 @@ impl Wallet {
         }
     }
 
-    /// Sends a request that this wallet signed earlier once more.
-    pub(super) async fn resend(&self, id: RequestId, wait: bool) -> anyhow::Result<()> {
-        let missing = || advise("this wallet signed no such request", "Check the id, and --key.");
-        self.deliver(&Outbox::new(&self.key_file).find(id)?.ok_or_else(missing)?, wait).await
-    }
-
-    async fn deliver(&self, request: &Request, wait: bool) -> anyhow::Result<()> {
+    pub(super) async fn deliver(&self, request: &Request, wait: bool) -> anyhow::Result<()> {
         match self.node.submit(request).await {
             // A seal will decide between the two, which is worth waiting for.
             Err(error) if wait && error.code() == Some(ErrorCode::NonceContested) => {}

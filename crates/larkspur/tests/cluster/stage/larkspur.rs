@@ -1,7 +1,7 @@
 //! Steering Larkspur: who mines, and blocks made by hand with the spare rig.
 
 use api::{Committee, PageQuery, State, Status};
-use chain::{Block, Header, Height, Lottery, RigId, Ticket};
+use chain::{Block, Header, Height, Lottery, Request, RigId, Ticket};
 use futures::future::join_all;
 use lab::cluster::NodeId;
 use vault::{Epoch, Key};
@@ -125,11 +125,15 @@ impl Stage {
     /// Gives the first key of `pool` a successor, and returns that once it is advertised for good.
     pub(crate) async fn replace_key(&mut self, pool: usize) -> Key {
         let number = self.play.keys()[pool][0];
-        let request = self.faults().replace_key(number).unwrap();
-        self.ask(async || self.witness().submit(&request).await).await;
+        let (keyring, network) = (self.cluster().keyring(), self.cluster().genesis().hash());
+        let request =
+            Request::advertise(network, &keyring.successor(number), 0, Some(&keyring.producer(number)));
+        // The new key has no funds, so only the old key's own block can carry this.
+        self.ask(async || self.api(NodeId::Producer(pool)).submit(&request).await).await;
         let is_saved =
             async || self.witness().request(request.id()).await.ok()?.filter(|it| it.state == State::Saved);
         self.until("the new key is advertised", is_saved).await;
+        self.faults().replace_key(number).unwrap();
         request.account
     }
 

@@ -36,11 +36,11 @@ pub(super) async fn deposit_address(
     app.read(move |view| view.deposit_address(key)).await?.map(Json).ok_or_else(books_not_open)
 }
 
-/// The exact fee and the expected wait of a withdrawal.
+/// The present fee and the expected wait of a withdrawal.
 #[utoipa::path(get, path = "/quote", tag = "accounts", params(QuoteQuery), responses((status = OK, body = Quote)))]
 pub(super) async fn quote(State(app): State<App>, Query(query): Query<QuoteQuery>) -> Result<Json<Quote>> {
     let script = query.address.as_deref().map(api::script_of).transpose()?;
-    Ok(Json(app.read(move |view| view.quote(query.amount, script)).await??))
+    Ok(Json(app.read_sealed(move |view| view.quote(query.amount, script)).await??))
 }
 
 /// What the vault holds, against what is owed.

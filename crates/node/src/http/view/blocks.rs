@@ -2,6 +2,7 @@
 
 use api::{BlockSummary, Page, PageQuery, Recorded, Replacement, RequestKind};
 use chain::{Action, Block, Genesis, Height, Request, Seal, SealNumber};
+use vault::{Bech32Key, Sats};
 
 use super::View;
 
@@ -43,12 +44,18 @@ pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Heigh
             Action::Transfer { .. } => RequestKind::Transfer,
             Action::Withdraw { .. } => RequestKind::Withdraw,
             Action::Advertise { .. } => RequestKind::Advertise,
+            Action::Cancel => RequestKind::Cancel,
+        },
+        account: request.account,
+        transfer: match request.action {
+            Action::Transfer { to, amount } => Some(api::Transfer { to, amount }),
+            _ => None,
         },
         replaces: match request.action {
             Action::Advertise { replaces } => {
                 replaces.map(|old| Replacement { old: old.key, new: request.account })
             }
-            Action::Transfer { .. } | Action::Withdraw { .. } => None,
+            _ => None,
         },
     };
     let header = &block.header;
@@ -63,6 +70,12 @@ pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Heigh
         orphans: block.body.orphans.iter().map(|orphan| orphan.header.producer).collect(),
         basalt_height: header.basalt_height,
         withdrawals: header.withdrawals.0,
+        price: header.price,
+        paid: header.paid.0,
+        fees: header.fees,
+        credited: Vec::from_iter(
+            block.body.credits.iter().filter(|it| it.amount > Sats::ZERO).map(|it| Bech32Key(it.account)),
+        ),
         requests: block.body.requests.iter().map(recorded).collect(),
         sealed: header.height <= sealed,
     }

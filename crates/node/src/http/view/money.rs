@@ -3,10 +3,11 @@
 use std::cmp::Ordering;
 
 use api::{
-    Account, AddressRole, Balance, Coin, DepositAddress, ErrorCode, Page, PageQuery, Quote, VaultAddress,
-    VaultSummary,
+    Account, AddressRole, Balance, Coin, DepositAddress, ErrorCode, Page, PageQuery, Prices, Quote,
+    VaultAddress, VaultSummary,
 };
-use bitcoin::ScriptBuf;
+use bitcoin::hashes::Hash;
+use bitcoin::{Script, ScriptBuf, WPubkeyHash};
 use chain::{BURIED_DEPTH, Refusal};
 use vault::{Epoch, Key, Sats, Vault};
 
@@ -16,7 +17,26 @@ use crate::http::failure::Failure;
 /// The dust limit of P2PKH, which is the highest.
 const ENOUGH_FOR_ANY_RECIPIENT: Sats = Sats(546);
 
+/// The maximum fee that a quote suggests, as a multiple of the fee.
+const ROOM_FOR_THE_PRICE: u64 = 2;
+
 impl View<'_> {
+    pub(super) fn prices(&self) -> Prices {
+        let (params, tariff) = (&self.genesis.params, self.chain.tariff());
+        Prices {
+            base_rate: tariff.price,
+            backlog: tariff.backlog,
+            rate: tariff.rate(params),
+            withdrawal_fee: self.withdrawal_fee(&ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros())),
+            transfer_fee: params.transfer_fee,
+            account_fee: params.account_fee,
+        }
+    }
+
+    fn withdrawal_fee(&self, script: &Script) -> Sats {
+        self.chain.tariff().withdrawal_fee(&self.genesis.params, script)
+    }
+
     pub(in crate::http) fn account(&self, key: Key) -> Account {
         let balance = |chain::Account { balance, nonce }| Balance { balance, nonce };
         Account {
@@ -50,10 +70,24 @@ impl View<'_> {
         if self.vaults().any(|vault| script.as_deref() == Some(vault.script_pubkey())) {
             return Err(Failure::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
-        let (counts, fee) = (self.counts(), self.genesis.params.withdrawal_fee);
+        let largest = ScriptBuf::new().to_p2wsh();
+        let (counts, fee) = (self.counts(), self.withdrawal_fee(script.as_ref().unwrap_or(&largest)));
         let (ahead, delay) = (counts.recorded.saturating_sub(counts.paid), self.delay(counts));
-        let expected_seconds = delay.is_none().then(|| self.expected_seconds(0, ahead));
-        Ok(Quote { amount, fee, total: amount + fee, minimum, script, ahead, expected_seconds, delay })
+        // The fee follows Larkspur's own headers, so a node that has lost Basalt can still quote that.
+        let expected_seconds =
+            (delay.is_none() && self.unready().is_none()).then(|| self.expected_seconds(0, ahead));
+        Ok(Quote {
+            amount,
+            fee,
+            max_fee: fee.saturating_mul(ROOM_FOR_THE_PRICE),
+            prices: self.prices(),
+            total: amount + fee,
+            minimum,
+            script,
+            ahead,
+            expected_seconds,
+            delay,
+        })
     }
 
     pub(in crate::http) fn vault(&self) -> Option<VaultSummary> {

@@ -2,8 +2,10 @@
 
 use std::cell::RefCell;
 
-use api::{Counts, Delay, DelayCause, Payment, RequestStatus, State, WithdrawalStatus};
-use chain::{RequestId, SAVED_DEPTH, Seq, Withdrawal};
+use api::{
+    Counts, Delay, DelayCause, Payment, RequestStatus, State, Waiting, WaitingCause, WithdrawalStatus,
+};
+use chain::{Obstacle, Refusal, RequestId, SAVED_DEPTH, Seq, Withdrawal};
 use cosign::{Baton, PayoutRecord};
 use vault::BasaltHeight;
 
@@ -69,10 +71,14 @@ impl Queue<'_> {
             provisional: false,
             height,
             depth,
+            waiting: None,
             withdrawal: None,
         };
         match self.view.chain.request_status(id)? {
-            chain::RequestStatus::Pending => Some(plain(State::Submitted, None, 0)),
+            chain::RequestStatus::Pending => Some(RequestStatus {
+                waiting: self.view.chain.obstacle(id).map(waiting),
+                ..plain(State::Submitted, None, 0)
+            }),
             chain::RequestStatus::Recorded { seq: Some(seq), .. } => self.withdrawals(seq, 1).pop(),
             chain::RequestStatus::Recorded { block, depth, sealed, .. } => {
                 Some(plain(if sealed { State::Saved } else { State::Recorded }, Some(block.height), depth))
@@ -86,7 +92,7 @@ impl Queue<'_> {
 
     fn describe(
         &self,
-        Withdrawal { seq, request, account, script, amount, height }: Withdrawal,
+        Withdrawal { seq, request, account, script, amount, fee, height }: Withdrawal,
     ) -> RequestStatus {
         let (state, depth) = (self.state(seq), self.view.chain.tip().height.next().since(height));
         let ahead = seq.0.checked_sub(self.counts.paid);
@@ -97,6 +103,7 @@ impl Queue<'_> {
             address: api::address_of(&script),
             script,
             amount,
+            fee,
             ahead,
             payment: (state >= State::Pending).then(|| self.payment(seq)).flatten(),
             expected_seconds: ahead
@@ -111,6 +118,7 @@ impl Queue<'_> {
             provisional,
             height: Some(height),
             depth,
+            waiting: None,
             withdrawal: Some(withdrawal),
         }
     }
@@ -130,6 +138,17 @@ impl Queue<'_> {
         let confirmations = payout.mined_at.map_or(0, |height| tip.plus(1).0.saturating_sub(height.0));
         Some(Payment { txid: output.txid, vout: output.vout, basalt_height: payout.mined_at, confirmations })
     }
+}
+
+fn waiting(obstacle: Obstacle) -> Waiting {
+    let (cause, fee) = match obstacle {
+        Obstacle::Refused(Refusal::FeeTooLow { fee, .. }) => (WaitingCause::FeeTooLow, Some(fee)),
+        Obstacle::Refused(Refusal::InsufficientBalance { .. }) => (WaitingCause::InsufficientBalance, None),
+        Obstacle::Refused(_) => (WaitingCause::Other, None),
+        Obstacle::Behind(..) | Obstacle::Gap(_) => (WaitingCause::EarlierRequest, None),
+        Obstacle::OwnBlock(_) => (WaitingCause::OwnBlock, None),
+    };
+    Waiting { cause, message: obstacle.to_string(), fee }
 }
 
 /// A payout that Basalt has accepted needs nothing more from the signers, unless the market has outbid it.

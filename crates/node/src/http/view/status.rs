@@ -79,6 +79,7 @@ impl View<'_> {
             office: self.chain.office().epoch(),
             basalt_height: self.custody.basalt_height(),
             withdrawals,
+            prices: self.prices(),
             alarms: self.alarms(delay.as_ref(), &pace),
             pace,
             delay,

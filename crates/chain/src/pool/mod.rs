@@ -1,0 +1,302 @@
+//! Requests that wait for a block.
+//!
+//! Gossip reorders, so the pool tolerates gaps in an account's nonces. It also keeps a withdrawal whose maximum fee is
+//! too low just now. It is kept in memory only: a request is not promised to anyone until it is recorded and sealed.
+
+mod eviction;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use vault::{Key, Sats};
+
+use self::eviction::{Candidates, Distance};
+use crate::draft::{Context, Draft};
+use crate::state::State;
+use crate::{Action, CheckedRequest, Height, Refusal, Request, RequestId, Submitted};
+
+/// How many withdrawals the pool takes from users: eight hours of the heaviest load.
+pub const MAX_PENDING_WITHDRAWALS: usize = 20_000;
+
+/// How many other requests it takes: five full blocks.
+pub const MAX_PENDING_OTHERS: usize = 5_000;
+
+/// How far past an account's recorded nonce its requests may wait.
+pub const MAX_PENDING_PER_ACCOUNT: u64 = 5_000;
+
+/// Requests that lose a reorg were accepted once, so they get more room than new ones.
+const MAX_WITH_REQUEUED: usize = 4 * MAX_PENDING_WITHDRAWALS;
+
+/// How many blocks an account's requests are kept while the first of them cannot be recorded.
+const EXPIRY_BLOCKS: u64 = 2_880;
+
+/// An account and a nonce.
+type Place = (Key, u64);
+
+/// What keeps a waiting request out of the next block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    /// A block would refuse it.
+    #[error("{0}")]
+    Refused(Refusal),
+    /// A block would refuse the account's earlier request with this nonce.
+    #[error("the account's request with nonce {0} must come first, but {1}")]
+    Behind(u64, Refusal),
+    /// The pool lacks the account's earlier request with this nonce.
+    #[error("the account's request with nonce {0} must come first, and this node does not have it")]
+    Gap(u64),
+    /// It is a free advertisement, which only a block of this producer can hold.
+    #[error("it pays no fee, so it waits for the next block that this node mines for key {0}")]
+    OwnBlock(Key),
+}
+
+/// Withdrawals have room of their own, so that no flood of cheaper requests can keep them out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    Withdrawals,
+    Others,
+}
+
+struct Entry {
+    checked: CheckedRequest,
+    /// What it was expected to take from its account when it arrived.
+    cost: Sats,
+    arrival: u64,
+    arrived_at: Height,
+}
+
+#[derive(Default)]
+pub(crate) struct Pool {
+    entries: BTreeMap<Place, Entry>,
+    places: BTreeMap<RequestId, Place>,
+    /// By lane.
+    counts: [usize; 2],
+    arrivals: u64,
+    candidates: Option<Candidates>,
+    /// A free advertisement for each producer that this node mines for. No other node could use them, so they are
+    /// not relayed, and no flood can evict them.
+    own: BTreeMap<Key, CheckedRequest>,
+}
+
+impl Lane {
+    fn of(request: &Request) -> Self {
+        if request.is_withdrawal() { Self::Withdrawals } else { Self::Others }
+    }
+
+    fn capacity(self) -> usize {
+        match self {
+            Self::Withdrawals => MAX_PENDING_WITHDRAWALS,
+            Self::Others => MAX_PENDING_OTHERS,
+        }
+    }
+}
+
+impl Entry {
+    fn request(&self) -> &Request {
+        self.checked.request()
+    }
+
+    fn place(&self) -> Place {
+        (self.request().account, self.request().nonce)
+    }
+}
+
+impl Pool {
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(crate) fn requests(&self) -> impl Iterator<Item = &Request> {
+        self.entries.values().map(Entry::request)
+    }
+
+    pub(crate) fn contains(&self, id: RequestId) -> bool {
+        self.places.contains_key(&id) || self.own.values().any(|own| own.id() == id)
+    }
+
+    /// The pool's own copy of exactly these bytes, which spares checking their signatures again.
+    pub(crate) fn checked(&self, request: &Request) -> Option<&CheckedRequest> {
+        let entry = self.entries.get(&(request.account, request.nonce))?;
+        (entry.request() == request).then_some(&entry.checked)
+    }
+
+    /// The account's first nonce from `recorded` on that is not waiting.
+    pub(crate) fn next_nonce(&self, account: Key, recorded: u64) -> u64 {
+        let waiting = self.queue(account).map(|entry| entry.request().nonce);
+        waiting.fold(recorded, |next, nonce| if nonce == next { next.saturating_add(1) } else { next })
+    }
+
+    /// Takes a new request, if its account can pay for it after its earlier ones on top of the tip.
+    pub(crate) fn submit(
+        &mut self,
+        checked: CheckedRequest,
+        tip: Context<'_>,
+        height: Height,
+    ) -> Result<Submitted, Refusal> {
+        let request = checked.request();
+        let account = tip.state.account(&request.account);
+        let behind = request.nonce.checked_sub(account.nonce).ok_or(Refusal::NonceContested)?;
+        if behind >= MAX_PENDING_PER_ACCOUNT {
+            return Err(Refusal::NonceAhead { next: account.nonce });
+        }
+        let earlier = self.entries.range((request.account, account.nonce)..(request.account, request.nonce));
+        let (count, committed) =
+            earlier.fold((0, Sats::ZERO), |(count, cost), (_, entry)| (count + 1, cost + entry.cost));
+        let available = account.balance.saturating_sub(committed);
+        let admitted = tip.admit(request, available);
+        let is_stuck = admitted.is_err()
+            || count < behind
+            || behind > 0 && self.holds_up(request.account, tip).is_some();
+
+        let rival = self.entries.get(&(request.account, request.nonce));
+        // A replacement is relayed like a new request, so it must not be free to repeat. A nonce can be cancelled once,
+        // and otherwise only a request that is about to pay replaces one that cannot.
+        let rival_stays = |rival: &&Entry| match (&rival.request().action, &request.action) {
+            (Action::Cancel, _) => true,
+            (_, Action::Cancel) => false,
+            _ => is_stuck || tip.admit(rival.request(), available).is_ok(),
+        };
+        match (rival.filter(rival_stays), admitted) {
+            (Some(rival), _) if rival.checked.id() == checked.id() => return Ok(Submitted::Known),
+            (Some(_), _) => return Err(Refusal::NonceContested),
+            (None, Ok(_) | Err(Refusal::FeeTooLow { .. })) => {}
+            (None, Err(refusal)) => return Err(refusal),
+        }
+
+        let (lane, distance) = (Lane::of(request), Distance { is_stuck, behind });
+        if rival.is_none_or(|rival| Lane::of(rival.request()) != lane) {
+            self.make_room(lane, distance, tip)?;
+        }
+        let fee = tip.fee(request).min(request.action.max_fee().unwrap_or(Sats::MAX));
+        let place = self.insert(checked, fee, height);
+        if let Some((candidates, entry)) = self.candidates.as_mut().zip(self.entries.get(&place)) {
+            candidates.add(entry, distance);
+        }
+        Ok(Submitted::New)
+    }
+
+    pub(crate) fn keep_for_own_block(&mut self, producer: Key, advertisement: CheckedRequest) {
+        self.own.insert(producer, advertisement);
+    }
+
+    pub(crate) fn for_own_block(&self, producer: Key) -> Option<&CheckedRequest> {
+        self.own.get(&producer)
+    }
+
+    /// Takes back a request from a block that lost a reorg, even if the account cannot pay for it just now: the
+    /// deposit or transfer that funded it may be on its way back too.
+    pub(crate) fn requeue(&mut self, request: CheckedRequest, height: Height) -> bool {
+        let has_room = self.len() < MAX_WITH_REQUEUED;
+        if has_room {
+            self.insert(request, Sats::ZERO, height);
+        }
+        has_room
+    }
+
+    /// Drops whatever waits with this account and nonce.
+    pub(crate) fn remove(&mut self, place: Place) {
+        if let Some(entry) = self.entries.remove(&place) {
+            self.places.remove(&entry.checked.id());
+            self.counts[Lane::of(entry.request()) as usize] -= 1;
+        }
+    }
+
+    /// A new tip changes which requests are stuck.
+    pub(crate) fn tip_moved(&mut self) {
+        self.candidates = None;
+    }
+
+    /// A free advertisement is kept until its nonce is sealed, since no other node could bring it back after a reorg.
+    pub(crate) fn sealed(&mut self, state: &State) {
+        self.own.retain(|_, own| own.request().nonce >= state.account(&own.request().account).nonce);
+    }
+
+    /// Drops the requests of accounts that have been stuck for too long.
+    pub(crate) fn expire(&mut self, tip: Context<'_>, height: Height) {
+        let old = self.firsts().filter(|first| height.since(first.arrived_at) > EXPIRY_BLOCKS);
+        let stuck = old.map(|first| first.request().account).filter(|&it| self.holds_up(it, tip).is_some());
+        for place in stuck.flat_map(|account| self.queue(account)).map(Entry::place).collect::<Vec<_>>() {
+            self.remove(place);
+        }
+    }
+
+    /// It looks only at the request and at the first of its account, so that a lookup stays cheap.
+    pub(crate) fn obstacle(&self, id: RequestId, tip: Context<'_>) -> Option<Obstacle> {
+        let Some(entry) = self.places.get(&id).and_then(|place| self.entries.get(place)) else {
+            return self.own.iter().find(|(_, own)| own.id() == id).map(|(&key, _)| Obstacle::OwnBlock(key));
+        };
+        let request = entry.request();
+        let own = tip.admit(request, tip.state.account(&request.account).balance).err();
+        own.map(Obstacle::Refused).or_else(|| self.holds_up(request.account, tip))
+    }
+
+    /// Runs up to `limit` requests through `draft`, and returns those that it took.
+    ///
+    /// Withdrawals go first, in the order in which they came. The accounts take turns at the room that is left.
+    pub(crate) fn fill(&self, draft: &mut Draft<'_>, producer: Key, limit: usize) -> Vec<Request> {
+        let own = self.for_own_block(producer).filter(|own| draft.request(own).is_ok());
+        let mut taken = Vec::from_iter(own.map(|own| own.request().clone()));
+
+        // `round` counts the account's other requests in this block.
+        let turn = |entry: &Entry, round: usize| {
+            let rank = if entry.request().is_withdrawal() { None } else { Some(round) };
+            Reverse((rank, entry.arrival, entry.place(), round))
+        };
+        let mut ready: BinaryHeap<_> = self.firsts().map(|entry| turn(entry, 0)).collect();
+        while taken.len() < limit
+            && let Some(Reverse((rank, _, (account, nonce), round))) = ready.pop()
+        {
+            let Some(entry) = self.entries.get(&(account, nonce)) else { continue };
+            if draft.request(&entry.checked).is_ok() {
+                taken.push(entry.request().clone());
+                let next = self.entries.get(&(account, nonce.saturating_add(1)));
+                ready.extend(next.map(|next| turn(next, round + usize::from(rank.is_some()))));
+            }
+        }
+        taken
+    }
+
+    /// Why the account's next request cannot be recorded, if it cannot.
+    fn holds_up(&self, key: Key, tip: Context<'_>) -> Option<Obstacle> {
+        let account = tip.state.account(&key);
+        let Some(next) = self.entries.get(&(key, account.nonce)) else {
+            return Some(Obstacle::Gap(account.nonce));
+        };
+        tip.admit(next.request(), account.balance).err().map(|why| Obstacle::Behind(account.nonce, why))
+    }
+
+    fn make_room(&mut self, lane: Lane, newcomer: Distance, tip: Context<'_>) -> Result<(), Refusal> {
+        if self.counts[lane as usize] < lane.capacity() {
+            return Ok(());
+        }
+        let rank = || Candidates::rank(&Vec::from_iter(self.entries.values()), tip);
+        let candidates = self.candidates.get_or_insert_with(rank);
+        let evicted = std::iter::from_fn(|| candidates.take_beyond(lane, newcomer))
+            .find(|it| self.entries.get(&it.place).is_some_and(|entry| entry.arrival == it.arrival));
+        self.remove(evicted.ok_or(Refusal::PoolFull)?.place);
+        Ok(())
+    }
+
+    fn insert(&mut self, checked: CheckedRequest, fee: Sats, arrived_at: Height) -> Place {
+        self.arrivals = self.arrivals.saturating_add(1);
+        let cost = checked.request().action.amount() + fee;
+        let entry = Entry { checked, cost, arrival: self.arrivals, arrived_at };
+        let place = entry.place();
+        self.remove(place);
+        self.counts[Lane::of(entry.request()) as usize] += 1;
+        self.places.insert(entry.checked.id(), place);
+        self.entries.insert(place, entry);
+        place
+    }
+
+    /// One account's requests, by nonce.
+    fn queue(&self, account: Key) -> impl Iterator<Item = &Entry> {
+        self.entries.range((account, 0)..=(account, u64::MAX)).map(|(_, entry)| entry)
+    }
+
+    /// Each account's request with the lowest nonce.
+    fn firsts(&self) -> impl Iterator<Item = &Entry> {
+        let mut previous = None;
+        self.entries.values().filter(move |entry| previous.replace(entry.place().0) != Some(entry.place().0))
+    }
+}

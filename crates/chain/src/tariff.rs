@@ -1,0 +1,69 @@
+//! What a withdrawal pays: the price, times the size that it adds to a payout.
+//!
+//! A recorded fee is final, and the price that a block repeats is at least six Basalt blocks old. When the market fee
+//! rate jumps, anyone can therefore record withdrawals that pay less than they will cost, and the reserve makes up
+//! the difference. To bound that loss, the price doubles with every [`Params::backlog_per_doubling`] unpaid
+//! withdrawals beyond [`Params::free_backlog`].
+//!
+//! The price and the count of payments come from the same baton, so the bound holds however long the price stays
+//! stale. If the market fee rate rises to `k` times the price, at most
+//! `free_backlog + backlog_per_doubling * log2(k)` withdrawals are paid at a loss.
+
+use bitcoin::Script;
+use vault::{FeeRate, Sats, VBytes};
+
+use crate::{Block, Header, Params};
+
+/// An output's amount and the length of its script.
+const OUTPUT_OVERHEAD: VBytes = VBytes(9);
+
+/// A withdrawal's share of what a payout takes besides its payments. That is about 800 vB, and the usual load puts
+/// about a hundred withdrawals in each.
+const SHARE_OF_PAYOUT: VBytes = VBytes(8);
+
+/// What decides the fee at one place in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tariff {
+    /// The price in the newest buried baton.
+    pub price: FeeRate,
+    /// How many withdrawals ahead of this place that baton has not paid.
+    pub backlog: u64,
+}
+
+impl Tariff {
+    /// For the first withdrawal of `block`.
+    pub fn opening(block: &Block) -> Self {
+        let header = &block.header;
+        let before = header.withdrawals.minus(block.body.withdrawal_count());
+        Self { price: header.price, backlog: before.since(header.paid) }
+    }
+
+    /// For the first withdrawal after `header`, unless the next block has news from Basalt.
+    pub fn after(header: &Header) -> Self {
+        Self { price: header.price, backlog: header.withdrawals.since(header.paid) }
+    }
+
+    /// For the next place in the queue.
+    pub fn next(self) -> Self {
+        Self { backlog: self.backlog.saturating_add(1), ..self }
+    }
+
+    /// The price, raised for the backlog. Between two doublings it rises in a straight line.
+    pub fn rate(self, params: &Params) -> FeeRate {
+        let excess = u128::from(self.backlog.saturating_sub(params.free_backlog));
+        let step = u128::from(params.backlog_per_doubling.max(1));
+        let between = u128::from(self.price.sat_per_kvb()).saturating_mul(step + excess % step) / step;
+        let doubled = between.saturating_mul(1 << (excess / step).min(64));
+        FeeRate::from_sat_per_kvb(u64::try_from(doubled).unwrap_or(u64::MAX))
+    }
+
+    /// The fee for a withdrawal to `script`. Every node keeps it for ever, so it pays no less than a transfer.
+    pub fn withdrawal_fee(self, params: &Params, script: &Script) -> Sats {
+        // The books still take every payment to have earned the flat fee. Delete this once they read the mark's total.
+        if params.withdrawal_fee > Sats::ZERO {
+            return params.withdrawal_fee;
+        }
+        let size = OUTPUT_OVERHEAD + VBytes(script.len() as u64) + SHARE_OF_PAYOUT;
+        self.rate(params).fee_for(size).max(params.transfer_fee)
+    }
+}

@@ -1,0 +1,74 @@
+//! What the final chain's requests take from each account, with every fee worked out again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use api::RequestKind;
+use chain::{Height, Tariff};
+use vault::{Key, Sats};
+
+use super::{Evidence, Fate};
+
+/// The money that requests have moved on Larkspur.
+#[derive(Default)]
+pub struct Charges {
+    /// What left each account, fees included.
+    pub(super) spent: BTreeMap<Key, Sats>,
+    /// What transfers brought to each.
+    pub(super) received: BTreeMap<Key, Sats>,
+    /// All the fees.
+    pub fees: Sats,
+    /// How many accounts transfers have opened.
+    pub accounts_opened: usize,
+    /// The blocks whose headers add up the fees differently.
+    pub(super) miscounted: Vec<Height>,
+}
+
+impl Charges {
+    /// Also gives each recorded withdrawal its fee. `queue` holds their places in `fates`.
+    pub(super) fn of(evidence: &Evidence, queue: &[Option<usize>], fates: &mut [Fate]) -> Self {
+        let (params, mut charges) = (&evidence.genesis.params, Self::default());
+        let mut accounts: BTreeSet<Key> = evidence.genesis.accounts.iter().map(|&(key, _)| key).collect();
+        let (mut queue, mut stated) = ((0_u64..).zip(queue), Sats::ZERO);
+        for block in &evidence.larkspur {
+            let before = charges.fees;
+            accounts.extend(block.credited.iter().map(|account| account.0));
+            for (place, request) in block.requests.iter().enumerate() {
+                accounts.insert(request.account);
+                let is_own = place == 0
+                    && [Some(request.account), request.replaces.map(|it| it.old)]
+                        .contains(&Some(block.producer));
+                let (amount, fee) = match (request.kind, request.transfer) {
+                    (RequestKind::Withdraw, _) => {
+                        // One that no client asked for is a breach of another promise.
+                        let next = queue.next().and_then(|(seq, &place)| Some((seq, fates.get_mut(place?)?)));
+                        let Some((seq, fate)) = next else { continue };
+                        let tariff = Tariff { price: block.price, backlog: seq.saturating_sub(block.paid) };
+                        (
+                            fate.output.value.into(),
+                            *fate.fee.insert(tariff.withdrawal_fee(params, &fate.output.script_pubkey)),
+                        )
+                    }
+                    (_, Some(transfer)) => {
+                        let opened = accounts.insert(transfer.to);
+                        charges.accounts_opened += usize::from(opened);
+                        *charges.received.entry(transfer.to).or_default() += transfer.amount;
+                        (
+                            transfer.amount,
+                            params.transfer_fee + params.account_fee.saturating_mul(opened.into()),
+                        )
+                    }
+                    (RequestKind::Advertise, _) if is_own => (Sats::ZERO, Sats::ZERO),
+                    (RequestKind::Advertise, _) => (Sats::ZERO, params.account_fee),
+                    (RequestKind::Cancel | RequestKind::Transfer, None) => (Sats::ZERO, params.transfer_fee),
+                };
+                *charges.spent.entry(request.account).or_default() += amount + fee;
+                charges.fees += fee;
+            }
+            if block.fees.checked_sub(stated) != charges.fees.checked_sub(before) {
+                charges.miscounted.push(block.height);
+            }
+            stated = block.fees;
+        }
+        charges
+    }
+}

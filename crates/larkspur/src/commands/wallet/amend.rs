@@ -1,0 +1,69 @@
+//! Doing something about a request that this wallet signed earlier. All of it happens under that request's nonce, so
+//! at most one version is ever recorded.
+
+use api::{ErrorCode, State};
+use chain::{Action, Request, RequestId};
+
+use super::Wallet;
+use super::outbox::Outbox;
+use crate::amount::Amount;
+use crate::output::{advise, explain};
+
+impl Wallet {
+    pub(super) async fn resend(&self, id: RequestId, wait: bool) -> anyhow::Result<()> {
+        self.deliver(&self.signed(id)?, wait).await
+    }
+
+    pub(super) async fn reprice(
+        &self,
+        id: RequestId,
+        chosen: Option<Amount>,
+        wait: bool,
+    ) -> anyhow::Result<()> {
+        let earlier = self.signed(id)?;
+        let Action::Withdraw { script, amount, max_fee: offered } = earlier.action else {
+            return Err(advise("that request is not a withdrawal, so its fee is fixed", "").into());
+        };
+        let max_fee = self.max_fee(chosen, amount, &script).await?;
+        if chosen.is_some() && max_fee < offered {
+            let problem = format!("it already offers {offered}, and that signature stays valid");
+            return Err(advise(problem, "To pay less, cancel it and make a new withdrawal.").into());
+        }
+        let action = Action::Withdraw { script, amount, max_fee: max_fee.max(offered) };
+        self.deliver(&self.sign_again(earlier.nonce, action).await?, wait).await
+    }
+
+    pub(super) async fn cancel(&self, id: RequestId, wait: bool) -> anyhow::Result<()> {
+        let nonce = self.signed(id)?.nonce;
+        if self.node.request(id).await?.is_some_and(|status| status.state > State::Submitted) {
+            return Err(too_late(id));
+        }
+        eprintln!(
+            "The request is cancelled once this cancellation is saved. Until then it may still go through."
+        );
+        let cancellation = self.sign_again(nonce, Action::Cancel).await?;
+        self.deliver(&cancellation, wait).await.map_err(|error| match explain(&error).code {
+            ErrorCode::NonceContested | ErrorCode::NonceUsed => too_late(id),
+            _ => error,
+        })
+    }
+
+    fn signed(&self, id: RequestId) -> anyhow::Result<Request> {
+        let missing = || advise("this wallet signed no such request", "Check the id, and --key.").into();
+        Outbox::new(&self.key_file).find(id)?.ok_or_else(missing)
+    }
+
+    async fn sign_again(&self, nonce: u64, action: Action) -> anyhow::Result<Request> {
+        let request = Request::sign(self.node.status().await?.genesis, &self.secret()?, nonce, action);
+        Outbox::new(&self.key_file).keep(&request)?;
+        Ok(request)
+    }
+}
+
+fn too_late(id: RequestId) -> anyhow::Error {
+    advise(
+        "it is too late to cancel: a block has used that nonce",
+        format!("See `larkspur wallet resend {id}`."),
+    )
+    .into()
+}
