@@ -24,6 +24,7 @@ export async function overview({ get, history, status, genesis }) {
   return [
     money(vault),
     payments(status, samples.at(-1)),
+    prices(status),
     queue(samples),
     wait(samples),
     whoCanSign(signers, election.pace),
@@ -102,6 +103,25 @@ function payments({ withdrawals: { recorded, saved, accepted, paid }, delay }, s
       stages.map(([, number, tone]) => number > 0 && h(`i.${tone}`, { style: `flex:${number}` })),
     ),
     figures(...stages.map(([label, number, tone]) => [label, count(number), tone]), ["Paid so far", count(paid)]),
+  );
+}
+
+function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_fee, account_fee } }) {
+  const perVbyte = (perThousand) => `${count(+(perThousand / 1000).toFixed(2))} sat/vB`;
+  const why =
+    rate > base_rate
+      ? `a backlog of ${count(backlog)} has raised the price from ${perVbyte(base_rate)}`
+      : "the price follows Basalt's market fee rate";
+  return card(
+    "full",
+    "What does it cost?",
+    why,
+    figures(
+      ["Price", perVbyte(rate)],
+      ["Withdrawal to P2WPKH", `${count(withdrawal_fee)} sat`],
+      ["Transfer", `${count(transfer_fee)} sat`],
+      ["New account", `${count(account_fee)} sat`],
+    ),
   );
 }
 
