@@ -30,14 +30,21 @@ impl Mine {
     /// Mines until the open election closes, and returns it. Each rig has the share that `shares` gives it at the
     /// epoch's so-manieth slot.
     fn epoch(&mut self, shares: impl Fn(u64) -> Vec<f64>) -> Epoch {
-        let (epoch, opened) = (self.chain.open_election(), self.slot);
+        let (epoch, opened, mut dealt) = (self.chain.open_election(), self.slot, 0);
         while self.chain.open_election() == epoch {
             self.slot = self.slot.next();
-            for (index, share) in shares(self.slot.since(opened)).into_iter().enumerate() {
+            let shares = shares(self.slot.since(opened));
+            for (index, &share) in shares.iter().enumerate() {
                 let (ticket, owner) =
                     (Ticket { slot: self.slot, rig: RigId(index as u32) }, &self.secrets[index]);
-                if self.chain.lottery().wins(ticket, Hashrate::from_share(share))
-                    && let Ok(block) = self.chain.build_block(ticket, owner.key(), owner, &self.net.peg)
+                if !self.chain.lottery().wins(ticket, Hashrate::from_share(share)) {
+                    continue;
+                }
+                // The accomplice deals its blocks evenly over its keys.
+                dealt += usize::from(index >= POOLS);
+                let key = if index < POOLS { index } else { POOLS + dealt % (shares.len() - POOLS) };
+                if let Ok(block) =
+                    self.chain.build_block(ticket, self.secrets[key].key(), owner, &self.net.peg)
                 {
                     self.net.feed(&mut self.chain, [&block]);
                 }
@@ -112,7 +119,7 @@ fn the_pace_follows_the_hashrate_up_and_comes_down_when_the_operator_says_so() {
 fn no_election_is_seated_in_which_an_accomplice_has_silenced_and_split_its_way_over_the_bound() {
     for (hashrate, bound) in [(0.19, 1.0 / 3.0), (0.32, 0.5)] {
         let mut was_over = false;
-        for (keys, silenced) in [(1, 0.22), (1, 0.42), (13, 0.12), (13, 0.23)] {
+        for (keys, silenced) in [(1, 0.22), (1, 0.42), (13, 0.12)] {
             let mut mine = Mine::new();
             let epoch = mine.epoch(|_| rigged(hashrate, keys, silenced));
             let (share, declined) = (mine.accomplices_share(), mine.chain.declines(epoch));
@@ -124,4 +131,14 @@ fn no_election_is_seated_in_which_an_accomplice_has_silenced_and_split_its_way_o
         }
         assert!(was_over, "the attack would have worked");
     }
+}
+
+#[test]
+fn an_accomplice_that_crowds_small_pools_out_with_many_keys_is_allowed_less_of_a_slowdown() {
+    let mut mine = Mine::new();
+    let epoch = mine.epoch(|_| rigged(0.33, 13, 0.23));
+
+    assert!(mine.accomplices_share() > 0.5);
+    assert!(mine.chain.turnout(epoch).unwrap().block_seconds() < 40.0);
+    assert!(mine.chain.declines(epoch));
 }
