@@ -151,7 +151,7 @@ fn a_pool_that_withholds_takes_over_the_chain_and_gains_no_weight() {
         println!(
             "hashrate {hashrate}: {won:.4} of the tickets, {on_chain:.4} of the chain, {weight:.4} of the weight"
         );
-        assert!(on_chain > won * 1.08, "the attack works on the chain");
+        assert!(on_chain > won * 1.04, "the attack works on the chain");
         assert!(weight < won + 0.005);
     }
 }

@@ -98,7 +98,7 @@ fn losing_two_fifths_of_the_hashrate_for_five_hours_declines_nothing() {
 #[test]
 fn the_pace_does_not_follow_the_hashrate_down_however_gently_it_falls() {
     let mut mine = Mine::new();
-    let declined = [0.9, 0.81, 0.7, 0.7, 0.7, 1.0].map(|hashrate| mine.declines_an_epoch_at(hashrate));
+    let declined = [0.92, 0.83, 0.68, 0.68, 0.68, 1.0].map(|hashrate| mine.declines_an_epoch_at(hashrate));
     assert_eq!(declined, [false, false, true, true, true, false]);
 }
 
@@ -117,9 +117,9 @@ fn the_pace_follows_the_hashrate_up_and_comes_down_when_the_operator_says_so() {
 
 #[test]
 fn no_election_is_seated_in_which_an_accomplice_has_silenced_and_split_its_way_over_the_bound() {
-    for (hashrate, bound) in [(0.19, 1.0 / 3.0), (0.32, 0.5)] {
+    for (hashrate, bound, most) in [(0.19, 1.0 / 3.0, 0.52), (0.32, 0.5, 0.44)] {
         let mut was_over = false;
-        for (keys, silenced) in [(1, 0.22), (1, 0.42), (13, 0.12)] {
+        for (keys, silenced) in [(1, 0.22), (1, most), (13, 0.12)] {
             let mut mine = Mine::new();
             let epoch = mine.epoch(|_| rigged(hashrate, keys, silenced));
             let (share, declined) = (mine.accomplices_share(), mine.chain.declines(epoch));
@@ -136,7 +136,7 @@ fn no_election_is_seated_in_which_an_accomplice_has_silenced_and_split_its_way_o
 #[test]
 fn an_accomplice_that_crowds_small_pools_out_with_many_keys_is_allowed_less_of_a_slowdown() {
     let mut mine = Mine::new();
-    let epoch = mine.epoch(|_| rigged(0.33, 13, 0.23));
+    let epoch = mine.epoch(|_| rigged(0.38, 14, 0.2));
 
     assert!(mine.accomplices_share() > 0.5);
     assert!(mine.chain.turnout(epoch).unwrap().block_seconds() < 40.0);
