@@ -33,7 +33,8 @@ sealed block, and any branch, a sealed one included, can still be fetched.
 **Ties.** Between branches of equal height the earlier slot wins. Two winners of one slot need a further rule. The lower
 draw would favour small rigs, whose winning draws are all low, and the lower block hash can be ground. The next 64 bits of
 the same draw have neither fault. The rule does not depend on the order of arrival, so nodes agree on a tie before the
-next block, and a restart finds the same tip. The price is that a rig which holds back an earlier block wins the tie.
+next block, and a restart finds the same tip. The price is that a rig which holds back an earlier block wins the tie. That once
+earned it weight, and [no longer does](election.md).
 
 **A ceiling is all that others can check.** A throttled rig could have used more tickets than it did, and can spend them
 later on a fork. The test network's reorgs are made this way. Finality therefore rests on the seal and never on the lottery.

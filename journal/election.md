@@ -1,0 +1,98 @@
+# The election: the devices must have no say in it
+
+## The problem
+
+The vault has two layers only if neither can choose the other. An outside review showed that the devices could choose the
+committee. Eleven device keys signed a seal, with no attestations, for a block that did not exist. A node that saw it concluded that
+it was behind, and a node that was behind did not mine. A miner with 5% of the hashrate then made most of an epoch's blocks, and the
+honest members checked that election, found it correct, and handed it the vault. On real processes it took 29.998 of 30 BTC.
+
+None of our checks saw it, although 10,500 simulation seeds, 212 fault runs and a model had passed.
+
+- We had never written down the rule that it broke. "The election reads only blocks" was true, and we took it to mean that only
+  hashrate decides. Nobody asked who decides whether a block is made.
+- Every judge recounted the election from the blocks, and the stolen election was counted correctly. No judge compared a
+  committee with the hashrate behind it.
+- The simulation's hostile devices were always a minority. The one test with all 15 played the attack that we had thought of, a
+  private fork, and the seal's rules stopped that.
+- Not mining on a stale tip looked like good manners, and was reviewed as a matter of progress.
+
+Deleting one condition stops that attack. But pools can also be surrounded, flooded, or cut off by a late seal on old attestations, so
+we wanted a rule that does not depend on how a producer is silenced. There are three locks.
+
+## Lock 1: mining listens to blocks alone
+
+A producer mines on the best chain that it holds, whatever it believes about its peers. A polka, which commits the devices to
+nothing, steers fork choice only after the deadline, when emergency payouts need it. Peer selection is in [peers.md](peers.md).
+
+We expected this to waste blocks, since a restarted node now mines on an old tip. With lock 3 they are not wasted: they count as orphans.
+
+## Lock 2: members decline a slow election
+
+An accomplice cannot win more tickets than its hashrate gives it. If it is to have a larger share of an epoch's blocks, the epoch must
+last longer. So an attestation now names the set that it would seat, and a member names none if the election took more than 4/3 of
+the usual time for each block. Seals and payments go on, and the next election at the usual pace takes office by itself.
+
+**The plain limit of 4/3 is not enough.** We had planned on it: 33% times 4/3 is 44% of the blocks. But weight is a share of the
+top 20, and an accomplice can deal its blocks over many keys and push small pools out of their seats. `scripts/election-model`
+searches over the number of keys and the hashrate silenced, with pools like Bitcoin's and epochs of 2,880 blocks. The table gives the
+accomplice's share of the weight with the best tactic that is seated at least one time in ten, as the mean and the largest of 100 epochs.
+
+| Accomplice's hashrate | Limit of 4/3 | Limit that falls when the winners thin out |
+|---|---|---|
+| 20% | 31.3%, at most **36.1%** | 27.8%, at most 30.1% |
+| 30% | 49.0%, at most **50.9%** | 42.8%, at most 44.2% |
+| 33% | **53.8%**, at most 57.2% | 46.2%, at most 48.0% |
+
+So the limit is multiplied by the winners' share of the blocks, relative to the largest that share has been. It never falls below 7/6,
+which is above the 1.09 that losing 40% of the hashrate for five hours causes. We considered two simpler rules and built neither.
+Measuring only the winners' blocks would decline an election in which large pools had honestly broken up and nobody was silenced.
+A fixed demand on the winners' share would leave a network of many small producers with no room for ordinary faults.
+
+**The pace rises by itself and falls only on an operator's word.** A reference that ages out can be walked down, a little in each
+epoch. We also thought of lowering everyone's pace when a slow election takes office, so that a new member would inherit the
+decision. That lets the pace fall by another 4/3 beyond what any operator accepted. The accepted pace is therefore each node's own,
+and a node that loses its disk returns to the stricter one.
+
+**Our first version let incoming members consent to any election,** since all that they vouch for is that they can sign. But the
+devices can seat a committee in a seal that they keep to themselves. Its members then believe that they are only incoming in the next,
+slow, election, and their consent counts as the sitting set's. Every member now applies the same rule.
+
+An election is measured from its own first block to its last, and not from the close of the one before. A network that starts late,
+or stands still at a boundary, then declines nothing. Short epochs vary more, so the limit grows by 4 (1/√L − 1/√2880) for epochs of L
+blocks: to 1.44 for 480 blocks and 1.66 for 100. The bounds above hold only for epochs of the real length.
+
+## Lock 3: withholding gains nothing
+
+The earlier slot wins a tie, so a pool that held each block back until an honest one appeared pushed that one off the chain. We
+compared other ways to break ties against the best strategy for a pool that knows every ticket in advance, as all pools here do. The
+same script finds that strategy by dynamic programming, with no reorg deeper than 11 blocks.
+
+| Pool's hashrate | Earlier slot wins | Coin toss | The pool loses every tie | Orphans count |
+|---|---|---|---|---|
+| 10% | 11.1% | 10.9% | 10.2% | 10.0% |
+| 20% | 25.0% | 24.3% | 21.9% | 20.1% |
+| 25% | 33.3% | 32.4% | 28.8% | 25.1% |
+| 34% | 51.5% | 50.5% | 44.9% | 34.1% |
+| 40% | 66.3% | 65.5% | 58.7% | 40.2% |
+
+We had hoped that a fair tie-break would do, since it needs no change of format. It does not come close. Even a rule that the pool
+always lost would leave it 11 points up at 34%, because it can foresee every run in which it will be ahead. No tie-break was
+therefore built. The last column is a bound and not a search: the only honest blocks that go uncounted are those orphaned by the
+last reorg of an epoch.
+
+A block now names up to 32 orphans by their signed headers, and each ticket counts once. On the real chain, over one epoch, a pool that
+won 32.9% of the tickets and withheld had 48.7% of the chain and 32.9% of the weight. At 39.0% it had 63.7% of the chain and 39.0%.
+
+An orphan may be any block of the open election, and its parent is not checked. We began with a window of recent blocks, but
+the blocks that a late seal cuts off can be hundreds deep, and the epoch's bounds are the ones that the pace needs anyway. Nothing is
+gained by signing an old ticket late, since every ticket in the span is within its owner's hashrate. With real proof of work an orphan
+would have to commit to a block of the epoch, to show that its work is fresh.
+
+A replaced key's blocks used to vanish, which raised everyone else's share with no slowdown. They now pass to its successor.
+
+## What is left
+
+- The pace knows only the hashrate that it has seen. If the hashrate grows while an attacker silences all of the growth, nothing is slow.
+- Someone who rents hashrate for one epoch raises the pace, and later elections are declined until operators accept the old one.
+- The devices can still refuse to seal, and so choose among the elections that kept the pace. That gains them the luck in the table.
