@@ -10,6 +10,7 @@ pub mod log;
 pub mod server;
 
 mod block;
+mod chunks;
 mod ledger;
 mod mempool;
 mod mining;
@@ -19,6 +20,7 @@ mod scripts;
 mod standard;
 
 pub use block::genesis_block;
+pub use chunks::Chunk;
 pub use ledger::{Branch, Candidate, ChainError, Coin, KnownBlock, Ledger, TxLocation, Verified};
 pub use mempool::{Entry, Mempool};
 pub use reject::Reject;

@@ -19,7 +19,7 @@ pub struct Entry {
     pub wtxid: Wtxid,
     /// Its inputs less its outputs.
     pub fee: Amount,
-    /// Its size.
+    /// Its size, or what its signature operations count for if that is more.
     pub vbytes: u64,
     /// The chain's height when it was admitted.
     pub height: u32,
@@ -46,6 +46,7 @@ pub struct Mempool {
     entries: BTreeMap<Txid, Entry>,
     spenders: BTreeMap<OutPoint, Txid>,
     vbytes: u64,
+    sigops_cost: usize,
     arrivals: u64,
 }
 
@@ -63,6 +64,10 @@ impl Mempool {
     /// The size of all entries.
     pub fn vbytes(&self) -> u64 {
         self.vbytes
+    }
+
+    pub(crate) fn sigops_cost(&self) -> usize {
+        self.sigops_cost
     }
 
     /// The entry that spends `outpoint`.
@@ -147,6 +152,7 @@ impl Mempool {
         self.arrivals += 1;
         entry.arrival = self.arrivals;
         self.vbytes += entry.vbytes;
+        self.sigops_cost += entry.sigops_cost;
         self.spenders.extend(entry.tx.input.iter().map(|input| (input.previous_output, entry.txid)));
         self.entries.insert(entry.txid, entry);
     }
@@ -155,6 +161,7 @@ impl Mempool {
     pub(crate) fn remove(&mut self, txid: &Txid) {
         let Some(entry) = self.entries.remove(txid) else { return };
         self.vbytes -= entry.vbytes;
+        self.sigops_cost -= entry.sigops_cost;
         for input in &entry.tx.input {
             self.spenders.remove(&input.previous_output);
         }

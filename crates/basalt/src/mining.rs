@@ -1,27 +1,22 @@
 //! The order in which a miner takes transactions from the mempool, and the fee estimate that follows from it.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::BTreeSet;
 
-use bitcoin::Txid;
-
-use crate::{Entry, Mempool, Rate, Rules};
+use crate::{Chunk, Entry, Mempool, Rate, Rules};
 
 /// Room for the header and the coinbase.
 const BLOCK_OVERHEAD_VBYTES: u64 = 300;
+/// An estimate leaves this fraction of a block for the transaction that is to pay it. That is the largest one that relays.
+const HEADROOM_DIVISOR: u64 = 10;
 
-/// The transactions of the next block, parents first. What does not fit is skipped, not waited for.
+/// The transactions of the next block, parents first. A chunk that does not fit is skipped, with the rest of its cluster.
 pub(crate) fn fill_block<'a>(mempool: &'a Mempool, market: Rate, rules: &Rules) -> Vec<&'a Entry> {
-    let (mut vbytes_left, mut sigops_left) = (block_room(rules), rules.max_block_sigops());
-    let mut auction = Auction::new(mempool, market);
-    let mut chosen = Vec::new();
-    while let Some(package) = auction.best() {
-        let sigops: usize = package.entries.iter().map(|entry| entry.sigops_cost).sum();
-        if package.vbytes <= vbytes_left && sigops <= sigops_left {
-            vbytes_left -= package.vbytes;
-            sigops_left -= sigops;
-            auction.take(&package);
-            chosen.extend(package.entries);
+    let (mut room, mut skipped, mut chosen) = (Room::of(rules, 1), BTreeSet::new(), Vec::new());
+    for (cluster, chunk) in mempool.best_chunks(market) {
+        if !skipped.contains(&cluster) && room.take(&chunk) {
+            chosen.extend(chunk.entries);
+        } else {
+            skipped.insert(cluster);
         }
     }
     chosen
@@ -30,82 +25,46 @@ pub(crate) fn fill_block<'a>(mempool: &'a Mempool, market: Rate, rules: &Rules) 
 /// The rate that gets a transaction into one of the next `blocks` blocks, if nothing else arrives.
 pub(crate) fn estimate(mempool: &Mempool, market: Rate, rules: &Rules, blocks: u32) -> Rate {
     let floor = market.max(rules.min_relay_rate);
-    let mut room = block_room(rules).saturating_mul(blocks.into());
-    if mempool.vbytes() <= room {
+    let room = Room::of(rules, blocks);
+    if mempool.vbytes() <= room.vbytes && mempool.sigops_cost() as u64 <= room.sigops {
         return floor;
     }
-    let mut auction = Auction::new(mempool, market);
-    while let Some(package) = auction.best() {
-        if package.vbytes > room {
-            return package.rate.just_above().max(floor);
-        }
-        room -= package.vbytes;
-        auction.take(&package);
-    }
-    floor
+    let chunks = mempool.best_chunks(market);
+    let first_left_out = |mut room: Room| chunks.iter().find(|(_, chunk)| !room.take(chunk));
+    let to_beat = first_left_out(room).and_then(|_| first_left_out(room.less_headroom(rules)));
+    to_beat.map_or(floor, |(_, chunk)| chunk.rate().just_above().max(floor))
 }
 
-fn block_room(rules: &Rules) -> u64 {
-    rules.max_block_vbytes.saturating_sub(BLOCK_OVERHEAD_VBYTES)
-}
-
-/// A transaction with those of its ancestors that are not yet taken, parents first.
-struct Package<'a> {
-    entries: Vec<&'a Entry>,
+/// What is left of some blocks. Either limit can fill them.
+#[derive(Clone, Copy)]
+struct Room {
     vbytes: u64,
-    rate: Rate,
+    sigops: u64,
 }
 
-/// Offers packages from the highest rate down; among equals, the oldest first.
-struct Auction<'a> {
-    mempool: &'a Mempool,
-    market: Rate,
-    bids: BinaryHeap<(Rate, Reverse<u64>, Txid)>,
-    taken: BTreeSet<Txid>,
-}
-
-impl<'a> Auction<'a> {
-    fn new(mempool: &'a Mempool, market: Rate) -> Self {
-        let mut auction = Self { mempool, market, bids: BinaryHeap::new(), taken: BTreeSet::new() };
-        mempool.entries().for_each(|entry| auction.bid(entry));
-        auction
-    }
-
-    fn bid(&mut self, entry: &Entry) {
-        if let Some(package) = self.package(entry.txid) {
-            self.bids.push((package.rate, Reverse(entry.arrival), entry.txid));
+impl Room {
+    fn of(rules: &Rules, blocks: u32) -> Self {
+        Self {
+            vbytes: rules
+                .max_block_vbytes
+                .saturating_sub(BLOCK_OVERHEAD_VBYTES)
+                .saturating_mul(blocks.into()),
+            sigops: (rules.max_block_sigops() as u64).saturating_mul(blocks.into()),
         }
     }
 
-    fn package(&self, txid: Txid) -> Option<Package<'a>> {
-        if self.taken.contains(&txid) {
-            return None;
-        }
-        let entries = self.mempool.reach([txid], |entry| &self.mempool.parents(&entry.tx) - &self.taken);
-        // The market rate binds every single transaction: a child cannot lift its parent over it.
-        if entries.iter().any(|entry| entry.rate() < self.market) {
-            return None;
-        }
-        let vbytes = entries.iter().map(|entry| entry.vbytes).sum();
-        let rate = Rate::of(entries.iter().map(|entry| entry.fee).sum(), vbytes);
-        Some(Package { entries, vbytes, rate })
-    }
-
-    fn best(&mut self) -> Option<Package<'a>> {
-        loop {
-            let (rate, _, txid) = self.bids.pop()?;
-            // A bid is out of date once an ancestor has been taken; `take` has then placed a new one.
-            if let Some(package) = self.package(txid).filter(|package| package.rate == rate) {
-                return Some(package);
-            }
+    fn less_headroom(self, rules: &Rules) -> Self {
+        let block = Self::of(rules, 1);
+        Self {
+            vbytes: self.vbytes.saturating_sub(block.vbytes / HEADROOM_DIVISOR),
+            sigops: self.sigops.saturating_sub(block.sigops / HEADROOM_DIVISOR),
         }
     }
 
-    fn take(&mut self, package: &Package<'a>) {
-        let (mempool, txids) = (self.mempool, package.entries.iter().map(|entry| entry.txid));
-        self.taken.extend(txids.clone());
-        for descendant in mempool.reach(txids, |entry| mempool.children(entry.txid)) {
-            self.bid(descendant);
-        }
+    /// Makes room for `chunk`, if it fits.
+    fn take(&mut self, chunk: &Chunk) -> bool {
+        let left =
+            self.vbytes.checked_sub(chunk.vbytes).zip(self.sigops.checked_sub(chunk.sigops_cost as u64));
+        left.map(|(vbytes, sigops)| *self = Self { vbytes, sigops }).is_some()
     }
 }

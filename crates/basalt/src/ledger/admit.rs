@@ -15,6 +15,9 @@ use crate::{Entry, Reject, standard};
 /// BIP 68 counts time in units of this many seconds.
 const SEQUENCE_TIME_UNIT: u64 = 512;
 
+/// Core's `-bytespersigop`, which is 20 units of weight for each unit of cost.
+const VBYTES_PER_SIGOP: u64 = 5;
+
 /// A transaction that passed every check but its scripts.
 #[derive(Debug)]
 pub struct Candidate {
@@ -61,13 +64,13 @@ impl Ledger {
         let funds = standard::total_value(&spent).ok_or(out_of_range)?;
         let fee = standard::total_value(&tx.output).and_then(|paid| funds.checked_sub(paid));
         let fee = fee.ok_or(Reject::Invalid("bad-txns-in-belowout"))?;
-        let vbytes = tx.vsize() as u64;
+        let sigops_cost = tx.total_sigop_cost(|outpoint| self.any_coin(outpoint).map(|coin| coin.output));
+        require(sigops_cost <= self.rules.max_tx_sigops(), Reject::NonStandard("bad-txns-too-many-sigops"))?;
+        let vbytes = (tx.vsize() as u64).max(sigops_cost as u64 * VBYTES_PER_SIGOP);
         let least = self.rules.min_relay_rate.fee(vbytes);
         if fee < least {
             return Err(Reject::BelowRelayFee(format!("{} < {}", fee.to_sat(), least.to_sat())));
         }
-        let sigops_cost = tx.total_sigop_cost(|outpoint| self.any_coin(outpoint).map(|coin| coin.output));
-        require(sigops_cost <= self.rules.max_tx_sigops(), Reject::NonStandard("bad-txns-too-many-sigops"))?;
 
         let entry = Entry { tx, txid, wtxid, fee, vbytes, height: self.height(), sigops_cost, arrival: 0 };
         self.mempool.make_room(&entry, &self.rules)?;

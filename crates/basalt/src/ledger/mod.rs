@@ -96,7 +96,7 @@ impl Ledger {
         &self.rules
     }
 
-    /// The rate below which nothing is mined.
+    /// The rate below which no chunk is mined.
     pub fn market_rate(&self) -> Rate {
         self.market_rate
     }
@@ -106,7 +106,8 @@ impl Ledger {
         self.market_rate = rate;
     }
 
-    /// The market rate or, when more than `blocks` blocks' worth pays that, just above the rate at that depth.
+    /// The market rate or, when more than `blocks` blocks' worth pays that, just above the rate a tenth of a block short
+    /// of that depth. Blocks are full when either their size or their signature operations reach the limit.
     pub fn estimate_rate(&self, blocks: u32) -> Rate {
         mining::estimate(&self.mempool, self.market_rate, &self.rules, blocks)
     }

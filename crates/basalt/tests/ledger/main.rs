@@ -5,6 +5,7 @@ mod admission;
 mod faucet;
 mod kit;
 mod mining;
+mod pins;
 mod reorgs;
 mod replacement;
 mod scripts;

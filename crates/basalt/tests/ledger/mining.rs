@@ -1,9 +1,11 @@
 //! What goes into a block, in which order, and what the estimate makes of it.
 
 use basalt::{Rate, Rules};
-use bitcoin::{Amount, Weight};
+use bitcoin::opcodes::all::{OP_CHECKMULTISIG, OP_ENDIF, OP_IF};
+use bitcoin::script::Builder;
+use bitcoin::{Amount, ScriptBuf, TxOut, Txid, Weight, Witness};
 
-use crate::kit::{COIN, World, first_output, mined, output};
+use crate::kit::{COIN, World, anyone, first_output, mined, output, spend};
 
 /// Blocks with room for two transactions of 100 outputs, and a small one.
 fn small_blocks() -> World {
@@ -40,16 +42,59 @@ fn a_poor_child_does_not_ride_in_on_a_rich_parent() {
 }
 
 #[test]
-fn nothing_below_the_market_rate_is_mined_even_with_a_rich_child() {
+fn a_chunk_is_mined_only_if_it_pays_the_market_rate_as_a_whole() {
     let mut world = World::new();
     world.ledger.set_market_rate(Rate::from_sat_per_vb(10));
     let exact = world.send(world.coin(0), 1, 10);
     let below = world.ledger.submit(world.paying(world.coin(1), 1, 959)).unwrap();
-    let child = world.send(first_output(below), 1, 100);
+    let child = world.send(first_output(below), 1, 10);
     assert_eq!(mined(&world.ledger.mine()), [exact]);
 
-    world.ledger.set_market_rate(Rate::from_sat_per_vb(9));
-    assert_eq!(mined(&world.ledger.mine()), [below, child]);
+    let grandchild = world.send(first_output(child), 1, 11);
+    assert_eq!(mined(&world.ledger.mine()), [below, child, grandchild]);
+}
+
+/// Five small transactions that together use all of a block's signature operations.
+fn use_up_the_sigops(sat_per_vb: u64) -> (World, Vec<Txid>) {
+    let script = Builder::new().push_int(0).push_opcode(OP_IF);
+    let script = (0..160).fold(script, |script, _| script.push_opcode(OP_CHECKMULTISIG));
+    let script = script.push_opcode(OP_ENDIF).push_int(1).into_script();
+    let heavy = TxOut { script_pubkey: script.to_p2wsh(), ..output(COIN) };
+    let mut world = World::with(Rules::default(), [vec![heavy; 25], vec![output(COIN)]].concat());
+    let send = |first: u32| {
+        let coins: Vec<_> = (first..first + 5).map(|vout| world.coin(vout)).collect();
+        let mut tx = spend(&coins, vec![output(5 * COIN - 80_000 * sat_per_vb)]);
+        tx.input.iter_mut().for_each(|input| input.witness = Witness::from_slice(&[&script]));
+        assert!(tx.vsize() < 500);
+        world.ledger.submit(tx).unwrap()
+    };
+    let txids = (0..25).step_by(5).map(send).collect();
+    (world, txids)
+}
+
+#[test]
+fn signature_operations_are_priced_as_size() {
+    let (world, txids) = use_up_the_sigops(7);
+    let entry = world.ledger.mempool().get(&txids[0]).unwrap();
+    assert_eq!((entry.vbytes, entry.rate()), (80_000, Rate::from_sat_per_vb(7)));
+}
+
+#[test]
+fn the_estimate_sees_a_block_that_is_full_of_signature_operations() {
+    let (mut world, _) = use_up_the_sigops(7);
+    let payout = |world: &World, sat_per_kvb| {
+        let mut tx = world.paying(world.coin(25), 2, 0);
+        tx.output[1].script_pubkey = ScriptBuf::new_p2pkh(&anyone().script_hash().to_raw_hash().into());
+        let fee = Rate::from_sat_per_kvb(sat_per_kvb).fee(tx.vsize() as u64);
+        tx.output[0].value -= fee;
+        tx
+    };
+    let cheap = world.ledger.submit(payout(&world, 2_000)).unwrap();
+    assert!(!mined(&world.ledger.clone().mine()).contains(&cheap));
+    assert_eq!(world.ledger.estimate_rate(1), Rate::from_sat_per_kvb(7_001));
+
+    let bumped = world.ledger.submit(payout(&world, 7_001)).unwrap();
+    assert!(mined(&world.ledger.mine()).contains(&bumped));
 }
 
 #[test]
@@ -80,7 +125,8 @@ fn the_estimate_is_the_market_rate_until_the_mempool_is_deeper_than_the_target()
     for (vout, rate) in (0..).zip([9, 8, 7, 2, 2, 2]) {
         world.send(world.coin(vout), 100, rate);
     }
-    assert_eq!(world.ledger.estimate_rate(1), Rate::from_sat_per_kvb(7001));
+    // Outbidding the third would leave no room for anything but a tiny transaction.
+    assert_eq!(world.ledger.estimate_rate(1), Rate::from_sat_per_kvb(8001));
     assert_eq!(world.ledger.estimate_rate(2), Rate::from_sat_per_vb(3));
 }
 

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::call::{Answer, Code, Failure, Params, btc_per_kvb};
 use crate::server::service::Service;
-use crate::{Entry, Ledger, Mempool};
+use crate::{Chunk, Entry, Ledger, Mempool};
 
 /// The furthest that Core estimates.
 const MAX_TARGET_BLOCKS: u32 = 1008;
@@ -38,16 +38,17 @@ pub(super) async fn entry(service: &Service, params: Params<'_>) -> Answer {
     Ok(describe(ledger.mempool(), find(ledger.mempool(), params)?))
 }
 
-/// Basalt keeps no chunks, so each transaction is reported as one, parents first.
 pub(super) async fn cluster(service: &Service, params: Params<'_>) -> Answer {
     let ledger = service.ledger().await;
-    let cluster = ledger.mempool().cluster(find(ledger.mempool(), params)?.txid);
-    let weight = |entry: &&Entry| entry.tx.weight().to_wu();
-    let chunk = |e: &&Entry| json!({"chunkfee": e.fee.to_btc(), "chunkweight": weight(e), "txs": [e.txid]});
+    let chunks = ledger.mempool().chunks(find(ledger.mempool(), params)?.txid);
+    let describe = |chunk: &Chunk| {
+        let txids: Vec<_> = chunk.entries.iter().map(|entry| entry.txid).collect();
+        json!({"chunkfee": chunk.fee.to_btc(), "chunkweight": 4 * chunk.vbytes, "txs": txids})
+    };
     Ok(json!({
-        "clusterweight": cluster.iter().map(weight).sum::<u64>(),
-        "txcount": cluster.len(),
-        "chunks": cluster.iter().map(chunk).collect::<Value>(),
+        "clusterweight": chunks.iter().map(|chunk| 4 * chunk.vbytes).sum::<u64>(),
+        "txcount": chunks.iter().map(|chunk| chunk.entries.len()).sum::<usize>(),
+        "chunks": chunks.iter().map(describe).collect::<Value>(),
     }))
 }
 
