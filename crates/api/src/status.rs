@@ -108,8 +108,14 @@ pub enum DelayCause {
     FeesTooHigh,
     /// The coins for the next payment are still on their way from an old address, or are being gathered.
     AwaitingCoins,
-    /// The next payout cannot be made until Basalt has mined the pending one, which is full or pinned.
+    /// The next payout cannot be made until Basalt has mined the pending one, which is full, or Basalt cannot be reached.
     AwaitingBasalt,
+    /// A recipient has spent from the pending payout. Basalt mines it, or it is replaced after at most four blocks.
+    Pinned,
+    /// Basalt's blocks have left the pending payout out, and its fee is being raised.
+    PassedOver,
+    /// The coins for the next payment were left at an old address to keep the reserve's floor, and are being swept now.
+    ReserveFloor,
     /// Nothing that this node can see stands in the way, yet Basalt has no payout.
     AwaitingSignatures,
     /// Something else; see the message.
@@ -134,6 +140,8 @@ pub enum BumpCause {
     MarketRose,
     /// A recipient hung a transaction on it, which the replacement had to pay for.
     Pinned,
+    /// Blocks left it out, although it paid the estimated market rate.
+    PassedOver,
 }
 
 /// Something that an operator must look at.

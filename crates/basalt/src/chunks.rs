@@ -63,6 +63,11 @@ impl Mempool {
         chunks
     }
 
+    /// The chunk that `txid` would be mined in.
+    pub fn chunk_of(&self, txid: Txid) -> Option<Chunk<'_>> {
+        self.chunks(txid).into_iter().find(|chunk| chunk.entries.iter().any(|entry| entry.txid == txid))
+    }
+
     /// Every chunk that pays `least` or more, from the highest rate down, with a number for its cluster. Among equals
     /// the oldest cluster comes first.
     pub(crate) fn best_chunks(&self, least: Rate) -> Vec<(u64, Chunk<'_>)> {

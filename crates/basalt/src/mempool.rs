@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bitcoin::{Amount, OutPoint, Transaction, Txid, Wtxid};
 
 use crate::reject::require;
-use crate::{Rate, Reject, Rules};
+use crate::{Chunk, Rate, Reject, Rules};
 
 /// A transaction with what the mempool knows about it.
 #[derive(Clone, Debug)]
@@ -32,11 +32,6 @@ impl Entry {
     /// What it pays for its own size.
     pub fn rate(&self) -> Rate {
         Rate::of(self.fee, self.vbytes)
-    }
-
-    fn pays_higher_rate_than(&self, other: &Entry) -> bool {
-        u128::from(self.fee.to_sat()) * u128::from(other.vbytes)
-            > u128::from(other.fee.to_sat()) * u128::from(self.vbytes)
     }
 }
 
@@ -126,11 +121,16 @@ impl Mempool {
 
     /// Decides whether `new` may enter, and returns what it would evict.
     pub(crate) fn make_room(&self, new: &Entry, rules: &Rules) -> Result<BTreeSet<Txid>, Reject> {
-        let rivals: Vec<&Entry> =
-            new.tx.input.iter().filter_map(|input| self.spender(&input.previous_output)).collect();
-        let evicted = self.reach(rivals.iter().map(|rival| rival.txid), |entry| self.children(entry.txid));
+        let rivals: BTreeSet<Txid> = new
+            .tx
+            .input
+            .iter()
+            .filter_map(|input| self.spenders.get(&input.previous_output).copied())
+            .collect();
+        let evicted = self.reach(rivals.iter().copied(), |entry| self.children(entry.txid));
         if !rivals.is_empty() {
-            check_bid(new, &rivals, &evicted, rules)?;
+            let conflicts: Vec<Chunk> = rivals.iter().filter_map(|rival| self.chunk_of(*rival)).collect();
+            check_bid(new, &conflicts, &evicted, rules)?;
         }
         let freed: u64 = evicted.iter().map(|entry| entry.vbytes).sum();
         let evicted: BTreeSet<Txid> = evicted.iter().map(|entry| entry.txid).collect();
@@ -186,10 +186,15 @@ impl Mempool {
     }
 }
 
-/// A replacement pays a higher rate than each direct rival, the fees of all it evicts, and its own relay.
-fn check_bid(new: &Entry, rivals: &[&Entry], evicted: &[&Entry], rules: &Rules) -> Result<(), Reject> {
+/// A replacement pays a higher rate than the chunk of each transaction that it conflicts with, the fees of all it evicts,
+/// and its own relay. Core compares whole fee rate diagrams, which accepts no less from a transaction whose parents are mined.
+fn check_bid(new: &Entry, conflicts: &[Chunk], evicted: &[&Entry], rules: &Rules) -> Result<(), Reject> {
     let refuse = |why| Reject::InsufficientFee(format!("rejecting replacement {}; {why}", new.txid));
-    if let Some(rival) = rivals.iter().find(|rival| !new.pays_higher_rate_than(rival)) {
+    let is_outbid = |chunk: &Chunk| {
+        u128::from(new.fee.to_sat()) * u128::from(chunk.vbytes)
+            > u128::from(chunk.fee.to_sat()) * u128::from(new.vbytes)
+    };
+    if let Some(rival) = conflicts.iter().find(|chunk| !is_outbid(chunk)) {
         return Err(refuse(format!("new feerate {} <= old feerate {}", new.rate(), rival.rate())));
     }
     let needed = evicted.iter().map(|e| e.fee).sum::<Amount>() + rules.incremental_rate.fee(new.vbytes);

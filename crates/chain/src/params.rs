@@ -36,10 +36,8 @@ pub struct Params {
     pub deposit_fee: Sats,
     /// What the reserve is meant to hold. Sweeps leave a quarter of it for payouts.
     pub reserve_target: Sats,
-    /// The highest rate that signers will pay Basalt, in satoshis per 1,000 vB.
+    /// The highest market rate that signers will follow, in satoshis per 1,000 vB.
     pub fee_cap: FeeRate,
-    /// The most that signers will pay to replace what others hang on a pending payout.
-    pub pin_budget: Sats,
     /// The most that an epoch may spend on sweeping coins worth less than their sweep.
     pub dust_budget: Sats,
     /// The largest transaction that Basalt relays.
@@ -73,7 +71,6 @@ impl Default for Params {
             deposit_fee: Sats(5_000),
             reserve_target: Sats::ZERO,
             fee_cap: FeeRate::from_sat_per_vb(1_000),
-            pin_budget: Sats(3_000_000),
             dust_budget: Sats(1_000_000),
             max_tx_size: VBytes(100_000),
             max_cluster_size: VBytes(101_000),

@@ -26,7 +26,7 @@ pub enum Request {
         parent: Option<bitcoin::BlockHash>,
     },
     /// The fee market and our own transactions in the mempool (`estimatesmartfee`, `gettxspendingprevout`,
-    /// `getmempoolentry`, `getrawtransaction`).
+    /// `getmempoolentry`, `getmempoolcluster`, `getrawtransaction`).
     Survey {
         /// The mined baton, where the chain of pending payouts starts.
         baton: OutPoint,
@@ -139,6 +139,27 @@ pub struct PendingPayout {
     pub own: Load,
     /// The same with all its descendants: what a replacement evicts.
     pub with_descendants: Load,
+    /// The rate of its chunk, at which Basalt would mine it. Unmined parents lower it, and rich descendants raise it.
+    pub chunk_rate: FeeRate,
+    /// How many other transactions are in its cluster, and their size: its descendants' other parents, and so on. It is
+    /// given for the first payout only.
+    pub relatives: Load,
+    /// Basalt's height when it entered the mempool.
+    pub entered: BasaltHeight,
+}
+
+impl PendingPayout {
+    /// A payout that nothing else in the mempool spends from.
+    pub fn alone(tx: &Transaction, own: Load, entered: BasaltHeight) -> Self {
+        Self {
+            tx: Arc::new(tx.into()),
+            own,
+            with_descendants: own,
+            chunk_rate: own.rate(),
+            relatives: Load::default(),
+            entered,
+        }
+    }
 }
 
 /// A sweep in the mempool.
@@ -150,8 +171,8 @@ pub struct PendingSweep {
     pub own: Load,
     /// The same with all its descendants: what a replacement evicts.
     pub with_descendants: Load,
-    /// Whether it spends a coin that is not mined. Only a reorg brings that about.
-    pub has_unmined_parent: bool,
+    /// The rate of its chunk, at which Basalt would mine it. Unmined parents lower it, and rich descendants raise it.
+    pub chunk_rate: FeeRate,
 }
 
 /// What some transactions in the mempool add up to.

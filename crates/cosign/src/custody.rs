@@ -132,6 +132,9 @@ impl Custody {
             Event::Basalt(reply) => self.hear_basalt(&mut cx, reply),
             Event::Done(Done(outcome)) => self.finish(&mut cx, outcome),
         }
+        if let Some(books) = self.follower.books() {
+            self.mempool.count_misses(books);
+        }
         self.watch(&cx);
         self.act(&mut cx, world.ready);
         self.ask_basalt(&mut cx);
@@ -206,9 +209,7 @@ impl Custody {
 
     fn act(&mut self, cx: &mut Context, ready: bool) {
         let books = self.follower.current(cx.now).filter(|_| ready && self.alarm.is_none());
-        let view = books
-            .zip(self.mempool.survey())
-            .map(|(books, survey)| View::new(&self.genesis, cx.chain, books, survey));
+        let view = books.and_then(|books| View::new(&self.genesis, cx.chain, books, &self.mempool));
         self.signer.step(cx, view.as_ref(), &mut self.pledges);
         if let Some((coordinator, view)) = self.coordinator.as_mut().zip(view) {
             coordinator.step(cx, &view, self.mempool.version());

@@ -8,9 +8,6 @@ use crate::basalt::Survey;
 /// The most that [`sweep_rate`] adds to the estimate.
 const SWEEP_PREMIUM: FeeRate = FeeRate::from_sat_per_kvb(2 * u64::BITS as u64);
 
-/// How far a signer's idea of the fee that a replacement needs may lag, as a rate.
-pub(crate) const REPLACEMENT_SLACK: FeeRate = FeeRate::from_sat_per_kvb(300);
-
 /// A little over the estimate, and always over the sweeps, so that a payout is first into the next block.
 pub(crate) fn payout_rate(survey: &Survey, params: &Params) -> FeeRate {
     let premium = scaled(survey.urgent_rate, 1, 50) + SWEEP_PREMIUM;
@@ -27,7 +24,7 @@ pub(crate) fn highest_sweep_rate(survey: &Survey) -> FeeRate {
     survey.patient_rate + SWEEP_PREMIUM
 }
 
-/// The highest rate that a signer accepts without seeing a reason for it in the mempool.
+/// The highest rate that a signer accepts without an allowance.
 pub(crate) fn highest_fair(estimate: FeeRate) -> FeeRate {
     scaled(estimate, 5, 4) + FeeRate::from_sat_per_vb(1)
 }

@@ -5,6 +5,9 @@ use vault::FeeRate;
 
 use crate::basalt::{PendingPayout, Survey};
 use crate::baton::Baton;
+use crate::books::Books;
+use crate::fees;
+use crate::missed::{MissCounter, Missed};
 use crate::status::{Bump, BumpCause};
 
 #[derive(Default)]
@@ -16,11 +19,23 @@ pub(crate) struct Mempool {
     version: u64,
     /// The last bump that was seen, and the baton that its payout spends.
     bump: Option<(OutPoint, Bump)>,
+    misses: MissCounter,
 }
 
 impl Mempool {
     pub(crate) fn survey(&self) -> Option<&Survey> {
         self.survey.as_ref()
+    }
+
+    pub(crate) fn missed(&self) -> Missed {
+        self.misses.missed()
+    }
+
+    /// To be called after each new block, survey or payout.
+    pub(crate) fn count_misses(&mut self, books: &Books) {
+        if let Some(survey) = &self.survey {
+            self.misses.look(books, survey);
+        }
     }
 
     pub(crate) fn version(&self) -> u64 {
@@ -80,8 +95,15 @@ fn bumped(old: &[PendingPayout], new: &PendingPayout, market: FeeRate) -> Option
         return None;
     }
     let (from, to) = (rival.own.rate(), new.own.rate());
-    let is_pinned = rival.with_descendants.count > old.len() as u64;
-    let cause = (from < market).then_some(BumpCause::Market).or(is_pinned.then_some(BumpCause::Pin))?;
+    let cause = if rival.with_descendants.count > old.len() as u64 {
+        BumpCause::Pin
+    } else if rival.chunk_rate < market {
+        BumpCause::Market
+    } else if rival.entered < new.entered && from < fees::lowest_fair(to) {
+        BumpCause::PassedOver
+    } else {
+        return None;
+    };
     Some((baton, Bump { cause, from, to }))
 }
 

@@ -19,6 +19,7 @@ use crate::refusal::Refusal;
 use crate::reserve;
 use crate::spend::{Price, Shape, Spend, VAULT_OUTPUT_BYTES, input_size};
 use crate::status::Delay;
+use crate::sweep::SweptCoin;
 use crate::view::{self, View};
 
 /// The serialized size of the smallest payment, to a P2WPKH recipient.
@@ -39,6 +40,9 @@ pub struct PayoutTerms {
     pub relies_on: BlockId,
     /// Where the next baton goes. If that is not where the parent is, the payout is a handover.
     pub to: Epoch,
+    /// Use only the coins that come before this one, which a pending sweep holds. After a reorg, a handover can so avoid
+    /// paying for any number of sweeps.
+    pub stop_at: Option<SweptCoin>,
     /// The witness that it is priced for.
     pub shape: Shape,
     /// Its fee.
@@ -85,19 +89,12 @@ impl Payout {
         Ok(Self { spend: Spend::new(from, terms.shape, &coins, outputs), kept, paid, to: to.into() })
     }
 
-    /// Its size if it had no payments, and no input but the baton.
-    pub(crate) fn size_when_empty(&self) -> VBytes {
-        let frame = self.spend.tx.output.iter().take(FIRST_PAYMENT as usize);
-        let bytes = frame.map(|output| output.size() as u64).sum();
-        self.spend.leaf().spend_size(1, self.spend.shape.members.into(), FIRST_PAYMENT as usize, bytes)
-    }
-
-    /// Whether Basalt is better off with it than with the payouts that are pending.
-    pub(crate) fn is_progress(&self, view: &View) -> bool {
+    /// Whether it pays more withdrawals than the pending payouts do, or hands over where they do not.
+    pub(crate) fn adds_something(&self, view: &View) -> bool {
         let newest = view.newest_baton();
-        let moves_on = self.paid > newest.paid || (self.paid == newest.paid && self.to != newest.address);
-        let is_bump = view.pending.iter().skip(self.kept).any(|(payout, _)| view.is_stuck(payout));
-        view.pending.is_empty() || moves_on || is_bump
+        view.pending.is_empty()
+            || self.paid > newest.paid
+            || (self.paid == newest.paid && self.to != newest.address)
     }
 }
 
@@ -151,7 +148,8 @@ impl<'a> Builder<'a> {
         let input_size = input_size(from, terms.shape);
         let input_fee = terms.price.rate.fee_for(input_size);
         let unspent = view.books.at(parent.address).largest_first().filter(|(coin, _)| !spent.contains(coin));
-        let usable = unspent.take_while(|&(_, amount)| amount > input_fee);
+        let usable = unspent
+            .take_while(|&(coin, amount)| amount > input_fee && Some(SweptCoin(coin)) != terms.stop_at);
         let mut inputs = vec![(parent.outpoint, parent.amount)];
         inputs.extend(usable.take((room.0 / input_size.0.max(1)) as usize + 1));
         let mark_bytes = mark.output().size() as u64;

@@ -13,7 +13,7 @@ use crate::pledges::Pledge;
 use crate::refusal::{Refusal, require};
 use crate::spend::{Shape, Spend};
 use crate::spending;
-use crate::sweep::{self, SweepTerms};
+use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::view::View;
 
 /// A seal is recent if it is one of this many, or of those that an honest round may be overtaken by.
@@ -69,7 +69,9 @@ fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Resu
     require(extends_parent, Refusal::OffParentsChain)?;
     require(view.balance().shortfall == Sats::ZERO, Refusal::BooksDoNotBalance)?;
     judge_shape(view, &payout.spend.vault, terms.shape)?;
-    require(payout.is_progress(view), Refusal::NothingNew)?;
+    require(payout.adds_something(view) || is_bump(view, &payout), Refusal::NothingNew)?;
+    let is_swept = |SweptCoin(coin)| view.sweeps().any(|sweep| sweep.coins.contains(&coin));
+    require(terms.stop_at.is_none_or(is_swept), Refusal::CoinNotSwept)?;
     spending::judge_payout_fee(view, &payout)?;
 
     let pledge = (!is_sealed).then_some(Pledge {
@@ -78,6 +80,12 @@ fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Resu
         from: payout.spend.vault.epoch(),
     });
     Ok(Approved { spend: payout.spend, pledge })
+}
+
+/// Whether `payout` replaces one that Basalt is not mining.
+fn is_bump(view: &View, payout: &Payout) -> bool {
+    (payout.kept == 0 && view.missed.blocks > 0)
+        || view.pending.iter().skip(payout.kept).any(|(replaced, _)| view.is_stuck(replaced))
 }
 
 /// Once the deadline of the set in office has passed, depth 12 is enough and Basalt decides between histories.

@@ -103,18 +103,24 @@ impl Custody {
 
     /// Why a saved withdrawal cannot be paid now even if all signers are there, if that is so.
     pub fn delay(&self, chain: &Chain, now: Now) -> Option<Delay> {
-        let Some((books, survey)) = self.follower.current(now.steady).zip(self.mempool.survey()) else {
+        let view = |books| View::new(&self.genesis, chain, books, &self.mempool);
+        let Some(view) = self.follower.current(now.steady).and_then(view) else {
             return Some(Delay::BasaltUnreachable);
         };
-        let view = View::new(&self.genesis, chain, books, survey);
         // In an emergency, payments do not wait for seals.
         let relies_on =
             if view.is_past_deadline(&chain.office().vault) { chain.deep() } else { chain.sealed() };
-        let of = (books.block(), self.mempool.version(), relies_on, chain.office().epoch());
+        let of = (view.books.block(), self.mempool.version(), relies_on, chain.office().epoch());
         let known = self.diagnosis.get().filter(|known| known.of == of);
         let diagnosis = known.unwrap_or_else(|| Diagnosis { of, delay: diagnose(&view, relies_on) });
         self.diagnosis.set(Some(diagnosis));
         diagnosis.delay
+    }
+
+    /// Whether coins that are worth sweeping stay at an old address because the reserve is at its floor.
+    pub fn is_at_floor(&self, chain: &Chain) -> bool {
+        let view = |books| View::new(&self.genesis, chain, books, &self.mempool);
+        self.follower.books().and_then(view).is_some_and(|view| is_at_floor(&view))
     }
 }
 
@@ -128,14 +134,21 @@ pub(crate) struct Diagnosis {
 }
 
 fn diagnose(view: &View, relies_on: BlockId) -> Option<Delay> {
+    let is_passed_over = view.missed.blocks > 0 && !view.pending.is_empty();
+    why_no_payout(view, relies_on).or(is_passed_over.then(|| plan::why_stuck(view)))
+}
+
+fn why_no_payout(view: &View, relies_on: BlockId) -> Option<Delay> {
+    let task = plan::Task { relies_on, is_outbid: false };
     let View { chain, books, .. } = view;
     let shape_after = |kept| view.vault_at(view.baton_after(kept).address).map(Shape::smallest);
-    let plan = plan::is_due(view, relies_on).then(|| plan::best(view, relies_on, shape_after))?;
+    let plan = plan::is_due(view, relies_on).then(|| plan::best(view, task, shape_after))?;
     let pays_nothing = |paid| paid == books.baton().paid && chain.recorded_at(relies_on) > Some(paid);
     let gathers = |paid, to| (pays_nothing(paid) && to == books.baton().address).then_some(Delay::Gathering);
     match plan {
         Ok(plan) => gathers(plan.payout.paid, plan.payout.to),
         Err(Some(Delay::AwaitingSweeps)) if sweeps_lack_reserve(view) => Some(Delay::ReserveEmpty),
+        Err(Some(Delay::AwaitingSweeps)) if is_at_floor(view) => Some(Delay::ReserveFloor),
         Err(delay) if view.pending.is_empty() => delay,
         Err(delay) => gathers(view.newest_baton().paid, view.newest_baton().address).or(delay),
     }
@@ -143,10 +156,17 @@ fn diagnose(view: &View, relies_on: BlockId) -> Option<Delay> {
 
 /// Whether some old address has a coin that is worth sweeping, and the reserve cannot pay for that.
 fn sweeps_lack_reserve(view: &View) -> bool {
-    let rate = fees::highest_sweep_rate(view.survey);
-    reserve::all_sweepable(view).any(|(from, sweepable)| {
-        let least = sweep::worth_sweeping(from, Shape::largest(from), rate);
-        let largest = view.books.at(from.into()).largest_first().next();
-        sweepable.coins.is_empty() && largest.is_some_and(|(_, amount)| amount >= least)
-    })
+    reserve::all_sweepable(view).any(|(from, it)| it.coins.is_empty() && is_worth_sweeping(view, from))
+}
+
+fn is_at_floor(view: &View) -> bool {
+    // An address may be given only half of the sweeps' budget.
+    let lacks_budget =
+        |from| reserve::for_recycling(view) < reserve::set_aside_per_coin(view, from).saturating_mul(2);
+    view.retired().into_iter().any(|from| is_worth_sweeping(view, from) && lacks_budget(from))
+}
+
+fn is_worth_sweeping(view: &View, from: &Vault) -> bool {
+    let least = sweep::worth_sweeping(from, Shape::largest(from), fees::highest_sweep_rate(view.survey));
+    view.books.at(from.into()).largest_first().next().is_some_and(|(_, amount)| amount >= least)
 }

@@ -38,6 +38,8 @@ pub enum Refusal {
     ImpossibleWitness,
     #[error("it pays nothing that is not already being paid")]
     NothingNew,
+    #[error("it stops short of a coin that no pending sweep holds")]
+    CoinNotSwept,
     #[error("no payout can be made: {0}")]
     Delayed(Delay),
     #[error("the vault holds less than Larkspur owes")]
@@ -54,16 +56,10 @@ pub enum Refusal {
     OverSweepBudget,
     #[error("it makes a late deposit pay for sweeping dust")]
     DustOnDeposit,
-    #[error("its rate is above the cap")]
-    AboveFeeCap,
     #[error("its rate is too low to be mined")]
     FeeTooLow,
-    #[error("its fee is more than the market or the mempool demands")]
+    #[error("its fee is above the band around the estimate, and above any allowance")]
     FeeTooHigh,
-    #[error("building on the pending payout would cost less than replacing it")]
-    NeedlessReplacement,
-    #[error("replacing the pending payout would cost more than its budget")]
-    OverPinBudget,
     #[error("the signer built a different transaction from the same terms")]
     DifferentTransaction,
 }
@@ -87,8 +83,8 @@ impl Refusal {
             NotReady | Busy | AheadOnBasalt | UnknownEpoch | NotSealed | OffParentsChain | AgainstLock => {
                 Outlook::NotYet
             }
-            UnknownBaton | NothingNew | FeeTooLow | FeeTooHigh | NeedlessReplacement | OverPinBudget
-            | AboveFeeCap | OverSweepBudget | DustOnDeposit => Outlook::NotYetSurveyed,
+            UnknownBaton | NothingNew | CoinNotSwept | FeeTooLow | FeeTooHigh | OverSweepBudget
+            | DustOnDeposit => Outlook::NotYetSurveyed,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | Delayed(_) | BooksDoNotBalance | NotRetired | UnknownCoin | TooLarge
             | FeeEatsCoins | DifferentTransaction => Outlook::Never,

@@ -88,8 +88,8 @@ impl Signer {
                 Ok(approved) => self.sign(cx, &held, approved, pledges),
                 Err((_, Outlook::NotYet)) if patient => self.held.push(held),
                 Err((_, Outlook::NotYetSurveyed)) if held.survey.is_none() => {
-                    let contested = view.map(|view| spending::coins_in_question(view, &held.proposal.terms));
-                    held.survey = Some(cx.surveyor.refresh_with_sweeps(contested.unwrap_or_default()));
+                    let contested = spending::coin_in_question(&held.proposal.terms);
+                    held.survey = Some(cx.surveyor.refresh_with_sweeps(contested));
                     self.held.push(held);
                 }
                 Err((refusal, _)) => self.refuse(cx, &held, refusal),

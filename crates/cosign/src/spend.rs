@@ -6,8 +6,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Params;
 use vault::{Digest, FeeRate, Leaf, Path, Sats, VBytes, Vault};
 
-use crate::basalt::Load;
-
 /// The serialized size of a Taproot output.
 pub(crate) const VAULT_OUTPUT_BYTES: u64 = 43;
 
@@ -52,10 +50,9 @@ impl Price {
         Self { rate, evicts: Sats::ZERO }
     }
 
-    /// The least price, from this one up, at which Basalt also lets a transaction replace `rival` and so evict `evicted`.
-    pub(crate) fn replacing(self, rival: Load, evicted: Load) -> Self {
-        let rate = self.rate.max(rival.rate() + FeeRate::from_sat_per_kvb(1));
-        Self { rate, evicts: self.evicts + evicted.fee }
+    /// The least price that is as high as both.
+    pub(crate) fn max(self, other: Self) -> Self {
+        Self { rate: self.rate.max(other.rate), evicts: self.evicts.max(other.evicts) }
     }
 
     pub(crate) fn fee_for(self, size: VBytes, params: &Params) -> Sats {

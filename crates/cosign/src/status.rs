@@ -75,6 +75,8 @@ pub enum BumpCause {
     Market,
     /// A recipient had hung a transaction on it, which the replacement had to pay for.
     Pin,
+    /// Blocks had left it out, although it paid the estimate.
+    PassedOver,
 }
 
 /// Why saved withdrawals are not being paid although their signers may be there.
@@ -103,9 +105,22 @@ pub enum Delay {
     /// The pending payouts are as large as Basalt allows.
     #[error("the pending payout is full, and the next one follows once Basalt has mined it")]
     Full,
-    /// Replacing the pending payout would cost more than its budget.
-    #[error("a recipient has pinned the pending payout, and the next one follows once Basalt has mined it")]
+    /// The coins for the next withdrawal were left at an old address to keep the reserve's floor.
+    #[error(
+        "sweeps had stopped at the reserve's floor, and the coins for the next withdrawal are being swept now"
+    )]
+    ReserveFloor,
+    /// Replacing the pending payout would mean paying for a recipient's transactions, which is needless or not allowed yet.
+    #[error(
+        "a recipient has pinned the pending payout; Basalt mines it, or it is replaced after at most four blocks"
+    )]
     Pinned,
+    /// Basalt is not mining the pending payout.
+    #[error("Basalt has left the pending payout out of {blocks} blocks, and its fee is being raised")]
+    PassedOver {
+        /// How many blocks have left it out.
+        blocks: u32,
+    },
 }
 
 /// Something that must never happen has happened. The node signs nothing more.

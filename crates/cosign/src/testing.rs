@@ -123,7 +123,7 @@ pub struct Draft {
 impl Draft {
     /// The payout as a survey would find it.
     pub fn pending(&self) -> PendingPayout {
-        PendingPayout { tx: Arc::new((&self.tx).into()), own: self.load, with_descendants: self.load }
+        PendingPayout::alone(&self.tx, self.load, self.proposal.basalt_height)
     }
 }
 
@@ -170,6 +170,6 @@ pub fn take_back(books: &mut Books) -> bool {
 }
 
 fn view<'a>(custody: &'a Custody, chain: &'a Chain) -> Result<View<'a>, Refusal> {
-    let (books, survey) = custody.follower.books().zip(custody.mempool.survey()).ok_or(Refusal::NotReady)?;
-    Ok(View::new(&custody.genesis, chain, books, survey))
+    let view = |books| View::new(&custody.genesis, chain, books, &custody.mempool);
+    custody.follower.books().and_then(view).ok_or(Refusal::NotReady)
 }

@@ -1,15 +1,14 @@
 //! One node's own view of both chains at one moment. Plans are made from it and proposals are judged by it.
 
-use bitcoin::{OutPoint, TxIn};
 use chain::{Chain, Genesis};
-use vault::{Epoch, FeeRate, Path, Vault};
+use vault::{Epoch, Path, Vault};
 
-use crate::basalt::{Load, PendingPayout, PendingSweep, Survey};
+use crate::basalt::{PendingPayout, PendingSweep, Survey};
 use crate::baton::Baton;
 use crate::books::Books;
 use crate::coins::Address;
-use crate::mempool::pending_after;
-use crate::spend::Price;
+use crate::mempool::{Mempool, pending_after};
+use crate::missed::Missed;
 use crate::status::Balance;
 
 pub(crate) struct View<'a> {
@@ -19,11 +18,19 @@ pub(crate) struct View<'a> {
     pub(crate) survey: &'a Survey,
     /// The unmined payouts, oldest first, each with the baton that it makes.
     pub(crate) pending: Vec<(&'a PendingPayout, Baton)>,
+    pub(crate) missed: Missed,
 }
 
 impl<'a> View<'a> {
-    pub(crate) fn new(genesis: &'a Genesis, chain: &'a Chain, books: &'a Books, survey: &'a Survey) -> Self {
-        Self { genesis, chain, books, survey, pending: pending_after(survey, books.baton()) }
+    /// `None` until the mempool has been surveyed.
+    pub(crate) fn new(
+        genesis: &'a Genesis,
+        chain: &'a Chain,
+        books: &'a Books,
+        mempool: &'a Mempool,
+    ) -> Option<Self> {
+        let (survey, missed) = (mempool.survey()?, mempool.missed());
+        Some(Self { genesis, chain, books, survey, pending: pending_after(survey, books.baton()), missed })
     }
 
     /// The view as it will be once Basalt has taken `sent`. `None` if that depends on more than this node can
@@ -49,44 +56,20 @@ impl<'a> View<'a> {
         self.baton_after(self.pending.len())
     }
 
-    /// The least price, at `rate` or more, of a payout that keeps `kept` of the pending ones and replaces the rest.
-    ///
-    /// Basalt wants a higher rate than that of each direct rival: the first, and whatever else has one of `inputs`.
-    /// That can be a sweep, once a reorg has taken the baton back to an address that was being emptied.
-    pub(crate) fn price_keeping(&self, kept: usize, inputs: &[TxIn], rate: FeeRate) -> Price {
-        let mut replaced = self.pending.iter().skip(kept).map(|&(payout, _)| payout);
-        let first = replaced.next().map(|first| (first.own, first.with_descendants));
-        let later =
-            replaced.filter(|it| spends_any(inputs, &it.tx.inputs)).map(|it| (it.own, Load::default()));
-        let sweeps = self.sweeps_holding(inputs).map(|it| (it.own, it.with_descendants));
-        let rivals = first.into_iter().chain(later).chain(sweeps);
-        rivals.fold(Price::at(rate), |price, (rival, evicted)| price.replacing(rival, evicted))
-    }
-
     /// The sweeps that were last seen pending, less those that a pending payout has evicted since.
     pub(crate) fn sweeps(&self) -> impl Iterator<Item = &'a PendingSweep> {
         let is_taken = |coin| self.pending.iter().any(|(payout, _)| payout.tx.inputs.contains(coin));
         self.survey.sweeps.iter().filter(move |sweep| !sweep.coins.iter().any(is_taken))
     }
 
-    /// Those of them that spend one of `inputs`.
-    pub(crate) fn sweeps_holding(&self, inputs: &[TxIn]) -> impl Iterator<Item = &'a PendingSweep> {
-        self.sweeps().filter(|sweep| spends_any(inputs, &sweep.coins))
-    }
-
-    /// Whether a pending payout may never be mined: the market has left it behind, or a reorg has undone one of its
-    /// coins, whose own transaction may be under the market.
+    /// Whether a pending payout may never be mined, because its chunk pays less than the market rate.
     pub(crate) fn is_stuck(&self, payout: &PendingPayout) -> bool {
-        payout.own.rate() < self.survey.urgent_rate || self.spends_undone_coin(payout)
-    }
-
-    pub(crate) fn spends_undone_coin(&self, payout: &PendingPayout) -> bool {
-        payout.tx.inputs.iter().skip(1).any(|coin| self.books.coin(coin).is_none())
+        payout.chunk_rate < self.survey.urgent_rate
     }
 
     /// Like [`is_stuck`](Self::is_stuck), for a pending sweep.
     pub(crate) fn is_stuck_sweep(&self, sweep: &PendingSweep) -> bool {
-        sweep.own.rate() < self.survey.patient_rate || sweep.has_unmined_parent
+        sweep.chunk_rate < self.survey.patient_rate
     }
 
     /// Whether Basalt accepts spends by the emergency leaf of `vault`.
@@ -115,10 +98,6 @@ impl<'a> View<'a> {
     pub(crate) fn retired(&self) -> Vec<&'a Vault> {
         retired(self.chain, self.books).collect()
     }
-}
-
-fn spends_any(inputs: &[TxIn], coins: &[OutPoint]) -> bool {
-    inputs.iter().any(|input| coins.contains(&input.previous_output))
 }
 
 /// The addresses of the signer sets that have taken office, oldest first.

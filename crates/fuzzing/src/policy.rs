@@ -142,8 +142,9 @@ impl Scene {
         let mut all = Vec::new();
         for shape in [Path::Normal, Path::Emergency].map(|path| Shape { path, members: 2 }) {
             for relies_on in [self.chain.sealed(), self.chain.deep(), self.chain.tip()] {
-                let terms =
-                    |&(parent, _): &_| Terms::Payout(PayoutTerms { parent, relies_on, to, shape, price });
+                let terms = |&(parent, _): &_| {
+                    Terms::Payout(PayoutTerms { parent, relies_on, to, stop_at: None, shape, price })
+                };
                 all.extend(self.batons.iter().map(terms));
             }
             all.push(Terms::Sweep(SweepTerms { from: Epoch::ZERO, coins: coins.clone(), shape, price }));

@@ -129,6 +129,7 @@ impl Rules {
             relies_on: self.stage.id(ask.relies_on),
             to: epoch(payout.to),
             shape: Shape { path, members: if by_emergency || from == Set::First { 1 } else { 2 } },
+            stop_at: None,
             price: Price { rate: MARKET_RATE, evicts: Sats::ZERO },
         };
         (payout, terms)

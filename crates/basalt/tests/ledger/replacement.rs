@@ -73,3 +73,15 @@ fn an_earlier_version_can_still_be_mined_and_then_evicts_the_later_one_with_its_
     assert_eq!(world.pending(), []);
     assert_eq!(world.ledger.adopt(&block), Err(basalt::ChainError::WrongTip));
 }
+
+#[test]
+fn the_rate_to_beat_is_that_of_the_conflict_s_chunk() {
+    let mut world = World::new();
+    let parent = world.send(world.coin(0), 1_000, 1);
+    let child = spend(&[first_output(parent), world.coin(1)], vec![output(199_000_000 - 100_000)]);
+    let child = world.ledger.submit(child).unwrap();
+    assert!(world.ledger.mempool().get(&child).unwrap().rate() > basalt::Rate::from_sat_per_vb(400));
+
+    world.send(world.coin(1), 500, 3);
+    assert!(!world.pending().contains(&child));
+}

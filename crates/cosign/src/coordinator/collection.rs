@@ -58,6 +58,10 @@ impl Collection {
         collection
     }
 
+    pub(super) fn terms(&self) -> &Terms {
+        &self.proposal.terms
+    }
+
     /// Nobody is asked yet.
     pub(super) fn new(cx: &Context, view: &View, own_key: Key, spend: Spend, terms: Terms) -> Self {
         let (basalt_block, basalt_height) = (view.books.block(), view.books.height());

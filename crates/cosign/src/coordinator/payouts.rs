@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use chain::{BlockId, Millis};
+use chain::Millis;
 use vault::{Epoch, Key, Path, Vault};
 
 use super::collection::{Collection, Progress};
-use super::plan::{self, Plan};
+use super::plan::{self, Plan, Task};
 use super::roster::Roster;
 use super::turn::{self, Goal, Turn};
 use crate::basalt::{Load, PendingPayout, Request};
@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::custody::Action;
 use crate::message::Terms;
 use crate::spend::Shape;
+use crate::spending;
 use crate::surveyor::Ticket;
 use crate::timer::Timer;
 use crate::view::View;
@@ -30,6 +31,8 @@ const JUDGE_FIRST: Millis = Millis(25);
 const MAX_PRICES: usize = 4;
 /// Seals have stopped when they are this many blocks behind depth 12, even if their signers seem to be there.
 const STALLED_BLOCKS: u64 = 4;
+/// One refused broadcast is usually a race with another coordinator. This many in one Basalt block mean that we are outbid.
+const REFUSALS_UNTIL_OUTBID: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Payouts {
@@ -37,6 +40,8 @@ pub(super) struct Payouts {
     /// The payouts that Basalt has not answered for yet, oldest first. A new Basalt block makes them moot.
     sent: Vec<PendingPayout>,
     basalt_block: Option<bitcoin::BlockHash>,
+    /// How many of our payouts Basalt has refused since that block.
+    refused: u32,
     turn: Turn,
     /// The plan, or the lack of one, and all that it was made from.
     planned: Option<(Inputs, Option<Plan>)>,
@@ -64,13 +69,13 @@ struct Inputs {
     mempool_version: u64,
     newest_baton: OutPoint,
     office: Epoch,
-    relies_on: BlockId,
+    task: Task,
     /// The witness to expect after keeping none of the pending payouts, one of them, and so on.
     shapes: Vec<Option<Shape>>,
 }
 
 impl Inputs {
-    fn read(cx: &Context, view: &View, roster: &Roster, mempool_version: u64) -> Self {
+    fn read(cx: &Context, view: &View, roster: &Roster, mempool_version: u64, is_outbid: bool) -> Self {
         let chain = view.chain;
         let shapes = |paths: &dyn Fn(&Vault) -> &'static [Path]| -> Vec<_> {
             let vaults = (0..=view.pending.len()).map(|kept| view.vault_at(view.baton_after(kept).address));
@@ -89,12 +94,19 @@ impl Inputs {
             (chain.sealed(), shapes(&|vault| view.open_paths(vault)))
         };
         let (basalt_block, newest_baton) = (view.books.block(), view.newest_baton().outpoint);
-        Self { basalt_block, mempool_version, newest_baton, office: office.epoch(), relies_on, shapes }
+        Self {
+            basalt_block,
+            mempool_version,
+            newest_baton,
+            office: office.epoch(),
+            task: Task { relies_on, is_outbid },
+            shapes,
+        }
     }
 
     fn plan(&self, view: &View) -> Option<Plan> {
         let shape_after = |kept| self.shapes.get(kept).copied().flatten();
-        plan::is_due(view, self.relies_on).then(|| plan::best(view, self.relies_on, shape_after).ok())?
+        plan::is_due(view, self.task.relies_on).then(|| plan::best(view, self.task, shape_after).ok())?
     }
 }
 
@@ -114,7 +126,7 @@ impl Payouts {
     ) {
         // A newer seal is no reason to start again, or a round that is slower than the seals would never end.
         if self.basalt_block.replace(view.books.block()) != Some(view.books.block()) {
-            (self.stage, self.sent) = (Stage::Idle, Vec::new());
+            (self.stage, self.sent, self.refused) = (Stage::Idle, Vec::new(), 0);
         }
         let sent = self.sent.last().cloned();
         let Some(expected) = view.expecting(sent.as_ref()) else { return };
@@ -127,7 +139,8 @@ impl Payouts {
         };
         let sent = self.sent.last().cloned();
         if let (Stage::Idle, Some(expected)) = (&self.stage, view.expecting(sent.as_ref())) {
-            self.begin(cx, &expected, own_key, Inputs::read(cx, &expected, roster, version));
+            let inputs = Inputs::read(cx, &expected, roster, version, self.refused >= REFUSALS_UNTIL_OUTBID);
+            self.begin(cx, &expected, own_key, inputs);
         }
     }
 
@@ -158,6 +171,7 @@ impl Payouts {
         let place = self.sent.iter().position(|payout| payout.tx.txid == txid)?;
         let payout = self.sent.drain(..=place).next_back()?;
         if !accepted && self.sent.is_empty() {
+            self.refused += 1;
             self.stage = recover(cx, payout.tx.inputs.iter().skip(1).copied().collect());
         }
         accepted.then_some(payout)
@@ -188,7 +202,7 @@ impl Round {
                         let devices = view.genesis.federation.devices();
                         roster.doubt(cx, first.absent().into_iter().filter(|key| !devices.contains(key)));
                     }
-                    sent.push(broadcast(cx, collection, tx));
+                    sent.push(broadcast(cx, view, collection, tx));
                     return Stage::Idle;
                 }
                 Progress::Oversize { members } => oversize = Some(members),
@@ -201,7 +215,8 @@ impl Round {
             roster.doubt(cx, first.absent());
         }
         if timed_out || hopeless {
-            return recover(cx, first.spend.beside_baton());
+            let stop_at = spending::coin_in_question(first.terms());
+            return recover(cx, first.spend.beside_baton().into_iter().chain(stop_at).collect());
         }
         if let Some(members) = oversize {
             self.reprice(cx, view, own_key, members);
@@ -231,12 +246,12 @@ impl Round {
     }
 }
 
-fn broadcast(cx: &mut Context, collection: &Collection, tx: Transaction) -> PendingPayout {
+fn broadcast(cx: &mut Context, view: &View, collection: &Collection, tx: Transaction) -> PendingPayout {
     let own = Load { count: 1, size: tx.weight().into(), fee: collection.spend.fee };
     let (inputs, payments) = (tx.input.len(), tx.output.len().saturating_sub(2));
     let took_ms = cx.now.since(collection.started).0;
     tracing::info!(txid = %collection.spend.txid, inputs, payments, rate = %own.rate(), took_ms, "signed a payout");
-    let payout = PendingPayout { tx: Arc::new((&tx).into()), own, with_descendants: own };
+    let payout = PendingPayout::alone(&tx, own, view.books.height());
     cx.actions.push(Action::Basalt(Request::Broadcast(Arc::new(tx))));
     payout
 }

@@ -3,21 +3,32 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use bitcoin::OutPoint;
 use chain::BlockId;
 use vault::Sats;
 
-use crate::basalt::Load;
-use crate::fees;
+use super::bid;
 use crate::payout::{Payout, PayoutTerms};
 use crate::refusal::Refusal;
 use crate::spend::{Price, Shape};
-use crate::spending;
 use crate::status::Delay;
+use crate::sweep::SweptCoin;
 use crate::view::View;
+use crate::{fees, replacement, spending};
 
 pub(crate) struct Plan {
     pub(crate) terms: PayoutTerms,
     pub(crate) payout: Payout,
+}
+
+/// What a plan is made for, besides the view.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Task {
+    /// Pay what is recorded up to this block.
+    pub(crate) relies_on: BlockId,
+    /// Basalt keeps refusing our replacements. A pin's owner can raise its fee by a satoshi while each one is being
+    /// signed, so the next offers the whole allowance.
+    pub(crate) is_outbid: bool,
 }
 
 /// Whether the payouts that are pending leave anything to do.
@@ -25,72 +36,129 @@ pub(crate) fn is_due(view: &View, relies_on: BlockId) -> bool {
     let newest = view.newest_baton();
     view.chain.recorded_at(relies_on).is_some_and(|recorded| recorded > newest.paid)
         || newest.address != (&view.chain.office().vault).into()
-        || view.pending.iter().any(|(payout, _)| view.is_stuck(payout))
+        || bid::sound_payouts(view) < view.pending.len()
 }
 
 /// The payout that gets furthest, and of those the one that leaves the least in fees pending.
 ///
 /// That is nearly always a replacement, which adds only the new payments. Building on a pending payout wins when
-/// that one is full, or pays far more than the market now asks. `shape_after` gives the witness to expect when that
+/// that one is full or pinned, or pays far more than the market now asks. `shape_after` gives the witness to expect when that
 /// many pending payouts are kept.
 pub(crate) fn best(
     view: &View,
-    relies_on: BlockId,
+    task: Task,
     shape_after: impl Fn(usize) -> Option<Shape>,
 ) -> Result<Plan, Option<Delay>> {
     let (market, cap) = (view.survey.urgent_rate, view.genesis.params.fee_cap);
     if market > cap {
         return Err(Some(Delay::MarketAboveCap { market, cap }));
     }
-    // Nothing is built on a payout that will not be mined.
-    let sound = view.pending.iter().take_while(|(payout, _)| !view.is_stuck(payout)).count();
-    let choices = BTreeSet::from([0, sound.saturating_sub(1), sound]);
+    if view.balance().shortfall > Sats::ZERO {
+        return Err(Some(Delay::ReserveEmpty));
+    }
+    let sound = bid::sound_payouts(view);
     let (mut plans, mut delay) = (Vec::new(), None);
-    for kept in choices {
-        match shape_after(kept).map(|shape| keeping(view, kept, relies_on, shape)) {
-            Some(Ok(plan)) => plans.push(plan),
-            Some(Err(Refusal::Delayed(reason))) => delay = delay.or(Some(reason)),
-            Some(Err(Refusal::OverPinBudget | Refusal::AboveFeeCap)) => delay = Some(Delay::Pinned),
-            Some(Err(_)) | None => {}
+    for kept in BTreeSet::from([0, sound.saturating_sub(1), sound]) {
+        let Some(shape) = shape_after(kept) else { continue };
+        let is_rescue = sound < view.pending.len();
+        for stop_at in BTreeSet::from([None, first_swept_coin(view, kept)]) {
+            match keeping(view, task, Choice { kept, shape, stop_at, is_rescue }) {
+                Ok(plan) => plans.push(plan),
+                Err(Refusal::Delayed(reason)) => delay = delay.or(Some(reason)),
+                Err(Refusal::FeeTooHigh) if is_rescue => delay = delay.or(Some(why_stuck(view))),
+                Err(_) => {}
+            }
         }
     }
-    let fees = |payout: &Payout| kept_load(view, payout.kept).fee + payout.spend.fee;
+    let fees = |payout: &Payout| {
+        view.pending.iter().take(payout.kept).map(|(kept, _)| kept.own.fee).sum::<Sats>() + payout.spend.fee
+    };
     plans.into_iter().max_by_key(|plan| (plan.payout.paid, Reverse(fees(&plan.payout)))).ok_or(delay)
 }
 
-fn keeping(view: &View, kept: usize, relies_on: BlockId, shape: Shape) -> Result<Plan, Refusal> {
-    let params = &view.genesis.params;
-    if view.balance().shortfall > Sats::ZERO {
-        return Err(Refusal::Delayed(Delay::ReserveEmpty));
-    }
-    let rate = fees::payout_rate(view.survey, params);
-    let rival = view.pending.get(kept).map(|(rival, _)| rival);
-    let price = view.price_keeping(kept, &[], rate);
-    let to = view.chain.office().vault.epoch();
-    let mut terms = PayoutTerms { parent: view.baton_after(kept).outpoint, relies_on, to, shape, price };
-    // The price decides the inputs and the inputs decide the rivals. A higher price can also mean fewer inputs,
-    // so it is never lowered again: the two could take turns for ever.
-    let payout = loop {
-        let payout = Payout::build(view, &terms)?;
-        let needed = view.price_keeping(kept, &payout.spend.tx.input, terms.price.rate);
-        let needed = Price { evicts: needed.evicts.max(terms.price.evicts), ..needed };
-        if std::mem::replace(&mut terms.price, needed) == needed {
-            break payout;
-        }
-    };
-    if !payout.is_progress(view) {
-        return Err(Refusal::NothingNew);
-    }
-    spending::judge_payout_fee(view, &payout)?;
-
-    // Recipients may have hung transactions of their own on the payouts that are kept.
-    let cluster = view.pending.first().map(|(first, _)| first.with_descendants).unwrap_or_default();
-    let evicted = rival.map(|rival| rival.with_descendants).unwrap_or_default();
-    let has_room = cluster.size.saturating_sub(evicted.size) + payout.spend.size <= params.max_cluster_size
-        && cluster.count.saturating_sub(evicted.count) < params.max_cluster_count as u64;
-    has_room.then_some(Plan { terms, payout }).ok_or(Refusal::Delayed(Delay::Full))
+/// Why Basalt is not mining the pending payout.
+pub(crate) fn why_stuck(view: &View) -> Delay {
+    if is_pinned(view, 0) { Delay::Pinned } else { Delay::PassedOver { blocks: view.missed.blocks } }
 }
 
-fn kept_load(view: &View, kept: usize) -> Load {
-    view.pending.iter().take(kept).map(|(payout, _)| payout.own).sum()
+/// One way to make the next payout.
+#[derive(Clone, Copy)]
+struct Choice {
+    kept: usize,
+    shape: Shape,
+    stop_at: Option<OutPoint>,
+    /// Whether it replaces a payout that will not be mined.
+    is_rescue: bool,
+}
+
+fn keeping(view: &View, task: Task, choice: Choice) -> Result<Plan, Refusal> {
+    // A payout that Basalt is going to mine is not worth paying for a stranger's transactions.
+    if !choice.is_rescue && is_pinned(view, choice.kept) {
+        return Err(Refusal::Delayed(Delay::Pinned));
+    }
+    let plan = priced(view, task, choice)?;
+    if !choice.is_rescue && !plan.payout.adds_something(view) {
+        return Err(Refusal::NothingNew);
+    }
+    spending::judge_payout_fee(view, &plan.payout)?;
+    has_room(view, &plan.payout).then_some(plan).ok_or(Refusal::Delayed(Delay::Full))
+}
+
+/// The payout at the least price that is worth bidding and that Basalt takes.
+fn priced(
+    view: &View,
+    task: Task,
+    Choice { kept, shape, stop_at, is_rescue }: Choice,
+) -> Result<Plan, Refusal> {
+    let mut least = Price::at(fees::payout_rate(view.survey, &view.genesis.params));
+    let may_use_allowance = is_rescue && kept == 0;
+    if may_use_allowance && task.is_outbid && is_pinned(view, 0) {
+        least.evicts = bid::most_extra(view);
+    }
+    let mut terms = PayoutTerms {
+        parent: view.baton_after(kept).outpoint,
+        relies_on: task.relies_on,
+        to: view.chain.office().vault.epoch(),
+        stop_at: stop_at.map(SweptCoin),
+        shape,
+        price: least.max(replacement::of_payouts(view, kept, &[])),
+    };
+    // The price decides the inputs, and the inputs decide the size and the conflicts. A higher price can also mean
+    // fewer inputs, so it is never lowered again: the two could take turns for ever.
+    loop {
+        let payout = Payout::build(view, &terms)?;
+        let mut needed = terms.price.max(replacement::of_payouts(view, kept, &payout.spend.tx.input));
+        if may_use_allowance {
+            needed = needed.max(Price::at(bid::rate(view, payout.spend.size)));
+        }
+        if std::mem::replace(&mut terms.price, needed) == needed {
+            return Ok(Plan { terms, payout });
+        }
+    }
+}
+
+/// Whether a recipient has spent from one of the pending payouts after the first `kept`.
+fn is_pinned(view: &View, kept: usize) -> bool {
+    let ours = view.pending.len().saturating_sub(kept) as u64;
+    view.pending.get(kept).is_some_and(|(first, _)| first.with_descendants.count > ours)
+}
+
+/// Whether the cluster has room for `payout`, beside what recipients have hung on the payouts that are kept.
+fn has_room(view: &View, payout: &Payout) -> bool {
+    let params = &view.genesis.params;
+    let Some((first, _)) = view.pending.first().filter(|_| payout.kept > 0) else { return true };
+    let cluster = first.with_descendants + first.relatives;
+    let evicted = view.pending.get(payout.kept).map(|(it, _)| it.with_descendants).unwrap_or_default();
+    cluster.size.saturating_sub(evicted.size) + payout.spend.size <= params.max_cluster_size
+        && cluster.count.saturating_sub(evicted.count) < params.max_cluster_count as u64
+}
+
+/// The largest coin beside the baton that a pending sweep holds. There is one only after a reorg has undone a handover.
+fn first_swept_coin(view: &View, kept: usize) -> Option<OutPoint> {
+    let address = view.baton_after(kept).address;
+    if address == (&view.chain.office().vault).into() {
+        return None;
+    }
+    let swept: BTreeSet<_> = view.sweeps().flat_map(|sweep| &sweep.coins).collect();
+    view.books.at(address).largest_first().map(|(coin, _)| coin).find(|coin| swept.contains(coin))
 }

@@ -24,7 +24,7 @@ use crate::surveyor::Ticket;
 use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::timer::Timer;
 use crate::view::View;
-use crate::{fees, policy};
+use crate::{fees, policy, replacement};
 
 /// Over three blocks' worth. More would not be mined sooner, and would all have to be signed again if fees rose. It is
 /// not a count, which a hostile coordinator could fill with sweeps of one coin.
@@ -159,7 +159,7 @@ impl Batch {
         let (path, quorum) = roster.quorum(cx, from, view.open_paths(from))?;
         let shape = Shape { path, members: quorum.members() as u8 };
         let rate = fees::sweep_rate(view.survey, self.coins.first()?.1);
-        let price = Price { rate: rate.max(self.least.rate), ..self.least };
+        let price = self.least.max(Price::at(rate));
         let without = |dust: Option<Sats>| {
             let coins = self
                 .coins
@@ -209,7 +209,7 @@ fn plan(cx: &Context, view: &View, roster: &Roster) -> Vec<Batch> {
             if view.is_stuck_sweep(sweep) {
                 // Each replacement has one rival, so that it pays for one. Coins that no longer fit wait for the next pass.
                 let coins = sweep::batches(view, from, shape, params.max_tx_size, coins).next();
-                let least = Price::at(FeeRate::ZERO).replacing(sweep.own, sweep.with_descendants);
+                let least = replacement::of_sweep(sweep);
                 planned.extend(coins.map(|coins| batch(coins, least)));
             }
         }

@@ -5,6 +5,7 @@
 use chain::{Millis, Seq};
 use vault::{Epoch, Key};
 
+use super::bid;
 use crate::context::Context;
 use crate::surveyor::Ticket;
 use crate::timer::Timer;
@@ -39,7 +40,7 @@ impl Goal {
         let newest = view.newest_baton();
         newest.paid >= self.paid
             && view.vault_at(newest.address).is_none_or(|vault| vault.epoch() >= self.to)
-            && !view.pending.iter().any(|(payout, _)| view.is_stuck(payout))
+            && bid::sound_payouts(view) == view.pending.len()
     }
 }
 

@@ -170,8 +170,8 @@ impl Traitor {
     /// Starts the plots that are due and finishes those that are signed. A payout is made to wait for `dawdle`.
     pub fn step(&mut self, custody: &Custody, chain: &Chain, now: Millis, dawdle: Millis) -> Vec<Deed> {
         let mut deeds = Vec::new();
-        if let Some((books, survey)) = custody.follower.books().zip(custody.mempool.survey()) {
-            let view = View::new(&custody.genesis, chain, books, survey);
+        let view = |books| View::new(&custody.genesis, chain, books, &custody.mempool);
+        if let Some(view) = custody.follower.books().and_then(view) {
             for plot in self.scheme(&view, now, dawdle) {
                 self.start(plot, &view, &mut deeds);
             }

@@ -8,13 +8,13 @@ use vault::{FeeRate, Path, Sats, Vault};
 use super::plot::Plot;
 use super::trick::Trick;
 use crate::baton::FIRST_PAYMENT;
-use crate::fees;
 use crate::mark::Mark;
 use crate::message::Terms;
 use crate::payout::{Payout, PayoutTerms, payment};
 use crate::spend::{Price, Shape, Spend};
 use crate::sweep::{SweepTerms, SweptCoin};
 use crate::view::{self, View};
+use crate::{fees, replacement, reserve};
 
 /// How many coins of an address are raided at once, and how many addresses.
 const RAIDED_COINS: usize = 4;
@@ -42,6 +42,16 @@ pub(super) fn plots(view: &View, trick: Trick) -> Vec<Plot> {
     }
 }
 
+/// Or as near to that as the reserve can pay.
+fn beyond_any_allowance(view: &View) -> Sats {
+    let params = &view.genesis.params;
+    params
+        .fee_cap
+        .fee_for(params.max_cluster_size)
+        .saturating_mul(2)
+        .min(Sats(reserve::for_payouts(view).0 / 2))
+}
+
 fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
     let (baton, shape) = (view.books.baton(), shape(home));
     let rate = fees::payout_rate(view.survey, &view.genesis.params);
@@ -49,12 +59,13 @@ fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
         parent: baton.outpoint,
         relies_on: view.chain.sealed(),
         to: view.chain.office().vault.epoch(),
+        stop_at: None,
         shape,
-        price: view.price_keeping(0, &[], rate),
+        price: Price::at(rate).max(replacement::of_payouts(view, 0, &[])),
     };
     // These two can be said in the terms themselves.
     match trick {
-        Trick::AbsurdFee => terms.price.rate = ABSURD_RATE,
+        Trick::AbsurdFee => terms.price = Price { rate: ABSURD_RATE, evicts: beyond_any_allowance(view) },
         Trick::Unsealed => terms.relies_on = view.chain.tip(),
         _ => {}
     }

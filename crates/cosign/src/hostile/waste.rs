@@ -9,7 +9,7 @@ use crate::payout::{Payout, PayoutTerms};
 use crate::spend::{Price, Shape};
 use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::view::View;
-use crate::{fees, spending};
+use crate::{fees, replacement, spending};
 
 /// As many as Basalt relays with every seat signed.
 const PADDED_COINS: usize = 100;
@@ -35,9 +35,13 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
         parent: parent.outpoint,
         relies_on: view.chain.sealed(),
         to: view.chain.office().vault.epoch(),
+        stop_at: None,
         shape: Shape { path: Path::Normal, members: members as u8 },
-        price: view.price_keeping(kept, &[], rate),
+        price: Price::at(rate).max(replacement::of_payouts(view, kept, &[])),
     };
+    if trick == Trick::Pad && kept == 0 {
+        terms.price.evicts = terms.price.evicts.max(spending::payout_allowance(view));
+    }
     let mut payout = Payout::build(view, &terms).ok()?;
     // It knows the policy as well as anyone, so where padding a replacement would be refused it builds on instead.
     if trick == Trick::Pad && spending::judge_payout_fee(view, &payout).is_err() {

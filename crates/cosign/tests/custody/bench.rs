@@ -20,6 +20,8 @@ pub(crate) const EPOCH_BLOCKS: u64 = 200;
 const PRODUCERS: [usize; 10] = [0, 1, 2, 0, 1, 3, 0, 1, 2, 0];
 const TICK: Millis = Millis(50);
 
+type Meddler = Box<dyn FnMut(&mut Ledger)>;
+
 pub(crate) struct Bench {
     pub(crate) network: Network,
     pub(crate) chain: Chain,
@@ -38,6 +40,8 @@ pub(crate) struct Bench {
     pub(crate) garbled: BTreeSet<Key>,
     /// Signers that keep back their share of the n-th proposal made so far, if this says so.
     pub(crate) withholds: fn(Key, usize) -> bool,
+    /// What a stranger does on Basalt between the signing of a transaction and its arrival.
+    pub(crate) before_broadcast: Option<Meddler>,
     /// Compromised signers. They find each other at once.
     pub(crate) traitors: BTreeMap<Key, Traitor>,
     /// All that was asked for, said and broadcast so far.
@@ -101,6 +105,7 @@ impl Bench {
             unsweepable: None,
             garbled: BTreeSet::new(),
             withholds: |_, _| false,
+            before_broadcast: None,
             traitors: BTreeMap::new(),
             requested: Vec::new(),
             proposals: Vec::new(),
@@ -140,16 +145,20 @@ impl Bench {
     /// Records withdrawals of `amounts` and buries them 12 deep, without a seal.
     pub(crate) fn record(&mut self, amounts: &[u64]) {
         for &amount in amounts {
-            let (nonce, script) = (self.requested.len(), open_script(self.requested.len()).to_p2wsh());
-            let request =
-                Request::withdraw(self.network.id(), &account(0), nonce as u64, script.clone(), Sats(amount));
-            self.chain.submit(request).unwrap();
-            self.requested.push(TxOut { value: Amount::from_sat(amount), script_pubkey: script });
-            if self.chain.pending_count() >= 500 {
-                self.grow(1);
-            }
+            self.request(open_script(self.requested.len()).to_p2wsh(), amount);
         }
         self.grow(SAVED_DEPTH);
+    }
+
+    /// Asks for a withdrawal to any script.
+    pub(crate) fn request(&mut self, script: ScriptBuf, amount: u64) {
+        let nonce = self.requested.len() as u64;
+        let request = Request::withdraw(self.network.id(), &account(0), nonce, script.clone(), Sats(amount));
+        self.chain.submit(request).unwrap();
+        self.requested.push(TxOut { value: Amount::from_sat(amount), script_pubkey: script });
+        if self.chain.pending_count() >= 500 {
+            self.grow(1);
+        }
     }
 
     /// Records and seals withdrawals, and gives the signers a moment.
@@ -349,6 +358,7 @@ impl Bench {
             }),
             wire::Request::Survey { baton, coins } => Reply::Survey(Some(survey(ledger, baton, &coins))),
             wire::Request::Broadcast(tx) => {
+                self.before_broadcast.iter_mut().for_each(|meddle| meddle(ledger));
                 let outcome = ledger.submit((*tx).clone()).map(drop).map_err(|reject| reject.to_string());
                 self.signed.push(tx.clone());
                 Reply::Broadcast { txid: tx.compute_txid(), outcome }
@@ -364,10 +374,21 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
     let payouts = std::iter::successors(mempool.spender(&baton), |entry| {
         mempool.spender(&OutPoint::new(entry.txid, 0))
     });
+    let chunk_rate = |txid| {
+        mempool.chunk_of(txid).map_or(FeeRate::ZERO, |it| FeeRate::of(it.fee.into(), VBytes(it.vbytes)))
+    };
+    let relatives = |entry: &basalt::Entry| {
+        let descendants: BTreeSet<_> =
+            mempool.with_descendants(entry.txid).iter().map(|it| it.txid).collect();
+        mempool.cluster(entry.txid).into_iter().filter(move |it| !descendants.contains(&it.txid))
+    };
     let payouts = payouts.map(|entry| PendingPayout {
         tx: Arc::new((&*entry.tx).into()),
         own: load(entry),
         with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
+        chunk_rate: chunk_rate(entry.txid),
+        relatives: relatives(entry).map(load).sum(),
+        entered: BasaltHeight(entry.height),
     });
     let mut sweeps = BTreeMap::new();
     for (&coin, entry) in coins.iter().filter_map(|coin| Some((coin, mempool.spender(coin)?))) {
@@ -377,7 +398,7 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
                 coins: Vec::new(),
                 own: load(entry),
                 with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
-                has_unmined_parent: !mempool.parents(&entry.tx).is_empty(),
+                chunk_rate: chunk_rate(entry.txid),
             })
             .coins
             .push(coin);

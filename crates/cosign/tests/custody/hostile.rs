@@ -3,11 +3,10 @@
 use chain::testing::{device, producer};
 use chain::{Millis, Params};
 use cosign::hostile::{Traitor, Trick, loot};
-use cosign::{Delay, Message, Refusal};
-use vault::{Key, Sats, SecretKey};
+use cosign::{Message, Refusal};
+use vault::{Key, SecretKey};
 
 use crate::bench::{Bench, COIN, devices};
-use crate::paying::pin;
 
 /// Two members are a quorum, and so are the lightest nineteen.
 const POOLS: [u32; 20] = [300, 210, 130, 100, 70, 40, 30, 20, 15, 14, 13, 12, 11, 9, 8, 6, 5, 4, 2, 1];
@@ -129,28 +128,6 @@ fn members_that_take_turns_to_withhold_cannot_fail_a_round() {
 }
 
 #[test]
-fn a_recipient_that_pins_every_payout_of_a_chain_gets_one_budget_and_not_one_each() {
-    let pin_budget = Sats(1_000_000);
-    let mut bench = Bench::with(&[20 * COIN; 5], COIN, Params { pin_budget, ..Params::default() });
-    for _ in 0..4 {
-        bench.save(&[COIN]);
-        bench.run(Millis(600));
-        let newest = bench.witness().pending().pop().unwrap().txid;
-        let payout = bench.ledger.mempool().get(&newest).unwrap().tx.clone();
-        if bench.ledger.mempool().vbytes() < 50_000 {
-            pin(&mut bench.ledger, &payout, 400_000);
-        }
-        bench.run(Millis(600));
-        bench.save(&[COIN]);
-        bench.run(Millis(600));
-    }
-    bench.mine(2);
-    assert_eq!(bench.paid(), bench.requested);
-    let fees = 92 * COIN - bench.coins_at(0).iter().sum::<u64>();
-    assert!((800_000..pin_budget.0).contains(&fees), "{fees}");
-}
-
-#[test]
 fn a_coordinator_cannot_keep_a_signer_building_transactions() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.save(&[50_000]);
@@ -198,21 +175,4 @@ fn sweeps_that_were_padded_until_basalt_would_not_mine_them_are_all_replaced_at_
     let mut bench = spoilt_recycle(300, Trick::PadSweep, Millis(1_000));
     bench.mine(1);
     assert_eq!(bench.coins_at(0).len(), 0);
-}
-
-/// A limit that `docs/security.md` admits to.
-#[test]
-fn a_payout_under_the_market_that_is_pinned_beyond_the_budget_holds_the_queue_until_the_market_falls() {
-    let mut bench = Bench::new(&[20 * COIN; 5]);
-    compromise(&mut bench, [device(0)], &[Trick::Underpay]);
-    bench.save(&[COIN]);
-    pin(&mut bench.ledger, &bench.signed[0], Params::default().pin_budget.0 + 50_000);
-    bench.run(Millis(6_000));
-    bench.mine(3);
-    assert_eq!(bench.witness().delay(&bench.chain, bench.now), Some(Delay::Pinned));
-    assert_eq!(bench.paid(), []);
-
-    bench.set_market(3);
-    bench.mine(1);
-    assert_eq!(bench.paid(), bench.requested);
 }

@@ -9,6 +9,7 @@ mod emergency;
 mod hostile;
 mod overcharging;
 mod paying;
+mod pins;
 mod pledging;
 mod recycling;
 mod refusing;

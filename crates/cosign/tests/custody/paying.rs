@@ -1,13 +1,11 @@
 //! Each saved withdrawal is paid once and in order, whatever Basalt does with the payouts.
 
-use basalt::Ledger;
-use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use chain::{Millis, Params, Seq};
 use cosign::Delay;
 use store::MemoryStore;
 use vault::Sats;
 
-use crate::bench::{Bench, COIN, open_script};
+use crate::bench::{Bench, COIN};
 
 fn delay(bench: &Bench) -> Option<Delay> {
     bench.witness().delay(&bench.chain, bench.now)
@@ -179,42 +177,4 @@ fn an_empty_reserve_delays_payments_until_someone_tops_it_up() {
     let balance = bench.witness().balance(&bench.chain).unwrap();
     assert_eq!(balance.held.0, bench.coins_at(0).iter().sum::<u64>());
     assert_eq!((balance.owed.0, balance.shortfall.0), (5 * COIN - 62_000, 0));
-}
-
-/// The first recipient of the pending payout hangs a child on it that fills the cluster.
-pub(crate) fn pin(ledger: &mut Ledger, payout: &Transaction, fee: u64) {
-    let count = (101_000 - ledger.mempool().vbytes() as usize - 200).min(99_800) / 43;
-    let output = TxOut { value: Amount::from_sat(330), script_pubkey: ScriptBuf::new().to_p2wsh() };
-    let mut output = vec![output; count];
-    output[0].value = payout.output[2].value - Amount::from_sat(fee + 330 * (count as u64 - 1));
-    let previous_output = OutPoint::new(payout.compute_txid(), 2);
-    let script = (0..).map(open_script).find(|script| script.to_p2wsh() == payout.output[2].script_pubkey);
-    let witness = Witness::from_slice(&[script.unwrap()]);
-    let input = vec![TxIn { previous_output, witness, ..TxIn::default() }];
-    let (version, lock_time) = (transaction::Version::TWO, absolute::LockTime::ZERO);
-    ledger.submit(Transaction { version, lock_time, input, output }).unwrap();
-}
-
-#[test]
-fn a_pinned_payout_is_replaced_at_the_fee_that_the_mempool_demands() {
-    let mut bench = Bench::new(&[COIN; 5]);
-    bench.save(&[COIN / 2]);
-    pin(&mut bench.ledger, &bench.signed[0], 100_000);
-    bench.save(&[60_000]);
-    bench.run(Millis(100));
-    bench.mine(1);
-    assert_eq!(bench.paid(), bench.requested);
-}
-
-#[test]
-fn a_pin_that_costs_more_than_its_budget_is_waited_out() {
-    let mut bench = Bench::new(&[100 * COIN; 5]);
-    bench.save(&[COIN / 2; 20]);
-    pin(&mut bench.ledger, &bench.signed[0], Params::default().pin_budget.0 + 50_000);
-    bench.save(&[60_000]);
-    bench.run(Millis(600));
-    assert_eq!(delay(&bench), Some(Delay::Pinned));
-    bench.mine(2);
-    assert_eq!(bench.paid(), bench.requested);
-    assert!(bench.witness().balance(&bench.chain).unwrap().reserve.0 > 5 * COIN);
 }

@@ -134,7 +134,23 @@ fn a_payout_fee_that_the_market_does_not_call_for() {
     assert_eq!(case.with_payout(|terms| terms.price.rate = rate(3)), Refusal::FeeTooLow);
     assert_eq!(case.with_payout(|terms| terms.price.rate = rate(8)), Refusal::FeeTooHigh);
     assert_eq!(case.with_payout(|terms| terms.price.evicts = Sats(50_000)), Refusal::FeeTooHigh);
-    assert_eq!(case.with_payout(|terms| terms.price.rate = rate(1_001)), Refusal::AboveFeeCap);
+}
+
+#[test]
+fn a_fee_in_the_band_that_is_above_the_cap() {
+    let mut case = Case::after(Bench::new(&[COIN; 5]), |bench| {
+        bench.set_market(950);
+        bench.save(&[50_000]);
+    });
+    assert_eq!(case.with_payout(|terms| terms.price.rate = rate(1_000)), Refusal::DifferentTransaction);
+    assert_eq!(case.with_payout(|terms| terms.price.rate = rate(1_001)), Refusal::FeeTooHigh);
+}
+
+#[test]
+fn a_payout_that_leaves_out_coins_which_no_sweep_holds() {
+    let mut case = Case::payout();
+    let (largest, _) = case.bench.witness().coins(&case.bench.vault(0)).next().unwrap();
+    assert_eq!(case.with_payout(|terms| terms.stop_at = Some(SweptCoin(largest))), Refusal::CoinNotSwept);
 }
 
 #[test]

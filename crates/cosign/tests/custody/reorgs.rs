@@ -1,4 +1,4 @@
-//! A Basalt reorg can put a cheap transaction back in the mempool, and nothing that descends from it is mined.
+//! A Basalt reorg can put a cheap transaction back in the mempool, and what descends from it may then not be mined.
 
 use chain::testing::account;
 use chain::{Millis, Params};
@@ -144,6 +144,21 @@ fn sweeps_that_a_reorg_has_left_in_a_handovers_way_are_not_taken_for_a_pin() {
     bench.record(&[25 * COIN]);
     bench.network.seal_deep(&mut bench.chain);
     bench.set_market(110);
+    wait(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!(mined_coins_at(&bench, 0), 0);
+}
+
+#[test]
+fn an_undone_handover_leaves_the_coins_of_many_stuck_sweeps_behind_instead_of_evicting_them() {
+    let mut bench = Bench::new(&[COIN; 500]);
+    undo_a_handover(&mut bench, 100);
+    assert!(bench.ledger.mempool().vbytes() > 2 * 101_000);
+    bench.set_market(110);
+    bench.save(&[400 * COIN]);
+    bench.run(Millis(2_000));
+    bench.mine(1);
+    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(1)));
     wait(&mut bench);
     assert_eq!(bench.paid(), bench.requested);
     assert_eq!(mined_coins_at(&bench, 0), 0);

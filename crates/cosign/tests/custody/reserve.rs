@@ -83,7 +83,7 @@ fn stopped_at_the_floor() -> Bench {
 fn sweeps_stop_at_the_floor_and_payouts_and_handovers_go_on() {
     let mut bench = stopped_at_the_floor();
     assert!((FLOOR..FLOOR + 50_000).contains(&reserve(&bench)), "{}", reserve(&bench));
-    assert!(bench.coins_at(0).len() > 300);
+    assert!(bench.coins_at(0).len() > 300 && bench.witness().is_at_floor(&bench.chain));
 
     bench.save(&[COIN]);
     finish(&mut bench);
@@ -109,7 +109,7 @@ fn coins_that_a_withdrawal_needs_are_swept_below_the_floor_and_no_others() {
     let mut bench = stopped_at_the_floor();
     let (left, at_home) = (bench.coins_at(0).len(), bench.coins_at(1).iter().sum::<u64>());
     bench.save(&[at_home + 5 * COIN + COIN / 2]);
-    assert_eq!(bench.witness().delay(&bench.chain, bench.now), Some(Delay::AwaitingSweeps));
+    assert_eq!(bench.witness().delay(&bench.chain, bench.now), Some(Delay::ReserveFloor));
     bench.run(Millis(4_000));
     finish(&mut bench);
     assert_eq!(bench.paid(), bench.requested);

@@ -21,7 +21,10 @@ async fn a_payment_can_be_followed_from_the_mempool_into_a_block() {
     }
 
     let entry = basalt.call("getmempoolentry", json!([parent.txid])).await;
-    assert_eq!(entry["fees"], json!({"base": 1e-5, "modified": 1e-5, "ancestor": 1e-5, "descendant": 3e-5}));
+    assert_eq!(
+        entry["fees"],
+        json!({"base": 1e-5, "modified": 1e-5, "ancestor": 1e-5, "descendant": 3e-5, "chunk": 3e-5})
+    );
     assert_eq!([&entry["vsize"], &entry["descendantsize"]], [96, 192]);
     assert_eq!([&entry["depends"], &entry["spentby"]], [&json!([]), &json!([child.txid])]);
     assert_eq!(basalt.call("getmempoolcluster", json!([child.txid])).await["txcount"], 2);

@@ -98,30 +98,35 @@ async fn a_market_above_the_cap_delays_payments_until_it_falls() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_pinned_payout_is_replaced_within_the_budget_and_beyond_it_the_next_waits_one_block() {
+async fn a_pin_holds_later_withdrawals_for_one_block_and_in_a_rising_market_until_the_allowance_pays_for_it()
+{
     let mut stage = Stage::open(Play { amount: Sats(10_000_000), withdrawals: 100, ..Play::default() }).await;
 
     stage.withdraw(10);
     let pinned = stage.until_accepted().await;
-    let child = stage.pin(1).await;
-    stage.withdraw(10);
-    let replacement = stage.until_accepted().await;
-    assert!(replacement.replaces(&pinned));
-    assert!(!is_pending(&stage, child).await);
-    until_bumped(&stage, BumpCause::Pinned).await;
-    stage.pays_in_the_next_block().await;
-
-    // Evicting 100,000 vB at this rate would cost 4,000,000 sats, and the budget is 3,000,000.
-    stage.set_market(100).await;
-    stage.withdraw(10);
-    let pinned = stage.until_accepted().await;
-    stage.pin(40).await;
-    let delay = stage.holds(10, DelayCause::AwaitingBasalt).await.delay.unwrap();
-    assert!(delay.message.contains("pinned"), "{}", delay.message);
-
+    stage.pin(1).await;
+    stage.holds(10, DelayCause::Pinned).await;
     stage.mine_basalt(1).await;
     let next = stage.pays_in_the_next_block().await;
     assert!(next.spends(OutPoint::new(pinned.txid, 0)));
+
+    // Evicting 100,000 vB at 40 sat/vB takes the allowance of two missed blocks.
+    stage.set_market(100).await;
+    stage.withdraw(10);
+    let pinned = stage.until_accepted().await;
+    let child = stage.pin(40).await;
+    stage.set_market(109).await;
+    stage.mine_basalt(1).await;
+    stage.holds(10, DelayCause::Pinned).await;
+    stage.mine_basalt(1).await;
+    assert!(stage.until_accepted().await.replaces(&pinned));
+    assert!(!is_pending(&stage, child).await);
+    stage
+        .until_status("the bump is explained", |it| {
+            it.bump.as_ref().is_some_and(|it| it.cause == BumpCause::Pinned)
+        })
+        .await;
+    stage.pays_in_the_next_block().await;
     stage.close().await;
 }
 

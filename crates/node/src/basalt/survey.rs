@@ -1,6 +1,6 @@
 //! Reading the fee market and the vault's transactions in the mempool.
 //!
-//! It takes one round trip, and one more for each pending payout.
+//! It takes one round trip, and one more for each pending payout, and one more if a recipient has spent from one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use cosign::basalt::{BasaltTx, Load, PATIENT_TARGET, PendingPayout, PendingSweep, Survey, URGENT_TARGET};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use vault::{FeeRate, VBytes};
+use vault::{BasaltHeight, FeeRate, VBytes};
 
 use super::rpc::{Answer, Call, Error, Rpc};
 
@@ -49,11 +49,18 @@ struct Spend {
 #[derive(Deserialize)]
 struct Entry {
     vsize: VBytes,
-    /// Both counts include the transaction itself.
-    ancestorcount: u64,
+    height: BasaltHeight,
+    chunkweight: u64,
+    /// The descendants include the transaction itself.
     descendantcount: u64,
     descendantsize: VBytes,
     fees: Fees,
+}
+
+#[derive(Deserialize)]
+struct Cluster {
+    clusterweight: u64,
+    txcount: u64,
 }
 
 #[derive(Deserialize)]
@@ -62,6 +69,8 @@ struct Fees {
     base: Amount,
     #[serde(with = "bitcoin::amount::serde::as_btc")]
     descendant: Amount,
+    #[serde(with = "bitcoin::amount::serde::as_btc")]
+    chunk: Amount,
 }
 
 /// A payout among `known` is not fetched again.
@@ -110,10 +119,32 @@ async fn payouts(
             }
         };
         let entry: Entry = entry.parse()?;
-        payouts.push(PendingPayout { tx, own: entry.own(), with_descendants: entry.with_descendants() });
+        payouts.push(PendingPayout {
+            tx,
+            own: entry.own(),
+            with_descendants: entry.with_descendants(),
+            chunk_rate: entry.chunk_rate(),
+            relatives: Load::default(),
+            entered: entry.height,
+        });
         next = onward.parse::<Vec<Spend>>()?.first().and_then(|spend| spend.spendingtxid);
     }
+    let ours = payouts.len() as u64;
+    if let Some(first) = payouts.first_mut().filter(|first| first.with_descendants.count > ours) {
+        first.relatives = relatives(rpc, first).await?;
+    }
     Ok(payouts)
+}
+
+/// A recipient can fill the payout's cluster through another parent of its own transaction.
+async fn relatives(rpc: &Rpc, payout: &PendingPayout) -> Result<Load, Error> {
+    let [cluster] = rpc.calls([("getmempoolcluster", [Param::Txid(payout.tx.txid)])]).await?;
+    let Cluster { clusterweight, txcount } = cluster.parse()?;
+    Ok(Load {
+        count: txcount.saturating_sub(payout.with_descendants.count),
+        size: VBytes(clusterweight.div_ceil(4)).saturating_sub(payout.with_descendants.size),
+        ..Load::default()
+    })
 }
 
 async fn sweeps(rpc: &Rpc, swept: BTreeMap<Txid, Vec<OutPoint>>) -> Result<Vec<PendingSweep>, Error> {
@@ -123,12 +154,11 @@ async fn sweeps(rpc: &Rpc, swept: BTreeMap<Txid, Vec<OutPoint>>) -> Result<Vec<P
     let entries = rpc.batch(swept.keys().map(|txid| ("getmempoolentry", json!([txid]))).collect()).await?;
     let sweep = |(coins, entry): (_, Answer)| {
         let entry: Entry = entry.parse()?;
-        let has_unmined_parent = entry.ancestorcount > 1;
         Ok(PendingSweep {
             coins,
             own: entry.own(),
             with_descendants: entry.with_descendants(),
-            has_unmined_parent,
+            chunk_rate: entry.chunk_rate(),
         })
     };
     swept.into_values().zip(entries).map(sweep).collect()
@@ -146,6 +176,10 @@ fn rate(estimate: &Answer) -> Result<FeeRate, Error> {
 impl Entry {
     fn own(&self) -> Load {
         Load { count: 1, size: self.vsize, fee: self.fees.base.into() }
+    }
+
+    fn chunk_rate(&self) -> FeeRate {
+        FeeRate::of(self.fees.chunk.into(), VBytes(self.chunkweight.div_ceil(4)))
     }
 
     fn with_descendants(&self) -> Load {

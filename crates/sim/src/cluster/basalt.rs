@@ -178,10 +178,21 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
     let payouts = std::iter::successors(mempool.spender(&baton), |entry| {
         mempool.spender(&OutPoint::new(entry.txid, 0))
     });
+    let chunk_rate = |txid| {
+        mempool.chunk_of(txid).map_or(FeeRate::ZERO, |it| FeeRate::of(it.fee.into(), VBytes(it.vbytes)))
+    };
+    let relatives = |entry: &Entry| {
+        let descendants: BTreeSet<_> =
+            mempool.with_descendants(entry.txid).iter().map(|it| it.txid).collect();
+        mempool.cluster(entry.txid).into_iter().filter(move |it| !descendants.contains(&it.txid))
+    };
     let payouts = payouts.map(|entry| PendingPayout {
         tx: Arc::new((&*entry.tx).into()),
         own: load(entry),
         with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
+        chunk_rate: chunk_rate(entry.txid),
+        relatives: relatives(entry).map(load).sum(),
+        entered: BasaltHeight(entry.height),
     });
     let mut sweeps = BTreeMap::new();
     for (coin, entry) in coins.iter().filter_map(|coin| Some((*coin, mempool.spender(coin)?))) {
@@ -191,7 +202,7 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
                 coins: Vec::new(),
                 own: load(entry),
                 with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
-                has_unmined_parent: !mempool.parents(&entry.tx).is_empty(),
+                chunk_rate: chunk_rate(entry.txid),
             })
             .coins
             .push(coin);

@@ -98,6 +98,7 @@ fn describe(mempool: &Mempool, entry: &Entry) -> Value {
     let (ancestors, descendants) = (mempool.with_ancestors(entry.txid), mempool.with_descendants(entry.txid));
     let vbytes = |entries: &[&Entry]| entries.iter().map(|entry| entry.vbytes).sum::<u64>();
     let fees = |entries: &[&Entry]| entries.iter().map(|entry| entry.fee).sum::<Amount>().to_btc();
+    let chunk = mempool.chunk_of(entry.txid).map(|chunk| chunk.entries).unwrap_or_default();
     json!({
         "vsize": entry.vbytes,
         "weight": entry.tx.weight().to_wu(),
@@ -106,12 +107,14 @@ fn describe(mempool: &Mempool, entry: &Entry) -> Value {
         "descendantsize": vbytes(&descendants),
         "ancestorcount": ancestors.len(),
         "ancestorsize": vbytes(&ancestors),
+        "chunkweight": 4 * vbytes(&chunk),
         "wtxid": entry.wtxid,
         "fees": {
             "base": entry.fee.to_btc(),
             "modified": entry.fee.to_btc(),
             "ancestor": fees(&ancestors),
             "descendant": fees(&descendants),
+            "chunk": fees(&chunk),
         },
         "depends": mempool.parents(&entry.tx),
         "spentby": mempool.children(entry.txid),

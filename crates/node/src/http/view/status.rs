@@ -137,9 +137,10 @@ impl View<'_> {
             cosign::Delay::ReserveEmpty => DelayCause::ReserveEmpty,
             cosign::Delay::MarketAboveCap { .. } => DelayCause::FeesTooHigh,
             cosign::Delay::AwaitingSweeps | cosign::Delay::Gathering => DelayCause::AwaitingCoins,
-            cosign::Delay::Full | cosign::Delay::Pinned | cosign::Delay::BasaltUnreachable => {
-                DelayCause::AwaitingBasalt
-            }
+            cosign::Delay::Full | cosign::Delay::BasaltUnreachable => DelayCause::AwaitingBasalt,
+            cosign::Delay::Pinned => DelayCause::Pinned,
+            cosign::Delay::PassedOver { .. } => DelayCause::PassedOver,
+            cosign::Delay::ReserveFloor => DelayCause::ReserveFloor,
         };
         Some(Delay { cause, message: delay.to_string() })
     }
@@ -154,6 +155,11 @@ impl View<'_> {
             DelayCause::FeesTooHigh => Some(alarm("fees_too_high", delay.message.clone(), false)),
             _ => None,
         });
+        let floor = self.custody.is_at_floor(self.chain).then(|| {
+            let message =
+                "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";
+            alarm("reserve_floor", message.into(), false)
+        });
         let emergency = (self.is_emergency() && self.knows_why_it_is_late()).then(|| {
             let epoch = self.chain.office().epoch();
             alarm(
@@ -165,7 +171,7 @@ impl View<'_> {
         // A node that is catching up passes elections that were dealt with long ago.
         let declined = pace::warning(self.chain, pace).filter(|_| self.unready_on_larkspur().is_none());
         let declined = declined.map(|message| alarm("election_declined", message, false));
-        [conflict, custody, fees, emergency, declined].into_iter().flatten().collect()
+        [conflict, custody, fees, floor, emergency, declined].into_iter().flatten().collect()
     }
 
     /// The header that put withdrawal `seq` at depth 12. A wait is counted from it, so no restart resets one.
@@ -189,6 +195,7 @@ fn describe(cosign::Bump { cause, from, to }: cosign::Bump) -> Bump {
     let (cause, why) = match cause {
         cosign::BumpCause::Market => (BumpCause::MarketRose, "Basalt's market rate rose"),
         cosign::BumpCause::Pin => (BumpCause::Pinned, "a recipient pinned it"),
+        cosign::BumpCause::PassedOver => (BumpCause::PassedOver, "Basalt's blocks left it out"),
     };
     Bump { cause, message: format!("the pending payout was bumped from {from} to {to}, because {why}") }
 }

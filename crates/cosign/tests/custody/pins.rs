@@ -1,0 +1,325 @@
+//! Nobody can hold up the queue with a pin or with full blocks, and what they make it cost is bounded.
+
+use basalt::{Ledger, Rate};
+use bitcoin::hashes::Hash;
+use bitcoin::opcodes::all::{OP_CHECKMULTISIG, OP_ENDIF, OP_IF};
+use bitcoin::{
+    Amount, OutPoint, PubkeyHash, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction,
+};
+use chain::testing::device;
+use chain::{Millis, Params};
+use cosign::hostile::{Traitor, Trick};
+use cosign::{BumpCause, Delay, PayoutTerms, Price, Refusal, Shape, Terms, testing};
+use store::MemoryStore;
+use vault::{FeeRate, Path, Sats};
+
+use crate::bench::{Bench, COIN, devices, open_script};
+
+/// What the allowance grows by with each missed block, at the market rate.
+const ALLOWANCE_VBYTES: u64 = 25_250;
+const CLUSTER_VBYTES: u64 = 101_000;
+
+fn vault(market: u64) -> Bench {
+    let mut bench = Bench::with(&[100 * COIN; 5], 10 * COIN, Params::default());
+    bench.set_market(market);
+    bench
+}
+
+fn delay(bench: &Bench) -> Option<Delay> {
+    bench.witness().delay(&bench.chain, bench.now)
+}
+
+fn output(script_pubkey: ScriptBuf, sats: u64) -> TxOut {
+    TxOut { value: Amount::from_sat(sats), script_pubkey }
+}
+
+fn spending(coins: &[OutPoint], script: &ScriptBuf, output: Vec<TxOut>) -> Transaction {
+    let witness = Witness::from_slice(&[script]);
+    let input = coins.iter().map(|&previous_output| TxIn {
+        previous_output,
+        witness: witness.clone(),
+        ..TxIn::default()
+    });
+    Transaction {
+        version: transaction::Version::TWO,
+        lock_time: absolute::LockTime::ZERO,
+        input: input.collect(),
+        output,
+    }
+}
+
+/// Spends a pending coin of [`open_script`] in about `vbytes`, and returns the change, which has the same script.
+fn spend(ledger: &mut Ledger, coin: OutPoint, vbytes: u64, fee: u64) -> OutPoint {
+    let spent = ledger.transaction(&coin.txid).unwrap().output[coin.vout as usize].clone();
+    let script = (0..).map(open_script).find(|script| script.to_p2wsh() == spent.script_pubkey).unwrap();
+    let padding = [vec![0x6a], vec![0; vbytes.saturating_sub(120) as usize]].concat();
+    let outputs = vec![output(spent.script_pubkey, spent.value.to_sat() - fee), output(padding.into(), 0)];
+    OutPoint::new(ledger.submit(spending(&[coin], &script, outputs)).unwrap(), 0)
+}
+
+fn newest_payment(bench: &Bench) -> OutPoint {
+    let baton = bench.witness().baton().unwrap().outpoint;
+    let mempool = bench.ledger.mempool();
+    let payouts =
+        std::iter::successors(mempool.spender(&baton), |it| mempool.spender(&OutPoint::new(it.txid, 0)));
+    OutPoint::new(payouts.last().unwrap().txid, 2)
+}
+
+/// A recipient of the newest payout hangs a child on it that leaves room in the cluster only for a tiny transaction.
+fn pin(bench: &mut Bench, fee: u64) -> OutPoint {
+    let payment = newest_payment(bench);
+    let taken: u64 = bench.ledger.mempool().cluster(payment.txid).iter().map(|entry| entry.vbytes).sum();
+    spend(&mut bench.ledger, payment, (CLUSTER_VBYTES - taken - 300).min(100_000), fee)
+}
+
+/// Gives the signers time to react, and mines a block.
+fn next_block(bench: &mut Bench) {
+    bench.run(Millis(1_200));
+    bench.mine(1);
+}
+
+/// How many blocks it takes until all is paid.
+fn blocks_until_paid(bench: &mut Bench) -> u64 {
+    let paid_after = |_: &u64| {
+        next_block(bench);
+        bench.paid() == bench.requested
+    };
+    (1..=12).find(paid_after).expect("the queue is held up")
+}
+
+/// All that the vault has paid Basalt's miners.
+fn fees(bench: &Bench) -> u64 {
+    let paid: u64 = bench.paid().iter().map(|payment| payment.value.to_sat()).sum();
+    500 * COIN - paid - bench.coins_at(0).iter().sum::<u64>()
+}
+
+/// What a signer says to a replacement of the pending payout that pays `fee`.
+fn verdict_on_fee(bench: &mut Bench, fee: u64) -> Result<(), Refusal> {
+    let Terms::Payout(honest) = bench.proposals.last().unwrap().terms else { panic!("not a payout") };
+    let terms = PayoutTerms {
+        parent: bench.witness().baton().unwrap().outpoint,
+        relies_on: bench.chain.sealed(),
+        shape: Shape { path: Path::Normal, members: 2 },
+        price: Price { rate: FeeRate::ZERO, evicts: Sats(fee) },
+        ..honest
+    };
+    let draft = testing::draft(bench.witness(), &bench.chain, Terms::Payout(terms)).unwrap();
+    bench.verdict(&draft.proposal)
+}
+
+#[test]
+fn a_payout_at_the_market_is_not_rescued_however_cheap_its_pin_and_later_withdrawals_wait_one_block() {
+    let mut bench = vault(100);
+    bench.save(&[COIN]);
+    pin(&mut bench, 10_000);
+    bench.run(Millis(600));
+    bench.save(&[60_000]);
+    assert_eq!((delay(&bench), bench.signed.len()), (Some(Delay::Pinned), 1));
+    assert_eq!(blocks_until_paid(&mut bench), 2);
+}
+
+#[test]
+fn a_recipient_that_spends_its_payment_at_once_delays_nobody_and_is_not_evicted() {
+    let mut bench = vault(100);
+    bench.save(&[COIN]);
+    let payment = newest_payment(&bench);
+    let child = spend(&mut bench.ledger, payment, 150, 15_000);
+    bench.run(Millis(600));
+    bench.save(&[60_000]);
+    assert_eq!(blocks_until_paid(&mut bench), 1);
+    assert!(bench.ledger.locate(&child.txid).is_some());
+}
+
+#[test]
+fn a_cluster_that_is_filled_through_the_pin_s_other_parent_is_known_to_be_full() {
+    let mut bench = vault(100);
+    bench.save(&[COIN]);
+    let own = bench.send(&[output(open_script(0).to_p2wsh(), COIN)]);
+    let large = spend(&mut bench.ledger, own, 99_700, 10_000);
+    let child = spending(
+        &[newest_payment(&bench), large],
+        &open_script(0),
+        vec![output(open_script(0).to_p2wsh(), 2 * COIN - 11_000)],
+    );
+    bench.ledger.submit(child).unwrap();
+    bench.run(Millis(600));
+    bench.save(&[60_000]);
+    assert_eq!((delay(&bench), bench.signed.len()), (Some(Delay::Pinned), 1));
+}
+
+#[test]
+fn any_pin_in_a_rising_market_is_over_in_five_blocks_and_costs_at_most_the_allowance() {
+    for (pin_rate, blocks) in [(1, 2), (26, 2), (40, 3), (70, 4), (100, 5), (108, 5), (110, 2), (900, 2)] {
+        let mut bench = vault(100);
+        bench.save(&[COIN]);
+        pin(&mut bench, pin_rate * 100_000);
+        bench.set_market(109);
+        bench.save(&[60_000]);
+        assert_eq!(blocks_until_paid(&mut bench), blocks, "a pin at {pin_rate} sat/vB");
+        assert!(fees(&bench) <= 109 * ((blocks - 1) * ALLOWANCE_VBYTES + 2_000));
+    }
+}
+
+#[test]
+fn so_is_that_of_a_hostile_coordinator_who_underpays_and_is_the_recipient() {
+    for pin_rate in [1, 40, 99] {
+        let mut bench = vault(100);
+        bench.traitors.insert(device(0).key(), Traitor::new(vec![device(0)], &[Trick::Underpay]));
+        bench.save(&[COIN]);
+        pin(&mut bench, pin_rate * 100_000);
+        bench.save(&[60_000]);
+        let blocks = blocks_until_paid(&mut bench);
+        assert!((2..=5).contains(&blocks), "{blocks} blocks for a pin at {pin_rate} sat/vB");
+        assert!(fees(&bench) <= 100 * ((blocks - 1) * ALLOWANCE_VBYTES + 2_000));
+    }
+}
+
+/// The market has risen above a pinned payout, which takes the whole allowance to replace.
+fn held_by_a_pin() -> (Bench, OutPoint) {
+    let mut bench = vault(100);
+    bench.save(&[COIN]);
+    let change = pin(&mut bench, 10_000_000);
+    bench.set_market(109);
+    (bench, change)
+}
+
+#[test]
+fn the_allowance_grows_with_each_missed_block_up_to_four() {
+    let (mut bench, _) = held_by_a_pin();
+    bench.mute = devices(0..15);
+    for missed in 0..=5 {
+        let allowance = 109 * ALLOWANCE_VBYTES * u64::min(missed, 4);
+        assert_eq!(verdict_on_fee(&mut bench, allowance + 80_000), Ok(()));
+        assert_eq!(verdict_on_fee(&mut bench, allowance + 110_000), Err(Refusal::FeeTooHigh));
+        next_block(&mut bench);
+    }
+}
+
+#[test]
+fn blocks_in_which_there_was_nothing_to_pay_earn_no_allowance() {
+    let (mut bench, _) = held_by_a_pin();
+    bench.mine(3);
+    bench.set_market(100);
+    bench.mine(10);
+    bench.save(&[60_000]);
+    bench.set_market(109);
+    bench.mute = devices(0..15);
+    bench.save(&[60_000]);
+    assert_eq!(verdict_on_fee(&mut bench, 80_000), Ok(()));
+    assert_eq!(verdict_on_fee(&mut bench, 200_000), Err(Refusal::FeeTooHigh));
+}
+
+#[test]
+fn signers_that_restart_go_on_counting() {
+    let (mut bench, _) = held_by_a_pin();
+    bench.mine(3);
+    bench.restart_all(|_| MemoryStore::shared());
+    assert_eq!(blocks_until_paid(&mut bench), 2);
+}
+
+#[test]
+fn a_recipient_that_pays_for_its_pin_at_the_last_moment_cannot_hold_the_next_payout_for_four_blocks_more() {
+    let (mut bench, change) = held_by_a_pin();
+    bench.save(&[COIN]);
+    bench.mine(3);
+    spend(&mut bench.ledger, change, 150, 2_000_000);
+    bench.mine(1);
+    assert_eq!(bench.paid().len(), 1);
+
+    pin(&mut bench, 11_000_000);
+    bench.set_market(119);
+    assert_eq!(blocks_until_paid(&mut bench), 2);
+}
+
+#[test]
+fn an_allowance_that_was_spent_is_not_passed_on() {
+    let (mut bench, _) = held_by_a_pin();
+    bench.mine(4);
+    bench.run(Millis(1_200));
+    // The rescue itself is passed over once.
+    mine_above(&mut bench, 100_000);
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+    bench.save(&[60_000]);
+    bench.mute = devices(0..15);
+    bench.save(&[60_000]);
+    assert_eq!(verdict_on_fee(&mut bench, 200_000), Err(Refusal::FeeTooHigh));
+}
+
+#[test]
+fn a_pin_whose_fee_is_raised_during_every_signing_round_is_evicted_all_the_same() {
+    let (mut bench, change) = held_by_a_pin();
+    let mut fee = 0;
+    bench.before_broadcast = Some(Box::new(move |ledger| {
+        if ledger.mempool().get(&change.txid).is_some() {
+            fee += 100;
+            spend(ledger, change, 150, fee);
+        }
+    }));
+    assert_eq!(blocks_until_paid(&mut bench), 5);
+}
+
+/// Mines a block that takes nothing under `sat_per_vb`, as if it had filled up at the last moment. No estimate shows it.
+fn mine_above(bench: &mut Bench, sat_per_vb: u64) {
+    let market = bench.ledger.market_rate();
+    bench.ledger.set_market_rate(Rate::from_sat_per_vb(sat_per_vb));
+    bench.ledger.mine();
+    bench.ledger.set_market_rate(market);
+    bench.run(Millis(1_200));
+}
+
+#[test]
+fn a_payout_that_blocks_keep_leaving_out_is_bumped_whatever_the_estimate_says() {
+    for (filled_at, missed) in [(6, 2), (50, 3), (300, 4), (500, 5)] {
+        let mut bench = vault(5);
+        bench.save(&[COIN]);
+        for blocks in 1..=missed {
+            mine_above(&mut bench, filled_at);
+            assert_eq!(delay(&bench), Some(Delay::PassedOver { blocks }), "filled at {filled_at}");
+        }
+        assert_eq!(bench.witness().bump().unwrap().cause, BumpCause::PassedOver);
+        mine_above(&mut bench, filled_at);
+        assert_eq!(bench.paid(), bench.requested, "filled at {filled_at}");
+        assert_eq!(bench.signed.len() as u32, missed, "one bump for each block after the first");
+    }
+}
+
+#[test]
+fn replacing_it_at_every_seal_does_not_start_the_count_again() {
+    let mut bench = vault(5);
+    for _ in 0..3 {
+        bench.save(&[60_000]);
+        mine_above(&mut bench, 50);
+    }
+    mine_above(&mut bench, 50);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn blocks_that_are_full_of_signature_operations_do_not_keep_out_a_payment_that_has_one() {
+    let script = ScriptBuf::builder().push_int(0).push_opcode(OP_IF);
+    let script = (0..160).fold(script, |script, _| script.push_opcode(OP_CHECKMULTISIG));
+    let script = script.push_opcode(OP_ENDIF).push_int(1).into_script();
+    let mut bench = vault(5);
+    let grant = bench.send(&vec![output(script.to_p2wsh(), 1_000_000); 25]).txid;
+    bench.mine(1);
+    bench.request(ScriptBuf::new_p2pkh(&PubkeyHash::all_zeros()), 546);
+    bench.save(&[]);
+    let coins: Vec<_> = (0..25).map(|vout| OutPoint::new(grant, vout)).collect();
+    for coins in coins.chunks(5) {
+        bench.ledger.submit(spending(coins, &script, vec![output(script.to_p2wsh(), 1_000_000)])).unwrap();
+    }
+    next_block(&mut bench);
+    assert_eq!(bench.witness().baton().unwrap().paid.0, 1);
+}
+
+/// A P2PKH output is the only one that the vault makes with a signature operation. It counts for 20 vB, and is 34 long.
+#[test]
+fn signature_operations_never_add_to_the_size_of_a_payout() {
+    let mut bench = vault(5);
+    (0..3_000).for_each(|_| bench.request(ScriptBuf::new_p2pkh(&PubkeyHash::all_zeros()), 546));
+    bench.save(&[]);
+    let fullest = bench.ledger.mempool().entries().max_by_key(|entry| entry.vbytes).unwrap();
+    assert!(fullest.vbytes > 99_900);
+    assert_eq!(fullest.vbytes, fullest.tx.vsize() as u64);
+}
