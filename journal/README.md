@@ -30,6 +30,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 
 - [catching-up](catching-up.md): when a node may vote, sign and answer.
 - [gossip](gossip.md): peers, gossip and direct messages.
+- [surrounded](surrounded.md): producers keep peers that the federation does not control.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [history](history.md): what a long history costs, and what only seemed to.

@@ -110,6 +110,16 @@ fn a_crowd_that_starts_from_two_addresses_becomes_one_sparse_graph() {
 }
 
 #[test]
+fn a_thousand_nodes_on_one_address_stay_joined_when_the_hosts_are_cut_off() {
+    let mut world = World::new(1_000);
+    world.run(15);
+    assert!(world.rosters[HOSTS..].iter().all(|roster| roster.independent().peers >= OUTBOUND));
+
+    world.split(|node| u8::from(node < HOSTS));
+    assert_eq!(world.reachable_from(HOSTS), 1_000 - HOSTS);
+}
+
+#[test]
 fn a_partition_mends_even_after_both_sides_have_found_new_peers() {
     let mut world = World::new(60);
     world.run(10);
