@@ -28,4 +28,6 @@ pub enum Fault {
     },
     /// Turn hostile: sign anything, and try to steal and to stall.
     Compromise,
+    /// Hold blocks back, to gain what weight that can. The node still signs honestly.
+    Withhold,
 }

@@ -114,6 +114,8 @@ pub struct Faults {
     pub clock_offset_ms: i64,
     /// Whether the node is hostile.
     pub compromised: bool,
+    /// Whether it holds its blocks back.
+    pub withholding: bool,
 }
 
 /// Why a configuration file cannot be used.

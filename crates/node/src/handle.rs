@@ -136,4 +136,9 @@ impl Controls<'_> {
     pub(crate) async fn compromise(&self) -> Result<(), Stopped> {
         self.0.call(|replica, _| replica.compromise()).await
     }
+
+    /// Makes the node hold its blocks back until it is restarted.
+    pub(crate) async fn withhold(&self) -> Result<(), Stopped> {
+        self.0.call(|replica, _| replica.withhold()).await
+    }
 }

@@ -181,6 +181,10 @@ fn open_replica(
     if config.faults.compromised {
         replica.compromise();
     }
+    #[cfg(feature = "faults")]
+    if config.faults.withholding {
+        replica.withhold();
+    }
     Ok(replica)
 }
 

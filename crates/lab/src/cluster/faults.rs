@@ -84,6 +84,11 @@ impl Cluster {
         self.managed_mut(node)?.change(|config| config.faults.compromised = true)
     }
 
+    /// Makes a node hold its blocks back for good.
+    pub fn withhold(&mut self, node: NodeId) -> anyhow::Result<()> {
+        self.managed_mut(node)?.change(|config| config.faults.withholding = true)
+    }
+
     /// Puts a node's wall clock ahead, or behind if `millis` is negative.
     pub fn skew_clock(&mut self, node: NodeId, millis: i64) -> anyhow::Result<()> {
         self.managed_mut(node)?.change(|config| config.faults.clock_offset_ms = millis)

@@ -232,7 +232,7 @@ fn as_faults(config: &Config) -> Vec<Fault> {
     if !config.testing {
         return Vec::new();
     }
-    let Faults { cut_off, clock_offset_ms, compromised } = &config.faults;
+    let Faults { cut_off, clock_offset_ms, compromised, withholding } = &config.faults;
     let steer = |rig: &RigConfig| Fault::Steer { rig: rig.index, hashrate: rig.hashrate, target: None };
     let always = [
         Fault::Partition { blocked: cut_off.iter().map(ToString::to_string).collect() },
@@ -241,6 +241,7 @@ fn as_faults(config: &Config) -> Vec<Fault> {
     always
         .into_iter()
         .chain(compromised.then_some(Fault::Compromise))
+        .chain(withholding.then_some(Fault::Withhold))
         .chain(config.rigs.iter().map(steer))
         .collect()
 }

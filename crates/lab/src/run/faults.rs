@@ -55,6 +55,10 @@ impl Saboteur {
                     .set_share(producer, share)
                     .map(|()| vec![cluster.holder(producer).to_string()]);
             }
+            Action::Withhold { producer } => {
+                let holder = cluster.holder(producer);
+                return cluster.withhold(holder).map(|()| vec![holder.to_string()]);
+            }
             Action::Kill { who }
             | Action::Pause { who }
             | Action::Compromise { who }

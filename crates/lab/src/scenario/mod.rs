@@ -161,6 +161,8 @@ pub enum Action {
     Pin,
     /// The process turns hostile for good.
     Compromise { who: Who },
+    /// The process of key `producer` holds its blocks back from now on. It signs honestly.
+    Withhold { producer: usize },
     /// Every node's operator accepts the present pace of blocks.
     AcceptPace,
 }
@@ -191,8 +193,16 @@ pub struct Order {
 impl Action {
     /// Whether a node has to play along, which `larkspurd` cannot.
     pub fn needs_fault_controls(&self) -> bool {
-        use Action::{Compromise, Hashrate, Heal, Partition, SkewClock};
-        matches!(self, Hashrate { .. } | SkewClock { .. } | Partition { .. } | Heal | Compromise { .. })
+        use Action::{Compromise, Hashrate, Heal, Partition, SkewClock, Withhold};
+        matches!(
+            self,
+            Hashrate { .. }
+                | SkewClock { .. }
+                | Partition { .. }
+                | Heal
+                | Compromise { .. }
+                | Withhold { .. }
+        )
     }
 
     /// The processes that a fault names.

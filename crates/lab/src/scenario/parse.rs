@@ -127,6 +127,7 @@ enum Verb {
     Reorg,
     Pin,
     Compromise,
+    Withhold,
     AcceptPace,
 }
 
@@ -191,6 +192,7 @@ impl Fields {
             Verb::Reorg => {
                 Action::Reorg { chain: self.chain.ok_or("chain")?, depth: self.depth.ok_or("depth")? }
             }
+            Verb::Withhold => Action::Withhold { producer: self.producer.ok_or("producer")? },
             Verb::AcceptPace => Action::AcceptPace,
             Verb::Pin => Action::Pin,
             Verb::Compromise => Action::Compromise { who: who? },

@@ -88,6 +88,7 @@ impl Scenario {
                 self.validate_who(Who::Producer(*producer), "producer")?;
                 require(is_amount(*share), "share", || "a hashrate cannot be negative".into())
             }
+            Action::Withhold { producer } => self.validate_who(Who::Producer(*producer), "producer"),
             Action::Feerate { sat_per_vb } => {
                 basalt::Rate::try_from(*sat_per_vb).map(drop).map_err(|problem| ("sat_per_vb", problem))
             }

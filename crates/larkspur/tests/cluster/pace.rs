@@ -1,9 +1,10 @@
-//! Members decline an election that is much slower than usual, and no other.
+//! Members decline an election that is much slower than usual, and no other. Holding blocks back gains no weight.
 
+use std::fs;
 use std::sync::Arc;
 
 use api::{ErrorCode, Status};
-use chain::SAVED_DEPTH;
+use chain::{Genesis, Lottery, RigId, SAVED_DEPTH, Slot, Ticket};
 use lab::Scenario;
 use lab::cluster::NodeId;
 use lab::report::Report;
@@ -174,4 +175,39 @@ async fn a_run_does_not_wait_for_a_declined_election_and_does_for_one_whose_pace
         assert_eq!((figures.elections[0].declined, figures.elections[0].seated), (!seated, seated));
         assert_eq!(figures.recycles.is_empty(), !seated);
     }
+}
+
+/// The pool's weight is held against the tickets that it won, so that luck plays no part.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pool_of_34_percent_that_withholds_gains_at_most_three_points_of_the_weight() {
+    let (dir, epoch_blocks) = (TempDir::new().unwrap(), 300);
+    let events = json!([
+        {"at": 0, "do": "withhold", "producer": 0},
+        {"at": 30 * (epoch_blocks + SAVED_DEPTH), "do": "heal"},
+    ]);
+
+    let election = play(&dir, [0.34, 0.26, 0.2, 0.2], epoch_blocks, events).await.figures.elections[0];
+
+    let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    let lines = |name| Vec::from_iter(read(name).lines().map(|line| line.parse::<Value>().unwrap()));
+    let genesis: Genesis = serde_json::from_str(&read("cluster/genesis.json")).unwrap();
+    let (chain, pool) =
+        (&lines("larkspur-blocks.jsonl")[..epoch_blocks as usize], json!(genesis.advertised[0]));
+    let slots = chain[0]["slot"].as_u64().unwrap()..=chain.last().unwrap()["slot"].as_u64().unwrap();
+    let lottery = Lottery::new(&genesis);
+    let won = [0, 1, 2, 3].map(|rig| {
+        let (rig, hashrate) = (RigId(rig), genesis.rigs[rig as usize].ceiling);
+        slots.clone().filter(|&slot| lottery.wins(Ticket { slot: Slot(slot), rig }, hashrate)).count() as f64
+    });
+    let committee = lines("committees.jsonl").into_iter().find(|line| line["epoch"] == 1).unwrap();
+    let seat = committee["members"].as_array().unwrap().iter().find(|member| member[0] == pool).unwrap();
+
+    let produced = won[0] / won.iter().sum::<f64>();
+    let on_chain = chain.iter().filter(|block| block["producer"] == pool).count() as f64 / chain.len() as f64;
+    let weight = seat[1].as_f64().unwrap() / election.blocks as f64;
+    println!(
+        "it produced {produced:.3} of the blocks, has {on_chain:.3} of the chain and {weight:.3} of the weight"
+    );
+    assert!(election.blocks > chain.len() + chain.len() / 10, "too few blocks were pushed off the chain");
+    assert!(weight <= produced + 0.03);
 }

@@ -69,6 +69,7 @@ fn a_run_over_three_machines_pays_everything_though_one_is_replaced_by_an_empty_
     let machines = Machines::new(json!([
         withdraw(10, "p2wpkh", 5_000_000),
         {"at": 60, "do": "kill", "who": "producer:3"},
+        {"at": 90, "do": "accept_pace"},
         withdraw(1_500, "p2tr", 6_000_000),
     ]));
     let (_second, third) = (machines.host("127.0.0.2"), machines.host("127.0.0.3"));
@@ -87,6 +88,11 @@ fn a_run_over_three_machines_pays_everything_though_one_is_replaced_by_an_empty_
     assert!(status.success() && figures.contains("withdrawals_measured 2\n"), "{figures}");
     assert!(figures.contains("device_peak_mib") && !figures.contains("device_peak_mib 0.00"), "{figures}");
     assert_eq!(processes_under(&machines.dir), 4 + 3, "producer 3 must have been killed again");
+
+    // Each machine tells its own nodes, and the first learns what they accepted.
+    for history in ["127.0.0.2/history.jsonl", "127.0.0.3/history.jsonl", "out/history.jsonl"] {
+        assert!(machines.read(history).contains("pace_accepted"), "{history}");
+    }
 
     let usage: Value = serde_json::from_str(&machines.read("127.0.0.2/usage.json")).unwrap();
     let nodes = usage["nodes"].as_object().unwrap();

@@ -22,6 +22,7 @@ pub(super) async fn inject(State(app): State<App>, Json(fault): Json<Fault>) -> 
         }
         Fault::SkewClock { millis } => controls.set_clock_offset(millis).await?,
         Fault::Compromise => controls.compromise().await?,
+        Fault::Withhold => controls.withhold().await?,
     }
     Ok(())
 }
