@@ -22,7 +22,7 @@ TRACES = {"corrupt": "set the store aside", "fill_disk": "the disk failed"}
 PROBE_STOPS_BLOCKS_EARLY = 20
 
 
-def play(binary, file, out, speed, seed, larkspurd):
+def play(binary, file, out, speed, seed, larkspurd=None):
     """Returns the lab's exit code. Each producer key gets a process, so that a fault hits only the key it names."""
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
