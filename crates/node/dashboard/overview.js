@@ -192,7 +192,7 @@ const blockTime = (seconds) => `${seconds.toFixed(1)} s`;
 function lastElection({ closed: { epoch, block_seconds, limit_block_seconds }, declined }, office) {
   const verdict = declined ? ["warn", "Declined"] : office >= epoch ? ["good", "In office"] : ["plain", "Elected"];
   const text = `${blockTime(block_seconds)} a block, limit ${blockTime(limit_block_seconds)}`;
-  return h("div.recycle.last", h("div.row", h("h3", `Epoch ${epoch}`), h("span.muted", text), pill(...verdict)));
+  return h("div.recycle", h("div.row", h("h3", `Epoch ${epoch}`), h("span.muted", text), pill(...verdict)));
 }
 
 function addresses(vault, samples, status, { params, speed }) {
