@@ -22,8 +22,8 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    pub(crate) fn new(offset_ms: i64) -> Self {
-        Self { started: uptime(), offset_ms: Arc::new(offset_ms.into()) }
+    pub(crate) fn new() -> Self {
+        Self { started: uptime(), offset_ms: Arc::default() }
     }
 
     pub(crate) fn now(&self) -> Now {

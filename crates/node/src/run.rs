@@ -106,11 +106,9 @@ async fn run_on(
 ) -> Result<(), Error> {
     let identity = keys::read_one(&config.keys.identity)?;
     let basalt = basalt::Client::new(&config.basalt.url, config.basalt.p2p)?;
+    let clock = Clock::new();
     #[cfg(feature = "faults")]
-    let (clock, cut_off) =
-        (Clock::new(config.faults.clock_offset_ms), config.faults.cut_off.iter().copied().collect());
-    #[cfg(not(feature = "faults"))]
-    let (clock, cut_off) = (Clock::new(0), Default::default());
+    clock.set_offset(config.faults.clock_offset_ms);
     let replica = open_replica(directory, config, genesis, &identity, &clock)?;
     let cookie = Cookie::create(&config.data_dir)
         .map_err(|error| StoreError::Disk(format!("writing the cookie: {error}")))?;
@@ -118,8 +116,14 @@ async fn run_on(
     let listener = http::listen(api).map_err(|error| Error::Listen(api, error))?;
 
     let inbox = Inbox::default();
-    let (network, network_thread) = network::start(&identity, &config.p2p, cut_off, inbox.clone())
-        .map_err(|error| Error::Listen(config.p2p.listen, error))?;
+    let (network, network_thread) = network::start(
+        &identity,
+        &config.p2p,
+        #[cfg(feature = "faults")]
+        config.faults.cut_off.iter().copied().collect(),
+        inbox.clone(),
+    )
+    .map_err(|error| Error::Listen(config.p2p.listen, error))?;
     let node = Handle {
         genesis: genesis.clone(),
         identity: Identity::of(&identity),

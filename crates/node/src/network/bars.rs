@@ -38,6 +38,7 @@ impl Bars {
     }
 
     /// Replaces the partition, and names the peers for which that changes something.
+    #[cfg(feature = "faults")]
     pub(super) fn cut_off(&mut self, peers: BTreeSet<Identity>) -> Vec<Identity> {
         let changed = self.cut_off.symmetric_difference(&peers).copied().collect();
         self.cut_off = peers;

@@ -81,7 +81,7 @@ pub(crate) struct Remote {
 pub(crate) fn start(
     identity: &SecretKey,
     config: &P2p,
-    cut_off: BTreeSet<Identity>,
+    #[cfg(feature = "faults")] cut_off: BTreeSet<Identity>,
     inbox: Inbox,
 ) -> io::Result<(Remote, Thread)> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -89,7 +89,14 @@ pub(crate) fn start(
     let counters = Arc::<Counters>::default();
     let switchboard = {
         let _context = runtime.enter();
-        Switchboard::listen(identity, config, cut_off, inbox, counters.clone())?
+        Switchboard::listen(
+            identity,
+            config,
+            #[cfg(feature = "faults")]
+            cut_off,
+            inbox,
+            counters.clone(),
+        )?
     };
     // As a task, the loop shares the scheduler's queue with its connections instead of waking it from outside.
     runtime.spawn(switchboard.run(commanded));

@@ -1,6 +1,8 @@
 //! The network's loop: it joins the swarm, the roster, the links and the replica's commands.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+#[cfg(feature = "faults")]
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -57,7 +59,7 @@ impl Switchboard {
     pub(super) fn listen(
         identity: &SecretKey,
         config: &P2p,
-        cut_off: BTreeSet<Identity>,
+        #[cfg(feature = "faults")] cut_off: BTreeSet<Identity>,
         inbox: Inbox,
         counters: Arc<Counters>,
     ) -> io::Result<Self> {
@@ -70,6 +72,7 @@ impl Switchboard {
         info!(address = %format_args!("{identity}@{}", config.listen), "listening for peers");
 
         let (notify, notices) = mpsc::channel(MAX_NOTICES);
+        #[cfg_attr(not(feature = "faults"), expect(unused_mut))]
         let mut switchboard = Self {
             swarm,
             roster: Roster::new(identity, &config, Instant::now(), StdRng::from_os_rng()),
@@ -82,6 +85,7 @@ impl Switchboard {
             awaiting_verdict: BTreeMap::new(),
             gossip_seen: 0,
         };
+        #[cfg(feature = "faults")]
         switchboard.cut_off(cut_off);
         Ok(switchboard)
     }
@@ -300,6 +304,7 @@ impl Switchboard {
         }
     }
 
+    #[cfg(feature = "faults")]
     fn cut_off(&mut self, peers: BTreeSet<Identity>) {
         self.bars.cut_off(peers).into_iter().for_each(|peer| self.enforce_bar(peer));
     }
