@@ -32,6 +32,8 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [gossip](gossip.md): peers, gossip and direct messages.
 - [surrounded](surrounded.md): producers keep peers that the federation does not control.
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
+- [versions](versions.md): an upgrade must not look like a damaged disk or a forger.
+- [daemon](daemon.md): a signer's binary with no attack code in it, and a credential for every control.
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [history](history.md): what a long history costs, and what only seemed to.
 - [api](api.md): answers that stay true.

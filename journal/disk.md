@@ -55,7 +55,7 @@ So the checksums moved under redb, into its storage backend, one for each page. 
 rest change no answer. It cost about 0.05 to 0.1 ms a commit and made the code above it shorter.
 
 A corrupt store, found at the start or later, is moved to `store.corrupt` and the node starts over as one with an empty disk. A
-full disk stops the node and leaves the store alone.
+full disk stops the node and leaves the store alone. (A row that did not decode also counted as corruption, until [versions](versions.md).)
 
 What cannot be told: damage to the last synced record of the log, or a log that was deleted, looks like a power cut. The node then
 has a slightly old disk, which promise 6 has to cover anyway.
