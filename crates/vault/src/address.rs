@@ -1,67 +1,168 @@
-//! One epoch's Taproot output: two leaves under a key that nobody holds.
+//! One epoch's Taproot output, and how its parts are joined.
+//!
+//! ```text
+//! key path: the lowest-numbered devices and the heaviest members
+//! root ─┬─ the one-key leaves
+//!       └─┬─ the two-key leaves
+//!         └─┬─ the normal leaf
+//!           └─ the emergency leaf
+//! ```
+//!
+//! Each level adds 8 vB to a spend, so the parts that are used most lie highest.
 
 use std::sync::Arc;
 use std::{fmt, io};
 
-use bitcoin::secp256k1::{Scalar, XOnlyPublicKey};
-use bitcoin::taproot::{LeafVersion, TaprootBuilder};
-use bitcoin::{Address, Network, Script, ScriptBuf, TxOut};
+use bitcoin::hashes::Hash;
+use bitcoin::key::{TapTweak, XOnlyPublicKey};
+use bitcoin::secp256k1::Scalar;
+use bitcoin::taproot::TAPROOT_LEAF_TAPSCRIPT;
+use bitcoin::{Address, Network, Script, ScriptBuf, TapNodeHash, TapTweakHash, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::SECP;
-use crate::{Digest, Epoch, Leaf, Path, Sats, SignerSet, script};
+use crate::merkle::{self, Node};
+use crate::tree::{Tables, Tree};
+use crate::{Digest, Epoch, Group, Key, Leaf, Path, Sats, Seat, SignerSet, Way, Weight, script};
 
 /// BIP 341's point H. It is the SHA-256 of the generator's encoding, so nobody knows its discrete logarithm.
 const NUMS_POINT: &str = "50929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0";
 
 /// The address of one signer set, and the ways to spend from it. Cheap to clone; encoded as its signer set.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "SignerSet", into = "SignerSet")]
-pub struct Vault(Arc<Inner>);
+pub struct Vault {
+    output: Arc<Output>,
+    /// Absent once pruned.
+    tree: Option<Arc<Tree>>,
+}
 
-#[derive(PartialEq, Eq)]
-struct Inner {
+/// The part of a vault that is small, and quick to rebuild from its [`Roots`].
+struct Output {
     signers: SignerSet,
+    roots: Roots,
     script_pubkey: ScriptBuf,
+    tweak: [u8; 32],
+    /// How every control block starts: the leaf version, the output key's parity and the internal key.
+    control_prefix: Vec<u8>,
+    /// The branch over the normal and the emergency leaf.
+    scripts: Node,
     normal: Leaf,
     emergency: Leaf,
 }
 
+/// What the aggregate keys add to the address.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Roots {
+    internal_key: Key,
+    one_key: Option<Node>,
+    two_keys: Option<Node>,
+}
+
+impl Output {
+    /// `None` if the internal key is not a point.
+    fn new(signers: SignerSet, roots: Roots) -> Option<Self> {
+        let [normal, emergency] = [Path::Normal, Path::Emergency]
+            .map(|path| script::build(&signers, path, roots.two_keys.is_some()));
+        let [normal_hash, emergency_hash] =
+            [&normal, &emergency].map(|script| merkle::leaf(script.as_bytes()));
+        let scripts = merkle::branch(&normal_hash, &emergency_hash);
+        let siblings: Vec<Node> = roots.two_keys.into_iter().chain(roots.one_key).collect();
+        let root = siblings.iter().fold(scripts, |node, sibling| merkle::branch(&node, sibling));
+        let root = Some(TapNodeHash::from_byte_array(root));
+
+        let internal_key = XOnlyPublicKey::from_slice(&roots.internal_key.0).ok()?;
+        let (output_key, parity) = internal_key.tap_tweak(&SECP, root);
+        let control_prefix = [&[TAPROOT_LEAF_TAPSCRIPT | parity.to_u8()][..], &roots.internal_key.0].concat();
+        let leaf = |path, script, other: Node| {
+            let control_block = [&control_prefix[..], &other, siblings.as_flattened()].concat();
+            Leaf::new(signers.clone(), path, script, control_block)
+        };
+        Some(Self {
+            normal: leaf(Path::Normal, normal, emergency_hash),
+            emergency: leaf(Path::Emergency, emergency, normal_hash),
+            script_pubkey: ScriptBuf::new_p2tr_tweaked(output_key),
+            tweak: TapTweakHash::from_key_and_tweak(internal_key, root).to_byte_array(),
+            signers,
+            roots,
+            control_prefix,
+            scripts,
+        })
+    }
+}
+
 impl Vault {
-    /// Derives the address and both leaves.
+    /// Derives the address that has the normal and the emergency leaf only.
     pub fn new(signers: SignerSet) -> Self {
-        let scripts = [Path::Normal, Path::Emergency].map(|path| (path, script::build(&signers, path)));
-        let tree = TaprootBuilder::with_huffman_tree(scripts.iter().map(|(_, script)| (1, script.clone())))
-            .ok()
-            .and_then(|tree| tree.finalize(&SECP, internal_key(signers.epoch())).ok())
-            .expect("two leaves make a complete tree");
-        let [normal, emergency] = scripts.map(|(path, script)| {
-            let proof = tree.control_block(&(script.clone(), LeafVersion::TapScript));
-            Leaf::new(signers.clone(), path, script, &proof.expect("the leaf is in the tree"))
-        });
-        let script_pubkey = ScriptBuf::new_p2tr_tweaked(tree.output_key());
-        Self(Arc::new(Inner { signers, script_pubkey, normal, emergency }))
+        let roots = Roots { internal_key: unowned_key(signers.epoch()), one_key: None, two_keys: None };
+        Self { output: Arc::new(Output::new(signers, roots).expect("the key is a point")), tree: None }
+    }
+
+    /// Derives the address. For 15 devices and 20 members this takes up to a second, so [store](Self::to_bytes) it.
+    pub fn with_tree(signers: SignerSet) -> Self {
+        let tree = Tree::derive(&signers);
+        let roots = Roots {
+            internal_key: Group::new(&signers, key_path_seats(&signers)).key.key(),
+            one_key: tree.one_key_root(),
+            two_keys: Some(tree.two_key_root()),
+        };
+        let output = Output::new(signers, roots).expect("an aggregate key is a point");
+        Self { output: Arc::new(output), tree: Some(Arc::new(tree)) }
+    }
+
+    /// The same address in a few kB, where the whole vault takes up to 300.
+    ///
+    /// It can still spend by the key path and by both scripts, but knows none of the other leaves.
+    pub fn pruned(&self) -> Self {
+        Self { output: self.output.clone(), tree: None }
+    }
+
+    /// Whether it lacks the one-key and two-key leaves.
+    pub fn is_pruned(&self) -> bool {
+        self.tree.is_none()
+    }
+
+    /// What [`from_bytes`](Self::from_bytes) needs to restore this vault without deriving it, with a checksum.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let parts = (self.signers(), self.output.roots, self.tree().map(Tree::tables));
+        let mut bytes = borsh::to_vec(&parts).expect("a vault is bounded");
+        bytes.extend(checksum(&bytes));
+        bytes
+    }
+
+    /// Restores what [`to_bytes`](Self::to_bytes) wrote.
+    ///
+    /// Use it only on a node's own disk. Nothing short of deriving the address shows that it belongs to the signer set,
+    /// so a peer could pass off an address of its own.
+    pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
+        let damaged = || io::Error::new(io::ErrorKind::InvalidData, "the stored vault is damaged");
+        let (bytes, _) =
+            bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum).ok_or_else(damaged)?;
+        let (signers, roots, tables): (SignerSet, Roots, Option<Tables>) = borsh::from_slice(bytes)?;
+        let tree = tables.map(|tables| Tree::restore(&signers, tables).ok_or_else(damaged)).transpose()?;
+        let output = Output::new(signers, roots).ok_or_else(damaged)?;
+        Ok(Self { output: Arc::new(output), tree: tree.map(Arc::new) })
     }
 
     /// Who can spend from this address.
     pub fn signers(&self) -> &SignerSet {
-        &self.0.signers
+        &self.output.signers
     }
 
     /// The epoch that this address belongs to, and no other shares.
     pub fn epoch(&self) -> Epoch {
-        self.0.signers.epoch()
+        self.output.signers.epoch()
     }
 
     /// The script of an output that pays this vault.
     pub fn script_pubkey(&self) -> &Script {
-        &self.0.script_pubkey
+        &self.output.script_pubkey
     }
 
     /// An output that pays `value` to this vault.
     pub fn output(&self, value: Sats) -> TxOut {
-        TxOut { value: value.into(), script_pubkey: self.0.script_pubkey.clone() }
+        TxOut { value: value.into(), script_pubkey: self.output.script_pubkey.clone() }
     }
 
     /// The address as a wallet on `network` writes it.
@@ -69,27 +170,76 @@ impl Vault {
         Address::from_script(self.script_pubkey(), network).expect("a Taproot output has an address")
     }
 
-    /// How to spend by `path`.
+    /// The script that spells out the policy of `path`.
     pub fn leaf(&self, path: Path) -> &Leaf {
         match path {
-            Path::Normal => &self.0.normal,
-            Path::Emergency => &self.0.emergency,
+            Path::Normal => &self.output.normal,
+            Path::Emergency => &self.output.emergency,
         }
+    }
+
+    pub(crate) fn has_key_path(&self) -> bool {
+        self.output.roots.two_keys.is_some()
+    }
+
+    pub(crate) fn tree(&self) -> Option<&Tree> {
+        self.tree.as_deref()
+    }
+
+    /// What BIP 341 adds to the internal key to make the output key.
+    pub(crate) fn tweak(&self) -> [u8; 32] {
+        self.output.tweak
+    }
+
+    /// The siblings from the root of the one-key or of the two-key leaves, whichever has `way`, to the top.
+    pub(crate) fn siblings_above(&self, way: Way) -> Vec<Node> {
+        let Output { roots, scripts, .. } = &*self.output;
+        match way {
+            Way::OneKey(_) => roots.two_keys.iter().map(|it| merkle::branch(it, scripts)).collect(),
+            _ => [*scripts].into_iter().chain(roots.one_key).collect(),
+        }
+    }
+
+    pub(crate) fn control_block(&self, proof: &[Node]) -> Vec<u8> {
+        [&self.output.control_prefix, proof.as_flattened()].concat()
     }
 }
 
+/// The smallest quorum of all: the lowest-numbered devices and the heaviest members.
+pub(crate) fn key_path_seats(signers: &SignerSet) -> Vec<Seat> {
+    let mut seats: Vec<Seat> = signers.seats().take(signers.devices_needed(Path::Normal)).collect();
+    let (mut weight, needed) = (Weight::ZERO, signers.weight_needed(Path::Normal));
+    for (rank, member) in (0..).zip(signers.members()) {
+        if weight < needed {
+            seats.push(Seat::Member(rank));
+            weight += member.weight;
+        }
+    }
+    seats
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 32] {
+    Digest::of("stored-vault", bytes).0
+}
+
 /// H + hash(epoch)·G. Whoever could sign for it would know the logarithm of H, so there is no key path.
-///
-/// The epoch is there because two elections can give the same members, weights and deadline. Their coins must
-/// still be told apart: a sweep may only move coins to a later epoch.
-fn internal_key(epoch: Epoch) -> XOnlyPublicKey {
+fn unowned_key(epoch: Epoch) -> Key {
     let nums: XOnlyPublicKey = NUMS_POINT.parse().expect("H is on the curve");
-    Scalar::from_be_bytes(Digest::of("vault-epoch", &epoch).0)
+    let (key, _) = Scalar::from_be_bytes(Digest::of("vault-epoch", &epoch).0)
         .ok()
         .and_then(|offset| nums.add_tweak(&SECP, &offset).ok())
-        .expect("all but 2⁻¹²⁸ of hashes are valid offsets")
-        .0
+        .expect("all but 2⁻¹²⁸ of hashes are valid offsets");
+    Key(key.serialize())
 }
+
+/// The signer set fixes everything else, so a pruned vault equals the whole one.
+impl PartialEq for Vault {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.output, &other.output) || self.signers() == other.signers()
+    }
+}
+
+impl Eq for Vault {}
 
 impl From<SignerSet> for Vault {
     fn from(signers: SignerSet) -> Self {

@@ -1,28 +1,15 @@
-//! One way to spend a vault coin: what it needs, what it weighs, what is signed, and the witness.
+//! The two leaves that count signatures one by one: what they need, what they weigh, and their witnesses.
 
 use std::collections::BTreeSet;
 use std::fmt;
 
 use bitcoin::absolute::LockTime;
-use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::constants::SCHNORR_SIGNATURE_SIZE;
-use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::taproot::ControlBlock;
-use bitcoin::{
-    OutPoint, Script, ScriptBuf, Sequence, TapLeafHash, TapSighashType, Transaction, TxIn, TxOut, VarInt,
-    Witness,
-};
+use bitcoin::{OutPoint, Script, ScriptBuf, Sequence, TapLeafHash, Transaction, TxIn, TxOut, Witness};
 
-use crate::{Digest, Path, Seat, Signature, SignerSet, VBytes, Weight};
+use crate::{Digest, Path, Seat, SighashError, Signature, SignerSet, VBytes, Weight, transaction};
 
-/// A transaction's version and lock time.
-const HEADER_BYTES: u64 = 4 + 4;
-/// The marker and flag that announce witnesses (BIP 144), in weight units.
-const SEGWIT_MARKER_WEIGHT: u64 = 2;
-/// A byte outside the witness weighs this much (BIP 141).
-const WEIGHT_PER_BYTE: u64 = 4;
-
-/// A leaf of a vault's script tree. Nothing outside this type depends on what the script looks like.
+/// The normal or the emergency leaf of a vault. Nothing outside this type depends on what the script looks like.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Leaf {
     signers: SignerSet,
@@ -39,16 +26,6 @@ pub struct Leaf {
 pub struct Quorum {
     /// In ascending order.
     seats: Vec<Seat>,
-}
-
-/// Why a transaction has no sighashes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the transaction has {inputs} inputs, but {spent} spent outputs were given")]
-pub struct SighashError {
-    /// How many inputs the transaction has.
-    pub inputs: usize,
-    /// How many spent outputs were given.
-    pub spent: usize,
 }
 
 impl Quorum {
@@ -69,10 +46,9 @@ impl Quorum {
 }
 
 impl Leaf {
-    pub(crate) fn new(signers: SignerSet, path: Path, script: ScriptBuf, proof: &ControlBlock) -> Self {
+    pub(crate) fn new(signers: SignerSet, path: Path, script: ScriptBuf, control_block: Vec<u8>) -> Self {
         let hash = script.tapscript_leaf_hash();
-        let mut leaf =
-            Self { signers, path, script, hash, control_block: proof.serialize(), unsigned_weight: 0 };
+        let mut leaf = Self { signers, path, script, hash, control_block, unsigned_weight: 0 };
         leaf.unsigned_weight =
             TxIn { witness: leaf.fill_seats(|_| None), ..TxIn::default() }.segwit_weight().to_wu();
         leaf
@@ -168,10 +144,7 @@ impl Leaf {
         outputs: usize,
         output_bytes: u64,
     ) -> VBytes {
-        let counts = (VarInt::from(inputs).size() + VarInt::from(outputs).size()) as u64;
-        let frame = (HEADER_BYTES + counts).saturating_add(output_bytes).saturating_mul(WEIGHT_PER_BYTE);
-        let inputs = self.input_weight(member_signatures).to_wu().saturating_mul(inputs as u64);
-        bitcoin::Weight::from_wu(frame.saturating_add(inputs).saturating_add(SEGWIT_MARKER_WEIGHT)).into()
+        transaction::size(inputs, self.input_weight(member_signatures), outputs, output_bytes)
     }
 
     /// What each signer signs, input by input. `spent` holds the outputs that the inputs spend, in their order.
@@ -179,17 +152,7 @@ impl Leaf {
     /// A sighash commits to this leaf, to the whole transaction, and to the amount and script of every spent
     /// output. A signer who was lied to about a coin therefore makes a signature that is good for nothing.
     pub fn sighashes(&self, transaction: &Transaction, spent: &[TxOut]) -> Result<Vec<Digest>, SighashError> {
-        let mismatch = SighashError { inputs: transaction.input.len(), spent: spent.len() };
-        if mismatch.inputs != mismatch.spent {
-            return Err(mismatch);
-        }
-        let (mut cache, spent) = (SighashCache::new(transaction), Prevouts::All(spent));
-        (0..transaction.input.len())
-            .map(|input| {
-                cache.taproot_script_spend_signature_hash(input, &spent, self.hash, TapSighashType::Default)
-            })
-            .map(|sighash| sighash.map(|sighash| Digest(sighash.to_byte_array())).map_err(|_| mismatch))
-            .collect()
+        transaction::sighashes(transaction, spent, Some(self.hash))
     }
 
     /// One input's witness, from the signatures of `quorum` over that input's sighash. They are not verified here.
@@ -205,6 +168,16 @@ impl Leaf {
         }
         let signatures: Vec<Signature> = quorum.seats().map(signature_of).collect::<Option<_>>()?;
         Some(self.fill_seats(|seat| signatures.get(quorum.seats.binary_search(&seat).ok()?).copied()))
+    }
+
+    /// The seats that have a signature in `witness`, if it has the form of a spend by this leaf.
+    pub(crate) fn signers_of(&self, witness: &Witness) -> Option<Vec<Seat>> {
+        let seats = self.signers.seats().count();
+        if witness.len() != seats + 2 || witness.nth(seats) != Some(self.script.as_bytes()) {
+            return None;
+        }
+        let is_filled = |index: usize| witness.nth(seats - 1 - index).is_some_and(|item| !item.is_empty());
+        Some(self.signers.seats().enumerate().filter(|&(index, _)| is_filled(index)).map(|it| it.1).collect())
     }
 
     /// A witness with whatever `signature_of` gives in each seat, be it enough or not.

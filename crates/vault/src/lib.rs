@@ -1,30 +1,46 @@
 //! The two-layer vault: who may spend it, and what a spend looks like.
 //!
-//! A [`SignerSet`] names the federation's devices and one epoch's weighted members. Its [`Vault`] is a
-//! Taproot address with no usable key path and one [`Leaf`] for each [`Path`]. Every leaf needs both layers.
+//! A [`SignerSet`] names the federation's devices and one epoch's weighted members. Its [`Vault`] is a Taproot address
+//! with several [ways](Way) to spend, and each of them needs both layers. The policy is written out in one [`Leaf`] for
+//! each [`Path`]. The key path and all other leaves are shortcuts: they hold [`musig`] keys of signers who together
+//! would satisfy the normal leaf.
 //!
-//! To spend: ask the leaf for the [size](Leaf::spend_size) and set the fee, have the signers sign its
-//! [sighashes](Leaf::sighashes), pick the [smallest quorum](Leaf::smallest_quorum) among those who answered,
-//! and give each input its [witness](Leaf::witness).
+//! To spend, pick the [cheapest way](Vault::cheapest_way) for the signers who are up, and set the fee from its
+//! [size](Vault::spend_size). Then:
+//!
+//! - By aggregate keys: [expand](Vault::expand) the way, have each of its groups sign the
+//!   [sighashes](AggregateSpend::sighashes) in two rounds, and give each input its [witness](AggregateSpend::witness).
+//! - By a script: have the signers sign the leaf's [sighashes](Leaf::sighashes), pick the
+//!   [smallest quorum](Leaf::smallest_quorum) among those who answered, and give each input its [witness](Leaf::witness).
 
 mod address;
+mod aggregate_spend;
 mod checksummed;
+mod cover;
 mod federation;
 mod keys;
 mod leaf;
+mod merkle;
+pub mod musig;
 mod script;
 mod signer_set;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod transaction;
+mod tree;
 mod units;
+mod way;
 
 pub use address::Vault;
+pub use aggregate_spend::{AggregateSpend, Group};
 pub use checksummed::{Bech32Key, KeyTextError, as_bech32};
 pub use federation::{Federation, FederationError, MAX_DEVICES};
 pub use keys::{Digest, InvalidSecretKey, Key, SecretKey, Signature};
-pub use leaf::{Leaf, Quorum, SighashError};
+pub use leaf::{Leaf, Quorum};
 pub use signer_set::{MAX_MEMBERS, Member, Path, Seat, SignerSet, SignerSetError};
+pub use transaction::SighashError;
 pub use units::{BasaltHeight, Epoch, FeeRate, Sats, VBytes, Weight};
+pub use way::{Way, WayError};
 
 /// Whether this build holds test code. Every other crate's `testing`, `hostile` and `faults` feature turns on this
 /// crate's `testing`, so this speaks for them all.

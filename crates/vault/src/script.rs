@@ -1,7 +1,7 @@
-//! The Tapscript that guards a vault coin.
+//! The Tapscript of the normal and the emergency leaf.
 //!
 //! ```text
-//! <deadline> CHECKLOCKTIMEVERIFY DROP                     on the emergency path only
+//! <deadline> CHECKLOCKTIMEVERIFY <epoch> 2DROP            on the emergency path only
 //!
 //! <device 0> CHECKSIG
 //! <device 1> CHECKSIGADD                                  and so on, for each device
@@ -14,19 +14,28 @@
 //!
 //! It takes one stack item for each seat, with device 0 on top: a signature, or nothing. Tapscript fails outright
 //! on any other item, so a seat can be filled only by its own key.
+//!
+//! The epoch is there because two elections can give the same members, weights and deadline. Their coins must still
+//! be told apart, since a sweep may only move coins to a later epoch.
 
 use bitcoin::ScriptBuf;
 use bitcoin::opcodes::all::{
-    OP_ADD, OP_CHECKSIG, OP_CHECKSIGADD, OP_CLTV, OP_DROP, OP_ENDIF, OP_GREATERTHANOREQUAL, OP_IF, OP_SWAP,
+    OP_2DROP, OP_ADD, OP_CHECKSIG, OP_CHECKSIGADD, OP_CLTV, OP_DROP, OP_ENDIF, OP_GREATERTHANOREQUAL, OP_IF,
+    OP_SWAP,
 };
 use bitcoin::script::Builder;
 
 use crate::{Path, SignerSet};
 
 /// The script of the leaf for `path`.
-pub(crate) fn build(signers: &SignerSet, path: Path) -> ScriptBuf {
+pub(crate) fn build(signers: &SignerSet, path: Path, names_epoch: bool) -> ScriptBuf {
     let script = match path {
         Path::Normal => Builder::new(),
+        Path::Emergency if names_epoch => Builder::new()
+            .push_int(signers.deadline().0.into())
+            .push_opcode(OP_CLTV)
+            .push_int(signers.epoch().0.into())
+            .push_opcode(OP_2DROP),
         Path::Emergency => {
             Builder::new().push_int(signers.deadline().0.into()).push_opcode(OP_CLTV).push_opcode(OP_DROP)
         }

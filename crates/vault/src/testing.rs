@@ -3,8 +3,10 @@
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Transaction, TxOut, Witness};
 
+use crate::musig::{AggregateKey, AggregateNonce, MusigError, NonceSource};
 use crate::{
-    BasaltHeight, Epoch, Federation, Leaf, Member, Path, Seat, SecretKey, Signature, SignerSet, Vault, Weight,
+    BasaltHeight, Digest, Epoch, Federation, Group, Leaf, Member, Path, Seat, SecretKey, Signature,
+    SignerSet, Vault, Way, Weight,
 };
 
 /// Twenty members with shares like those of Bitcoin's pools: the first two hold just over half.
@@ -60,6 +62,11 @@ impl Keyring {
         Self { vault: Vault::new(signers), secrets }
     }
 
+    /// The same signers at the address that has aggregate keys.
+    pub fn with_tree(self) -> Self {
+        Self { vault: Vault::with_tree(self.signers().clone()), ..self }
+    }
+
     /// The vault.
     pub fn vault(&self) -> &Vault {
         &self.vault
@@ -93,6 +100,25 @@ impl Keyring {
         Some(signed)
     }
 
+    /// Signs every input by `way`. A script is signed by its smallest quorum.
+    pub fn sign_by(&self, way: Way, transaction: &Transaction, spent: &[TxOut]) -> Transaction {
+        if let Way::Script { path, .. } = way {
+            return self.sign(path, transaction, spent, self.signers().seats()).expect("all are enough");
+        }
+        let spend = self.vault.expand(way).expect("the way exists");
+        let sighashes = spend.sighashes(transaction, spent).expect("each input has its spent output");
+        let mut signed = transaction.clone();
+        for (input, sighash) in signed.input.iter_mut().zip(sighashes) {
+            let sign = |group: &Group| {
+                let secrets: Vec<_> = group.seats.iter().map(|&seat| self.secret(seat)).collect();
+                sign_together(&group.key, &secrets, &sighash).expect("the whole group signs")
+            };
+            let signatures: Vec<_> = spend.groups().iter().map(sign).collect();
+            input.witness = spend.witness(&signatures).expect("each group has signed");
+        }
+        signed
+    }
+
     /// Signs every input with exactly `seats`, be they too few or too many.
     pub fn sign_unchecked(
         &self,
@@ -110,6 +136,20 @@ impl Keyring {
         }
         signed
     }
+}
+
+/// Plays both rounds of MuSig2 with `secrets`. The nonces are not fresh, so this is for known secrets only.
+pub fn sign_together(
+    key: &AggregateKey,
+    secrets: &[&SecretKey],
+    message: &Digest,
+) -> Result<Signature, MusigError> {
+    let mut source = NonceSource::new(key.key().0);
+    let (secret_nonces, public_nonces): (Vec<_>, Vec<_>) =
+        secrets.iter().map(|secret| source.nonce(secret, Some(message))).unzip();
+    let nonce = AggregateNonce::new(&public_nonces)?;
+    let partials = secret_nonces.into_iter().map(|secret_nonce| secret_nonce.sign(key, message, &nonce));
+    key.combine(message, &nonce, &partials.collect::<Result<Vec<_>, _>>()?)
 }
 
 /// An unsigned transaction that spends `coins` by `leaf`.

@@ -5,7 +5,7 @@ use bitcoin::{Amount, ScriptBuf, Transaction, TxOut, WitnessProgram, WitnessVers
 use proptest::prelude::*;
 use proptest::sample::{select, subsequence};
 use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, federation, producer};
-use vault::{BasaltHeight, Epoch, MAX_DEVICES, Path, Seat, VBytes, Weight};
+use vault::{BasaltHeight, Epoch, MAX_DEVICES, Path, Seat, VBytes, Way, Weight};
 
 use crate::funded::{Funded, SCRIPT_FAILS};
 
@@ -152,6 +152,37 @@ proptest! {
         let fewer_members = [&devices, &members[..quorum.members() - 1]].concat();
         prop_assert_eq!(funded.attempt(&funded.signed_by(case.path, fewer_devices)), SCRIPT_FAILS);
         prop_assert_eq!(funded.attempt(&funded.signed_by(case.path, fewer_members)), SCRIPT_FAILS);
+    }
+}
+
+proptest! {
+    // Each case derives a whole tree.
+    #![proptest_config(ProptestConfig::with_cases(12))]
+
+    #[test]
+    fn the_cheapest_way_needs_only_those_present_and_is_mined_at_its_predicted_size(case in cases_with_quorum()) {
+        let funded = Funded::new(case.fund(1).keyring.with_tree(), 2);
+        let vault = funded.keyring.vault();
+        let everyone = || vault.signers().seats();
+        let all_but = |absent| everyone().filter(|&seat| seat != absent).collect();
+        let normal = Case { path: Path::Normal, ..case.clone() };
+
+        for present in [everyone().collect(), all_but(Seat::Device(0)), all_but(Seat::Member(0)), case.present] {
+            let way = vault.cheapest_way(present.clone());
+            prop_assert_eq!(way.is_some(), normal.is_quorum(&present));
+            let Some(way) = way else { continue };
+            let spend = match way {
+                Way::Script { path, .. } => funded.assembled(path, present.clone()).unwrap(),
+                _ => funded.keyring.sign_by(way, &funded.unsigned(Path::Normal), &funded.spent),
+            };
+
+            prop_assert_eq!(funded.attempt(&spend), Ok(()));
+            prop_assert_eq!(vault.input_weight(way), Ok(spend.input[0].segwit_weight()));
+            prop_assert_eq!(vault.spend_size(way, 2, 1, 43), Ok(real_size(&spend)));
+            let (named, signers) = vault.signers_of(&spend.input[0].witness).unwrap();
+            prop_assert_eq!(named, way);
+            prop_assert!(normal.is_quorum(&signers) && signers.iter().all(|seat| present.contains(seat)));
+        }
     }
 }
 
