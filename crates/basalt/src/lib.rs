@@ -6,6 +6,7 @@
 
 pub mod control;
 pub mod faucet;
+pub mod filler;
 pub mod log;
 pub mod server;
 

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use basalt::Rate;
 use chain::{BURIED_DEPTH, Hashrate, Millis};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -37,7 +38,12 @@ enum Kind {
     FeeJump,
     /// The market rises for good during a reorg, so that some of what was mined never is again.
     Squeeze,
+    /// At any rate, and half the time the market then rises above the payout.
     Pin,
+    /// Strangers outbid the vault for a few blocks.
+    Fill,
+    /// Miners take only what pays far more than the estimate.
+    HiddenFill,
     ForgeBaton,
     /// A rig changes its hashrate, and perhaps its key.
     Steer,
@@ -66,7 +72,9 @@ const KINDS: &[(Kind, u32)] = &[
     (Kind::LarkspurReorg, 5),
     (Kind::FeeJump, 4),
     (Kind::Squeeze, 2),
-    (Kind::Pin, 3),
+    (Kind::Pin, 4),
+    (Kind::Fill, 2),
+    (Kind::HiddenFill, 2),
     (Kind::ForgeBaton, 2),
     (Kind::Steer, 3),
     (Kind::AcceptPace, 2),
@@ -85,6 +93,7 @@ enum Remedy {
     ShowBasalt,
     SpeedUpBlocks,
     LowerFees,
+    EndHiddenFill,
 }
 
 pub(crate) struct Faults {
@@ -224,7 +233,8 @@ impl Faults {
             Kind::Heckle => cluster.heckle(host, 100),
             Kind::BasaltReorg => cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH)),
             Kind::LarkspurReorg => note(kind, fork(cluster, host, dice.random_range(1..=16), dice).is_some()),
-            Kind::Pin => note(kind, users.pin(cluster)),
+            Kind::Pin => self.pin(cluster, users),
+            Kind::Fill | Kind::HiddenFill => return self.fill(kind, cluster, users),
             Kind::ForgeBaton => note(kind, users.forge_baton(cluster)),
             Kind::Steer => {
                 let (throttle, target) =
@@ -241,6 +251,27 @@ impl Faults {
         for host in cluster.producers().filter(|_| self.dice.random_ratio(3, 4)) {
             cluster.call(host, |replica, _| replica.accept_pace(block_seconds));
         }
+    }
+
+    fn pin(&mut self, cluster: &mut Cluster, users: &Users) {
+        let market = cluster.ledger().market_rate().sat_per_kvb();
+        let rate = Rate::from_sat_per_kvb(self.dice.random_range(100..=market * 3 / 2));
+        note(Kind::Pin, users.pin(cluster, rate));
+        if self.dice.random() {
+            self.handicaps.market_rate += 1;
+            cluster.set_market_rate(self.handicaps.market_rate);
+        }
+    }
+
+    fn fill(&mut self, kind: Kind, cluster: &mut Cluster, users: &mut Users) -> Option<Remedy> {
+        let times_market = |times: u64| Rate::from_sat_per_vb(self.handicaps.market_rate * times);
+        if kind == Kind::HiddenFill {
+            cluster.fill_unseen(Some(times_market(self.dice.random_range(2..=100))));
+            return Some(Remedy::EndHiddenFill);
+        }
+        let rate = times_market(self.dice.random_range(1..=10));
+        note(kind, users.fill(cluster, rate, self.dice.random_range(1..=4)));
+        None
     }
 
     /// The faults after which a host cannot be held to what it said before.
@@ -313,6 +344,7 @@ impl Remedy {
             Self::SetClock(host) => cluster.skew_clock(host, 0),
             Self::ShowBasalt => cluster.hide_basalt(&[]),
             Self::SpeedUpBlocks => cluster.slow_blocks(&handicaps.block_lags),
+            Self::EndHiddenFill => cluster.fill_unseen(None),
             Self::LowerFees => cluster.set_market_rate(handicaps.market_rate),
         }
     }

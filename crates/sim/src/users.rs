@@ -1,6 +1,7 @@
 //! What the network's users do, and their own record of it.
 
 use basalt::faucet::Faucet;
+use basalt::{Rate, filler};
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::opcodes::all::OP_DROP;
 use bitcoin::script::{Builder, PushBytesBuf};
@@ -12,11 +13,9 @@ use vault::{Key, Sats, Vault};
 use crate::blueprint::{ACCOUNTS, OPENING_BALANCE};
 use crate::{Cluster, HostId};
 
-/// A pin has one output of 43 vB for this much of the largest transaction, and so fills most of its cluster.
-const VBYTES_PER_PIN_OUTPUT: u64 = 50;
-const PIN_OUTPUT: Amount = Amount::from_sat(330);
-/// For each output: just over 1 sat/vB.
-const PIN_FEE: Amount = Amount::from_sat(48);
+/// A pin or a filler is this many tenths of the largest transaction, and so fills most of its cluster.
+const LARGE_TENTHS: u64 = 8;
+const PIN_CHANGE: Amount = Amount::from_sat(330);
 
 /// Enough to be worth sweeping.
 const FORGED_BATON: Amount = Amount::from_sat(5_000_000);
@@ -93,18 +92,17 @@ impl Users {
         }
     }
 
-    /// A recipient of a pending payout hangs a large, cheap spend on it. False if none can.
-    pub fn pin(&self, cluster: &mut Cluster) -> bool {
-        let count = cluster.ledger().rules().max_tx_vbytes / VBYTES_PER_PIN_OUTPUT;
+    /// A recipient of a pending payout hangs a large spend on it. False if none can.
+    pub fn pin(&self, cluster: &mut Cluster, rate: Rate) -> bool {
+        let vbytes = cluster.ledger().rules().max_tx_vbytes * LARGE_TENTHS / 10;
         let pending = cluster.ledger().mempool().entries().flat_map(|entry| {
             (0..).zip(&entry.tx.output).map(|(vout, output)| (OutPoint::new(entry.txid, vout), output))
         });
         let child = pending.into_iter().find_map(|(coin, output)| {
             let number = self.withdrawals.iter().position(|withdrawal| withdrawal.payment == *output)?;
-            let rest = output.value.checked_sub((PIN_OUTPUT + PIN_FEE) * count)?;
-            let crumb = TxOut { value: PIN_OUTPUT, script_pubkey: ScriptBuf::new().to_p2wsh() };
-            let mut outputs = vec![crumb; count as usize];
-            outputs[0].value += rest;
+            let value = output.value.checked_sub(rate.fee(vbytes)).filter(|&rest| rest >= PIN_CHANGE)?;
+            let outputs =
+                vec![TxOut { value, script_pubkey: ScriptBuf::new().to_p2wsh() }, filler::padding(vbytes)];
             Some(Transaction {
                 version: transaction::Version::TWO,
                 lock_time: absolute::LockTime::ZERO,
@@ -117,6 +115,25 @@ impl Users {
             })
         });
         child.is_some_and(|child| cluster.broadcast(child).is_ok())
+    }
+
+    /// Strangers send about `blocks` blocks' worth at `rate`. Blocks of Bitcoin's size are filled with signature operations,
+    /// which takes few bytes, and smaller ones with padding. False if Basalt refused any of it.
+    pub fn fill(&mut self, cluster: &mut Cluster, rate: Rate, blocks: u32) -> bool {
+        let rules = cluster.ledger().rules().clone();
+        let mut send = |cluster: &mut Cluster, outputs: &[TxOut]| {
+            let tx = self.faucet.pay(cluster.ledger(), outputs, Some(rate)).ok()?;
+            cluster.broadcast(tx).ok()
+        };
+        if rules.max_tx_vbytes < filler::HEAVY_SPEND_VBYTES {
+            let vbytes = rules.max_tx_vbytes * LARGE_TENTHS / 10;
+            let count = u64::from(blocks) * rules.max_block_vbytes / vbytes;
+            return (0..count).all(|_| send(cluster, &[filler::padding(vbytes)]).is_some());
+        }
+        (0..blocks * filler::HEAVY_SPENDS_IN_A_BLOCK).all(|_| {
+            let funding = send(cluster, &filler::heavy_coins(rate));
+            funding.is_some_and(|txid| cluster.broadcast(filler::heavy_spend(txid, rate)).is_ok())
+        })
     }
 
     /// A stranger pays the vault in a transaction that is a copy of the newest payout in all but its inputs: a baton,

@@ -1,9 +1,7 @@
 //! What goes into a block, in which order, and what the estimate makes of it.
 
-use basalt::{Rate, Rules};
-use bitcoin::opcodes::all::{OP_CHECKMULTISIG, OP_ENDIF, OP_IF};
-use bitcoin::script::Builder;
-use bitcoin::{Amount, ScriptBuf, TxOut, Txid, Weight, Witness};
+use basalt::{Rate, Rules, filler};
+use bitcoin::{Amount, ScriptBuf, Txid, Weight};
 
 use crate::kit::{COIN, World, anyone, first_output, mined, output, spend};
 
@@ -56,19 +54,15 @@ fn a_chunk_is_mined_only_if_it_pays_the_market_rate_as_a_whole() {
 
 /// Five small transactions that together use all of a block's signature operations.
 fn use_up_the_sigops(sat_per_vb: u64) -> (World, Vec<Txid>) {
-    let script = Builder::new().push_int(0).push_opcode(OP_IF);
-    let script = (0..160).fold(script, |script, _| script.push_opcode(OP_CHECKMULTISIG));
-    let script = script.push_opcode(OP_ENDIF).push_int(1).into_script();
-    let heavy = TxOut { script_pubkey: script.to_p2wsh(), ..output(COIN) };
-    let mut world = World::with(Rules::default(), [vec![heavy; 25], vec![output(COIN)]].concat());
-    let send = |first: u32| {
-        let coins: Vec<_> = (first..first + 5).map(|vout| world.coin(vout)).collect();
-        let mut tx = spend(&coins, vec![output(5 * COIN - 80_000 * sat_per_vb)]);
-        tx.input.iter_mut().for_each(|input| input.witness = Witness::from_slice(&[&script]));
-        assert!(tx.vsize() < 500);
-        world.ledger.submit(tx).unwrap()
+    let (mut world, rate) = (World::new(), Rate::from_sat_per_vb(sat_per_vb));
+    let fund = |vout| {
+        let outputs = [filler::heavy_coins(rate), vec![output(COIN / 2)]].concat();
+        world.ledger.submit(spend(&[world.coin(vout)], outputs)).unwrap()
     };
-    let txids = (0..25).step_by(5).map(send).collect();
+    let funding: Vec<Txid> = (0..filler::HEAVY_SPENDS_IN_A_BLOCK).map(fund).collect();
+    world.ledger.mine();
+    let txids =
+        funding.iter().map(|&txid| world.ledger.submit(filler::heavy_spend(txid, rate)).unwrap()).collect();
     (world, txids)
 }
 
@@ -76,6 +70,7 @@ fn use_up_the_sigops(sat_per_vb: u64) -> (World, Vec<Txid>) {
 fn signature_operations_are_priced_as_size() {
     let (world, txids) = use_up_the_sigops(7);
     let entry = world.ledger.mempool().get(&txids[0]).unwrap();
+    assert!(entry.tx.vsize() < 500);
     assert_eq!((entry.vbytes, entry.rate()), (80_000, Rate::from_sat_per_vb(7)));
 }
 

@@ -1,8 +1,7 @@
 //! Nobody can hold up the queue with a pin or with full blocks, and what they make it cost is bounded.
 
-use basalt::{Ledger, Rate};
+use basalt::{Ledger, Rate, filler};
 use bitcoin::hashes::Hash;
-use bitcoin::opcodes::all::{OP_CHECKMULTISIG, OP_ENDIF, OP_IF};
 use bitcoin::{
     Amount, OutPoint, PubkeyHash, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction,
 };
@@ -52,8 +51,10 @@ fn spending(coins: &[OutPoint], script: &ScriptBuf, output: Vec<TxOut>) -> Trans
 fn spend(ledger: &mut Ledger, coin: OutPoint, vbytes: u64, fee: u64) -> OutPoint {
     let spent = ledger.transaction(&coin.txid).unwrap().output[coin.vout as usize].clone();
     let script = (0..).map(open_script).find(|script| script.to_p2wsh() == spent.script_pubkey).unwrap();
-    let padding = [vec![0x6a], vec![0; vbytes.saturating_sub(120) as usize]].concat();
-    let outputs = vec![output(spent.script_pubkey, spent.value.to_sat() - fee), output(padding.into(), 0)];
+    let outputs = vec![
+        output(spent.script_pubkey, spent.value.to_sat() - fee),
+        filler::padding(vbytes.saturating_sub(119)),
+    ];
     OutPoint::new(ledger.submit(spending(&[coin], &script, outputs)).unwrap(), 0)
 }
 
@@ -297,17 +298,14 @@ fn replacing_it_at_every_seal_does_not_start_the_count_again() {
 
 #[test]
 fn blocks_that_are_full_of_signature_operations_do_not_keep_out_a_payment_that_has_one() {
-    let script = ScriptBuf::builder().push_int(0).push_opcode(OP_IF);
-    let script = (0..160).fold(script, |script, _| script.push_opcode(OP_CHECKMULTISIG));
-    let script = script.push_opcode(OP_ENDIF).push_int(1).into_script();
-    let mut bench = vault(5);
-    let grant = bench.send(&vec![output(script.to_p2wsh(), 1_000_000); 25]).txid;
+    let (mut bench, rate) = (vault(5), Rate::from_sat_per_vb(50));
+    let funding: Vec<_> =
+        (0..filler::HEAVY_SPENDS_IN_A_BLOCK).map(|_| bench.send(&filler::heavy_coins(rate))).collect();
     bench.mine(1);
     bench.request(ScriptBuf::new_p2pkh(&PubkeyHash::all_zeros()), 546);
     bench.save(&[]);
-    let coins: Vec<_> = (0..25).map(|vout| OutPoint::new(grant, vout)).collect();
-    for coins in coins.chunks(5) {
-        bench.ledger.submit(spending(coins, &script, vec![output(script.to_p2wsh(), 1_000_000)])).unwrap();
+    for coin in funding {
+        bench.ledger.submit(filler::heavy_spend(coin.txid, rate)).unwrap();
     }
     next_block(&mut bench);
     assert_eq!(bench.witness().baton().unwrap().paid.0, 1);

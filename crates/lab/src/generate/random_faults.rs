@@ -115,7 +115,9 @@ fn actions(
             vec![Action::Feerate { sat_per_vb: rng.random_range(1..=60).into() }],
             vec![Action::Feerate { sat_per_vb: OPENING_MARKET_RATE }],
         ),
-        Kind::Pin => (vec![Action::Pin], vec![]),
+        Kind::Pin => {
+            (vec![Action::Pin { sat_per_vb: Some(rng.random_range(1..=20).into()), blocks: None }], vec![])
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use basalt::Rate;
 use basalt::control::Error;
 use bitcoin::Txid;
 use chain::Lottery;
@@ -16,7 +17,7 @@ use super::clients::Clients;
 use super::depositors::{self, Deposit};
 use super::forks::Forger;
 use super::network::Network;
-use super::pin;
+use super::{fill, pin};
 use crate::scenario::{Action, Ledger, Scenario};
 
 const MAX_DEPOSITS_AT_ONCE: usize = 64;
@@ -67,16 +68,23 @@ impl Errands {
         self.enqueue(&self.forks, (event, shares));
     }
 
-    /// A new market rate, or a Basalt reorg.
+    /// A new market rate, a Basalt reorg, or full blocks.
     pub(super) fn control_basalt(&self, event: usize) {
         self.enqueue(&self.controls, event);
     }
 
-    pub(super) fn pin(&self, event: usize, clients: Clients, market: f64, tasks: &mut JoinSet<()>) {
+    pub(super) fn pin(
+        &self,
+        event: usize,
+        clients: Clients,
+        rate: Rate,
+        blocks: Option<u32>,
+        tasks: &mut JoinSet<()>,
+    ) {
         let work = self.work.clone();
         work.unfinished.fetch_add(1, Ordering::SeqCst);
         tasks.spawn(async move {
-            work.done(event, &pin::pin(&work.network, &clients, &work.scenario, market).await)
+            work.done(event, &pin::pin(&work.network, &clients, &work.scenario, rate, blocks).await)
         });
     }
 
@@ -145,6 +153,12 @@ impl Work {
                     .reorg(depth)
                     .await
                     .map(|_| format!("replaced Basalt's newest {depth} of {height} blocks"))
+            }
+            Some(&Action::Fill { by, sat_per_vb, blocks }) => {
+                let rate = sat_per_vb.try_into().map_err(Error::Refused)?;
+                fill::fill(&self.network, by, rate, blocks)
+                    .await
+                    .map(|()| format!("{blocks} blocks' worth pays {rate}"))
             }
             _ => Err(Error::Refused("not one of Basalt's controls".into())),
         }

@@ -7,6 +7,7 @@ mod depositors;
 mod ending;
 mod errands;
 mod faults;
+mod fill;
 mod forks;
 mod gather;
 mod history;

@@ -1,5 +1,5 @@
 //! A recipient pins the pending payout: it spends its payment in the largest transaction that Basalt will still
-//! keep, at a rate too low to be mined. Whoever replaces the payout must then pay for that child too.
+//! keep. Whoever replaces the payout must then pay for that child too.
 
 use std::time::Instant;
 
@@ -18,17 +18,39 @@ use crate::scenario::{Action, Recipient, Scenario};
 
 /// How long to wait for there to be a pending payout: two Basalt blocks.
 const PATIENCE_BLOCKS: u64 = 40;
-/// A payment may be too small to fund so many outputs, so the recipient adds a coin of its own.
-const OWN_COIN: Amount = Amount::from_sat(2_000_000);
 const PADDING_VALUE: Amount = Amount::from_sat(330);
 const PADDING_VBYTES: u64 = 43;
 /// Both inputs with their signatures, and the change, at the most.
 const FRAME_VBYTES: u64 = 260;
 
-/// Pins the payout that is pending, or else the next one, and says what came of it.
-pub(super) async fn pin(network: &Network, clients: &Clients, scenario: &Scenario, market: f64) -> String {
-    let rate = Rate::try_from((market / 2.0).min(1.0)).unwrap_or(Rate::from_sat_per_vb(1));
-    let rate = rate.max(Rules::default().min_relay_rate);
+/// What a pin pays: what the event asks for, or else too little to be mined.
+pub(super) fn rate(sat_per_vb: Option<f64>, market: f64) -> Rate {
+    let rate = Rate::try_from(sat_per_vb.unwrap_or((market / 2.0).min(1.0)));
+    rate.unwrap_or(Rate::from_sat_per_vb(1)).max(Rules::default().min_relay_rate)
+}
+
+/// Pins the payout that is pending, or else the next one, and says what came of it. With `blocks` it pins every payout until
+/// Basalt has mined that many.
+pub(super) async fn pin(
+    network: &Network,
+    clients: &Clients,
+    scenario: &Scenario,
+    rate: Rate,
+    blocks: Option<u32>,
+) -> String {
+    if let Some(blocks) = blocks {
+        let (until, mut pins) = (network.view().basalt_height.plus(blocks), 0);
+        let began = Instant::now();
+        // The clock ends it too, in case Basalt has stopped.
+        let longest = network.blocks_time(PATIENCE_BLOCKS * 2 * u64::from(blocks));
+        while network.view().basalt_height < until && began.elapsed() < longest {
+            match pin_at(network, clients, scenario, rate).await {
+                Ok(_) => pins += 1,
+                Err(_) => tokio::time::sleep(network.blocks_time(1)).await,
+            }
+        }
+        return format!("{pins} payouts got a child at {rate}");
+    }
     match pin_at(network, clients, scenario, rate).await {
         Ok(Pin { payout, child, vbytes }) => {
             format!("payout {payout} has a child of {vbytes} vB at {rate}, {child}")
@@ -50,7 +72,7 @@ pub(super) async fn pin_at(
     scenario: &Scenario,
     rate: Rate,
 ) -> anyhow::Result<Pin> {
-    let coin = OutPoint::new(network.basalt.faucet(vec![own_output(OWN_COIN)], None).await?, 0);
+    let coin = OutPoint::new(network.basalt.faucet(vec![own_coin(rate)], None).await?, 0);
     let began = Instant::now();
     loop {
         match attempt(network, clients, scenario, coin, rate).await {
@@ -104,7 +126,7 @@ fn child(
     rate: Rate,
 ) -> anyhow::Result<Transaction> {
     let padding = room.checked_sub(FRAME_VBYTES).context("the payout's cluster is full")? / PADDING_VBYTES;
-    let change = (spent.value + OWN_COIN).checked_sub(PADDING_VALUE * padding + rate.fee(room));
+    let change = (spent.value + own_coin(rate).value).checked_sub(PADDING_VALUE * padding + rate.fee(room));
     let change = own_output(change.context("the child cannot be funded")?);
     let transaction = Transaction {
         version: transaction::Version::TWO,
@@ -115,12 +137,18 @@ fn child(
         ],
         output: std::iter::repeat_n(own_output(PADDING_VALUE), padding as usize).chain([change]).collect(),
     };
-    recipient.sign(transaction, &[spent, own_output(OWN_COIN)])
+    recipient.sign(transaction, &[spent, own_coin(rate)])
 }
 
 /// Not the recipient's usual script, so that nothing here can be taken for a payment of a withdrawal.
 fn own_script() -> ScriptBuf {
     Builder::new().push_opcode(OP_TRUE).into_script()
+}
+
+/// A payment may be too small to fund the child's outputs and fee, so the recipient adds a coin of its own.
+fn own_coin(rate: Rate) -> TxOut {
+    let largest = Rules::default().max_tx_vbytes;
+    own_output(PADDING_VALUE * (largest / PADDING_VBYTES + 1) + rate.fee(largest))
 }
 
 fn own_output(value: Amount) -> TxOut {
@@ -139,7 +167,7 @@ mod tests {
         for kind in [Kind::P2wpkh, Kind::P2tr, Kind::P2pkh, Kind::P2sh, Kind::P2wsh] {
             let recipient = Recipient { to: 1, kind };
             let spent = TxOut { value: Amount::from_sat(600), script_pubkey: recipient.script() };
-            let coins = [spent.clone(), own_output(OWN_COIN)];
+            let coins = [spent.clone(), own_coin(Rate::from_sat_per_vb(1))];
             let funding = basalt::genesis_block(&coins).txdata[0].compute_txid();
             let (payment, coin) = (OutPoint::new(funding, 0), OutPoint::new(funding, 1));
 

@@ -17,6 +17,7 @@ use super::errands::Errands;
 use super::faults::{self, Saboteur};
 use super::network::Network;
 use super::operators::Operators;
+use super::pin;
 use super::{Phase, Progress, comeback, queue, watcher};
 use crate::check::Reading;
 use crate::cluster::Cluster;
@@ -161,7 +162,11 @@ impl Player {
             }
             Action::Reorg { chain: Ledger::Basalt, .. } => self.errands.control_basalt(event),
             Action::Reorg { chain: Ledger::Larkspur, .. } => self.errands.fork(event, self.shares.clone()),
-            Action::Pin => self.errands.pin(event, self.clients.clone(), self.market, &mut self.tasks),
+            Action::Pin { sat_per_vb, blocks } => {
+                let rate = pin::rate(sat_per_vb, self.market);
+                self.errands.pin(event, self.clients.clone(), rate, blocks, &mut self.tasks);
+            }
+            Action::Fill { .. } => self.errands.control_basalt(event),
             Action::Hashrate { producer, share } => {
                 self.shares.get_mut(producer).into_iter().for_each(|old| *old = share);
                 self.sabotage(event, action);

@@ -9,9 +9,9 @@ use tokio::sync::watch;
 
 use super::history::History;
 use super::player::Player;
-use super::{Options, Outcome, Progress, pin};
+use super::{Options, Outcome, Progress, fill, pin};
 use crate::cluster::Cluster;
-use crate::scenario::Scenario;
+use crate::scenario::{Limit, Scenario};
 
 /// A scenario whose events fire when they are told to, whatever their times.
 pub struct Session {
@@ -57,6 +57,11 @@ impl Session {
     pub async fn pin(&self, rate: Rate) -> anyhow::Result<Txid> {
         let Player { network, clients, .. } = &self.player;
         Ok(pin::pin_at(network, clients, &self.scenario, rate).await?.child)
+    }
+
+    /// Does what the event `fill` does.
+    pub async fn fill(&self, by: Limit, rate: Rate, blocks: u32) -> anyhow::Result<()> {
+        Ok(fill::fill(&self.player.network, by, rate, blocks).await?)
     }
 
     /// Ends like any run. The events that never fired are left out of the check.

@@ -127,6 +127,15 @@ impl Machine {
 }
 
 fn is_done_to_processes(action: &Action) -> bool {
-    use Action::{Deposit, Feerate, Pin, Reorg, TopUp, Withdraw};
-    !matches!(action, Withdraw { .. } | Deposit { .. } | TopUp { .. } | Feerate { .. } | Reorg { .. } | Pin)
+    use Action::{Deposit, Feerate, Fill, Pin, Reorg, TopUp, Withdraw};
+    !matches!(
+        action,
+        Withdraw { .. }
+            | Deposit { .. }
+            | TopUp { .. }
+            | Feerate { .. }
+            | Reorg { .. }
+            | Pin { .. }
+            | Fill { .. }
+    )
 }

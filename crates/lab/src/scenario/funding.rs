@@ -78,7 +78,7 @@ impl Scenario {
 
     fn highest_fee(&self, withdrawals: u64) -> Sats {
         let markets = self.events.iter().filter_map(|event| match event.action {
-            Action::Feerate { sat_per_vb } => Some(sat_per_vb),
+            Action::Feerate { sat_per_vb } | Action::Fill { sat_per_vb, .. } => Some(sat_per_vb),
             _ => None,
         });
         let price = markets.fold(OPENING_MARKET_RATE, f64::max) * PRICE_OVER_MARKET;

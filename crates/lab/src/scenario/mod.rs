@@ -157,14 +157,32 @@ pub enum Action {
     Heal,
     /// A longer branch replaces the newest `depth` blocks of `chain`.
     Reorg { chain: Ledger, depth: u32 },
-    /// A recipient of the pending payout hangs a large, cheap child on it.
-    Pin,
+    /// A recipient of the pending payout hangs a large child on it, which is cheap unless it pays `sat_per_vb`. With
+    /// `blocks`, every payout is pinned until Basalt has mined that many.
+    Pin {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        sat_per_vb: Option<f64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        blocks: Option<u32>,
+    },
+    /// Strangers send enough to fill `blocks` Basalt blocks up to the limit `by`, paying `sat_per_vb`.
+    Fill { by: Limit, sat_per_vb: f64, blocks: u32 },
     /// The process turns hostile for good.
     Compromise { who: Who },
     /// The process of key `producer` holds its blocks back from now on. It signs honestly.
     Withhold { producer: usize },
     /// Every node's operator accepts the present pace of blocks.
     AcceptPace,
+}
+
+/// One of the two limits on a Basalt block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    /// Its size.
+    Size,
+    /// Its signature operations.
+    Sigops,
 }
 
 /// One of the two chains.

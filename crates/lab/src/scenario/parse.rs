@@ -8,7 +8,7 @@ use vault::Sats;
 use super::who::Several;
 use super::{
     AccountId, Action, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
-    FederationSize, Kind, Ledger, Recipient, Scenario, Who,
+    FederationSize, Kind, Ledger, Limit, Recipient, Scenario, Who,
 };
 use crate::generate::Background;
 
@@ -126,6 +126,7 @@ enum Verb {
     Heal,
     Reorg,
     Pin,
+    Fill,
     Compromise,
     Withhold,
     AcceptPace,
@@ -153,6 +154,8 @@ struct Fields {
     sides: Option<Vec<Vec<Who>>>,
     chain: Option<Ledger>,
     depth: Option<u32>,
+    by: Option<Limit>,
+    blocks: Option<u32>,
 }
 
 impl Fields {
@@ -194,7 +197,12 @@ impl Fields {
             }
             Verb::Withhold => Action::Withhold { producer: self.producer.ok_or("producer")? },
             Verb::AcceptPace => Action::AcceptPace,
-            Verb::Pin => Action::Pin,
+            Verb::Pin => Action::Pin { sat_per_vb: self.sat_per_vb, blocks: self.blocks },
+            Verb::Fill => Action::Fill {
+                by: self.by.ok_or("by")?,
+                sat_per_vb: self.sat_per_vb.ok_or("sat_per_vb")?,
+                blocks: self.blocks.ok_or("blocks")?,
+            },
             Verb::Compromise => Action::Compromise { who: who? },
         })
     }

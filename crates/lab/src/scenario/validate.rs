@@ -6,6 +6,8 @@ use vault::{MAX_DEVICES, MAX_MEMBERS, Sats};
 
 use super::{AccountId, Action, BadScenario, ChainTime, Event, LEAST_MAX_FEE, Scenario, Who};
 
+/// Basalt's mempool holds 75 blocks' worth.
+const MAX_FILLED_BLOCKS: u32 = 50;
 /// All the coins that Basalt can ever have.
 const MAX_MONEY: Sats = Sats(21_000_000 * 100_000_000);
 /// About thirty years. Any later time is a mistake, and this one keeps all arithmetic on times in range.
@@ -89,8 +91,13 @@ impl Scenario {
                 require(is_amount(*share), "share", || "a hashrate cannot be negative".into())
             }
             Action::Withhold { producer } => self.validate_who(Who::Producer(*producer), "producer"),
-            Action::Feerate { sat_per_vb } => {
-                basalt::Rate::try_from(*sat_per_vb).map(drop).map_err(|problem| ("sat_per_vb", problem))
+            Action::Feerate { sat_per_vb } => validate_rate(*sat_per_vb),
+            Action::Pin { sat_per_vb, .. } => sat_per_vb.map_or(Ok(()), validate_rate),
+            Action::Fill { sat_per_vb, blocks, .. } => {
+                require((1..=MAX_FILLED_BLOCKS).contains(blocks), "blocks", || {
+                    format!("from 1 to {MAX_FILLED_BLOCKS}")
+                })?;
+                validate_rate(*sat_per_vb)
             }
             Action::Kill { who } => {
                 so_far.killed.insert(*who);
@@ -115,7 +122,7 @@ impl Scenario {
             Action::Compromise { who } | Action::FillDisk { who } | Action::SkewClock { who, .. } => {
                 self.validate_node(*who, "who")
             }
-            Action::Heal | Action::AcceptPace | Action::Pin => Ok(()),
+            Action::Heal | Action::AcceptPace => Ok(()),
         }
     }
 
@@ -179,4 +186,8 @@ impl SoFar {
 
 fn is_amount(number: f64) -> bool {
     number.is_finite() && number >= 0.0
+}
+
+fn validate_rate(sat_per_vb: f64) -> Result<(), Flaw> {
+    basalt::Rate::try_from(sat_per_vb).map(drop).map_err(|problem| ("sat_per_vb", problem))
 }

@@ -5,10 +5,11 @@ use api::{BumpCause, Status};
 use basalt::Rate;
 use bitcoin::{OutPoint, Txid};
 use lab::scenario::LEAST_MAX_FEE;
+use lab::scenario::Limit;
 use serde_json::json;
 use vault::Sats;
 
-use crate::stage::{COIN, Play, Stage, is_well};
+use crate::stage::{Accepted, COIN, Play, Stage, is_well};
 
 async fn is_pending(stage: &Stage, txid: Txid) -> bool {
     stage.cluster().basalt().rpc::<Vec<Txid>>("getrawmempool", json!([])).await.unwrap().contains(&txid)
@@ -128,6 +129,66 @@ async fn a_pin_holds_later_withdrawals_for_one_block_and_in_a_rising_market_unti
         .await;
     stage.pays_in_the_next_block().await;
     stage.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payout_is_bumped_past_strangers_who_fill_blocks_and_also_when_no_estimate_shows_them() {
+    let mut stage = Stage::open(Play::default()).await;
+    // A node tells how many blocks a withdrawal has waited from the buried height, which is 0 until then.
+    stage.mine_basalt(chain::BURIED_DEPTH).await;
+    for (by, sat_per_vb) in [(Limit::Size, 20), (Limit::Sigops, 60)] {
+        // Two of these go to P2PKH scripts, which have a signature operation.
+        stage.withdraw(10);
+        stage.until_accepted().await;
+        stage.fill(by, sat_per_vb, 1).await;
+        let outbids = |payout: &Accepted| payout.rate > Rate::from_sat_per_vb(sat_per_vb);
+        stage.until("it outbids the strangers", async || stage.payouts().pop().filter(outbids)).await;
+        until_bumped(&stage, BumpCause::MarketRose).await;
+        stage.pays_in_the_next_block().await;
+        stage.mine_basalt(1).await;
+    }
+
+    stage.withdraw(10);
+    let first = stage.until_accepted().await;
+    stage.mine_empty_block().await;
+    stage.mine_empty_block().await;
+    let is_raised = |payout: &Accepted| payout.rate.sat_per_kvb() > 3 * first.rate.sat_per_kvb();
+    stage.until("it is bumped", async || stage.payouts().pop().filter(is_raised)).await;
+    let says_why = |status: &Status| {
+        status.delay.as_ref().is_some_and(|delay| delay.cause == DelayCause::PassedOver)
+            && status.bump.as_ref().is_some_and(|bump| bump.cause == BumpCause::PassedOver)
+    };
+    stage.until_status("the status says that it was passed over", says_why).await;
+    stage.pays_in_the_next_block().await;
+    stage.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recycle_that_the_reserve_cannot_pay_for_stops_at_the_floor_and_payouts_go_on() {
+    // The reserve is 0.01 BTC, and sweeping these coins costs about 0.03.
+    let play = Play {
+        coins: vec![Sats(400_000); 250],
+        epoch_blocks: Play::SHORT_EPOCH,
+        withdrawals: 20,
+        ..Play::default()
+    };
+    let mut stage = Stage::open(play).await;
+    stage.set_market(15).await;
+    let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
+    stage.hand_over(epoch).await;
+    let at_the_floor = async || {
+        stage.mine_basalt(1).await;
+        alarms(&stage.status().await).contains(&"reserve_floor").then_some(())
+    };
+    stage.until("sweeps stop at the floor", at_the_floor).await;
+    let floor = stage.cluster().genesis().params.reserve_target.0 / 4;
+    let reserve = stage.ask(async || stage.witness().vault().await).await.reserve;
+    assert!(reserve.0 >= floor && coins_left_behind(&stage).await > 100, "{reserve}");
+    stage.pays(10).await;
+
+    stage.deposit(&stage.committees().await[1].script, None, COIN).await;
+    let trail = stage.close().await.audit.trail;
+    assert!(trail.unspent().all(|coin| coin.epoch == epoch));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -24,6 +24,8 @@ pub(super) struct Basalt {
     ledger: Ledger,
     /// The block that is about to be found.
     template: Option<Branch>,
+    /// What it takes to get into a block, while that is more than the market rate and no estimate shows it.
+    unseen_rate: Option<Rate>,
     /// Those who wait for a block, by the number of their poll.
     polls: BTreeMap<u64, (Caller, BasaltHeight)>,
     /// The hosts that cannot reach it.
@@ -42,7 +44,7 @@ pub(super) struct Caller {
 impl Basalt {
     pub(super) fn new(ledger: Ledger) -> Self {
         let (polls, unreachable_from, block_lags) = Default::default();
-        Self { ledger, template: None, polls, unreachable_from, block_lags }
+        Self { ledger, template: None, unseen_rate: None, polls, unreachable_from, block_lags }
     }
 }
 
@@ -60,6 +62,11 @@ impl Cluster {
     /// Changes the rate below which Basalt mines nothing.
     pub fn set_market_rate(&mut self, sat_per_vb: u64) {
         self.basalt.ledger.set_market_rate(Rate::from_sat_per_vb(sat_per_vb));
+    }
+
+    /// From now on blocks take nothing under `rate`, as if strangers filled each at the last moment.
+    pub fn fill_unseen(&mut self, rate: Option<Rate>) {
+        self.basalt.unseen_rate = rate;
     }
 
     /// Replaces Basalt's newest `depth` blocks with more empty ones, if it has that many.
@@ -96,9 +103,12 @@ impl Cluster {
     }
 
     pub(super) fn mine_basalt(&mut self) {
-        let Basalt { ledger, template, .. } = &mut self.basalt;
+        let Basalt { ledger, template, unseen_rate, .. } = &mut self.basalt;
         let Some(branch) = template.take() else {
+            let market = ledger.market_rate();
+            ledger.set_market_rate(unseen_rate.map_or(market, |rate| rate.max(market)));
             *template = Some(ledger.plan_block(0));
+            ledger.set_market_rate(market);
             return self.plan(TEMPLATE_AGE, Happening::MineBasalt);
         };
         if ledger.adopt(&branch).is_ok() {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use basalt::Rate;
 use basalt::log::Event;
 use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut, Txid};
+use lab::scenario::Limit;
 use serde_json::{Value, json};
 use vault::{BasaltHeight, Key, Sats};
 
@@ -97,6 +98,18 @@ impl Stage {
         }
         self.mine_basalt(1).await;
         OutPoint::new(basalt.faucet(outputs, None).await.unwrap(), 0)
+    }
+
+    /// Strangers send enough to fill `blocks` blocks.
+    pub(crate) async fn fill(&self, by: Limit, sat_per_vb: u64, blocks: u32) {
+        self.session.fill(by, Rate::from_sat_per_vb(sat_per_vb), blocks).await.unwrap();
+    }
+
+    /// Mines a block that takes nothing from the mempool.
+    pub(crate) async fn mine_empty_block(&self) {
+        self.cluster().basalt().reorg(0).await.unwrap();
+        let height = Some(self.basalt_height().await);
+        self.until_status("Basalt's new block is read", |status| status.basalt_height == height).await;
     }
 
     /// A recipient hangs the largest child that it can on the pending payout.

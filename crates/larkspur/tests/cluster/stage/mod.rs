@@ -19,6 +19,7 @@ use lab::run::{Outcome, Session};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+pub(crate) use self::basalt::Accepted;
 pub(crate) use play::{COIN, Play};
 pub(crate) use queue::is_well;
 
