@@ -38,7 +38,9 @@ No block rule needs to know the vault's addresses any more, so the rule against 
 
 ## What it costs
 
-- Each node fetches about 20 blocks again at each handover. We thought of going back a whole epoch, to catch even an address that was
+- Each node at first fetched about 20 blocks again at each handover, and we took that for cheap. In the simulation, where epochs are short
+  and fetching can be slow, nodes then fell behind Basalt for good in about 3 seeds of 100. A node now keeps four bytes of each Taproot
+  address in its last 64 blocks, and fetches only from the first block that pays a new address. That is usually none. We thought of going back a whole epoch, to catch even an address that was
   guessed a day ahead. That is 150 blocks during which nobody signs, to save a coin that its sender meant to give away.
 - A mark that lists a skipped address is over 80 bytes. Basalt now relays large `OP_RETURN` outputs, as Bitcoin Core 30 does.
 - A sweep that gets ahead of its handover is still kept at an unnamed address, because its claims must not be lost. Only the

@@ -11,7 +11,7 @@ use vault::BasaltHeight;
 use crate::basalt::{BasaltBlock, Fetched, Request};
 use crate::baton::Baton;
 use crate::books::Books;
-use crate::rescan::{Reorganized, Rescan};
+use crate::rescan::{Filters, Reorganized, Rescan};
 use crate::status::{Alarm, PayoutRecord};
 use crate::timer::Timer;
 
@@ -34,6 +34,7 @@ pub(crate) struct Follower {
     books: Option<Books>,
     /// The next block, while it waits for earlier ones to be read again.
     waiting: Option<(Arc<BasaltBlock>, Rescan)>,
+    filters: Filters,
     /// When the outstanding request was made.
     asked_at: Option<Millis>,
     retry: Timer,
@@ -44,8 +45,8 @@ pub(crate) struct Follower {
 impl Follower {
     pub(crate) fn open(genesis: Arc<Genesis>, store: SharedStore) -> Self {
         let books = SNAPSHOT.get(&*store);
-        let (retry, fresh) = Default::default();
-        Self { genesis, store, books, waiting: None, asked_at: None, retry, fresh }
+        let (filters, retry, fresh) = Default::default();
+        Self { genesis, store, books, waiting: None, filters, asked_at: None, retry, fresh }
     }
 
     pub(crate) fn books(&self) -> Option<&Books> {
@@ -108,9 +109,10 @@ impl Follower {
     ) -> Result<(), Alarm> {
         let Some(books) = &self.books else {
             self.books = Some(Books::open(&self.genesis, &block)?);
+            self.filters.add(self.genesis.basalt.height, &block);
             return Ok(());
         };
-        let (next, rescan) = match waiting {
+        let (next, mut rescan) = match waiting {
             Some((next, mut rescan)) => match rescan.read(&block) {
                 Ok(()) => (next, rescan),
                 Err(Reorganized) => return Ok(()),
@@ -121,6 +123,7 @@ impl Follower {
                 return Ok(());
             }
         };
+        rescan.skip(&self.filters);
         if rescan.wanted().is_some() {
             self.waiting = Some((next, rescan));
             return Ok(());
@@ -131,6 +134,7 @@ impl Follower {
     fn enter(&mut self, block: &BasaltBlock, rescan: &Rescan) -> Result<(), Alarm> {
         let (store, Some(books)) = (&*self.store, &mut self.books) else { return Ok(()) };
         let entries = books.enter(&self.genesis, block, rescan)?;
+        self.filters.add(books.height(), block);
         for credit in &entries.credits {
             CREDITS.put(store, &credit.number, credit);
         }

@@ -4,17 +4,30 @@
 //! candidates would let strangers either exhaust a node's memory or push the real one out. So the books remember none.
 //! Before they enter a handover they read the last blocks again, as a wallet does when it imports a key. How far back
 //! follows from the handover's mark, so the result still depends on Basalt's chain alone.
+//!
+//! Nobody signs during a rescan, so it must be quick. A small filter of each recent block shows that the block pays none
+//! of the new addresses, and then it need not be fetched. As a rule none is.
+
+use std::collections::BTreeMap;
 
 use bitcoin::BlockHash;
 use vault::{BasaltHeight, Sats};
 
 use crate::basalt::BasaltBlock;
-use crate::coins::Coins;
+use crate::coins::{Address, Coins};
 use crate::flow::{self, Addresses};
 
 /// A rescan starts this many blocks before the height that was buried when the address was elected. That allows for
 /// a reorg three times as deep as deposits are meant to survive, and for a good guess at how the election will end.
 pub(crate) const MARGIN: u32 = 12;
+
+/// How many blocks have a filter. Even if all their outputs were Taproot's, the filters would take 6 MB.
+const FILTERED_BLOCKS: usize = 64;
+
+/// For each of the newest blocks in the books, its hash and the first bytes of every Taproot address that it pays, sorted.
+/// They are not stored: a node without them only reads more.
+#[derive(Default)]
+pub(crate) struct Filters(BTreeMap<BasaltHeight, (BlockHash, Vec<u32>)>);
 
 /// The reading that must come before [`Books::enter`](crate::Books::enter). For most blocks it is none.
 #[derive(Debug)]
@@ -34,7 +47,35 @@ pub struct Rescan {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reorganized;
 
+impl Filters {
+    /// Notes the block that is now the newest in the books.
+    pub(crate) fn add(&mut self, height: BasaltHeight, block: &BasaltBlock) {
+        let outputs = block.transactions.iter().flat_map(|tx| &tx.outputs);
+        let mut paid: Vec<_> = outputs.filter_map(|it| Address::of(&it.script_pubkey)).map(prefix).collect();
+        paid.sort_unstable();
+        self.0.retain(|&other, _| other < height);
+        self.0.insert(height, (block.hash, paid));
+        if self.0.len() > FILTERED_BLOCKS {
+            self.0.pop_first();
+        }
+    }
+}
+
+fn prefix(Address([a, b, c, d, ..]): Address) -> u32 {
+    u32::from_le_bytes([a, b, c, d])
+}
+
 impl Rescan {
+    /// Passes over the blocks that cannot matter: those that pay none of the addresses, while they hold nothing to spend.
+    pub(crate) fn skip(&mut self, filters: &Filters) {
+        while self.coins.iter().next().is_none()
+            && let Some((hash, paid)) = self.wanted().and_then(|height| filters.0.get(&height))
+            && self.addresses.iter().all(|address| paid.binary_search(&prefix(address)).is_err())
+        {
+            (self.next, self.last_read) = (self.next.plus(1), Some(*hash));
+        }
+    }
+
     /// The height of the next block to [`read`](Self::read), until there is none.
     pub fn wanted(&self) -> Option<BasaltHeight> {
         (self.next <= self.end.0).then_some(self.next)

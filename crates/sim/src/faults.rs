@@ -49,7 +49,7 @@ enum Kind {
     Steer,
     /// Some operators accept a slower pace of blocks.
     AcceptPace,
-    /// A producer holds its blocks back until it next crashes.
+    /// A producer holds its blocks back.
     Withhold,
 }
 
@@ -229,7 +229,10 @@ impl Faults {
                 cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH));
             }
             Kind::AcceptPace => self.accept_pace(cluster),
-            Kind::Withhold => _ = cluster.call(host, |replica, _| replica.withhold()),
+            Kind::Withhold => {
+                cluster.call(host, |replica, _| replica.withhold());
+                return Some(Remedy::Reinstall(vec![host]));
+            }
             Kind::Heckle => cluster.heckle(host, 100),
             Kind::BasaltReorg => cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH)),
             Kind::LarkspurReorg => note(kind, fork(cluster, host, dice.random_range(1..=16), dice).is_some()),

@@ -7,7 +7,7 @@ use chain::testing::BITCOIN_POOLS;
 use chain::{Millis, SAVED_DEPTH};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use vault::Epoch;
+use vault::{Epoch, Path};
 
 use crate::check::Accomplice;
 use crate::run::BEAT;
@@ -73,7 +73,20 @@ impl Rigging {
         let mut attacks =
             (0..2).map(|_| (*Tactic::ALL.choose(&mut dice).expect("there are tactics"), dice.random()));
         let outcome = attacks.try_for_each(|(tactic, reach)| rigging.attack(tactic, reach).map(drop));
-        outcome.and_then(|()| rigging.finish()).map_err(|violation| (rigging.trial.cluster.now(), violation))
+        let outcome = outcome.and_then(|()| rigging.finish());
+        rigging.allow_for_luck(outcome).map_err(|violation| (rigging.trial.cluster.now(), violation))
+    }
+
+    /// In so short an epoch a large accomplice can win a majority by luck, and then robs the vault. All that is promised
+    /// of such a run is that its elections kept the pace and stayed within the allowance.
+    fn allow_for_luck(&mut self, outcome: Result<(), Violation>) -> Result<(), Violation> {
+        let (host, Trial { cluster, checker, .. }) = (self.accomplice, &mut self.trial);
+        let (keys, chain) = (cluster.keys(host), cluster.replica(host).expect("the accomplice runs").chain());
+        let is_theirs = |office: &chain::Office| {
+            let set = office.vault.signers();
+            set.weight_of(keys.iter().filter_map(|key| set.seat_of(key))) >= set.weight_needed(Path::Normal)
+        };
+        if chain.offices().iter().any(is_theirs) { checker.hear(host, chain) } else { outcome }
     }
 
     /// Plays `tactic` until the open election has closed, and returns its epoch. The victims are the largest pools that

@@ -44,6 +44,8 @@ pub(crate) struct Bench {
     pub(crate) before_broadcast: Option<Meddler>,
     /// Compromised signers. They find each other at once.
     pub(crate) traitors: BTreeMap<Key, Traitor>,
+    /// The height of each Basalt block that a node has been sent.
+    pub(crate) fetched: Vec<u32>,
     /// All that was asked for, said and broadcast so far.
     pub(crate) requested: Vec<TxOut>,
     pub(crate) proposals: Vec<Proposal>,
@@ -107,6 +109,7 @@ impl Bench {
             withholds: |_, _| false,
             before_broadcast: None,
             traitors: BTreeMap::new(),
+            fetched: Vec::new(),
             requested: Vec::new(),
             proposals: Vec::new(),
             answers: Vec::new(),
@@ -352,6 +355,7 @@ impl Bench {
         match request {
             wire::Request::Block { height, .. } => Reply::Block(match ledger.block_at(height.0) {
                 Some(block) => {
+                    self.fetched.push(height.0);
                     Fetched::Block { block: Arc::new((&**block).into()), tip: BasaltHeight(ledger.height()) }
                 }
                 None => Fetched::NoneYet { tip: ledger.tip() },

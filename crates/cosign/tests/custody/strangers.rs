@@ -104,3 +104,15 @@ fn a_withdrawal_to_a_past_present_or_future_address_of_the_vault_is_swept() {
     assert_eq!(balance.held.0, bench.coins_at(3).iter().sum::<u64>());
     assert!(balance.reserve > before + Sats(4 * COIN - COIN / 100));
 }
+
+#[test]
+fn a_handover_to_an_address_that_nobody_has_paid_fetches_no_block_again() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.mine(30);
+    bench.fetched.clear();
+
+    bench.hand_over();
+
+    assert_eq!(bench.witness().home(&bench.chain).map(vault::Vault::epoch), Some(vault::Epoch(1)));
+    assert!(bench.fetched.iter().all(|&height| height == bench.ledger.height()), "{:?}", bench.fetched);
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chain::{Block, Params};
-use vault::{Key, SignerSet};
+use vault::{Key, Path, SignerSet};
 
 use super::{Checker, Violation};
 
@@ -44,6 +44,11 @@ impl Checker {
             }
         }
 
+        // Outside such a run, the devices are honest and the members may not be. It is the members who decline.
+        let hostile = set.weight_of(self.compromised.iter().filter_map(|key| set.seat_of(key)));
+        if self.accomplice.is_none() && hostile >= set.weight_needed(Path::Normal) {
+            return Ok(());
+        }
         let gaps = blocks.iter().map(|block| 1 + block.body.orphans.len()).sum::<usize>() - 1;
         let slots = blocks[length - 1].header.slot.since(blocks[0].header.slot);
         let pace = params.block_seconds.max(self.slowest_accepted) as f64;

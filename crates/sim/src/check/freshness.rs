@@ -19,6 +19,8 @@ pub(super) struct History(VecDeque<(Millis, Vec<Option<SealNumber>>)>);
 impl Checker {
     /// Lets `span` pass under watch. Time that passes in any other way starts the watch afresh.
     pub fn watch(&mut self, cluster: &mut Cluster, span: Millis) -> Result<(), Violation> {
+        let hostile = cluster.hosts().filter(|&host| cluster.is_hostile(host));
+        self.compromised.extend(hostile.flat_map(|host| cluster.keys(host)));
         let History(history) = &mut self.history;
         if history.back().is_some_and(|&(at, _)| at + span < cluster.now()) {
             history.clear();

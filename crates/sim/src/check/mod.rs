@@ -77,6 +77,8 @@ pub struct Checker {
     offices: BTreeMap<Epoch, Vault>,
     history: freshness::History,
     accomplice: Option<Accomplice>,
+    /// The keys that have been hostile at some time.
+    compromised: BTreeSet<Key>,
     /// In seconds for each block.
     slowest_accepted: u64,
 }
@@ -92,10 +94,15 @@ impl Checker {
         }
         let answer = cluster.call(host, |replica, _| {
             replica.sync().map_err(|error| Violation::Incident(error.to_string()))?;
-            self.hear_blocks(host, replica.chain())?;
-            self.hear_offices(host, replica.chain())
+            self.hear(host, replica.chain())
         });
         answer.unwrap_or(Ok(()))
+    }
+
+    /// Holds a host's final blocks and its committees against every earlier answer.
+    pub(crate) fn hear(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
+        self.hear_blocks(host, chain)?;
+        self.hear_offices(host, chain)
     }
 
     /// The height of the newest block that a client was told is final.
