@@ -49,6 +49,7 @@ class Evidence:
         self.basalt = [Block.decode(bytes.fromhex(line)) for line in (at / "basalt-blocks.hex").read_text().split()]
         self.larkspur = lines(at / "larkspur-blocks.jsonl")
         self.withdrawals = lines(at / "withdrawals.jsonl")
+        self.deposits = lines(at / "deposits.jsonl") or []
         self.committees = lines(at / "committees.jsonl")
         self.acceptance = lines(at / "acceptance.jsonl", at / "cluster/basalt/acceptance.jsonl")
         self.history = lines(at / "history.jsonl") or []
@@ -178,6 +179,17 @@ class Evidence:
     @cached_property
     def mined_payouts(self):
         return [payout for txid, payout in self.payouts.items() if txid in self.mined_at]
+
+    @cached_property
+    def marks(self):
+        """For each Basalt height, the mark of the newest baton. The first baton's is made up from genesis."""
+        params, marks = self.genesis["params"], []
+        mark = formats.Mark(0, 0, "", 0, params["opening_price"], params["opening_deposit_fee"])
+        for block in self.basalt:
+            for tx in block.transactions:
+                mark = (tx.txid in self.payouts and formats.Mark.of(tx)) or mark
+            marks.append(mark)
+        return marks
 
     @cached_property
     def paid_by(self):

@@ -4,8 +4,6 @@ from formats import key_bytes
 
 
 def withdrawal_fee(params, price, backlog, script):
-    if params.get("withdrawal_fee"):
-        return params["withdrawal_fee"]
     step = params["backlog_per_doubling"]
     doublings, rest = divmod(max(0, backlog - params["free_backlog"]), step)
     rate = price * (step + rest) // step * 2**doublings

@@ -97,23 +97,28 @@ def elect(genesis, blocks):
 
 
 class Mark(NamedTuple):
-    """A payout's second output: how far the queue is paid, and the Larkspur block that it relies on."""
+    """A payout's second output: how far the queue is paid, the Larkspur block that it relies on, and what users pay."""
 
     paid: int
     height: int
     hash: str
+    fees: int
+    price: int
+    deposit_fee: int
     handover: bytes = b""
 
     @staticmethod
     def of(tx):
         script = tx.outputs[1].script if len(tx.outputs) > 1 else b""
         data = script[{b"\x4c": 3, b"\x4d": 4}.get(script[1:2], 2) :]
-        if len(data) < 51 or not data.startswith(b"LKB") or script != b"\x6a" + push(data):
+        if len(data) < 67 or not data.startswith(b"LKB") or script != b"\x6a" + push(data):
             return None
-        return Mark(*struct.unpack("<QQ", data[3:19]), data[19:51].hex(), data[51:])
+        return Mark(*struct.unpack("<QQ", data[3:19]), data[19:51].hex(), *struct.unpack("<QII", data[51:67]), data[67:])
 
     def script(self):
-        return b"\x6a" + push(b"LKB" + struct.pack("<QQ", self.paid, self.height) + bytes.fromhex(self.hash) + self.handover)
+        queue = struct.pack("<QQ", self.paid, self.height) + bytes.fromhex(self.hash)
+        money = struct.pack("<QII", self.fees, self.price, self.deposit_fee)
+        return b"\x6a" + push(b"LKB" + queue + money + self.handover)
 
 
 def account_name(key):

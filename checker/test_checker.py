@@ -20,7 +20,7 @@ import taproot
 from basalt import Block, Input, Outpoint, Output, Transaction, hash256, merkle_root
 from check import judge
 from evidence import Evidence
-from formats import Mark, account_name, elect, key_bytes, push, secret_in
+from formats import account_name, elect, key_bytes, push, secret_in
 from promises import CHECKS
 from promises.deposits import Credit, first_uncredited
 from promises.payments import rivals_exclude_each_other
@@ -71,7 +71,8 @@ class PlantedFaults(unittest.TestCase):
         for id, output in ("alice", ALICE), ("bob", BOB):
             self.run_.withdrawals.append({"id": id, "script": output.script.hex(), "sats": output.sats})
         fees = Evidence.fees.func(self.run_)
-        for line in self.run_.withdrawals[-2:]:
+        self.waiting = self.run_.withdrawals[-2:]
+        for line in self.waiting:
             line["fee"] = fees[line["id"]]
             for block in blocks[-12:]:
                 block["fees"] += line["fee"]
@@ -89,7 +90,10 @@ class PlantedFaults(unittest.TestCase):
 
     def payout(self, *payments, fee=1_000, **signing):
         left = self.real.coin(self.real.baton).sats - sum(each.sats for each in payments) - fee
-        mark = Mark(len(self.real.queue) + len(payments), self.saved_in["height"], self.saved_in["hash"])
+        block = self.saved_in
+        earned = block["fees"] - sum(line["fee"] for line in self.waiting[len(payments) :])
+        paid = len(self.real.queue) + len(payments)
+        mark = self.real.marks[-1]._replace(paid=paid, height=block["height"], hash=block["hash"], fees=earned, handover=b"")
         outputs = [Output(left, self.signers.script), Output(0, mark.script()), *payments]
         return self.signed(self.real.baton, outputs, **signing)
 
@@ -427,25 +431,38 @@ class PlantedFaults(unittest.TestCase):
         self.run_.larkspur[0]["credited"] = [self.real.recorded("transfer")[1]["to"]]
         self.assert_check_says("fees are exact", "wrong total of fees")
 
+    def test_a_block_with_a_price_of_its_own(self):
+        self.saved_in["price"] += 1
+        self.assert_check_says("prices follow the baton", "wrong price")
+
+    def test_a_mark_that_counts_a_fee_too_many(self):
+        self.waiting[1] = {"fee": self.waiting[1]["fee"] - 1}
+        self.mine(self.payout(ALICE))
+        self.assert_check_says("prices follow the baton", "wrong total in a mark")
+
+    def test_a_credit_that_is_one_satoshi_off(self):
+        self.run_.deposits[0]["credited"] += 1
+        self.assert_check_says("credits are exact", "wrong credit")
+
     def test_a_late_deposit_is_credited_with_all_but_the_deposit_fee(self):
         for off_by, reasons in (0, []), (-1, ["credited too little"]), (1, ["credited too much or too soon"]):
             self.setUp()
             self.mine(self.deposit_late())
-            self.show_carol(10**6 - self.real.genesis["params"]["deposit_fee"] + off_by)
+            self.show_carol(10**6 - self.real.marks[-1].deposit_fee + off_by)
             self.assert_check_says("deposits are credited", *reasons)
 
     def test_a_late_deposit_that_is_credited_without_its_sweep(self):
         self.deposit_late()
-        self.show_carol(10**6 - self.real.genesis["params"]["deposit_fee"])
+        self.show_carol(10**6 - self.real.marks[-1].deposit_fee)
         self.assert_check_says("deposits are credited", "credited too much or too soon")
 
     def test_a_late_deposit_that_is_credited_when_its_sweep_has_five_confirmations(self):
         self.mine(self.deposit_late())
-        self.show_carol(10**6 - self.real.genesis["params"]["deposit_fee"], blocks_later=4)
+        self.show_carol(10**6 - self.real.marks[-1].deposit_fee, blocks_later=4)
         self.assert_check_says("deposits are credited", "credited too much or too soon")
 
     def test_more_credits_than_a_block_holds_may_wait_for_the_next_and_no_longer(self):
-        credits = [Credit(CAROL, 1, False, height) for height in [3] * 620 + [9]]
+        credits = [Credit(CAROL, 1, False, (), height) for height in [3] * 620 + [9]]
         self.assertEqual(list(first_uncredited([2, 3, 3, 8], credits)), [3, 3, 9, 9])
 
     def test_a_sweep_that_goes_ahead_of_the_baton(self):

@@ -1,7 +1,10 @@
 """Promise 4 and the balance sheet, from Basalt's own coins."""
 
+from bisect import bisect_right
+
 from basalt import Outpoint
 from fees import fees_by_block
+from formats import Mark
 
 from .deposits import follow_deposits
 
@@ -53,10 +56,29 @@ def fees_are_exact(run):
     return f"{total} sat from {len(run.fees)} requests"
 
 
+def prices_follow_the_baton(run):
+    """Each block repeats the price at its buried height, and each mined mark adds up the fees that it has earned."""
+    posted = {(mark.price, mark.paid) for payout in run.payouts.values() if (mark := Mark.of(payout.tx))}
+    posted.add((run.marks[0].price, 0))
+    for block in run.larkspur:
+        height, stated = block["basalt_height"], (block["price"], block["paid"])
+        mark = run.marks[min(height, len(run.marks) - 1)]
+        # A block that was sealed before a reorg keeps the price that it saw.
+        if stated != (mark.price, mark.paid) and not (height in run.undone and stated in posted):
+            yield "wrong price", f"block {block['height']} has {stated}, and Basalt {mark}"
+    for mark in filter(None, (Mark.of(payout.tx) for payout in run.mined_payouts)):
+        unpaid = run.queue[mark.paid : mark.paid + 1]
+        whole = min([mark.height, len(run.larkspur)] + [each.height - 1 for each in unpaid])
+        rest = run.queue[bisect_right(run.queue, whole, key=lambda each: each.height) : mark.paid]
+        earned = (run.larkspur[whole - 1]["fees"] if whole else 0) + sum(run.fees[each.id] for each in rest)
+        if mark.fees != earned and run.larkspur_hash(mark.height) == mark.hash:
+            yield "wrong total in a mark", f"{mark} has earned {earned} sat"
+    return f"{len({block['price'] for block in run.larkspur})} prices in {len(run.larkspur)} blocks"
+
+
 def books_balance(run):
     """After every block the vault holds the balances and the unpaid withdrawals, and at the end the nodes say the same."""
-    # Basalt does not show when a withdrawal's fee was earned, so all are taken as earned from the start.
-    owed = sum(sats for _, sats in run.genesis["accounts"]) - sum(run.fees[each.id] for each in run.queue)
+    owed, earned = sum(sats for _, sats in run.genesis["accounts"]), 0
     credits, claimed = follow_deposits(run)
     held, deposits = 0, len(credits)
     for height, block in enumerate(run.basalt):
@@ -66,6 +88,7 @@ def books_balance(run):
             if tx.txid in run.payouts:
                 owed -= sum(output.sats for output in run.payouts[tx.txid].payments.values())
             owed += claimed[tx.txid]
+        owed, earned = owed - (run.marks[height].fees - earned), run.marks[height].fees
         if held < owed and height >= run.genesis["basalt"]["height"] and not run.halted:
             yield "holds less than it owes", f"{held} sat against {owed} at Basalt's height {height}"
 

@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 
+from basalt import Outpoint
 from formats import depositor, memo_account
 
 CONFIRMATIONS = 6
@@ -16,7 +17,16 @@ class Credit:
     account: str
     sats: int
     late: bool
+    output: tuple
     height: float = math.inf  # Of the Basalt block from which its money is at the baton's address.
+
+
+def deposit_fee(run, signers, height):
+    """The fee in the newest mark below a deposit's block, or below the handover that names its address."""
+    if signers.epoch > 0:
+        moves = ((run.mined_at[payout.tx.txid], run.owner(Outpoint(payout.tx.txid, 0))) for payout in run.mined_payouts)
+        height = max(height, next((at for at, to in moves if to and to.epoch >= signers.epoch), len(run.basalt)))
+    return run.marks[max(height - 1, 0)].deposit_fee
 
 
 def follow_deposits(run):
@@ -37,7 +47,8 @@ def follow_deposits(run):
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
         for vout, output in enumerate(tx.outputs):
             if output.script in run.signer_sets and (account := depositor(tx, vout)):
-                credits.append(Credit(account, max(0, output.sats - run.genesis["params"]["deposit_fee"]), output.script != home))
+                fee = deposit_fee(run, run.signer_sets[output.script], height)
+                credits.append(Credit(account, max(0, output.sats - fee), output.script != home, (tx.txid, vout)))
                 claimed[tx.txid] += credits[-1].sats
                 waiting[tx.txid, vout] = output.script, credits[-1:]
         for coin in [coin for coin, (script, _) in waiting.items() if script == home]:
@@ -86,6 +97,19 @@ def credited_in_full_and_no_sooner(run):
             yield "credited too much or too soon", f"{credited} sat, with Basalt buried to {newest}: {line}"
         shown.update({id(credit): credit.late for credit in due})
     return f"{len(answers)} balances, which show {len(shown)} credits, {sum(shown.values())} of them for late deposits"
+
+
+def each_deposit_is_reported(run):
+    """deposits.jsonl says what Larkspur credited. Each amount must be the one that Basalt gives, and not come too soon."""
+    due = {credit.output: credit for credit in follow_deposits(run)[0]}
+    credited = [line for line in run.deposits if line["credited"] is not None and not run.halted]
+    for line in credited:
+        credit = due.get(tuple(Outpoint.parse(line["output"])))
+        if credit is None or credit.sats != line["credited"]:
+            yield "wrong credit", f"{line}, where Basalt gives {credit}"
+        elif line["credited_basalt_height"] < credit.height + CONFIRMATIONS - 1:
+            yield "credited too soon", f"{line}, with its money at the baton's address from {credit.height}"
+    return f"{len(credited)} of {len(run.deposits)} deposits were credited"
 
 
 def baton_goes_first(run):

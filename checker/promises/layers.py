@@ -1,6 +1,7 @@
 """Promise 2: every input that the vault ever signed carries both quorums, and goes where the policy allows."""
 
 import taproot
+from formats import Mark
 
 
 def both_layers(run):
@@ -44,6 +45,14 @@ def judge_input(tx, index, signers, sighash):
         yield "before the deadline", f"lock time {tx.lock_time}, deadline {leaf.not_before}"
 
 
+def posts_a_price(run, tx):
+    """Whether it changes its parent's price, or replaces a payout that did."""
+    baton = tx.inputs[0].spends
+    standing = Mark.of(run.transactions[baton.txid]) if baton.txid in run.payouts else run.marks[0]
+    marks = (Mark.of(payout.tx) for payout in run.payouts.values() if payout.tx.inputs[0].spends == baton and not payout.payments)
+    return any(mark and standing and mark.price != standing.price for mark in marks)
+
+
 def judge_destination(run, tx, signers, spent):
     in_office = {line["epoch"] for line in run.committees}
     to = run.signer_sets.get(tx.outputs[0].script)
@@ -52,7 +61,8 @@ def judge_destination(run, tx, signers, spent):
     elif tx.txid not in run.payouts and (len(tx.outputs) > 1 or to.epoch == signers.epoch):
         yield "not a sweep", f"{tx.txid} has no baton, and does more or less than move coins to a later epoch"
     elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:
-        yield "a payout for nothing", f"{tx.txid} neither pays, hands over nor gathers"
+        if not posts_a_price(run, tx):
+            yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers nor posts a new price"
     fee = sum(coin.sats for coin in spent) - sum(output.sats for output in tx.outputs)
     # The cap is in sat/kvB. A fee is set before anyone signs, for a witness that may turn out smaller.
     priced_for = tx.vbytes + len(tx.inputs) * 16 * len(signers.members)

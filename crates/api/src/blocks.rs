@@ -1,9 +1,10 @@
 //! Larkspur's blocks, as far as a reader needs them.
 
+use bitcoin::OutPoint;
 use chain::{BlockHash, BlockId, Height, Millis, RequestId, Slot};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use vault::{BasaltHeight, Bech32Key, FeeRate, Key, Sats};
+use vault::{BasaltHeight, FeeRate, Key, Sats};
 
 /// Names a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -43,13 +44,25 @@ pub struct BlockSummary {
     pub paid: u64,
     /// All the fees that requests have paid, up to and including it.
     pub fees: Sats,
-    /// The accounts to which it credits a deposit.
-    #[schema(value_type = Vec<String>)]
-    pub credited: Vec<Bech32Key>,
+    /// The deposits that it credits, in order.
+    pub credited: Vec<Credited>,
     /// Its requests, in order.
     pub requests: Vec<Recorded>,
     /// Whether it can never be undone.
     pub sealed: bool,
+}
+
+/// A deposit in a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Credited {
+    /// The output that paid the vault.
+    #[schema(value_type = String)]
+    pub deposit: OutPoint,
+    /// Whose it is.
+    #[serde(with = "vault::as_bech32")]
+    pub account: Key,
+    /// What the account gets, after the deposit's fee.
+    pub amount: Sats,
 }
 
 /// A request in a block.

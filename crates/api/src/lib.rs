@@ -21,7 +21,7 @@ mod signers;
 mod status;
 
 pub use address::{NETWORK, address_of, script_of};
-pub use blocks::{BlockRef, BlockSummary, Recorded, Replacement, RequestKind, Transfer};
+pub use blocks::{BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer};
 pub use client::{COOKIE_FILE, Client, ClientError, EventStream};
 pub use encoded::Encoded;
 pub use error::{Error, ErrorCode};

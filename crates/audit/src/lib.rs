@@ -37,6 +37,9 @@ pub enum Finding {
     /// Basalt paid another history than this one.
     #[error("payout {0} relies on {1}, which is not on this chain or does not record all that it pays")]
     Unfounded(Txid, BlockId),
+    /// The books count more or less as owed than they should.
+    #[error("payout {0} misstates the total of the users' fees")]
+    WrongFees(Txid),
     /// A payment is missing, changed, repeated or out of order.
     #[error("payout {0} does not pay withdrawal {1} as it was recorded")]
     WrongPayment(Txid, Seq),

@@ -6,7 +6,7 @@ use bitcoin::{TxOut, Txid};
 use chain::{BURIED_DEPTH, BlockId, Credit, Genesis, Peg, Seq};
 use cosign::basalt::BasaltBlock;
 use cosign::{Baton, Books, PayoutRecord, Rescan};
-use vault::BasaltHeight;
+use vault::{BasaltHeight, FeeRate};
 
 use crate::Finding;
 
@@ -47,7 +47,7 @@ impl Passbook {
             return Err(Finding::BasaltMoved);
         }
         let before = *self.books.baton();
-        let entries = self.books.enter(&self.genesis, block, rescan)?;
+        let entries = self.books.enter(block, rescan)?;
         self.credits.extend(entries.credits);
         self.payouts.extend(entries.payouts.iter().map(|record| Payout::of(record, block)));
         if *self.books.baton() != before {
@@ -86,5 +86,11 @@ impl Peg for Passbook {
     fn credit(&self, number: u64) -> Option<Credit> {
         let credit = self.credits.get(usize::try_from(number).ok()?)?;
         (Some(credit.basalt_height) <= self.buried()).then(|| credit.clone())
+    }
+
+    fn price(&self, height: BasaltHeight) -> Option<(FeeRate, Seq)> {
+        let mined = self.batons.partition_point(|&(since, _)| since <= height);
+        let (_, baton) = self.batons.get(mined.checked_sub(1)?)?;
+        (Some(height) <= self.buried()).then_some((baton.prices.rate, baton.paid))
     }
 }

@@ -4,12 +4,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use chain::{
-    Action, Added, Block, BlockId, Chain, Genesis, Height, Millis, Now, Office, OpenError, Seal, Seq,
+    Action, Added, Block, BlockId, Chain, Credit, Genesis, Header, Height, Millis, Now, Office, OpenError,
+    Peg, Seal, Seq,
 };
 use cosign::Address;
 use serde::Serialize;
 use store::MemoryStore;
-use vault::{BasaltHeight, Key, Sats};
+use vault::{BasaltHeight, FeeRate, Key, Sats};
 
 use crate::{Finding, Passbook};
 
@@ -20,6 +21,7 @@ pub struct Replay {
     seals: VecDeque<Seal>,
     /// Every account that has ever been paid.
     accounts: BTreeSet<Key>,
+    other_prices: Vec<Height>,
 }
 
 /// The figures of an audit that passed.
@@ -43,13 +45,38 @@ pub struct Report {
     pub owed: Sats,
     /// The difference.
     pub reserve: Sats,
+    /// The blocks that brought in another price than Basalt shows at their height. Each must be explained by a reorg of
+    /// Basalt, six or more blocks deep, that came after the block was sealed. Its chain keeps no trace of that.
+    pub other_prices: Vec<Height>,
+}
+
+/// Basalt, but that it takes one header's word for the price.
+struct Lenient<'a>(&'a Passbook, Header);
+
+impl Peg for Lenient<'_> {
+    fn buried(&self) -> Option<BasaltHeight> {
+        self.0.buried()
+    }
+
+    fn credit(&self, number: u64) -> Option<Credit> {
+        self.0.credit(number)
+    }
+
+    fn price(&self, _: BasaltHeight) -> Option<(FeeRate, Seq)> {
+        Some((self.1.price, self.1.paid))
+    }
 }
 
 impl Replay {
     /// `seals` are those that changed the office and any later ones, oldest first.
     pub fn new(genesis: Arc<Genesis>, seals: Vec<Seal>) -> Result<Self, OpenError> {
         let accounts = genesis.accounts.iter().map(|&(key, _)| key).collect();
-        Ok(Self { chain: Chain::open(genesis, MemoryStore::shared())?, seals: seals.into(), accounts })
+        Ok(Self {
+            chain: Chain::open(genesis, MemoryStore::shared())?,
+            seals: seals.into(),
+            accounts,
+            other_prices: Vec::new(),
+        })
     }
 
     /// Checks the next block, and any seal on it. `basalt` must have been read after the block was made.
@@ -60,7 +87,12 @@ impl Replay {
             Action::Transfer { to, .. } => Some(to),
             Action::Withdraw { .. } | Action::Advertise { .. } | Action::Cancel => None,
         }));
-        let added = self.chain.add_block(block, Now { wall: now, steady: now }, basalt);
+        let header = block.header;
+        let is_news = header.basalt_height != self.chain.tip_header().basalt_height;
+        if is_news && basalt.price(header.basalt_height) != Some((header.price, header.paid)) {
+            self.other_prices.push(id.height);
+        }
+        let added = self.chain.add_block(block, Now { wall: now, steady: now }, &Lenient(basalt, header));
         if added.map_err(|why| Finding::BadBlock(id, why))? == Added::Parked {
             return Err(Finding::Unbacked(id));
         }
@@ -105,6 +137,7 @@ impl Replay {
             holdings: balance.held,
             owed: balance.owed + balance.uncredited,
             reserve: balance.reserve,
+            other_prices: self.other_prices.clone(),
         })
     }
 
@@ -112,6 +145,9 @@ impl Replay {
         for &(height, baton) in &basalt.batons {
             if self.chain.recorded_at(baton.relies_on) < Some(baton.paid) {
                 return Err(Finding::Unfounded(baton.outpoint.txid, baton.relies_on));
+            }
+            if self.chain.fees_earned(baton.relies_on, baton.paid) != Some(baton.fees) {
+                return Err(Finding::WrongFees(baton.outpoint.txid));
             }
             if !self.offices().iter().any(|office| Address::from(&office.vault) == baton.address) {
                 return Err(Finding::Usurped(height));
@@ -139,7 +175,7 @@ impl Replay {
         let balances: Sats = self.accounts.iter().map(|&key| self.chain.account(key).balance).sum();
         let paid = basalt.books.baton().paid;
         // Basalt's books count a fee as owed until a payout shows that it was earned.
-        let earned = self.chain.genesis().params.withdrawal_fee.saturating_mul(paid.0);
+        let earned = basalt.books.baton().fees;
         let unpaid = self.chain.withdrawals(paid, usize::MAX);
         let queued = unpaid.iter().map(|withdrawal| withdrawal.amount).sum::<Sats>()
             + self.chain.tip_header().fees.saturating_sub(earned);

@@ -14,6 +14,7 @@ use crate::{Finding, Passbook, Replay, Report};
 const RESERVE: Sats = Sats(1_000_000);
 const AMOUNTS: [Sats; 2] = [Sats(50_000), Sats(70_000)];
 const FEE: Sats = Sats(3_000);
+const USERS_FEES: Sats = Sats(2 * 195);
 
 /// Two withdrawals, recorded and sealed.
 struct History {
@@ -45,7 +46,7 @@ impl History {
         let baton = self.vault.output(self.funds().saturating_sub(AMOUNTS.iter().sum::<Sats>() + FEE));
         let payments = self.chain.withdrawals(Seq(0), 2).into_iter();
         let payments = payments.map(|it| TxOut { value: it.amount.into(), script_pubkey: it.script });
-        [baton, mark(2, self.chain.sealed())].into_iter().chain(payments).collect()
+        [baton, mark(self.chain.sealed(), USERS_FEES)].into_iter().chain(payments).collect()
     }
 
     fn audit(&self, outputs: Vec<TxOut>) -> Result<Report, Finding> {
@@ -81,9 +82,11 @@ fn payout_id() -> Txid {
     Txid::hash(b"payout")
 }
 
-fn mark(paid: u64, block: BlockId) -> TxOut {
-    let script =
-        [b"\x6a\x33LKB", &paid.to_le_bytes()[..], &block.height.0.to_le_bytes(), &block.hash.0].concat();
+/// The mark of a payout of both withdrawals.
+fn mark(block: BlockId, fees: Sats) -> TxOut {
+    let queue = [&2_u64.to_le_bytes()[..], &block.height.0.to_le_bytes(), &block.hash.0].concat();
+    let money = [&fees.0.to_le_bytes()[..], &5_000_u32.to_le_bytes(), &3_000_u32.to_le_bytes()].concat();
+    let script = [b"\x6a\x43LKB", &queue[..], &money].concat();
     TxOut { value: bitcoin::Amount::ZERO, script_pubkey: ScriptBuf::from_bytes(script) }
 }
 
@@ -93,7 +96,7 @@ fn an_honest_history_passes_and_the_reserve_is_the_fees_taken_less_the_fee_paid(
     let report = history.audit(history.payout()).unwrap();
 
     assert_eq!((report.paid, report.waiting), (Seq(2), 0));
-    assert_eq!(report.reserve, Sats(RESERVE.0 + 2 * 2_000 - FEE.0));
+    assert_eq!(report.reserve, Sats(RESERVE.0 + USERS_FEES.0 - FEE.0));
 }
 
 #[test]
@@ -112,9 +115,18 @@ fn a_payout_for_another_chain_is_found() {
     let history = History::new();
     let fork = history.network.branch(&history.chain.genesis().header(), [1])[0].id();
     let mut payout = history.payout();
-    payout[1] = mark(2, fork);
+    payout[1] = mark(fork, USERS_FEES);
 
     assert_eq!(history.audit(payout), Err(Finding::Unfounded(payout_id(), fork)));
+}
+
+#[test]
+fn a_mark_that_takes_one_satoshi_too_many_for_fees_is_found() {
+    let history = History::new();
+    let mut payout = history.payout();
+    payout[1] = mark(history.chain.sealed(), USERS_FEES + Sats(1));
+
+    assert_eq!(history.audit(payout), Err(Finding::WrongFees(payout_id())));
 }
 
 #[test]

@@ -7,9 +7,9 @@ use bitcoin::opcodes::all::{OP_PUSHBYTES_36, OP_RETURN};
 use bitcoin::{OutPoint, Script, ScriptBuf, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vault::{BasaltHeight, Key, Sats};
+use vault::{BasaltHeight, FeeRate, Key, Sats};
 
-use crate::codec;
+use crate::{Seq, codec};
 
 /// Tells a deposit's memo from any other `OP_RETURN`.
 const MEMO_TAG: [u8; 4] = *b"LKSD";
@@ -41,6 +41,9 @@ pub trait Peg {
 
     /// Entry `number` of the log, once it is buried.
     fn credit(&self, number: u64) -> Option<Credit>;
+
+    /// The price in the newest baton at `height`, and how many withdrawals it has paid, once that height is buried.
+    fn price(&self, height: BasaltHeight) -> Option<(FeeRate, Seq)>;
 }
 
 /// The script of the output that names the account to credit for a transaction's payments to the vault.

@@ -20,10 +20,10 @@ pub struct Params {
     pub committee_size: usize,
     /// Basalt blocks from the close of an election to its address's deadline.
     pub emergency_delay_blocks: u32,
-    /// What a withdrawal costs on top of its amount. It feeds the reserve.
-    pub withdrawal_fee: Sats,
     /// The price until a payout is buried, in satoshis per 1,000 vB.
     pub opening_price: FeeRate,
+    /// What is kept back from a deposit until a payout is mined.
+    pub opening_deposit_fee: Sats,
     /// How many withdrawals may be unpaid, as far as the buried baton shows, before the price rises.
     pub free_backlog: u64,
     /// How many more double it.
@@ -32,9 +32,7 @@ pub struct Params {
     pub transfer_fee: Sats,
     /// What it costs to open an account or to advertise a key, which every node then keeps. It feeds the reserve.
     pub account_fee: Sats,
-    /// What is kept back from a deposit. It feeds the reserve.
-    pub deposit_fee: Sats,
-    /// What the reserve is meant to hold. Sweeps leave a quarter of it for payouts.
+    /// What the reserve is meant to hold. Prices rise while it holds less, and sweeps leave a quarter of it for payouts.
     pub reserve_target: Sats,
     /// The highest market rate that signers will follow, in satoshis per 1,000 vB.
     pub fee_cap: FeeRate,
@@ -62,13 +60,12 @@ impl Default for Params {
             epoch_blocks: 2_880,
             committee_size: 20,
             emergency_delay_blocks: 4_032,
-            withdrawal_fee: Sats(2_000),
             opening_price: FeeRate::from_sat_per_vb(5),
+            opening_deposit_fee: Sats(5_000),
             free_backlog: 8_000,
             backlog_per_doubling: 4_000,
             transfer_fee: Sats(100),
             account_fee: Sats(1_000),
-            deposit_fee: Sats(5_000),
             reserve_target: Sats::ZERO,
             fee_cap: FeeRate::from_sat_per_vb(1_000),
             dust_budget: Sats(1_000_000),

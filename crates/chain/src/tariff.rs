@@ -59,10 +59,6 @@ impl Tariff {
 
     /// The fee for a withdrawal to `script`. Every node keeps it for ever, so it pays no less than a transfer.
     pub fn withdrawal_fee(self, params: &Params, script: &Script) -> Sats {
-        // The books still take every payment to have earned the flat fee. Delete this once they read the mark's total.
-        if params.withdrawal_fee > Sats::ZERO {
-            return params.withdrawal_fee;
-        }
         let size = OUTPUT_OVERHEAD + VBytes(script.len() as u64) + SHARE_OF_PAYOUT;
         self.rate(params).fee_for(size).max(params.transfer_fee)
     }

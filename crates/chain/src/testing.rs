@@ -2,18 +2,19 @@
 //!
 //! Producer `i` holds [`producer(i)`](producer), which is both its advertised key and the owner of rig `i`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, Txid, WPubkeyHash};
 use store::{MemoryStore, SharedStore};
 pub use vault::testing::{device, federation, producer};
-use vault::{BasaltHeight, Digest, Federation, Key, Member, Sats, SecretKey, Vault, Weight};
+use vault::{BasaltHeight, Digest, Federation, FeeRate, Key, Member, Sats, SecretKey, Vault, Weight};
 
 use crate::{
     Action, Attestation, BasaltStart, Block, BlockId, Body, Chain, Credit, Genesis, GenesisHash, Hashrate,
-    Header, Lottery, Millis, Now, Params, Peg, Request, Rig, RigId, Seal, Slot, Statement, Tariff, Ticket,
-    precommit_digest,
+    Header, Lottery, Millis, Now, Params, Peg, Request, Rig, RigId, Seal, Seq, Slot, Statement, Tariff,
+    Ticket, precommit_digest,
 };
 
 /// The shares of the hashrate of twenty pools, in the proportions that Bitcoin's have. Small producers have the other 3%.
@@ -93,12 +94,14 @@ pub struct FixedPeg {
     pub buried: Option<BasaltHeight>,
     /// The log.
     pub credits: Vec<Credit>,
+    /// Each price and count of payments, from the height at which it was mined. Before the first, the usual opening price.
+    pub prices: BTreeMap<BasaltHeight, (FeeRate, Seq)>,
 }
 
 impl FixedPeg {
     /// A Basalt that is buried up to `height`, with no deposits.
     pub fn at(height: u32) -> Self {
-        Self { buried: Some(BasaltHeight(height)), credits: Vec::new() }
+        Self { buried: Some(BasaltHeight(height)), ..Self::default() }
     }
 
     /// Buries one more block, with a credit in it.
@@ -121,6 +124,11 @@ impl Peg for FixedPeg {
 
     fn credit(&self, number: u64) -> Option<Credit> {
         self.credits.get(usize::try_from(number).ok()?).cloned()
+    }
+
+    fn price(&self, height: BasaltHeight) -> Option<(FeeRate, Seq)> {
+        let newest = self.prices.range(..=height).next_back().map(|(_, &price)| price);
+        (Some(height) <= self.buried).then(|| newest.unwrap_or((Params::default().opening_price, Seq::ZERO)))
     }
 }
 

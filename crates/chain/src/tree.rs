@@ -155,6 +155,26 @@ impl Tree {
         self.nodes.insert(id, node);
     }
 
+    /// The blocks that are not parked, lowest first and without the root.
+    pub(crate) fn accepted(&self) -> impl Iterator<Item = (BlockId, &Header)> {
+        let accepted = self.nodes.iter().filter(|&(&id, node)| id != self.root && !node.parked);
+        accepted.map(|(&id, node)| (id, &node.header))
+    }
+
+    /// Parks a block and its descendants, and returns them. The caller moves the best chain off them.
+    pub(crate) fn park(&mut self, id: BlockId) -> Vec<BlockId> {
+        if self.is_parked(id) {
+            return Vec::new();
+        }
+        let subtree = self.subtree(id);
+        for &id in &subtree {
+            self.waiting.remove(&id);
+            self.nodes.entry(id).and_modify(|node| node.parked = true);
+        }
+        self.waiting.insert(id, None);
+        subtree
+    }
+
     /// Unparks a waiting block. Its children wait in its place, and are returned.
     pub(crate) fn unpark(&mut self, id: BlockId) -> Vec<BlockId> {
         self.waiting.remove(&id);

@@ -40,7 +40,7 @@ pub enum Invalid {
     #[error("its count of withdrawals is wrong")]
     WrongWithdrawalCount,
     /// Withdrawals would pay another fee than the baton sets.
-    #[error("its price is not its parent's")]
+    #[error("it changes the price without a new Basalt height")]
     WrongPrice,
     /// The books would owe more or less than the accounts hold.
     #[error("its total of fees is wrong")]
@@ -134,8 +134,10 @@ impl WonBlock {
         if parent.withdrawals.0.checked_add(body.withdrawal_count()) != Some(header.withdrawals.0) {
             return Err(Invalid::WrongWithdrawalCount);
         }
-        // The price is the opening one, since batons carry none yet.
-        if (header.price, header.paid) != (parent.price, parent.paid) {
+        // The price changes only with the Basalt height. A new one is for the node's own Basalt to vouch for.
+        if header.basalt_height == parent.basalt_height
+            && (header.price, header.paid) != (parent.price, parent.paid)
+        {
             return Err(Invalid::WrongPrice);
         }
         // Every request passes the checks that need no state.

@@ -6,12 +6,13 @@
 
 use bitcoin::{OutPoint, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{BlockId, Seq, codec};
+use chain::{BlockId, Genesis, Seq, codec};
 use vault::Sats;
 
 use crate::basalt::BasaltTx;
 use crate::coins::Address;
 use crate::mark::Mark;
+use crate::prices::Prices;
 
 /// The index of a payout's first payment, after the baton and the mark.
 pub(crate) const FIRST_PAYMENT: u32 = 2;
@@ -37,20 +38,26 @@ pub struct Baton {
     pub paid: Seq,
     /// A Larkspur block whose chain records all that is paid.
     pub relies_on: BlockId,
+    /// All the fees that users have paid for what is paid, and for the other requests recorded by then.
+    pub fees: Sats,
+    /// What users pay while it is the newest.
+    pub prices: Prices,
     /// Whether it was made by the emergency leaf, so that `relies_on` may never get a seal of its own.
     pub by_emergency: bool,
 }
 
 impl Baton {
     /// The baton that genesis names, if `output` can be one.
-    pub(crate) fn first(outpoint: OutPoint, output: &TxOut, genesis: BlockId) -> Option<Self> {
+    pub(crate) fn first(outpoint: OutPoint, output: &TxOut, genesis: &Genesis) -> Option<Self> {
         Some(Self {
             outpoint,
             amount: output.value.into(),
             address: Address::of(&output.script_pubkey)?,
             number: 0,
             paid: Seq(0),
-            relies_on: genesis,
+            relies_on: genesis.header().id(),
+            fees: Sats::ZERO,
+            prices: Prices::opening(&genesis.params),
             by_emergency: false,
         })
     }
@@ -68,6 +75,8 @@ impl Baton {
             number: self.number + 1,
             paid: mark.paid,
             relies_on: mark.relies_on,
+            fees: mark.fees,
+            prices: mark.prices,
             by_emergency: payout.time_locked,
         })
     }

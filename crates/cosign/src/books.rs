@@ -47,7 +47,7 @@ struct Page {
     block: bitcoin::BlockHash,
     baton: Baton,
     credits: u64,
-    /// What Larkspur started with, plus all credits, less the withdrawals that are paid and their fees.
+    /// What Larkspur started with, plus all credits, less the withdrawals that are paid and the baton's total of fees.
     owed: Sats,
     /// What sweeping coins worth less than their inputs has cost since the last handover.
     dust_loss: Sats,
@@ -83,7 +83,7 @@ impl Books {
         let outputs = || block.transactions.iter().flat_map(outputs_of);
         let baton = outputs()
             .find(|(outpoint, _)| *outpoint == start.baton && block.hash == start.block)
-            .and_then(|(outpoint, output)| Baton::first(outpoint, output, genesis.header().id()))
+            .and_then(|(outpoint, output)| Baton::first(outpoint, output, genesis))
             .ok_or(Alarm::WrongBasalt)?;
         let mut coins = Coins::default();
         for (outpoint, output) in outputs() {
@@ -116,7 +116,7 @@ impl Books {
         let mut coins = Coins::default();
         let swept_ahead = addresses.iter().flat_map(|address| self.at(address).largest_first());
         swept_ahead.filter_map(|(coin, _)| self.coin(&coin)).for_each(|coin| coins.insert(coin.clone()));
-        let (deposit_fee, end) = (genesis.params.deposit_fee, (self.page.height, self.page.block));
+        let (deposit_fee, end) = (self.page.baton.prices.deposit_fee, (self.page.height, self.page.block));
         Rescan { addresses, coins, deposit_fee, next, end, last_read: None }
     }
 
@@ -136,17 +136,12 @@ impl Books {
 
     /// Enters the next block, which must be a child of [`block`](Self::block), once its [`rescan`](Self::rescan_for)
     /// wants nothing more. An error changes nothing.
-    pub fn enter(
-        &mut self,
-        genesis: &Genesis,
-        block: &BasaltBlock,
-        rescan: &Rescan,
-    ) -> Result<Entries, Alarm> {
+    pub fn enter(&mut self, block: &BasaltBlock, rescan: &Rescan) -> Result<Entries, Alarm> {
         debug_assert!(rescan.wanted().is_none() && rescan.end.1 == self.page.block);
         let undo = Undo { page: self.page, addresses: self.addresses.len(), changes: Vec::new() };
         self.page.height = self.page.height.plus(1);
         self.page.block = block.hash;
-        let mut clerk = Clerk { books: self, genesis, undo, entries: Entries::default() };
+        let mut clerk = Clerk { books: self, undo, entries: Entries::default() };
         clerk.adopt(rescan);
         let outcome = block.transactions.iter().try_for_each(|tx| clerk.enter(tx));
         let Clerk { undo, entries, .. } = clerk;
@@ -236,7 +231,6 @@ fn outputs_of(tx: &BasaltTx) -> impl Iterator<Item = (OutPoint, &bitcoin::TxOut)
 /// Enters the transactions of one block.
 struct Clerk<'a> {
     books: &'a mut Books,
-    genesis: &'a Genesis,
     undo: Undo,
     entries: Entries,
 }
@@ -265,7 +259,9 @@ impl Clerk<'_> {
         } else if let [output] = tx.outputs.as_slice() {
             self.count_dust_loss(&spent, output.value.into());
         }
-        for coin in flow::coins_made(tx, &spent, &self.books.addresses, self.genesis.params.deposit_fee) {
+        // The fee is the one that stood before this block, so that a miner cannot choose it by the order of transactions.
+        let deposit_fee = self.undo.page.baton.prices.deposit_fee;
+        for coin in flow::coins_made(tx, &spent, &self.books.addresses, deposit_fee) {
             if coin.outpoint != self.books.page.baton.outpoint {
                 self.make(coin);
             }
@@ -279,8 +275,8 @@ impl Clerk<'_> {
         page.baton = parent.pass(tx).ok_or(Alarm::BatonLost(tx.txid))?;
         let Baton { paid, address, .. } = page.baton;
         let payments = tx.outputs.iter().skip(FIRST_PAYMENT as usize);
-        let debt =
-            payments.map(|payment| Sats::from(payment.value) + self.genesis.params.withdrawal_fee).sum();
+        let debt = payments.map(|payment| Sats::from(payment.value)).sum::<Sats>()
+            + page.baton.fees.saturating_sub(parent.fees);
         page.owed = page.owed.saturating_sub(debt);
         if paid > parent.paid {
             let mined_at = Some(page.height);

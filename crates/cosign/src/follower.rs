@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use chain::{BURIED_DEPTH, Credit, Genesis, Millis, Peg, Seq};
 use store::{Paged, SharedStore, Table};
-use vault::BasaltHeight;
+use vault::{BasaltHeight, FeeRate};
 
 use crate::basalt::{BasaltBlock, Fetched, Request};
 use crate::baton::Baton;
@@ -20,6 +20,9 @@ const SNAPSHOT: Paged<Books> = Paged::new("books");
 const CREDITS: Table<u64, Credit> = Table::new("credits");
 /// By first withdrawal.
 const PAYOUTS: Table<u64, PayoutRecord> = Table::new("payouts");
+
+/// The price and the count of payments after each block. Entries above the books' height are never read.
+const PRICES: Table<u64, (FeeRate, Seq)> = Table::new("prices");
 
 /// A restart reads at most this many blocks again.
 const SNAPSHOT_EVERY: u32 = 8;
@@ -133,7 +136,8 @@ impl Follower {
 
     fn enter(&mut self, block: &BasaltBlock, rescan: &Rescan) -> Result<(), Alarm> {
         let (store, Some(books)) = (&*self.store, &mut self.books) else { return Ok(()) };
-        let entries = books.enter(&self.genesis, block, rescan)?;
+        let entries = books.enter(block, rescan)?;
+        PRICES.put(store, &books.height().0.into(), &(books.baton().prices.rate, books.baton().paid));
         self.filters.add(books.height(), block);
         for credit in &entries.credits {
             CREDITS.put(store, &credit.number, credit);
@@ -191,5 +195,12 @@ impl Peg for Follower {
 
     fn credit(&self, number: u64) -> Option<Credit> {
         self.logged(number).filter(|credit| Some(credit.basalt_height) <= self.buried())
+    }
+
+    fn price(&self, height: BasaltHeight) -> Option<(FeeRate, Seq)> {
+        if height == self.genesis.basalt.height {
+            return Some((self.genesis.params.opening_price, Seq::ZERO));
+        }
+        (height <= self.buried()?).then(|| PRICES.get(&*self.store, &height.0.into()))?
     }
 }

@@ -6,6 +6,7 @@
 //! 2. `books` and `flow`: what the vault holds, and when a deposit is credited.
 //! 3. `payout` and `sweep`: the two kinds of transaction, and how each follows from a few terms.
 //! 4. `policy`, `spending` and `reserve`: which terms a signer accepts.
+//! 5. `prices`: what users pay, so that the vault pays for itself.
 //!
 //! Everything under `coordinator` is about speed and cost alone.
 
@@ -29,6 +30,7 @@ mod missed;
 mod payout;
 mod pledges;
 mod policy;
+mod prices;
 mod queries;
 mod refusal;
 mod replacement;
@@ -52,6 +54,7 @@ pub use custody::{Action, Custody, Event, World};
 pub use job::{Done, Job};
 pub use message::{Message, Proposal, Share, Terms};
 pub use payout::PayoutTerms;
+pub use prices::Prices;
 pub use refusal::{Outlook, Refusal};
 pub use rescan::{Reorganized, Rescan};
 pub use spend::{Price, Shape};

@@ -5,10 +5,11 @@ use bitcoin::script::{Instruction, PushBytesBuf};
 use bitcoin::{Amount, ScriptBuf, TxOut};
 use borsh::BorshDeserialize;
 use chain::{BlockId, Seq};
-use vault::BasaltHeight;
+use vault::{BasaltHeight, FeeRate, Sats};
 
 use crate::basalt::BasaltTx;
 use crate::coins::Address;
+use crate::prices::Prices;
 
 const TAG: [u8; 3] = *b"LKB";
 
@@ -17,6 +18,9 @@ const TAG: [u8; 3] = *b"LKB";
 pub(crate) struct Mark {
     pub(crate) paid: Seq,
     pub(crate) relies_on: BlockId,
+    /// All the fees that users have paid and that are no longer owed. See [`chain::Chain::fees_earned`].
+    pub(crate) fees: Sats,
+    pub(crate) prices: Prices,
     pub(crate) handover: Option<Handover>,
 }
 
@@ -35,6 +39,11 @@ impl Mark {
         data.extend(self.paid.0.to_le_bytes());
         data.extend(self.relies_on.height.0.to_le_bytes());
         data.extend(self.relies_on.hash.0);
+        data.extend(self.fees.0.to_le_bytes());
+        // Four bytes reach 4 million sat/vB and 42 BTC, and every payout saves eight.
+        for price in [self.prices.rate.sat_per_kvb(), self.prices.deposit_fee.0] {
+            data.extend(u32::try_from(price).unwrap_or(u32::MAX).to_le_bytes());
+        }
         if let Some(Handover { elected_at, skipped }) = &self.handover {
             data.extend(elected_at.0.to_le_bytes());
             data.extend(skipped.iter().flat_map(|address| address.0));
@@ -53,9 +62,11 @@ impl Mark {
             return None;
         };
         let mut data = data.as_bytes().strip_prefix(&TAG)?;
-        let (paid, relies_on) = BorshDeserialize::deserialize(&mut data).ok()?;
+        let (paid, relies_on, fees) = BorshDeserialize::deserialize(&mut data).ok()?;
+        let [rate, deposit_fee] = <[u32; 2]>::deserialize(&mut data).ok()?.map(u64::from);
+        let prices = Prices { rate: FeeRate::from_sat_per_kvb(rate), deposit_fee: Sats(deposit_fee) };
         let handover = if data.is_empty() { None } else { Some(Handover::read(data)?) };
-        Some(Self { paid, relies_on, handover })
+        Some(Self { paid, relies_on, fees, prices, handover })
     }
 }
 

@@ -9,12 +9,13 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BlockId, Seq, Withdrawal, codec};
-use vault::{BasaltHeight, Epoch, Sats, VBytes, Vault};
+use vault::{BasaltHeight, Epoch, FeeRate, Sats, VBytes, Vault};
 
 use crate::basalt::Load;
 use crate::baton::{Baton, FIRST_PAYMENT, SMALLEST_COIN};
 use crate::coins::Address;
 use crate::mark::{Handover, Mark};
+use crate::prices::{self, Prices};
 use crate::refusal::Refusal;
 use crate::reserve;
 use crate::spend::{Price, Shape, Spend, VAULT_OUTPUT_BYTES, input_size};
@@ -47,6 +48,8 @@ pub struct PayoutTerms {
     pub shape: Shape,
     /// Its fee.
     pub price: Price,
+    /// The price for users that its mark posts.
+    pub posted: FeeRate,
 }
 
 pub(crate) struct Payout {
@@ -68,7 +71,13 @@ impl Payout {
         let to = view.vault_of(terms.to).ok_or(Refusal::UnknownEpoch)?;
         let recorded = view.chain.recorded_at(terms.relies_on).ok_or(Refusal::NotSealed)?;
 
-        let mark = Mark { paid: parent.paid, relies_on: terms.relies_on, handover: handover(view, from, to) };
+        let mark = Mark {
+            paid: parent.paid,
+            relies_on: terms.relies_on,
+            fees: parent.fees,
+            prices: Prices::at(terms.posted, to, &view.genesis.params),
+            handover: handover(view, from, to),
+        };
         let builder = Builder::new(view, terms, kept, from, &mark);
         let due = recorded.since(parent.paid).min(builder.room.0 / SMALLEST_PAYMENT_BYTES + 1);
         let queue = view.chain.withdrawals(parent.paid, due as usize);
@@ -76,13 +85,16 @@ impl Payout {
         let draft = match builder.pay(&queue) {
             Ok(draft) => draft,
             Err(Some(Delay::Gathering)) => builder.gather().ok_or(Refusal::Delayed(Delay::ReserveEmpty))?,
-            Err(_) if is_handover => builder.empty().map_err(Refusal::Delayed)?,
+            Err(_) if is_handover || prices::is_worth_a_payout(view, kept, terms.posted) => {
+                builder.empty().map_err(Refusal::Delayed)?
+            }
             Err(delay) => return Err(delay.map_or(Refusal::NothingNew, Refusal::Delayed)),
         };
         let draft = if is_handover { builder.add_float(draft) } else { draft };
 
         let paid = parent.paid.plus(draft.payments as u64);
-        let mark = Mark { paid, ..mark };
+        let fees = view.chain.fees_earned(terms.relies_on, paid).ok_or(Refusal::NotSealed)?;
+        let mark = Mark { paid, fees, ..mark };
         let mut outputs = vec![to.output(builder.change(draft).unwrap_or_default()), mark.output()];
         outputs.extend(queue.iter().take(draft.payments).map(payment));
         let coins: Vec<_> = builder.inputs.iter().take(draft.inputs).copied().collect();
@@ -119,6 +131,8 @@ struct Draft {
     funds: Sats,
     payments: usize,
     paying: Sats,
+    /// What the users have paid for those payments.
+    earning: Sats,
     output_bytes: u64,
 }
 
@@ -172,6 +186,7 @@ impl<'a> Builder<'a> {
         for withdrawal in queue {
             draft.payments += 1;
             draft.paying += withdrawal.amount;
+            draft.earning += withdrawal.fee;
             draft.output_bytes += payment_bytes(withdrawal);
             draft = match self.fund(draft) {
                 Ok(funded) => funded,
@@ -236,7 +251,14 @@ impl<'a> Builder<'a> {
 
     fn bare(&self) -> Draft {
         let output_bytes = VAULT_OUTPUT_BYTES + self.mark_bytes;
-        Draft { inputs: 1, funds: self.parent.amount, payments: 0, paying: Sats::ZERO, output_bytes }
+        Draft {
+            inputs: 1,
+            funds: self.parent.amount,
+            payments: 0,
+            paying: Sats::ZERO,
+            earning: Sats::ZERO,
+            output_bytes,
+        }
     }
 
     fn with_next_coin(&self, draft: Draft) -> Option<Draft> {
@@ -265,8 +287,7 @@ impl<'a> Builder<'a> {
 
     /// Whether the vault will still hold all that Larkspur owes once this payout and those before it are mined.
     fn can_afford(&self, draft: Draft) -> bool {
-        let payments = self.parent.paid.since(self.view.books.baton().paid) + draft.payments as u64;
-        let earned = self.view.genesis.params.withdrawal_fee.saturating_mul(payments);
+        let earned = self.parent.fees.saturating_sub(self.view.books.baton().fees) + draft.earning;
         self.kept.fee + self.fee(draft) <= self.reserve + earned
     }
 }

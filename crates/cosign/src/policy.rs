@@ -12,9 +12,9 @@ use crate::payout::{Payout, PayoutTerms};
 use crate::pledges::Pledge;
 use crate::refusal::{Refusal, require};
 use crate::spend::{Shape, Spend};
-use crate::spending;
 use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::view::View;
+use crate::{prices, spending};
 
 /// A seal is recent if it is one of this many, or of those that an honest round may be overtaken by.
 const RECENT_BLOCKS: u64 = 6;
@@ -73,6 +73,7 @@ fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Resu
     let is_swept = |SweptCoin(coin)| view.sweeps().any(|sweep| sweep.coins.contains(&coin));
     require(terms.stop_at.is_none_or(is_swept), Refusal::CoinNotSwept)?;
     spending::judge_payout_fee(view, &payout)?;
+    prices::judge(view, terms.posted)?;
 
     let pledge = (!is_sealed).then_some(Pledge {
         block: relies_on,

@@ -60,6 +60,8 @@ pub enum Refusal {
     FeeTooLow,
     #[error("its fee is above the band around the estimate, and above any allowance")]
     FeeTooHigh,
+    #[error("the price that it posts is not near the market fee rate times the reserve's margin")]
+    UnfairPrice,
     #[error("the signer built a different transaction from the same terms")]
     DifferentTransaction,
 }
@@ -84,7 +86,7 @@ impl Refusal {
                 Outlook::NotYet
             }
             UnknownBaton | NothingNew | CoinNotSwept | FeeTooLow | FeeTooHigh | OverSweepBudget
-            | DustOnDeposit => Outlook::NotYetSurveyed,
+            | DustOnDeposit | UnfairPrice => Outlook::NotYetSurveyed,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | Delayed(_) | BooksDoNotBalance | NotRetired | UnknownCoin | TooLarge
             | FeeEatsCoins | DifferentTransaction => Outlook::Never,

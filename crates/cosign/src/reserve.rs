@@ -122,7 +122,7 @@ fn missing_at_baton(view: &View) -> Sats {
     let baton = view.books.baton();
     let queue = view.chain.withdrawals(baton.paid, WITHDRAWALS_IN_SIGHT);
     let Some(home) = view.vault_at(baton.address).filter(|_| !queue.is_empty()) else { return Sats::ZERO };
-    let due: Sats = queue.iter().map(|it| it.amount + view.genesis.params.withdrawal_fee).sum();
+    let due: Sats = queue.iter().map(|it| it.amount + it.fee).sum();
     let rate = fees::highest_fair(view.survey.urgent_rate);
     let input_fee = rate.fee_for(input_size(home, Shape::largest(home)));
     let coins = view.books.at(baton.address).largest_first().map(|(_, amount)| amount);

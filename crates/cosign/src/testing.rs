@@ -13,7 +13,7 @@ use crate::basalt::{BasaltBlock, BasaltTx, Fetched, Load, PendingPayout, Reply, 
 use crate::mark::{Handover, Mark};
 use crate::payout::Payout;
 use crate::view::View;
-use crate::{Action, Books, Custody, Event, Message, Proposal, Refusal, Terms, World, policy, sweep};
+use crate::{Action, Books, Custody, Event, Message, Prices, Proposal, Refusal, Terms, World, policy, sweep};
 
 /// What [`ScriptedBasalt`] always estimates.
 pub const MARKET_RATE: FeeRate = FeeRate::from_sat_per_vb(5);
@@ -102,11 +102,11 @@ pub fn transaction(inputs: Vec<OutPoint>, outputs: Vec<TxOut>) -> BasaltTx {
 
 /// The mark of a payout that claims to have paid up to `paid`, on the word of a block that does not exist. It names
 /// the `skipped` addresses, and asks for a rescan from the start.
-pub fn mark(paid: Seq, skipped: &[Vault]) -> TxOut {
+pub fn mark(paid: Seq, fees: Sats, prices: Prices, skipped: &[Vault]) -> TxOut {
     let handover =
         Handover { elected_at: BasaltHeight(0), skipped: skipped.iter().map(Into::into).collect() };
     let relies_on = BlockId { height: Height::ZERO, hash: chain::BlockHash([0; 32]) };
-    Mark { paid, relies_on, handover: Some(handover) }.output()
+    Mark { paid, relies_on, fees, prices, handover: Some(handover) }.output()
 }
 
 /// What some terms come to, whether or not anyone should sign it.

@@ -25,6 +25,8 @@ const MOST_BLOCKS: usize = 12;
 /// coin, a claim, and their copies in the undo data each time that they move on or meet the baton.
 const BYTES_PER_BLOCK: usize = 300;
 const BYTES_PER_OUTPUT: usize = 1_200;
+/// What each mark says that a withdrawal paid.
+const WITHDRAWAL_FEE: Sats = Sats(2_000);
 /// The books leave out smaller payments.
 const DUST: Amount = Amount::from_sat(330);
 
@@ -165,7 +167,7 @@ impl Sheet {
         while let Some(height) = rescan.wanted() {
             rescan.read(&self.basalt.blocks[height.0 as usize]).expect("the chain stands still");
         }
-        let entries = self.books.enter(&START.0, &block, &rescan);
+        let entries = self.books.enter(&block, &rescan);
         entries.map(|entries| self.credits.extend(entries.credits)).is_ok()
     }
 
@@ -203,8 +205,8 @@ impl Sheet {
                 self.named.insert(START.1[1].script_pubkey().into());
             }
             (*baton, *paid) = (OutPoint::new(tx.txid, 0), paid_after);
-            let debit = |payment: &TxOut| payment.value.to_sat() + START.0.params.withdrawal_fee.0;
-            self.debited += tx.outputs.iter().skip(2).map(debit).sum::<u64>();
+            let payments: u64 = tx.outputs.iter().skip(2).map(|payment| payment.value.to_sat()).sum();
+            self.debited += payments + WITHDRAWAL_FEE.0 * sketch.pays.len().saturating_sub(2) as u64;
         }
         self.add_coins(&tx);
         tx
@@ -253,7 +255,7 @@ impl Sheet {
             let covers = |(coin, paid): &(_, TxOut)| {
                 *coin == credit.deposit
                     && self.named.contains(&paid.script_pubkey)
-                    && Sats::from(paid.value) >= credit.amount + genesis.params.deposit_fee
+                    && Sats::from(paid.value) >= credit.amount + genesis.params.opening_deposit_fee
             };
             assert!(self.made.iter().any(covers), "a credit is no more than its deposit paid the vault");
         }
@@ -281,7 +283,12 @@ impl Payee {
             Self::Memo => chain::deposit_memo(account(0).key()),
             Self::Mark(kind) => {
                 let skipped = &START.1[1..][..usize::from(kind % 2)];
-                cosign::testing::mark(chain::Seq(paid + u64::from(kind / 200)), skipped).script_pubkey
+                // Never below the opening fee, so that each credit can be held against that.
+                let deposit_fee = START.0.params.opening_deposit_fee + Sats(u64::from(*kind));
+                let prices = cosign::Prices { rate: cosign::testing::MARKET_RATE, deposit_fee };
+                let (claimed, fees) =
+                    (chain::Seq(paid + u64::from(kind / 200)), WITHDRAWAL_FEE.saturating_mul(paid));
+                cosign::testing::mark(claimed, fees, prices, skipped).script_pubkey
             }
             Self::Taproot(key) => ScriptBuf::from_bytes([[0x51, 32].as_slice(), &[*key; 32]].concat()),
             Self::Stranger => recipient(0),

@@ -143,7 +143,15 @@ impl Scene {
         for shape in [Path::Normal, Path::Emergency].map(|path| Shape { path, members: 2 }) {
             for relies_on in [self.chain.sealed(), self.chain.deep(), self.chain.tip()] {
                 let terms = |&(parent, _): &_| {
-                    Terms::Payout(PayoutTerms { parent, relies_on, to, stop_at: None, shape, price })
+                    Terms::Payout(PayoutTerms {
+                        parent,
+                        relies_on,
+                        to,
+                        stop_at: None,
+                        shape,
+                        price,
+                        posted: MARKET_RATE,
+                    })
                 };
                 all.extend(self.batons.iter().map(terms));
             }

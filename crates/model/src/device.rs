@@ -131,6 +131,7 @@ impl Rules {
             shape: Shape { path, members: if by_emergency || from == Set::First { 1 } else { 2 } },
             stop_at: None,
             price: Price { rate: MARKET_RATE, evicts: Sats::ZERO },
+            posted: MARKET_RATE,
         };
         (payout, terms)
     }

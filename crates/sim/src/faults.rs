@@ -1,7 +1,8 @@
 //! What goes wrong, drawn at random.
 //!
 //! Faults overlap freely, within the limits of `docs/security.md`: one lost disk at a time, or else one gang of
-//! hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block.
+//! hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block
+//! unless the run has no deposits.
 //! Devices that are traitors throughout use up that allowance.
 
 use std::collections::BTreeMap;
@@ -34,6 +35,8 @@ enum Kind {
     HideBasalt,
     SlowBlocks,
     BasaltReorg,
+    /// One that changes buried marks, and so the prices of Larkspur's newest blocks.
+    DeepBasaltReorg,
     LarkspurReorg,
     FeeJump,
     /// The market rises for good during a reorg, so that some of what was mined never is again.
@@ -137,6 +140,11 @@ impl Faults {
         }
     }
 
+    /// Adds reorgs of buried Basalt blocks. They halt a network that takes deposits, as they should.
+    pub(crate) fn allow_deep_reorgs(&mut self) {
+        self.kinds.extend([(Kind::DeepBasaltReorg, 8), (Kind::FeeJump, 4)]);
+    }
+
     /// Causes and ends the faults that are due.
     pub(crate) fn act(&mut self, cluster: &mut Cluster, users: &mut Users) {
         let now = cluster.now();
@@ -235,6 +243,7 @@ impl Faults {
             }
             Kind::Heckle => cluster.heckle(host, 100),
             Kind::BasaltReorg => cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH)),
+            Kind::DeepBasaltReorg => cluster.reorg_basalt(dice.random_range(BURIED_DEPTH..2 * BURIED_DEPTH)),
             Kind::LarkspurReorg => note(kind, fork(cluster, host, dice.random_range(1..=16), dice).is_some()),
             Kind::Pin => self.pin(cluster, users),
             Kind::Fill | Kind::HiddenFill => return self.fill(kind, cluster, users),

@@ -62,7 +62,12 @@ pub fn run(seed: u64) -> Result<Summary, Failure> {
     tracing::info!(blueprint = ?trial.cluster.blueprint());
     let longest = if trial.cluster.blueprint().has_deadline_in_reach() { 100_000 } else { 50_000 };
     let length = Millis(dice.random_range(15_000..=longest));
-    let faults = Faults::new(dice, &mut trial.cluster);
+    let mut faults = Faults::new(dice, &mut trial.cluster);
+    // A credit and a buried emergency payout are promised only against shallow reorgs. A price must survive any.
+    if seed % 5 == 4 && !trial.cluster.blueprint().has_deadline_in_reach() {
+        trial.takes_deposits = false;
+        faults.allow_deep_reorgs();
+    }
     let outcome = trial.suffer(faults, length);
     let summary = outcome.map_err(|violation| Failure { seed, at: trial.cluster.now(), violation })?;
     if seed % 8 == 3 {
@@ -86,6 +91,8 @@ pub struct Trial {
     pub users: Users,
     /// What they were told.
     pub checker: Checker,
+    /// Whether the users deposit as well as withdraw.
+    pub takes_deposits: bool,
     dice: Dice,
 }
 
@@ -93,7 +100,13 @@ impl Trial {
     /// A network that has just been started.
     pub fn new(blueprint: Blueprint, seed: u64) -> Self {
         let cluster = Cluster::new(blueprint, seed);
-        Self { users: Users::new(&cluster), checker: Checker::default(), cluster, dice: stream(seed, 2) }
+        Self {
+            users: Users::new(&cluster),
+            checker: Checker::default(),
+            takes_deposits: true,
+            cluster,
+            dice: stream(seed, 2),
+        }
     }
 
     /// Lets `span` pass while users withdraw, deposit and ask.
@@ -167,7 +180,7 @@ impl Trial {
             let (from, amount) = (dice.random_range(0..ACCOUNTS), Sats(dice.random_range(330..=most)));
             self.users.withdraw(&mut self.cluster, host, from, amount);
         }
-        if dice.random_ratio(1, 40) {
+        if dice.random_ratio(1, 40) && self.takes_deposits {
             let lag = if dice.random_ratio(1, 3) { dice.random_range(1..=3) } else { 0 };
             let amount = Sats(dice.random_range(1_000_000..=100_000_000));
             if let Some(vault) = self.checker.offices().rev().take(lag + 1).last() {

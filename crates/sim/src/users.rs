@@ -8,7 +8,7 @@ use bitcoin::script::{Builder, PushBytesBuf};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use chain::testing::account;
 use chain::{GenesisHash, Request};
-use vault::{Key, Sats, Vault};
+use vault::{Epoch, Key, Sats, Vault};
 
 use crate::blueprint::{ACCOUNTS, OPENING_BALANCE};
 use crate::{Cluster, HostId};
@@ -17,14 +17,16 @@ use crate::{Cluster, HostId};
 const LARGE_TENTHS: u64 = 8;
 const PIN_CHANGE: Amount = Amount::from_sat(330);
 
+/// More than a withdrawal pays at the fee cap, with the reserve empty.
+const HIGHEST_FEE: Sats = Sats(200_000);
+
 /// Enough to be worth sweeping.
 const FORGED_BATON: Amount = Amount::from_sat(5_000_000);
 
 /// Everyone who has money on Larkspur.
 pub struct Users {
     network: GenesisHash,
-    fee: Sats,
-    /// Each opening account's next nonce, and what it has left once all that it asked for is recorded.
+    /// Each opening account's next nonce, and what it has left once all that it asked for is recorded, but for the fees.
     accounts: Vec<(u64, Sats)>,
     pub(crate) withdrawals: Vec<Withdrawal>,
     deposits: Vec<Deposit>,
@@ -40,6 +42,7 @@ pub(crate) struct Withdrawal {
 /// Each is for an account of its own.
 pub(crate) struct Deposit {
     pub(crate) coin: OutPoint,
+    pub(crate) epoch: Epoch,
     pub(crate) account: Key,
     pub(crate) amount: Sats,
 }
@@ -49,7 +52,6 @@ impl Users {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             network: cluster.genesis().hash(),
-            fee: cluster.genesis().params.withdrawal_fee,
             accounts: vec![(0, OPENING_BALANCE); ACCOUNTS],
             withdrawals: Vec::new(),
             deposits: Vec::new(),
@@ -66,7 +68,8 @@ impl Users {
         amount: Sats,
     ) -> Option<Request> {
         let (nonce, balance) = self.accounts.get_mut(from)?;
-        *balance = balance.checked_sub(amount + self.fee)?;
+        let fees = HIGHEST_FEE.saturating_mul(*nonce + 1);
+        *balance = balance.checked_sub(amount).filter(|&left| left >= fees)?;
         let script = recipient(self.withdrawals.len()).to_p2wsh();
         let request = Request::withdraw(self.network, &account(from), *nonce, script.clone(), amount);
         *nonce += 1;
@@ -88,7 +91,12 @@ impl Users {
         outputs.rotate_right(vout);
         let payment = self.faucet.pay(cluster.ledger(), &outputs, None).ok();
         if let Some(txid) = payment.and_then(|tx| cluster.broadcast(tx).ok()) {
-            self.deposits.push(Deposit { coin: OutPoint::new(txid, vout as u32), account, amount });
+            self.deposits.push(Deposit {
+                coin: OutPoint::new(txid, vout as u32),
+                epoch: vault.epoch(),
+                account,
+                amount,
+            });
         }
     }
 
@@ -146,6 +154,12 @@ impl Users {
         mark.extend(baton.paid.next().0.to_le_bytes());
         mark.extend(baton.relies_on.height.0.to_le_bytes());
         mark.extend(baton.relies_on.hash.0);
+        mark.extend(baton.fees.0.to_le_bytes());
+        mark.extend(
+            [baton.prices.rate.sat_per_kvb(), baton.prices.deposit_fee.0]
+                .into_iter()
+                .flat_map(|it| (it as u32).to_le_bytes()),
+        );
         let Ok(mark) = PushBytesBuf::try_from(mark) else { return false };
         let payout = cluster.ledger().coins().into_iter().find(|&(coin, _)| coin == baton.outpoint);
         let Some((_, home)) = payout else { return false };
@@ -161,7 +175,7 @@ impl Users {
         self.deposits.iter().filter(|deposit| cluster.ledger().locate(&deposit.coin.txid).is_some())
     }
 
-    /// What each opening account must hold once every request is recorded.
+    /// What each opening account must hold once every request is recorded, before its fees.
     pub(crate) fn balances(&self) -> impl Iterator<Item = (Key, Sats)> {
         self.accounts.iter().enumerate().map(|(index, &(_, balance))| (account(index).key(), balance))
     }

@@ -71,7 +71,7 @@ impl Chain {
 
         let parked = parent.parked
             || !self.vouches_for_header(&header, now, peg)
-            || !vouches_for_credits(&block.body.credits, peg);
+            || !self.agrees_with_basalt(&block, peg);
         let election = delta.elected.clone().unwrap_or_else(|| parent.election.clone());
         let coin_toss = self.lottery.coin_toss(header.ticket());
         BLOCKS.put(&*self.store, &id, &block);
@@ -86,7 +86,7 @@ impl Chain {
 
     /// Tries the parked blocks again. Call it as time passes and as Basalt grows; it is cheap when none is ready.
     pub fn retry(&mut self, now: Now, peg: &dyn Peg) -> Update {
-        let buried = peg.buried();
+        let (buried, has_parked) = (peg.buried(), self.park_undone_prices(peg));
         let mut waiting: Vec<_> = self.tree.waiting(buried).collect();
         let mut freed = Vec::new();
         while let Some(id) = waiting.pop() {
@@ -94,15 +94,15 @@ impl Chain {
                 continue;
             }
             let block = tables::promised(&*self.store, &BLOCKS, id);
-            if block.is_some_and(|block| vouches_for_credits(&block.body.credits, peg)) {
+            if block.is_some_and(|block| self.agrees_with_basalt(&block, peg)) {
                 waiting.extend(self.unpark(id));
                 freed.push(id);
             } else {
-                // A block with an invented credit waits until a seal drops it, and is too long to read at every call.
+                // A block with an invented credit or price waits until a seal drops it, and is too long to read at every call.
                 self.tree.put_off(id, buried);
             }
         }
-        self.consider(freed)
+        if has_parked { self.choose_again() } else { self.consider(freed) }
     }
 
     /// Unparks a block whose parent is not parked, and returns its children.
@@ -120,6 +120,11 @@ impl Chain {
             // Its Basalt height is buried. A block that repeats its parent's claims nothing new.
             && (parent.is_some_and(|parent| parent.header.basalt_height == header.basalt_height)
                 || peg.buried() >= Some(header.basalt_height))
+    }
+
+    fn agrees_with_basalt(&self, block: &Block, peg: &dyn Peg) -> bool {
+        self.has_right_price(&block.header, peg) == Some(true)
+            && vouches_for_credits(&block.body.credits, peg)
     }
 
     /// Keeps the tree, and the disk under it, in proportion to the tickets won since the sealed block.

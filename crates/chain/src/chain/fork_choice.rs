@@ -54,6 +54,11 @@ impl Chain {
         }
         self.preferred = block;
         self.save_head();
+        self.choose_again()
+    }
+
+    /// Runs fork choice over the whole tree.
+    pub(super) fn choose_again(&mut self) -> Update {
         self.move_tip(self.tree.heaviest_from(self.anchor(self.sealed())))
     }
 

@@ -2,11 +2,12 @@
 //!
 //! This file opens it. The others each hold one side of it: [`blocks`] takes blocks in, [`fork_choice`] moves
 //! the tip and the sealed block, [`seals`] checks seals, [`requests`] fills blocks, [`elections`] judges their pace,
-//! and [`queries`] and [`sync`] only read.
+//! [`prices`] follows Basalt's reorgs, and [`queries`] and [`sync`] only read.
 
 mod blocks;
 mod elections;
 mod fork_choice;
+mod prices;
 mod queries;
 mod requests;
 mod seals;
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use store::{SharedStore, Store, StoreError};
+use vault::BasaltHeight;
 
 pub use blocks::{Added, BlockError};
 pub use fork_choice::{SettleError, Update};
@@ -48,6 +50,8 @@ pub struct Chain {
     /// A header for each winning ticket that the sealed chain has not counted and a later block still could.
     uncounted: BTreeMap<Ticket, SignedHeader>,
     accepted_pace: Option<AcceptedPace>,
+    /// How far Basalt was buried when the unsealed blocks' prices were last held against it.
+    prices_checked_at: Option<BasaltHeight>,
     pool: Pool,
     last_seal: Option<Seal>,
     office: Office,
@@ -110,6 +114,7 @@ impl Chain {
             outcasts: BTreeSet::new(),
             uncounted: BTreeMap::new(),
             accepted_pace: ACCEPTED_PACE.get(&*store, &()),
+            prices_checked_at: None,
             pool: Pool::default(),
             genesis,
             lottery,

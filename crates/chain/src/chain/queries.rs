@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vault::{Key, Member, Vault};
+use vault::{Key, Member, Sats, Vault};
 
 use super::Chain;
 use crate::tables::{BEST, BLOCKS, SEALS, WITHDRAWALS};
@@ -146,6 +146,20 @@ impl Chain {
     /// Up to `limit` withdrawals of the best chain, sealed or not, in order from `from`.
     pub fn withdrawals(&self, from: Seq, limit: usize) -> Vec<Withdrawal> {
         WITHDRAWALS.scan(&*self.store, &from, limit)
+    }
+
+    /// The fees that have become the reserve's once a payout that relies on block `id` has paid the withdrawals before
+    /// `paid`. `None` if the block is not on the best chain.
+    ///
+    /// They are those of every block up to `id` whose withdrawals are all paid, and of the paid withdrawals of the next.
+    /// The fee of an unpaid withdrawal is left out, so that sweeps cannot spend what its payout will need.
+    pub fn fees_earned(&self, id: BlockId, paid: Seq) -> Option<Sats> {
+        if self.recorded_at(id)? <= paid {
+            return Some(self.header(id)?.fees);
+        }
+        let before = self.header_at(self.withdrawals(paid, 1).first()?.height.minus(1))?;
+        let since = self.withdrawals(before.withdrawals, paid.since(before.withdrawals) as usize);
+        Some(before.fees + since.iter().map(|withdrawal| withdrawal.fee).sum())
     }
 
     /// The newest credit on the best chain.

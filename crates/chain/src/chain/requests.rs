@@ -125,8 +125,13 @@ impl Chain {
         if ticket.slot <= parent.slot {
             return Err(Invalid::SlotNotLater);
         }
-        let basalt_height = peg.buried().unwrap_or_default().max(parent.basalt_height);
-        let mut draft = Draft::on(&self.genesis, self.tip_state.clone(), producer, self.tariff());
+        // A node that is behind on Basalt repeats what its parent says of it.
+        let newer = peg.buried().filter(|&buried| buried > parent.basalt_height);
+        let (basalt_height, (price, paid)) = newer
+            .and_then(|buried| Some((buried, peg.price(buried)?)))
+            .unwrap_or((parent.basalt_height, (parent.price, parent.paid)));
+        let tariff = Tariff::after(&Header { price, paid, ..parent });
+        let mut draft = Draft::on(&self.genesis, self.tip_state.clone(), producer, tariff);
         let mut credits = Vec::new();
         while credits.len() < MAX_BLOCK_CREDITS
             && let Some(credit) = peg.credit(draft.state().next_credit())
@@ -138,6 +143,8 @@ impl Chain {
         let orphans = self.uncounted.values().filter(|orphan| draft.orphan(&orphan.header, ticket).is_ok());
         let body = Body { credits, requests, orphans: orphans.take(MAX_BLOCK_ORPHANS).copied().collect() };
         let header = Header {
+            price,
+            paid,
             fees: parent.fees + draft.fees(),
             ..parent.child(ticket, producer, basalt_height, &body)
         };

@@ -94,6 +94,10 @@ fn an_invented_deposit_is_looked_up_again_only_when_basalt_has_grown() {
             self.1.update(|lookups| lookups + 1);
             self.0.credit(number)
         }
+
+        fn price(&self, height: BasaltHeight) -> Option<(vault::FeeRate, chain::Seq)> {
+            self.0.price(height)
+        }
     }
     let net = Network::default().buried_at(1);
     let mut chain = net.chain();

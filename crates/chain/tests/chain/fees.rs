@@ -9,14 +9,10 @@ use crate::{body, last, offer};
 /// A P2WPKH output of 31 vB and a share of 8, at 5 sat/vB.
 const FEE: Sats = Sats(195);
 
-fn params() -> Params {
-    Params { withdrawal_fee: Sats::ZERO, ..Setup::default().params }
-}
-
 /// The price doubles with every second withdrawal after the first three.
 fn congested() -> Network {
     Network::new(&Setup {
-        params: Params { free_backlog: 2, backlog_per_doubling: 2, ..params() },
+        params: Params { free_backlog: 2, backlog_per_doubling: 2, ..Setup::default().params },
         ..Setup::default()
     })
 }
@@ -55,18 +51,18 @@ fn a_withdrawal_pays_the_price_for_its_place_in_the_queue_whatever_it_offered() 
 #[test]
 fn a_larger_output_pays_more_and_none_pays_less_than_a_transfer() {
     let at = |sat_per_vb| Tariff { price: FeeRate::from_sat_per_vb(sat_per_vb), backlog: 0 };
-    assert_eq!(at(10).withdrawal_fee(&params(), &recipient(0)), Sats(390));
-    assert_eq!(at(10).withdrawal_fee(&params(), &recipient(0).to_p2wsh()), Sats(510));
-    assert_eq!(at(1).withdrawal_fee(&params(), &recipient(0)), params().transfer_fee);
+    assert_eq!(at(10).withdrawal_fee(&Params::default(), &recipient(0)), Sats(390));
+    assert_eq!(at(10).withdrawal_fee(&Params::default(), &recipient(0).to_p2wsh()), Sats(510));
+    assert_eq!(at(1).withdrawal_fee(&Params::default(), &recipient(0)), Params::default().transfer_fee);
     assert!(
-        Tariff { backlog: u64::MAX, ..at(1) }.withdrawal_fee(&params(), &recipient(0))
+        Tariff { backlog: u64::MAX, ..at(1) }.withdrawal_fee(&Params::default(), &recipient(0))
             > Sats(21 * 10_u64.pow(14))
     );
 }
 
 #[test]
 fn a_flood_at_a_stale_price_takes_no_more_than_the_stated_bound() {
-    let (params, script) = (params(), recipient(0).to_p2wsh());
+    let (params, script) = (Params::default(), recipient(0).to_p2wsh());
     let stale = Tariff { price: FeeRate::from_sat_per_vb(5), backlog: 0 };
     let cost = Tariff { price: FeeRate::from_sat_per_vb(500), backlog: 0 }.withdrawal_fee(&params, &script);
 
@@ -151,7 +147,7 @@ fn a_cancellation_uses_up_the_nonce_and_frees_the_requests_behind_it() {
         assert_eq!(chain.submit(request.clone()), Ok(Submitted::New));
     }
     assert_eq!(record(&net, &mut chain), [cancellation(&net, 0), later]);
-    assert_eq!(chain.tip_header().fees, params().transfer_fee + FEE);
+    assert_eq!(chain.tip_header().fees, Params::default().transfer_fee + FEE);
     assert_eq!(chain.submit(mean.clone()), Err(Refusal::NonceContested));
 
     net.grow(&mut chain, [0; 12]);
@@ -166,7 +162,8 @@ fn only_a_blocks_first_request_can_be_a_free_advertisement_and_only_its_producer
     let origin = chain.tip_header();
     let successor = Request::advertise(net.id(), &producer(9), 0, Some(&producer(0)));
     let stranger = Request::advertise(net.id(), &producer(9), 0, None);
-    let unpaid = Refusal::InsufficientBalance { needed: params().account_fee, available: Sats::ZERO };
+    let unpaid =
+        Refusal::InsufficientBalance { needed: Params::default().account_fee, available: Sats::ZERO };
 
     for requests in [vec![stranger], vec![offering(&net, 0, 0, FEE), successor.clone()]] {
         let refused = Invalid::Request(requests.last().unwrap().id(), unpaid);
@@ -174,7 +171,7 @@ fn only_a_blocks_first_request_can_be_a_free_advertisement_and_only_its_producer
     }
     let funded = Request::advertise(net.id(), &account(0), 0, None);
     net.feed(&mut chain, [&net.block(&origin, 0, body([successor, funded]))]);
-    assert_eq!(chain.tip_header().fees, params().account_fee);
+    assert_eq!(chain.tip_header().fees, Params::default().account_fee);
 }
 
 #[test]
@@ -189,5 +186,8 @@ fn a_deposit_that_is_credited_nothing_opens_no_account() {
     }
 
     assert_eq!(record(&net, &mut chain).len(), 2);
-    assert_eq!(chain.tip_header().fees, params().transfer_fee.saturating_mul(2) + params().account_fee);
+    assert_eq!(
+        chain.tip_header().fees,
+        Params::default().transfer_fee.saturating_mul(2) + Params::default().account_fee
+    );
 }

@@ -12,6 +12,7 @@ mod lottery;
 mod orphans;
 mod pace;
 mod pool;
+mod prices;
 mod requests;
 mod restart;
 mod seals;

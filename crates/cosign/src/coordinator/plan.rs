@@ -14,7 +14,7 @@ use crate::spend::{Price, Shape};
 use crate::status::Delay;
 use crate::sweep::SweptCoin;
 use crate::view::View;
-use crate::{fees, replacement, spending};
+use crate::{fees, prices, replacement, spending};
 
 pub(crate) struct Plan {
     pub(crate) terms: PayoutTerms,
@@ -37,6 +37,7 @@ pub(crate) fn is_due(view: &View, relies_on: BlockId) -> bool {
     view.chain.recorded_at(relies_on).is_some_and(|recorded| recorded > newest.paid)
         || newest.address != (&view.chain.office().vault).into()
         || bid::sound_payouts(view) < view.pending.len()
+        || prices::is_stale(view)
 }
 
 /// The payout that gets furthest, and of those the one that leaves the least in fees pending.
@@ -122,6 +123,7 @@ fn priced(
         stop_at: stop_at.map(SweptCoin),
         shape,
         price: least.max(replacement::of_payouts(view, kept, &[])),
+        posted: prices::fair(view),
     };
     // The price decides the inputs, and the inputs decide the size and the conflicts. A higher price can also mean
     // fewer inputs, so it is never lowered again: the two could take turns for ever.

@@ -74,7 +74,7 @@ impl Turn {
             self.watch = None;
             return true;
         }
-        // A payout that only gathers coins meets its goal before it is made.
+        // A payout that only gathers coins or posts a price meets its goal before it is made.
         self.watch.take_if(|watch| watch.goal.is_met(view) && !goal.is_met(view));
         let watch = self.watch.get_or_insert(Watch { goal, since: cx.now, survey: None });
         if cx.now.since(watch.since) < PATIENCE.times(rank) {

@@ -11,6 +11,7 @@ use crate::baton::FIRST_PAYMENT;
 use crate::mark::Mark;
 use crate::message::Terms;
 use crate::payout::{Payout, PayoutTerms, payment};
+use crate::prices;
 use crate::spend::{Price, Shape, Spend};
 use crate::sweep::{SweepTerms, SweptCoin};
 use crate::view::{self, View};
@@ -62,7 +63,10 @@ fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
         stop_at: None,
         shape,
         price: Price::at(rate).max(replacement::of_payouts(view, 0, &[])),
+        posted: prices::fair(view),
     };
+    let (relies_on, fees, prices) = (terms.relies_on, baton.fees, baton.prices);
+    let mark = |paid| Mark { paid, relies_on, fees, prices, handover: None };
     // These two can be said in the terms themselves.
     match trick {
         Trick::AbsurdFee => terms.price = Price { rate: ABSURD_RATE, evicts: beyond_any_allowance(view) },
@@ -75,14 +79,14 @@ fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
         }
         Ok(Payout { spend, .. }) => (spend.coins().collect(), spend.tx.output),
         Err(_) => {
-            let mark = Mark { paid: baton.paid, relies_on: terms.relies_on, handover: None };
+            let mark = mark(baton.paid);
             (vec![(baton.outpoint, baton.amount)], vec![home.output(baton.amount), mark.output()])
         }
     };
     if trick == Trick::LookAlikeBaton {
         let (outpoint, amount) = view.books.at(home.into()).largest_first().next()?;
         let first = payment(view.chain.withdrawals(Seq(0), 1).first()?);
-        let mark = Mark { paid: Seq(1), relies_on: terms.relies_on, handover: None };
+        let mark = mark(Seq(1));
         let change = home.output(amount.checked_sub(first.value.into())?);
         (terms.parent, coins, outputs) =
             (outpoint, vec![(outpoint, amount)], vec![change, mark.output(), first]);

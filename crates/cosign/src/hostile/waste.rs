@@ -9,7 +9,7 @@ use crate::payout::{Payout, PayoutTerms};
 use crate::spend::{Price, Shape};
 use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::view::View;
-use crate::{fees, replacement, spending};
+use crate::{fees, prices, replacement, spending};
 
 /// As many as Basalt relays with every seat signed.
 const PADDED_COINS: usize = 100;
@@ -38,6 +38,7 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
         stop_at: None,
         shape: Shape { path: Path::Normal, members: members as u8 },
         price: Price::at(rate).max(replacement::of_payouts(view, kept, &[])),
+        posted: prices::fair(view),
     };
     if trick == Trick::Pad && kept == 0 {
         terms.price.evicts = terms.price.evicts.max(spending::payout_allowance(view));

@@ -185,9 +185,11 @@ impl Bench {
     }
 
     pub(crate) fn grow(&mut self, blocks: u64) {
-        let peg = self.witness().peg();
+        let peg = self.nodes[&device(7).key()].peg();
         (self.network.peg.buried, self.network.peg.credits) =
             (peg.buried(), (0..).map_while(|number| peg.credit(number)).collect());
+        let price = peg.buried().and_then(|buried| Some((buried, peg.price(buried)?)));
+        self.network.peg.prices = price.into_iter().collect();
         let turns = PRODUCERS.into_iter().cycle().skip(self.chain.tip().height.0 as usize);
         self.network.grow(&mut self.chain, turns.take(blocks as usize));
     }
@@ -216,6 +218,11 @@ impl Bench {
     pub(crate) fn deposit(&mut self, epoch: usize, to: &SecretKey, sats: u64) -> OutPoint {
         let memo = TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(to.key()) };
         self.send(&[self.vault(epoch).output(Sats(sats)), memo])
+    }
+
+    /// What a deposit in the next block would pay.
+    pub(crate) fn deposit_fee(&self) -> Sats {
+        self.witness().baton().unwrap().prices.deposit_fee
     }
 
     /// The payments in Basalt's blocks, in order, read without the help of the code under test.

@@ -74,17 +74,20 @@ fn of_several_memos_a_deposit_takes_the_first_after_it() {
 fn a_late_deposit_is_credited_only_when_its_sweep_is_buried() {
     let mut bench = recycled();
     bench.down = members(0..4);
+    let credit = 300_000 - bench.deposit_fee().0;
     bench.deposit(0, &account(1), 300_000);
+    // A deposit that is swept alone would bear a part of the sweep's fee.
+    bench.send(&[bench.vault(0).output(Sats(COIN))]);
     bench.mine(10);
     assert_eq!(credited(&bench), [0; 0]);
-    assert_eq!(bench.witness().balance(&bench.chain).unwrap().uncredited, Sats(295_000));
+    assert_eq!(bench.witness().balance(&bench.chain).unwrap().uncredited, Sats(credit));
 
     bench.down.clear();
     finish(&mut bench);
     bench.mine(4);
     assert_eq!(credited(&bench), [0; 0]);
     bench.mine(1);
-    assert_eq!(credited(&bench), [295_000]);
+    assert_eq!(credited(&bench), [credit]);
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod overcharging;
 mod paying;
 mod pins;
 mod pledging;
+mod prices;
 mod recycling;
 mod refusing;
 mod reorgs;

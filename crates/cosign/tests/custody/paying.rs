@@ -176,5 +176,8 @@ fn an_empty_reserve_delays_payments_until_someone_tops_it_up() {
     assert_eq!(bench.paid(), bench.requested);
     let balance = bench.witness().balance(&bench.chain).unwrap();
     assert_eq!(balance.held.0, bench.coins_at(0).iter().sum::<u64>());
-    assert_eq!((balance.owed.0, balance.shortfall.0), (5 * COIN - 62_000, 0));
+    assert_eq!(
+        (balance.owed.0, balance.shortfall.0),
+        (5 * COIN - 60_000 - bench.chain.tip_header().fees.0, 0)
+    );
 }

@@ -21,6 +21,9 @@ const CLUSTER_VBYTES: u64 = 101_000;
 fn vault(market: u64) -> Bench {
     let mut bench = Bench::with(&[100 * COIN; 5], 10 * COIN, Params::default());
     bench.set_market(market);
+    // The payout that posts the new price is no part of these stories.
+    bench.mine(1);
+    bench.signed.clear();
     bench
 }
 

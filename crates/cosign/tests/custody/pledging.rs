@@ -13,7 +13,15 @@ const DEADLINE: u32 = 10;
 fn emergency_payout(custody: &Custody, chain: &Chain, parent: OutPoint, relies_on: BlockId) -> Draft {
     let (shape, price) =
         (Shape { path: Path::Emergency, members: 1 }, Price { rate: MARKET_RATE, evicts: Sats::ZERO });
-    let terms = PayoutTerms { parent, relies_on, to: chain.office().epoch(), stop_at: None, shape, price };
+    let terms = PayoutTerms {
+        parent,
+        relies_on,
+        to: chain.office().epoch(),
+        stop_at: None,
+        shape,
+        price,
+        posted: price.rate,
+    };
     draft(custody, chain, Terms::Payout(terms)).unwrap()
 }
 

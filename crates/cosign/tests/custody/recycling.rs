@@ -189,12 +189,13 @@ fn a_late_deposit_does_not_pay_for_sweeping_other_people_s_dust() {
     bench.elect();
     finish(&mut bench);
     bench.send(&vec![bench.vault(0).output(Sats(400)); 100]);
-    bench.deposit(0, &chain::testing::account(1), COIN);
+    let deposit = bench.deposit(0, &chain::testing::account(1), COIN);
     bench.mine(1);
     let owed = |bench: &Bench| bench.witness().balance(&bench.chain).unwrap().owed;
     let before = owed(&bench);
     finish(&mut bench);
-    assert_eq!(owed(&bench), before + Sats(COIN - bench.network.genesis.params.deposit_fee.0));
+    let sweep = bench.signed.iter().find(|sweep| sweep.input[0].previous_output == deposit).unwrap();
+    assert_eq!((sweep.input.len(), owed(&bench)), (1, before + sweep.output[0].value.into()));
 }
 
 #[test]

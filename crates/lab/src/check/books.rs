@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vault::{Key, Path, Sats, VBytes};
+use vault::{BasaltHeight, Key, Path, Sats, VBytes};
 
 use super::claims::Claims;
 use super::{Audit, Books, Coin, Evidence, Promise};
@@ -40,19 +40,20 @@ pub(super) fn balanced(audit: &Audit, evidence: &Evidence) -> Promise {
     let held: Sats = trail.unspent().map(|coin| coin.value).sum();
     let unpaid = audit.fates.iter().filter(|fate| fate.recorded.is_some() && fate.mined.is_none());
     // Basalt's books count a fee as owed until a payout shows that it was earned.
-    let earned: Sats = audit.fates.iter().filter_map(|fate| fate.mined.and(fate.fee)).sum();
+    let earned: Sats = trail.fees_earned(BasaltHeight(evidence.basalt.len() as u32));
     let unpaid = unpaid.map(|fate| Sats::from(fate.output.value)).sum::<Sats>()
         + audit.charges.fees.saturating_sub(earned);
     let is_settled =
         evidence.books.as_ref().is_some_and(|books| books.vault.deposits == books.vault.deposits_credited);
-    let claims = Claims::follow(trail, evidence.genesis.params.deposit_fee);
-    let bounds = balances(audit, evidence, &claims, is_settled);
+    let claims = &audit.claims;
+    let bounds = balances(audit, evidence, claims, is_settled);
     let least_owed = bounds.values().map(|bounds| bounds.least).sum::<Sats>() + unpaid;
     let most_owed = bounds.values().map(|bounds| bounds.most).sum::<Sats>() + claims.waiting + unpaid;
 
     let miscounted = audit.charges.miscounted.iter();
     let mut breaches: Vec<_> =
         miscounted.map(|height| format!("block {} has the wrong total of fees", height.0)).collect();
+    breaches.extend(super::marks::miscounts(audit, evidence));
     if held < least_owed && !evidence.basalt.is_empty() {
         breaches.push(format!("the vault holds {held}, but Larkspur owes at least {least_owed}"));
     }

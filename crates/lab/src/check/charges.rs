@@ -31,7 +31,7 @@ impl Charges {
         let (mut queue, mut stated) = ((0_u64..).zip(queue), Sats::ZERO);
         for block in &evidence.larkspur {
             let before = charges.fees;
-            accounts.extend(block.credited.iter().map(|account| account.0));
+            accounts.extend(block.credited.iter().map(|credit| credit.account));
             for (place, request) in block.requests.iter().enumerate() {
                 accounts.insert(request.account);
                 let is_own = place == 0

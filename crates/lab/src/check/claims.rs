@@ -6,15 +6,21 @@
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use vault::{Key, Sats};
+use chain::Params;
+use vault::{BasaltHeight, Key, Sats};
 
 use super::{Coin, Trail};
 
 /// An account, and what one deposit has left for it.
 type Claim = (Key, Sats);
 
+/// What all the deposits on Basalt's final chain are worth.
 #[derive(Default)]
-pub(super) struct Claims {
+pub struct Claims {
+    /// What new deposits claim, by their block.
+    pub made: BTreeMap<BasaltHeight, Sats>,
+    /// What claims lose to their sweeps' fees, by the sweeps' block.
+    pub shrunk: BTreeMap<BasaltHeight, Sats>,
     /// Those that have met the baton.
     pub(super) earned: Vec<Claim>,
     /// The sum of those that are still at other addresses.
@@ -24,16 +30,20 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    pub(super) fn follow(trail: &Trail, deposit_fee: Sats) -> Self {
+    pub(super) fn follow(trail: &Trail, params: &Params) -> Self {
         let mut claims = Self::default();
         for (account, coin) in trail.coins.values().filter_map(|coin| Some((coin.deposit_for?, coin))) {
-            claims.place(trail, coin, vec![(account, coin.value.saturating_sub(deposit_fee))]);
+            let claim = coin.value.saturating_sub(trail.deposit_fee(coin, params));
+            *claims.made.entry(coin.made).or_default() += claim;
+            claims.place(trail, coin, vec![(account, claim)]);
         }
         // A sweep comes after all that feed it, so it has all its claims by its turn.
         while let Some((place, carried)) = claims.swept.pop_first() {
             let sweep = trail.spends.get(place);
             if let Some(output) = sweep.and_then(|sweep| trail.coins.get(&OutPoint::new(sweep.txid, 0))) {
-                claims.place(trail, output, shrink(carried, output.value));
+                let (before, carried) = (total(&carried), shrink(carried, output.value));
+                *claims.shrunk.entry(output.made).or_default() += before.saturating_sub(total(&carried));
+                claims.place(trail, output, carried);
             }
         }
         claims

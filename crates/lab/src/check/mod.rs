@@ -6,6 +6,7 @@ mod claims;
 mod committees;
 mod evidence;
 mod layers;
+mod marks;
 mod pace;
 mod payments;
 #[cfg(test)]
@@ -23,8 +24,10 @@ use serde::Serialize;
 use vault::{BasaltHeight, Sats};
 
 pub use charges::Charges;
+pub use claims::Claims;
 pub(crate) use evidence::BlockTree;
 pub use evidence::{Asked, Books, Comeback, Evidence, Meters, Reading};
+pub use marks::Mark;
 pub use pace::Election;
 pub use timeline::Timeline;
 pub use trail::{Coin, Payment, Spend, Trail};
@@ -65,6 +68,8 @@ pub struct Audit {
     pub charges: Charges,
     /// The vault's coins.
     pub trail: Trail,
+    /// What the deposits among them are worth.
+    pub claims: Claims,
     /// Basalt's clock.
     pub timeline: Timeline,
     /// What kept part of the evidence from being read.
@@ -162,7 +167,8 @@ impl Audit {
             fate.mined =
                 payment.and_then(|payment| trail.spends.get(payment.spend)).map(|spend| spend.height);
         }
-        Self { fates, queue, charges, trail, timeline, gap }
+        let claims = Claims::follow(&trail, &evidence.genesis.params);
+        Self { fates, queue, charges, trail, claims, timeline, gap }
     }
 
     /// The README's six promises, and the books.

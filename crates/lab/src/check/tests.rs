@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use api::{BlockSummary, Candidate, Committee, Recorded, VaultSummary};
-use bitcoin::{Amount, Block, OutPoint};
+use bitcoin::script::PushBytesBuf;
+use bitcoin::{Amount, Block, OutPoint, ScriptBuf};
 use chain::{BlockHash, Genesis, Slot};
 use serde_json::json;
 use vault::testing::{forge_witness, spend};
@@ -17,7 +18,8 @@ use crate::scenario::AccountId;
 const KEYRING: Keyring = Keyring { seed: 1 };
 const VAULT: u64 = 100_000_000;
 const BASALT_FEE: u64 = 1_000;
-const FEE: Sats = Sats(2_000);
+/// For a Taproot recipient, at the opening price.
+const FEE: Sats = Sats(255);
 const QUORUM: [Seat; 3] = [Seat::Device(0), Seat::Device(1), Seat::Member(0)];
 
 /// Three withdrawals, of which the first two are identical, recorded in block 1 of 12.
@@ -83,7 +85,9 @@ impl Run {
         let paid: Amount = payments.iter().map(|n| output(n).value).sum();
         let holdings = Sats(VAULT - paid.to_sat() - BASALT_FEE);
         let leaf = self.vault.leaf(Path::Normal);
-        let outputs = [self.vault.output(holdings)].into_iter().chain(payments.iter().map(output)).collect();
+        let mark = mark(payments.len() as u64, FEE.saturating_mul(payments.len().min(3) as u64));
+        let outputs =
+            [self.vault.output(holdings), mark].into_iter().chain(payments.iter().map(output)).collect();
         let mut payout = spend(leaf, [genesis.basalt.baton], outputs);
         let sighash = leaf.sighashes(&payout, &[self.vault.output(Sats(VAULT))]).unwrap()[0];
         let secret = |seat| match seat {
@@ -95,7 +99,9 @@ impl Run {
         let header = self.evidence.basalt[0].header;
         self.evidence.basalt.push(Block { header, txdata: vec![payout] });
 
-        let owed = self.scenario.funding().bystander;
+        let crate::scenario::Funding { bystander, max_fee, .. } = self.scenario.funding();
+        let change = max_fee.saturating_sub(FEE).saturating_mul(3);
+        let owed = bystander + change;
         let vault = VaultSummary {
             holdings,
             owed,
@@ -106,7 +112,9 @@ impl Run {
             pending_payouts: 0,
             addresses: Vec::new(),
         };
-        self.evidence.books = Some(Books { vault, balances: [(KEYRING.bystander().key(), owed)].into() });
+        let balances =
+            [(KEYRING.bystander().key(), bystander), (KEYRING.account(AccountId(0)).key(), change)];
+        self.evidence.books = Some(Books { vault, balances: balances.into() });
     }
 
     /// Mines an unsigned transaction, and returns its first output.
@@ -129,6 +137,13 @@ impl Run {
     fn broken(&self) -> Vec<&'static str> {
         self.with(Verdict::Broken)
     }
+}
+
+/// It relies on block 1, and asks 1,000 sat of each deposit.
+fn mark(paid: u64, fees: Sats) -> TxOut {
+    let data = borsh::to_vec(&(*b"LKB", paid, (1_u64, hash(1, 0)), fees, [5_000_u32, 1_000])).unwrap();
+    let script_pubkey = ScriptBuf::new_op_return(PushBytesBuf::try_from(data).unwrap());
+    TxOut { value: Amount::ZERO, script_pubkey }
 }
 
 fn committee(vault: &Vault) -> Committee {
@@ -159,7 +174,7 @@ fn block(height: u8, branch: u8, parent_branch: u8) -> BlockSummary {
         producer: KEYRING.producer(0).key(),
         orphans: Vec::new(),
         basalt_height: BasaltHeight::ZERO,
-        withdrawals: 0,
+        withdrawals: 3,
         price: chain::Params::default().opening_price,
         paid: 0,
         fees: FEE.saturating_mul(3),
@@ -235,15 +250,24 @@ fn a_saved_that_was_taken_back_is_caught() {
 #[test]
 fn one_satoshi_too_many_in_an_account_is_caught() {
     let mut run = Run::honest();
-    run.evidence.books.as_mut().unwrap().balances.insert(KEYRING.account(AccountId(0)).key(), Sats(1));
+    let balances = &mut run.evidence.books.as_mut().unwrap().balances;
+    *balances.entry(KEYRING.account(AccountId(0)).key()).or_default() += Sats(1);
     assert_eq!(run.broken(), ["books"]);
+}
+
+#[test]
+fn a_mark_that_misstates_the_fees_is_caught_even_if_the_nodes_believe_it() {
+    let mut run = Run::honest();
+    run.evidence.basalt[1].txdata[0].output[1] = mark(3, FEE.saturating_mul(2));
+    let vault = &mut run.evidence.books.as_mut().unwrap().vault;
+    (vault.owed, vault.reserve) = (vault.owed + FEE, vault.reserve.saturating_sub(FEE));
+    assert!(run.broken().contains(&"books"));
 }
 
 #[test]
 fn late_deposits_that_are_swept_twice_are_credited_to_the_satoshi() {
     let mut run = Run::honest();
-    let params = &mut Arc::make_mut(&mut run.evidence.genesis).params;
-    (params.epoch_blocks, params.deposit_fee) = (5, Sats(1_000));
+    Arc::make_mut(&mut run.evidence.genesis).params.epoch_blocks = 5;
     let vaults: Vec<_> = committees::elections(&run.evidence).into_values().collect();
     let Books { vault: before, balances } = run.evidence.books.clone().unwrap();
     let [alice, bob] = [1, 2].map(|number| KEYRING.account(AccountId(number)).key());

@@ -6,6 +6,8 @@ use std::ops::Range;
 use bitcoin::{Block, OutPoint, Script, Transaction, TxOut, Txid};
 use vault::{BasaltHeight, Epoch, Key, Sats, VBytes, Vault};
 
+use super::Mark;
+
 /// An output at one of the vault's addresses.
 #[derive(Clone, Debug)]
 pub struct Coin {
@@ -40,6 +42,8 @@ pub struct Spend {
     pub kept: Sats,
     /// The address that it passes the baton to, if it spends the baton.
     pub baton_to: Option<Epoch>,
+    /// Its mark, if it is a payout.
+    pub mark: Option<Mark>,
     /// Its outputs that leave the vault, by their places in [`Trail::payments`].
     pub payments: Range<usize>,
 }
@@ -146,6 +150,7 @@ impl Trail {
             fee,
             kept,
             baton_to,
+            mark: baton_to.and(Mark::of(transaction)),
             payments: first..self.payments.len(),
         });
     }

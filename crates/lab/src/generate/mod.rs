@@ -133,6 +133,7 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         federation: FederationSize::default(),
         epoch_blocks: scale.epoch_blocks,
         emergency_delay_blocks: DEFAULT_EMERGENCY_DELAY_BLOCKS,
+        reserve: None,
         basalt_limits: if preset == Preset::Capacity { 10 } else { 1 },
         events: traffic.take_events(),
     };
@@ -143,7 +144,8 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
 /// Coins that cover a scenario's withdrawals twice over.
 fn vault_for(scenario: &Scenario, outputs: usize, traffic: &mut Traffic) -> Vec<Sats> {
     let withdrawn: Sats = scenario.funding().accounts.values().sum();
-    traffic.coins(outputs, MEAN_COIN.saturating_mul(outputs as u64).max(withdrawn.saturating_mul(2)))
+    let needed = (withdrawn + scenario.reserve.unwrap_or_default()).saturating_mul(2);
+    traffic.coins(outputs, MEAN_COIN.saturating_mul(outputs as u64).max(needed))
 }
 
 fn epoch_seconds(scale: Scale) -> f64 {

@@ -6,7 +6,7 @@ use serde::Serialize;
 use vault::{BasaltHeight, Sats};
 
 use super::roles::{Roles, usage_by_role};
-use super::{NetworkFigures, Recycle, RecycleCpu, RoleUsage, Term, costs, ratio};
+use super::{NetworkFigures, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs, ratio};
 use crate::check::{Audit, Comeback, Election, Evidence, Fate, Spend};
 
 /// The figures of one run.
@@ -42,6 +42,8 @@ pub struct Figures {
     pub fees_over_market: Option<f64>,
     /// All that the vault paid Basalt.
     pub fees_paid: Sats,
+    /// How the fee reserve fared.
+    pub reserve: Reserve,
     /// The most payments in one Basalt block.
     pub most_payments_in_a_block: usize,
     /// One for each election that closed.
@@ -182,6 +184,7 @@ impl Figures {
             payout_fees_over_market: over_market(audit, payouts()),
             fees_over_market: over_market(audit, trail.spends.iter()),
             fees_paid: trail.spends.iter().map(|spend| spend.fee).sum(),
+            reserve: Reserve::of(evidence, audit),
             most_payments_in_a_block: by_block.into_values().max().unwrap_or(0),
             during_recycle: recycles.first().and_then(|first| Waits::during(first, evidence, audit)),
             recycle_cpu: recycles.first().and_then(|first| RecycleCpu::of(first, evidence, audit, &roles)),

@@ -1,19 +1,24 @@
 //! The files that let anyone audit a run with tools of their own.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use api::RequestKind;
 use bitcoin::consensus::encode::serialize_hex;
+use chain::BURIED_DEPTH;
 use serde_json::{Value, json};
+use vault::Bech32Key;
 
 use crate::check::{Audit, Evidence, Fate};
+use crate::scenario::{Action, Scenario};
 
-pub(super) fn write(out: &Path, evidence: &Evidence, audit: &Audit) -> io::Result<()> {
+pub(super) fn write(out: &Path, scenario: &Scenario, evidence: &Evidence, audit: &Audit) -> io::Result<()> {
     lines(&out.join("basalt-blocks.hex"), evidence.basalt.iter().map(serialize_hex))?;
     lines(&out.join("larkspur-blocks.jsonl"), larkspur_blocks(evidence, audit))?;
     lines(&out.join("withdrawals.jsonl"), audit.fates.iter().map(|fate| withdrawal(evidence, fate)))?;
+    lines(&out.join("deposits.jsonl"), deposits(scenario, evidence, audit))?;
     lines(&out.join("committees.jsonl"), committees(evidence))
 }
 
@@ -56,7 +61,7 @@ fn larkspur_blocks(evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = V
             "price": block.price,
             "paid": block.paid,
             "fees": block.fees,
-            "credited": block.credited,
+            "credited": Vec::from_iter(block.credited.iter().map(|credit| Bech32Key(credit.account))),
             "others": Vec::from_iter(others),
             "replaced": Vec::from_iter(block.requests.iter().filter_map(|request| request.replaces)),
         })
@@ -85,6 +90,22 @@ fn withdrawal(evidence: &Evidence, fate: &Fate) -> Value {
             "mined_basalt_height": fate.mined,
         }),
     }
+}
+
+/// What the final chain credited. `output` is null for a deposit that was never sent.
+fn deposits(scenario: &Scenario, evidence: &Evidence, audit: &Audit) -> impl Iterator<Item = Value> {
+    let credits = evidence.larkspur.iter().flat_map(|block| {
+        // A block's time is the start of its slot, which can be just before the Basalt block that buried its credits.
+        let height = audit.timeline.height_at(block.time_ms).max(block.basalt_height.plus(BURIED_DEPTH - 1));
+        block.credited.iter().map(move |credit| (credit.deposit, (credit.amount, height)))
+    });
+    let credits: BTreeMap<_, _> = credits.collect();
+    let events = scenario.events.iter().enumerate();
+    events.filter(|(_, event)| matches!(event.action, Action::Deposit { .. })).map(move |(event, _)| {
+        let output = evidence.notes.deposits.get(&event);
+        let (credited, height) = output.and_then(|output| credits.get(output).copied()).unzip();
+        json!({"event": event, "output": output, "credited": credited, "credited_basalt_height": height})
+    })
 }
 
 fn committees(evidence: &Evidence) -> impl Iterator<Item = Value> {

@@ -59,6 +59,7 @@ fn summary(out: &mut String, report: &Report) -> fmt::Result {
         (figures.signing_wait_ms.map(|wait| format!("{} ms", wait.p99)), "p99 signing wait"),
         (figures.vbytes_per_withdrawal.map(|size| format!("{size:.1} vB")), "a withdrawal"),
         (figures.fees_over_market.map(|ratio| format!("{ratio:.2}×")), "fees over market"),
+        (figures.reserve.lowest_over_target().map(|part| format!("{:.0}%", part * 100.0)), "lowest reserve"),
     ] {
         write!(out, "<div><b>{}</b><span class='faint'>{label}</span></div>", or_dash(value))?;
     }

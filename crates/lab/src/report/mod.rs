@@ -7,6 +7,7 @@ mod html;
 mod network;
 mod plot;
 mod recycles;
+mod reserve;
 mod roles;
 
 use std::fs;
@@ -19,6 +20,7 @@ pub use costs::{RecycleCpu, Term};
 pub use figures::{Figures, Spread, Waits};
 pub use network::NetworkFigures;
 pub use recycles::Recycle;
+pub use reserve::Reserve;
 pub use roles::RoleUsage;
 
 use crate::check::{Audit, Evidence, Fate, Promise, Verdict};
@@ -119,8 +121,14 @@ impl Report {
         }
     }
 
-    pub(crate) fn write(&self, out: &Path, evidence: &Evidence, audit: &Audit) -> anyhow::Result<()> {
-        files::write(out, evidence, audit)?;
+    pub(crate) fn write(
+        &self,
+        out: &Path,
+        scenario: &Scenario,
+        evidence: &Evidence,
+        audit: &Audit,
+    ) -> anyhow::Result<()> {
+        files::write(out, scenario, evidence, audit)?;
         fs::write(out.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
         Ok(fs::write(out.join("report.html"), html::page(self, evidence, audit)?)?)
     }

@@ -1,7 +1,7 @@
 //! `history.jsonl`: every request, answer and fault of a run, for a checker that someone else writes.
 //! `docs/scenarios.md` describes each kind of line.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
@@ -135,6 +135,8 @@ pub struct Notes {
     pub warnings: Vec<String>,
     /// Answers of nodes that were seen to be wrong during the run.
     pub wrong_answers: Vec<String>,
+    /// The output that each event paid to the vault.
+    pub deposits: BTreeMap<usize, OutPoint>,
 }
 
 pub(super) struct History(Mutex<Inner>);
@@ -172,6 +174,9 @@ impl History {
         }
         // The time is read under the lock, so that the lines are in its order.
         let mut inner = self.lock();
+        if let Entry::Deposit { event, output, .. } = entry {
+            inner.notes.deposits.insert(event, output);
+        }
         let written = serde_json::to_writer(&mut inner.file, &Line { ms: crate::now(), entry });
         if let Err(error) = written.map_err(io::Error::from).and_then(|()| inner.file.write_all(b"\n")) {
             inner.failure.get_or_insert(error);

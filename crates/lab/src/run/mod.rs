@@ -117,7 +117,9 @@ impl Outcome {
     fn judge(scenario: &Scenario, options: &Options, evidence: Evidence) -> anyhow::Result<Self> {
         let (out, audit) = (&options.out, Audit::of(scenario, &evidence));
         let report = Report::new(scenario, options, &evidence, &audit);
-        report.write(out, &evidence, &audit).with_context(|| format!("writing to {}", out.display()))?;
+        report
+            .write(out, scenario, &evidence, &audit)
+            .with_context(|| format!("writing to {}", out.display()))?;
         Ok(Self { evidence, audit, report })
     }
 }

@@ -49,7 +49,7 @@ impl Scenario {
     pub fn funding(&self) -> Funding {
         let costs = |max_fee| self.events.iter().filter_map(move |event| event.action.cost(max_fee));
         let vault: Sats = self.vault_outputs.iter().sum();
-        let wanted_reserve = Sats(vault.0 / 100);
+        let wanted_reserve = self.reserve.unwrap_or(Sats(vault.0 / 100));
 
         let withdrawals = self.orders().count() as u64;
         let for_fees =

@@ -34,6 +34,9 @@ pub struct Scenario {
     pub name: String,
     /// The vault's coins at the start.
     pub vault_outputs: Vec<Sats>,
+    /// The opening fee reserve, which is also its target. Without it, one percent of the vault.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reserve: Option<Sats>,
     /// The relative hashrate of each producer key.
     pub producers: Vec<f64>,
     /// The fixed layer.

@@ -69,6 +69,7 @@ impl Scenario {
         let mut scenario = Self {
             name: file.name.unwrap_or_else(|| "unnamed".into()),
             vault_outputs: file.vault_outputs,
+            reserve: file.reserve,
             producers: file.producers,
             federation: file.federation.unwrap_or_default(),
             epoch_blocks: file.epoch_blocks.unwrap_or(DEFAULT_EPOCH_BLOCKS),
@@ -94,6 +95,7 @@ struct File {
     name: Option<String>,
     #[serde(default)]
     vault_outputs: Vec<Sats>,
+    reserve: Option<Sats>,
     producers: Vec<f64>,
     federation: Option<FederationSize>,
     epoch_blocks: Option<u32>,

@@ -141,8 +141,10 @@ fn a_range_is_an_event_for_each_process_and_errors_still_name_the_entry() {
 
 #[test]
 fn the_scenarios_that_we_ship_are_valid_and_bring_their_peak_load() {
-    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap() {
-        let Parsed { scenario, ignored } = Scenario::read(&entry.unwrap().path()).unwrap();
+    let shipped = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    let entries = [shipped.join("fees"), shipped].into_iter().flat_map(|folder| folder.read_dir().unwrap());
+    for file in entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()) {
+        let Parsed { scenario, ignored } = Scenario::read(&file).unwrap();
         assert!(ignored.is_empty(), "{ignored:?}");
         assert!(scenario.orders().count() > 2_500, "{}", scenario.name);
     }

@@ -40,7 +40,9 @@ impl Scenario {
         }
         self.validate_network().map_err(|(field, problem)| BadScenario::at(field, problem))?;
 
-        let mut so_far = SoFar { unspoken_for: self.vault_outputs.iter().sum(), ..SoFar::default() };
+        let unspoken_for =
+            self.vault_outputs.iter().sum::<Sats>().saturating_sub(self.reserve.unwrap_or_default());
+        let mut so_far = SoFar { unspoken_for, ..SoFar::default() };
         for (index, event) in self.events.iter().enumerate() {
             self.validate_event(event, &mut so_far).map_err(|(field, problem)| {
                 BadScenario::at(format!("events[{}].{field}", entry(index)), problem)
@@ -53,6 +55,7 @@ impl Scenario {
         let vault: Sats = self.vault_outputs.iter().sum();
         require(vault > Sats::ZERO, "vault_outputs", || "the vault needs at least one coin".into())?;
         require(vault <= MAX_MONEY, "vault_outputs", || "they add up to more than 21 million coins".into())?;
+        require(self.reserve <= Some(vault), "reserve", || "it is more than `vault_outputs` hold".into())?;
         let hashrate: f64 = self.producers.iter().sum();
         require(hashrate.is_normal(), "producers", || "at least one key must have some hashrate".into())?;
 

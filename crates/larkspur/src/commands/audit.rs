@@ -191,6 +191,13 @@ fn show(output: Output, genesis: &Genesis, offices: &[Office], report: &Report) 
         ("read", format!("Larkspur to {}, and to {}", report.larkspur, report.basalt)),
     ];
     rows.extend(offices.iter().map(committee));
+    if let Some(first) = report.other_prices.first() {
+        let count = report.other_prices.len();
+        let warning = format!(
+            "{count} Larkspur blocks, from {first} on, have a price that Basalt does not show. Only a Basalt reorg of six or more blocks explains that."
+        );
+        rows.push(("warning", warning));
+    }
     rows.extend([
         ("deposits", report.deposits.to_string()),
         ("withdrawals", format!("{} paid, {} waiting", report.paid, report.waiting)),

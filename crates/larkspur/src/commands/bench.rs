@@ -85,6 +85,8 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
     line("vbytes_per_withdrawal", decimal(figures.vbytes_per_withdrawal));
     line("payout_fees_over_market", decimal(figures.payout_fees_over_market));
     line("fees_over_market", decimal(figures.fees_over_market));
+    line("lowest_reserve_over_target", decimal(figures.reserve.lowest_over_target()));
+    line("users_paid_over_cost", decimal(figures.reserve.paid_over_cost));
     line("accounts_opened", Some(figures.accounts_opened));
     line("request_fees_sats", Some(figures.request_fees.0));
     line("p50_withdrawal_fee_sats", figures.withdrawal_fee_sats.map(|fee| fee.p50));

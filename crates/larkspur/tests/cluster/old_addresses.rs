@@ -36,9 +36,9 @@ async fn balance(stage: &Stage) -> Sats {
     stage.ask(async || stage.witness().account(stage.bystander()).await).await.latest.balance
 }
 
-async fn is_credited_only_once_its_sweep_is_buried(stage: &Stage, deposit: OutPoint) {
+async fn is_credited_only_once_its_sweep_is_buried(stage: &Stage, deposit: OutPoint, fee: Sats) {
     let before = balance(stage).await;
-    stage
+    let sweep = stage
         .until("the deposit is swept", async || {
             stage.sweeps().into_iter().find(|sweep| sweep.spends(deposit))
         })
@@ -47,8 +47,10 @@ async fn is_credited_only_once_its_sweep_is_buried(stage: &Stage, deposit: OutPo
     assert!(!stage.is_unspent(deposit).await);
     assert_eq!(balance(stage).await, before);
 
+    // A deposit is never credited with more than its sweep brings home.
+    let credit = COIN.saturating_sub(fee).min(sweep.tx.output[0].value.into());
     stage.mine_basalt(1).await;
-    assert_eq!(balance(stage).await + stage.cluster().genesis().params.deposit_fee, before + COIN);
+    assert_eq!(balance(stage).await, before + credit);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -64,12 +66,13 @@ async fn a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credit
 
     // One deposit each to the addresses of three and two epochs ago, and one to the present address.
     let (committees, before) = (stage.committees().await, balance(&stage).await);
+    let fee = stage.ask(async || stage.witness().deposit_address(stage.bystander()).await).await.fee;
     let mut late = Vec::new();
     for committee in [&committees[0], &committees[1], &committees[3]] {
         late.push(stage.deposit(&committee.script, Some(stage.bystander()), COIN).await);
     }
     stage.mine_basalt(2 * BURIED_DEPTH).await;
-    assert_eq!(balance(&stage).await + stage.cluster().genesis().params.deposit_fee, before + COIN);
+    assert_eq!(balance(&stage).await + fee, before + COIN);
 
     // With both old committees gone, payments and a whole recycle go on.
     stage.pays(20).await;
@@ -87,11 +90,11 @@ async fn a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credit
         stage.revive([node]);
     }
     stage.kill(devices(11..15));
-    is_credited_only_once_its_sweep_is_buried(&stage, late[0]).await;
+    is_credited_only_once_its_sweep_is_buried(&stage, late[0], fee).await;
     assert!(stage.is_unspent(late[1]).await);
 
     stage.revive([NodeId::Producer(1)]);
-    is_credited_only_once_its_sweep_is_buried(&stage, late[1]).await;
+    is_credited_only_once_its_sweep_is_buried(&stage, late[1], fee).await;
     stage.close().await;
 }
 

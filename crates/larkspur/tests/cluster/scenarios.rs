@@ -12,7 +12,8 @@ use tempfile::TempDir;
 
 use crate::stage::wait_for_turn;
 
-const FILES: [&str; 7] = [
+const FILES: [&str; 8] = [
+    "deposits.jsonl",
     "basalt-blocks.hex",
     "larkspur-blocks.jsonl",
     "withdrawals.jsonl",

@@ -26,8 +26,8 @@ async fn anyone_with_the_plan_builds_the_same_genesis_and_neither_it_nor_a_key_i
 async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
     let network = Network::running().await;
     let node = network.client("device-1");
-    network.run(&["wallet", "deposit", "--faucet", "2btc"]).await.unwrap();
-    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    let deposited = network.run(&["wallet", "deposit", "--faucet", "2btc"]).await.unwrap();
+    let paid = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
     let moved_on = async || node.vault().await.ok().filter(|it| it.addresses[0].epoch > Epoch(0));
     let vault = until("the first address is empty", moved_on).await;
 
@@ -41,7 +41,8 @@ async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
         [&figures["deposits"], &figures["paid"], &figures["owed"]],
         [&json!(1), &json!(1), &json!(vault.owed)]
     );
-    assert_eq!(vault.owed.0, 1_000_000_000 + (200_000_000 - 5_000) - (100_000_000 + 2_000));
+    let [balance, fee] = [&deposited["balance"], &paid["withdrawal"]["fee"]].map(|it| it.as_u64().unwrap());
+    assert_eq!((vault.owed.0, &figures["other_prices"]), (balance - 100_000_000 - fee, &json!([])));
     let elected = answer(async || node.committees().await).await.unwrap().remove(1);
     assert_eq!(audit["committees"][1]["members"], json!(elected.members));
 }

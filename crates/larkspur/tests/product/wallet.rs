@@ -17,7 +17,11 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
     let refusal = wallet(&["withdraw", "0.25btc", RECIPIENT]).await.unwrap_err();
     assert_eq!((refusal.code, refusal.is_final), (ErrorCode::InsufficientBalance, false));
 
-    assert_eq!(wallet(&["deposit", "--faucet", "1btc"]).await.unwrap()["balance"], 99_995_000);
+    // The first handover may post a new fee while the deposit is on its way.
+    let deposit_fee = async || wallet(&["deposit"]).await.unwrap()["fee"].as_u64().unwrap();
+    let fee_before = deposit_fee().await;
+    let credited = wallet(&["deposit", "--faucet", "1btc"]).await.unwrap()["balance"].as_u64().unwrap();
+    assert!([fee_before, deposit_fee().await].contains(&(100_000_000 - credited)));
     let quote = wallet(&["quote", "0.25btc", RECIPIENT]).await.unwrap();
     let paid: RequestStatus =
         from_value(wallet(&["withdraw", "0.25btc", RECIPIENT, "--wait"]).await.unwrap()).unwrap();
@@ -28,7 +32,7 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
     let output: Value = network.basalt().rpc("gettxout", json!([payment.txid, payment.vout])).await.unwrap();
     assert_eq!((&output["value"], &output["scriptPubKey"]["hex"]), (&json!(0.25), &quote["script"]));
     let balance = wallet(&["balance"]).await.unwrap()["latest"]["balance"].as_u64().unwrap();
-    assert_eq!(balance + 25_000_000 + fee.0, 99_995_000);
+    assert_eq!(balance + 25_000_000 + fee.0, credited);
     assert!(fee.0 <= quote["max_fee"].as_u64().unwrap());
     assert_eq!(wallet(&["status", "0"]).await.unwrap()["id"], json!(paid.id));
 }

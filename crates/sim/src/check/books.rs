@@ -17,7 +17,11 @@ impl Checker {
     }
 
     pub(super) fn check_books(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
-        let mut balances: Vec<_> = users.balances().collect();
+        let fees = self.check_fees(cluster)?;
+        let after_fees = |(account, sats): (_, Sats)| {
+            (account, sats.saturating_sub(fees.get(&account).copied().unwrap_or_default()))
+        };
+        let mut balances: Vec<_> = users.balances().map(after_fees).collect();
         let due = self.credits_due(cluster, users);
         for deposit in users.mined_deposits(cluster) {
             balances.push((deposit.account, self.check_credit(deposit, due[&deposit.coin])?));
@@ -48,9 +52,9 @@ impl Checker {
     /// What each deposit is worth by the time it and the baton stand at one address: its amount less the deposit fee,
     /// unless a sweep on the way delivered less than its deposits were worth together. Then they all shrink alike.
     fn credits_due(&self, cluster: &Cluster, users: &Users) -> BTreeMap<OutPoint, Sats> {
-        let fee = cluster.genesis().params.deposit_fee;
-        let mut due: BTreeMap<_, _> =
-            users.mined_deposits(cluster).map(|it| (it.coin, it.amount.saturating_sub(fee))).collect();
+        let marks = self.marks(cluster);
+        let worth = |it: &Deposit| (it.coin, it.amount.saturating_sub(self.deposit_fee(cluster, &marks, it)));
+        let mut due: BTreeMap<_, _> = users.mined_deposits(cluster).map(worth).collect();
         let (mut baton, mut home) = (cluster.genesis().basalt.baton, Epoch::ZERO);
         // The coins that are away from the baton, with their addresses and the deposits in them.
         let mut away: BTreeMap<OutPoint, (Epoch, Vec<OutPoint>)> = BTreeMap::new();
@@ -74,7 +78,7 @@ impl Checker {
     }
 
     /// The first output of `tx` that pays the vault. In the simulation, no deposit or sweep has a second.
-    fn vault_output<'a>(&self, tx: &'a Transaction) -> Option<(OutPoint, &'a TxOut, Epoch)> {
+    pub(super) fn vault_output<'a>(&self, tx: &'a Transaction) -> Option<(OutPoint, &'a TxOut, Epoch)> {
         (0..).zip(&tx.output).find_map(|(vout, output)| {
             let epoch = self.epoch_of(&output.script_pubkey)?;
             Some((OutPoint::new(tx.compute_txid(), vout), output, epoch))

@@ -7,6 +7,7 @@ mod books;
 mod elections;
 mod freshness;
 mod payments;
+mod prices;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,6 +57,8 @@ pub enum Violation {
     WrongCredit(OutPoint),
     #[error("account {account} holds {found}, and should hold {due}")]
     WrongBalance { account: Key, found: Sats, due: Sats },
+    #[error("the block at {0} has a price that no payout posted, or the wrong total of fees")]
+    WrongPrice(Height),
     #[error("the vault holds {held}, and Larkspur owes {owed}")]
     Insolvent { held: Sats, owed: Sats },
     #[error("{0} keeps books that differ from Basalt's coins")]

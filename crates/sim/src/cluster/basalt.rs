@@ -32,6 +32,7 @@ pub(super) struct Basalt {
     unreachable_from: BTreeSet<HostId>,
     /// How long each host takes to fetch a block.
     block_lags: BTreeMap<HostId, Millis>,
+    deepest_reorg: u32,
 }
 
 /// One run of one host.
@@ -44,7 +45,15 @@ pub(super) struct Caller {
 impl Basalt {
     pub(super) fn new(ledger: Ledger) -> Self {
         let (polls, unreachable_from, block_lags) = Default::default();
-        Self { ledger, template: None, unseen_rate: None, polls, unreachable_from, block_lags }
+        Self {
+            ledger,
+            template: None,
+            unseen_rate: None,
+            polls,
+            unreachable_from,
+            block_lags,
+            deepest_reorg: 0,
+        }
     }
 }
 
@@ -72,8 +81,14 @@ impl Cluster {
     /// Replaces Basalt's newest `depth` blocks with more empty ones, if it has that many.
     pub fn reorg_basalt(&mut self, depth: u32) {
         if self.basalt.ledger.reorg(depth).is_ok() {
+            self.basalt.deepest_reorg = self.basalt.deepest_reorg.max(depth);
             self.end_polls();
         }
+    }
+
+    /// Whether a reorg has ever replaced a block that was buried.
+    pub fn has_undone_buried_blocks(&self) -> bool {
+        self.basalt.deepest_reorg >= chain::BURIED_DEPTH
     }
 
     /// From now on exactly these hosts cannot reach Basalt.

@@ -7,6 +7,7 @@ mod hostile;
 mod locks;
 mod mining;
 mod outages;
+mod prices;
 mod rigging;
 mod seeds;
 

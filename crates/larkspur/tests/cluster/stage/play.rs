@@ -68,6 +68,7 @@ impl Play {
             epoch_blocks: self.epoch_blocks,
             emergency_delay_blocks: self.emergency_delay_blocks,
             basalt_limits: 1,
+            reserve: None,
             events: actions.map(|action| Event { at: ChainTime(0.0), action }).collect(),
         }
     }

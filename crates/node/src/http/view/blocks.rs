@@ -1,8 +1,7 @@
 //! Pages of blocks and seals.
 
-use api::{BlockSummary, Page, PageQuery, Recorded, Replacement, RequestKind};
-use chain::{Action, Block, Genesis, Height, Request, Seal, SealNumber};
-use vault::{Bech32Key, Sats};
+use api::{BlockSummary, Credited, Page, PageQuery, Recorded, Replacement, RequestKind};
+use chain::{Action, Block, Credit, Genesis, Height, Request, Seal, SealNumber};
 
 use super::View;
 
@@ -58,6 +57,7 @@ pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Heigh
             _ => None,
         },
     };
+    let credited = |&Credit { deposit, account, amount, .. }| Credited { deposit, account, amount };
     let header = &block.header;
     BlockSummary {
         height: header.height,
@@ -73,9 +73,7 @@ pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Heigh
         price: header.price,
         paid: header.paid.0,
         fees: header.fees,
-        credited: Vec::from_iter(
-            block.body.credits.iter().filter(|it| it.amount > Sats::ZERO).map(|it| Bech32Key(it.account)),
-        ),
+        credited: block.body.credits.iter().map(credited).collect(),
         requests: block.body.requests.iter().map(recorded).collect(),
         sealed: header.height <= sealed,
     }

@@ -55,7 +55,7 @@ impl View<'_> {
             address: home.address(api::NETWORK).to_string(),
             script: home.script_pubkey().into(),
             memo: chain::deposit_memo(account),
-            fee: self.genesis.params.deposit_fee,
+            fee: self.custody.baton()?.prices.deposit_fee,
             confirmations: BURIED_DEPTH,
         })
     }

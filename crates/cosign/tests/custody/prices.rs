@@ -1,0 +1,169 @@
+//! Payouts post the price, and users' fees keep the reserve whole.
+
+use chain::testing::account;
+use chain::{Millis, Params, Peg, Request};
+use cosign::{Proposal, Refusal, Terms};
+use vault::{FeeRate, Sats};
+
+use crate::bench::{Bench, COIN, devices};
+use crate::deposits::credited;
+use crate::recycling::finish;
+
+fn posted(bench: &Bench) -> u64 {
+    bench.witness().baton().unwrap().prices.rate.sat_per_kvb()
+}
+
+fn reserve(bench: &Bench) -> Sats {
+    bench.witness().balance(&bench.chain).unwrap().reserve
+}
+
+/// What one device says to the last payout that was proposed, with `sat_per_kvb` as its price.
+fn verdict_on(bench: &mut Bench, honest: &Proposal, sat_per_kvb: u64) -> Result<(), Refusal> {
+    let Terms::Payout(mut terms) = honest.terms else { panic!("it is a payout") };
+    terms.posted = FeeRate::from_sat_per_kvb(sat_per_kvb);
+    let draft = cosign::testing::draft(bench.witness(), &bench.chain, Terms::Payout(terms))?;
+    bench.verdict(&draft.proposal)
+}
+
+/// The proposal that `cause` brings about, with too few devices up to sign it.
+fn unsigned_proposal(bench: &mut Bench, cause: impl Fn(&mut Bench)) -> Proposal {
+    bench.hung = devices(8..15);
+    cause(bench);
+    bench.proposals.last().unwrap().clone()
+}
+
+#[test]
+fn the_margin_runs_from_one_at_the_target_to_two_at_an_empty_reserve() {
+    for (reserve, price) in [(2 * COIN, 5_000), (COIN, 5_000), (COIN / 2, 7_500), (COIN / 1_000, 9_995)] {
+        let params = Params { reserve_target: Sats(COIN), ..Params::default() };
+        let mut bench = Bench::with(&[COIN; 5], reserve, params);
+        bench.save(&[50_000]);
+        bench.mine(1);
+        assert_eq!(posted(&bench), price);
+    }
+}
+
+#[test]
+fn a_signer_refuses_a_price_that_is_far_from_its_own() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let honest = unsigned_proposal(&mut bench, |bench| bench.save(&[50_000]));
+    for (price, verdict) in [
+        (3_749, Err(Refusal::UnfairPrice)),
+        (3_750, Ok(())),
+        (7_250, Ok(())),
+        (7_251, Err(Refusal::UnfairPrice)),
+    ] {
+        assert_eq!(verdict_on(&mut bench, &honest, price), verdict, "{price}");
+    }
+}
+
+#[test]
+fn an_idle_vault_posts_a_new_price_only_when_the_old_one_is_off_by_a_factor_of_two() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    for (market, price, payouts) in [(9, 5, 0), (3, 5, 0), (10, 10, 1), (6, 10, 1), (5, 5, 2), (500, 500, 3)]
+    {
+        bench.set_market(market);
+        bench.mine(2);
+        assert_eq!((posted(&bench), bench.witness().baton().unwrap().number), (price * 1_000, payouts));
+    }
+}
+
+#[test]
+fn an_empty_payout_must_cure_a_stale_price() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    let honest = unsigned_proposal(&mut bench, |bench| bench.set_market(1));
+    // That is within the band, but the next block would need another.
+    assert_eq!(verdict_on(&mut bench, &honest, 2_250), Err(Refusal::NothingNew));
+    assert_eq!(verdict_on(&mut bench, &honest, 1_000), Ok(()));
+    bench.set_market(4);
+    assert_eq!(verdict_on(&mut bench, &honest, 4_000), Err(Refusal::NothingNew));
+}
+
+#[test]
+fn an_empty_payout_that_is_stuck_is_bumped_even_if_the_old_price_is_near_again() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.set_market(2);
+    bench.set_market(4);
+    bench.mine(1);
+    assert_eq!((posted(&bench), bench.mempool_len()), (4_000, 0));
+}
+
+#[test]
+fn a_deposit_pays_the_fee_that_stood_before_its_block() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.set_market(50);
+    bench.deposit(0, &account(1), COIN);
+    bench.mine(1);
+    bench.deposit(0, &account(1), COIN);
+    bench.mine(6);
+    assert!(bench.deposit_fee() > Sats(20_000));
+    assert_eq!(credited(&bench), [COIN - 5_000, COIN - bench.deposit_fee().0]);
+}
+
+#[test]
+fn a_deposit_pays_at_least_what_an_account_costs() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.set_market(1);
+    bench.mine(1);
+    assert_eq!(bench.deposit_fee(), bench.network.genesis.params.account_fee);
+}
+
+#[test]
+fn deposits_and_withdrawals_pay_for_their_sweeps_and_payouts_and_little_more() {
+    for market in [5, 50, 500] {
+        let mut bench = Bench::with(&[100 * COIN], COIN, Params::default());
+        bench.set_market(market);
+        bench.save(&[50_000]);
+        bench.mine(7);
+        let (before, fees_before) = (reserve(&bench), bench.chain.tip_header().fees);
+        let deposit = [bench.vault(0).output(Sats(COIN / 10)), crate::strangers::memo(1)];
+        bench.send(&vec![deposit; 300].concat());
+        let mut paid = bench.deposit_fee().saturating_mul(300);
+        bench.save(&[50_000; 300]);
+        bench.mine(1);
+        bench.elect();
+        finish(&mut bench);
+
+        paid += bench.chain.tip_header().fees.saturating_sub(fees_before);
+        let cost = (before + paid).saturating_sub(reserve(&bench));
+        assert!(cost <= paid && paid.0 * 10 <= cost.0 * 11, "at {market} sat/vB, {paid} for {cost}");
+    }
+}
+
+#[test]
+fn the_books_owe_exactly_what_the_accounts_hold_once_a_payout_has_counted_the_fees() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.save(&[50_000]);
+    bench.set_market(40);
+    bench.mine(7);
+    let transfer = Request::transfer(bench.network.id(), &account(0), 1, account(1).key(), Sats(70_000));
+    let withdrawal =
+        Request::withdraw(bench.network.id(), &account(1), 0, chain::testing::recipient(0), Sats(9_000));
+    for request in [transfer, withdrawal] {
+        bench.chain.submit(request).unwrap();
+        bench.grow(1);
+    }
+    bench.save(&[]);
+    bench.mine(1);
+
+    let in_accounts: Sats =
+        [0, 1].map(|number| bench.chain.account(account(number).key()).balance).iter().sum();
+    assert_eq!(bench.witness().balance(&bench.chain).unwrap().owed, in_accounts);
+}
+
+#[test]
+fn a_reorg_of_a_price_that_larkspur_has_sealed_raises_no_alarm() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.set_market(20);
+    bench.mine(7);
+    bench.save(&[50_000]);
+    let sealed = bench.chain.header(bench.chain.sealed()).unwrap();
+    bench.ledger.set_market_rate(basalt::Rate::from_sat_per_vb(60));
+    bench.ledger.reorg(7).unwrap();
+    bench.run(Millis(1_200));
+    assert_ne!(bench.witness().peg().price(sealed.basalt_height), Some((sealed.price, sealed.paid)));
+
+    bench.save(&[60_000]);
+    finish(&mut bench);
+    assert_eq!((bench.witness().alarm(), bench.paid()), (None, bench.requested.clone()));
+}

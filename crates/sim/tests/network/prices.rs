@@ -1,0 +1,72 @@
+//! Prices are in consensus, so a moving market and reorgs of the mark must cost no more than time.
+
+use chain::{Height, Peg};
+use sim::{Blueprint, Cluster, HostId, Trial};
+
+use crate::{chain, run_until, seconds};
+
+/// A reorg that undoes a credit rightly halts the network, so these users only withdraw.
+fn network_without_deposits() -> Trial {
+    let mut trial = Trial::new(Blueprint::default(), 0);
+    trial.takes_deposits = false;
+    trial.work_for(seconds(20)).unwrap();
+    trial
+}
+
+/// Whether the host's tip has a price that its Basalt no longer shows.
+fn has_undone_price(cluster: &Cluster, host: HostId) -> bool {
+    let (tip, peg) = (chain(cluster, host).tip_header(), cluster.replica(host).unwrap().custody().peg());
+    peg.price(tip.basalt_height).is_some_and(|price| price != (tip.price, tip.paid))
+}
+
+#[test]
+fn the_price_follows_the_market_up_and_down() {
+    let mut trial = crate::busy_network(Blueprint::default());
+    for market in [500, 50, 1] {
+        trial.cluster.set_market_rate(market);
+        trial.work_for(seconds(5)).unwrap();
+        run_until(&mut trial.cluster, |cluster| {
+            let price = chain(cluster, HostId(0)).tip_header().price.sat_per_kvb();
+            (market * 1_000..market * 1_300).contains(&price)
+        });
+        trial.work_for(seconds(2)).unwrap();
+    }
+    trial.finish().unwrap();
+}
+
+#[test]
+fn withdrawals_go_on_through_reorgs_of_sealed_prices() {
+    let mut trial = network_without_deposits();
+    for market in [40, 300, 8] {
+        trial.cluster.set_market_rate(market);
+        trial.cluster.reorg_basalt(9);
+        trial.work_for(seconds(15)).unwrap();
+    }
+    trial.finish().unwrap();
+    let chain = chain(&trial.cluster, HostId(0));
+    let mut headers = (0..chain.sealed().height.0).filter_map(|height| chain.header_at(Height(height)));
+    let peg = trial.cluster.replica(HostId(0)).unwrap().custody().peg();
+    assert!(
+        headers.any(|it| peg.price(it.basalt_height) != Some((it.price, it.paid))),
+        "no price was undone"
+    );
+}
+
+#[test]
+fn a_price_that_every_producer_saw_and_half_the_devices_never_will_does_not_stop_the_seals() {
+    let mut trial = network_without_deposits();
+    let cluster = &mut trial.cluster;
+    let (blind, producer) = (Vec::from_iter(cluster.devices().take(2)), cluster.producers().next().unwrap());
+    let newest = cluster.ledger().height();
+    cluster.hide_basalt(&blind);
+    run_until(cluster, |cluster| chain(cluster, producer).tip_header().basalt_height.0 >= newest);
+
+    // The payouts that were buried are now under the market.
+    cluster.set_market_rate(40);
+    cluster.reorg_basalt(cluster.ledger().height() - newest + 6);
+    cluster.hide_basalt(&[]);
+
+    trial.work_for(seconds(10)).unwrap();
+    trial.finish().unwrap();
+    assert!(trial.cluster.hosts().all(|host| !has_undone_price(&trial.cluster, host)));
+}
