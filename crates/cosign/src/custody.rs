@@ -146,8 +146,13 @@ impl Custody {
     fn hear(&mut self, cx: &mut Context, from: Key, message: Message) {
         match (message, &mut self.coordinator) {
             (Message::Proposal(proposal), _) => self.signer.receive(cx, from, proposal),
+            (Message::NonceRequest(request), _) => self.signer.receive_nonce_request(cx, from, request),
+            (Message::SessionProposal(proposal), _) => {
+                self.signer.receive_session_proposal(cx, from, proposal)
+            }
             (Message::Answer { txid, answer }, Some(coordinator)) => coordinator.hear(from, txid, answer),
-            _ => {}
+            (reply, Some(coordinator)) => coordinator.receive_for_session(cx, from, &reply),
+            (_, None) => {}
         }
     }
 
@@ -175,13 +180,15 @@ impl Custody {
 
     fn finish(&mut self, cx: &mut Context, outcome: Outcome) {
         match (outcome, &mut self.coordinator) {
-            (Outcome::Signed { coordinator, txid, shares }, _) => {
-                self.signer.signed(cx, coordinator, txid, shares)
+            (Outcome::Signed { coordinator, answers }, _) => self.signer.signed(coordinator, answers),
+            (Outcome::NoncesMade { coordinator, session, nonces }, _) => {
+                self.signer.nonces_made(cx, coordinator, session, nonces)
             }
             (Outcome::Verified { txid, signer, share, valid }, Some(coordinator)) => {
                 coordinator.verified(cx, txid, signer, share, valid);
             }
-            (Outcome::Verified { .. }, None) => {}
+            (Outcome::Session(session, result), Some(coordinator)) => coordinator.worked(session, result),
+            (Outcome::Verified { .. } | Outcome::Session(..), None) => {}
         }
     }
 

@@ -1,11 +1,14 @@
 //! Signature work, packed up so that a driver can do it on other threads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::Txid;
+use bitcoin::{Transaction, Txid};
+use vault::musig::{AggregateNonce, NonceSource};
 use vault::{Digest, Key, SecretKey};
 
-use crate::message::Share;
+use crate::message::{Message, Nonces, PartialSignatures, SessionId, Share};
+use crate::rounds::{Culprits, SecretNonces, Transcript};
 use crate::spend::Spend;
 
 /// This many signatures take about as long as waking another thread.
@@ -20,8 +23,14 @@ pub struct Job {
 
 #[derive(Debug)]
 pub(crate) enum Task {
+    // A signer's.
     Sign { coordinator: Key, spend: Spend, keys: Vec<SecretKey> },
+    MakeNonces { coordinator: Key, session: SessionId, count: usize, keys: Vec<SecretKey> },
+    SignPartially { coordinator: Key, spend: Spend, nonces: Vec<SecretNonces>, sums: Vec<AggregateNonce> },
+    // A coordinator's.
     Verify { txid: Txid, signer: Key, sighashes: Arc<[Digest]>, share: Arc<Share> },
+    SumNonces { session: SessionId, spend: Spend, nonces: BTreeMap<Key, Nonces> },
+    Combine { session: SessionId, transcript: Arc<Transcript>, partials: BTreeMap<Key, PartialSignatures> },
 }
 
 /// The result of a [`Job`].
@@ -30,8 +39,30 @@ pub struct Done(pub(crate) Outcome);
 
 #[derive(Debug)]
 pub(crate) enum Outcome {
-    Signed { coordinator: Key, txid: Txid, shares: Vec<(Key, Share)> },
-    Verified { txid: Txid, signer: Key, share: Arc<Share>, valid: bool },
+    /// `answers` hold signatures or partial signatures, each with the key that sends it.
+    Signed {
+        coordinator: Key,
+        answers: Vec<(Key, Message)>,
+    },
+    NoncesMade {
+        coordinator: Key,
+        session: SessionId,
+        nonces: Vec<(SecretNonces, Nonces)>,
+    },
+    Verified {
+        txid: Txid,
+        signer: Key,
+        share: Arc<Share>,
+        valid: bool,
+    },
+    Session(SessionId, Result<Step, Culprits>),
+}
+
+/// What a coordinator's work on a session has come to.
+#[derive(Debug)]
+pub(crate) enum Step {
+    Summed(Arc<Transcript>),
+    Combined(Transaction),
 }
 
 impl Job {
@@ -45,24 +76,50 @@ impl Job {
         let signatures = match &self.task {
             Task::Sign { spend, keys, .. } => spend.tx.input.len() * keys.len(),
             Task::Verify { sighashes, .. } => sighashes.len(),
+            _ => return false,
         };
         signatures <= QUICK_SIGNATURES
     }
 
     /// Does the work.
-    pub fn run(self) -> Done {
+    ///
+    /// Nonces are derived from `fresh` and the key alone. **The same bytes for two jobs can leak the key.** Take them from the
+    /// operating system for each job, and use them for nothing else.
+    pub fn run(self, fresh: [u8; 32]) -> Done {
         Done(match self.task {
             Task::Sign { coordinator, spend, keys } => {
                 let sighashes = spend.sighashes();
-                let share =
-                    |key: &SecretKey| Share(sighashes.iter().map(|sighash| key.sign(sighash)).collect());
-                let shares = keys.iter().map(|key| (key.key(), share(key))).collect();
-                Outcome::Signed { coordinator, txid: spend.txid, shares }
+                let answer = |key: &SecretKey| {
+                    let share = Share(sighashes.iter().map(|sighash| key.sign(sighash)).collect());
+                    (key.key(), Message::Answer { txid: spend.txid, answer: Ok(share) })
+                };
+                Outcome::Signed { coordinator, answers: keys.iter().map(answer).collect() }
+            }
+            Task::MakeNonces { coordinator, session, count, keys } => {
+                let mut source = NonceSource::new(fresh);
+                let nonces = keys.iter().map(|key| SecretNonces::new(&mut source, key, count)).collect();
+                Outcome::NoncesMade { coordinator, session, nonces }
+            }
+            Task::SignPartially { coordinator, spend, nonces, sums } => {
+                let answer = |secret: SecretNonces| {
+                    let (key, nonces) = (secret.key, secret.id);
+                    Some((
+                        key,
+                        Message::PartialSignatures { nonces, signatures: secret.sign(&spend, &sums)? },
+                    ))
+                };
+                Outcome::Signed { coordinator, answers: nonces.into_iter().filter_map(answer).collect() }
             }
             Task::Verify { txid, signer, sighashes, share } => {
                 let valid =
                     share.0.len() == sighashes.len() && signer.verify_all(sighashes.iter().zip(&share.0));
                 Outcome::Verified { txid, signer, share, valid }
+            }
+            Task::SumNonces { session, spend, nonces } => {
+                Outcome::Session(session, Transcript::new(spend, nonces).map(Arc::new).map(Step::Summed))
+            }
+            Task::Combine { session, transcript, partials } => {
+                Outcome::Session(session, transcript.combine(&partials).map(Step::Combined))
             }
         })
     }

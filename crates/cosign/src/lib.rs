@@ -7,6 +7,7 @@
 //! 3. `payout` and `sweep`: the two kinds of transaction, and how each follows from a few terms.
 //! 4. `policy`, `spending` and `reserve`: which terms a signer accepts.
 //! 5. `prices`: what users pay, so that the vault pays for itself.
+//! 6. `rounds` and `unused_nonces`: why signing with aggregated keys never uses a nonce twice.
 //!
 //! Everything under `coordinator` is about speed and cost alone.
 
@@ -36,6 +37,7 @@ mod refusal;
 mod replacement;
 mod rescan;
 mod reserve;
+mod rounds;
 mod signer;
 mod spend;
 mod spending;
@@ -45,6 +47,7 @@ mod sweep;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod timer;
+mod unused_nonces;
 mod view;
 
 pub use baton::Baton;
@@ -52,11 +55,14 @@ pub use books::{Books, Entries};
 pub use coins::Address;
 pub use custody::{Action, Custody, Event, World};
 pub use job::{Done, Job};
-pub use message::{Message, Proposal, Share, Terms};
+pub use message::{
+    Message, NonceRequest, Nonces, NoncesId, PartialSignatures, Proposal, SessionId, SessionProposal, Share,
+    Terms,
+};
 pub use payout::PayoutTerms;
 pub use prices::Prices;
 pub use refusal::{Outlook, Refusal};
 pub use rescan::{Reorganized, Rescan};
-pub use spend::{Price, Shape};
+pub use spend::Price;
 pub use status::{AddressStatus, Alarm, Balance, Bump, BumpCause, Delay, PayoutRecord};
 pub use sweep::{SweepTerms, SweptCoin};

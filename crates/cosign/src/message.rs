@@ -3,19 +3,24 @@
 use bitcoin::Txid;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::codec;
-use vault::{BasaltHeight, Signature};
+use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
+use vault::{BasaltHeight, Digest, Key, MAX_DEVICES, MAX_MEMBERS, Signature, Way};
 
 use crate::payout::PayoutTerms;
 use crate::refusal::Refusal;
 use crate::sweep::SweepTerms;
+use crate::view::View;
 
 /// More inputs than any transaction has, even with Basalt's limits lifted.
 const MAX_INPUTS: usize = 20_000;
+/// More inputs than a standard transaction has, even by the key path.
+pub(crate) const MAX_SESSION_INPUTS: usize = 2_048;
+const MAX_SEATS: usize = MAX_DEVICES + MAX_MEMBERS;
 
 /// A message between two signing keys. The transport vouches for the sender.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// From a device, as coordinator: please sign this.
+    /// From a device, as coordinator: please sign this by the script.
     Proposal(Proposal),
     /// From a signer: its answer.
     Answer {
@@ -24,6 +29,24 @@ pub enum Message {
         txid: Txid,
         /// The sender's share, or why there is none.
         answer: Result<Share, Refusal>,
+    },
+    /// From a coordinator: the first round of signing with aggregated keys.
+    NonceRequest(NonceRequest),
+    /// From a signer: its answer to the first round.
+    Nonces {
+        /// As the request gave it.
+        session: SessionId,
+        /// As many as were asked for.
+        nonces: Nonces,
+    },
+    /// From a coordinator: the second round. A refusal comes back as an [`Answer`](Self::Answer).
+    SessionProposal(SessionProposal),
+    /// From a signer: its answer to the second round.
+    PartialSignatures {
+        /// The nonces that it has used up.
+        nonces: NoncesId,
+        /// One for each input.
+        signatures: PartialSignatures,
     },
 }
 
@@ -42,6 +65,12 @@ pub struct Proposal {
     pub terms: Terms,
 }
 
+impl Proposal {
+    pub(crate) fn new(view: &View, txid: Txid, terms: Terms) -> Self {
+        Self { txid, basalt_block: view.books.block(), basalt_height: view.books.height(), terms }
+    }
+}
+
 /// The choices behind a proposal.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Terms {
@@ -52,6 +81,14 @@ pub enum Terms {
 }
 
 impl Terms {
+    /// How the transaction is to be signed.
+    pub fn way(&self) -> Way {
+        match self {
+            Self::Payout(terms) => terms.way,
+            Self::Sweep(terms) => terms.way,
+        }
+    }
+
     /// Whether a withdrawal is waiting on it.
     pub(crate) fn is_urgent(&self) -> bool {
         matches!(self, Self::Payout(_))
@@ -61,3 +98,55 @@ impl Terms {
 /// One signer's signatures, one for each input.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Share(#[borsh(deserialize_with = "codec::bounded::<MAX_INPUTS, _, _>")] pub Vec<Signature>);
+
+/// A coordinator's name for a request, by which it sorts the answers. Nothing about safety rests on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SessionId(pub Digest);
+
+/// Asks for fresh nonces. It names no transaction, and commits the signer to nothing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NonceRequest {
+    /// To be repeated in the answer.
+    pub session: SessionId,
+    /// Whose nonces are wanted. One process can hold several keys.
+    #[borsh(deserialize_with = "codec::bounded::<{ 2 * MAX_SEATS }, _, _>")]
+    pub signers: Vec<Key>,
+    /// How many from each.
+    pub count: u16,
+}
+
+/// One signer's public nonces for one transaction. Those beyond its last input are thrown away.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Nonces(
+    #[borsh(deserialize_with = "codec::bounded::<MAX_SESSION_INPUTS, _, _>")] pub Vec<PublicNonce>,
+);
+
+/// The hash of some [`Nonces`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct NoncesId(pub Digest);
+
+impl Nonces {
+    /// What the second round calls them.
+    pub fn id(&self) -> NoncesId {
+        NoncesId(Digest::of("nonces", self))
+    }
+}
+
+/// A proposal to the signers of one aggregate key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SessionProposal {
+    /// What to sign.
+    pub proposal: Proposal,
+    /// The nonces to sign with, among which each signer finds its own.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_SEATS, _, _>")]
+    pub nonces: Vec<NoncesId>,
+    /// Their sum for each input.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_SESSION_INPUTS, _, _>")]
+    pub sums: Vec<AggregateNonce>,
+}
+
+/// One signer's partial signatures, one for each input.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartialSignatures(
+    #[borsh(deserialize_with = "codec::bounded::<MAX_SESSION_INPUTS, _, _>")] pub Vec<PartialSignature>,
+);

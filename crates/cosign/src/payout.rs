@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use bitcoin::{OutPoint, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BlockId, Seq, Withdrawal, codec};
-use vault::{BasaltHeight, Epoch, FeeRate, Sats, VBytes, Vault};
+use vault::{BasaltHeight, Epoch, FeeRate, Sats, VBytes, Vault, Way};
 
 use crate::basalt::Load;
 use crate::baton::{Baton, FIRST_PAYMENT, SMALLEST_COIN};
@@ -18,7 +18,7 @@ use crate::mark::{Handover, Mark};
 use crate::prices::{self, Prices};
 use crate::refusal::Refusal;
 use crate::reserve;
-use crate::spend::{Price, Shape, Spend, VAULT_OUTPUT_BYTES, input_size};
+use crate::spend::{Price, Spend, VAULT_OUTPUT_BYTES, input_size, spend_size};
 use crate::status::Delay;
 use crate::sweep::SweptCoin;
 use crate::view::{self, View};
@@ -44,8 +44,8 @@ pub struct PayoutTerms {
     /// Use only the coins that come before this one, which a pending sweep holds. After a reorg, a handover can so avoid
     /// paying for any number of sweeps.
     pub stop_at: Option<SweptCoin>,
-    /// The witness that it is priced for.
-    pub shape: Shape,
+    /// How it is to be signed. The fee is signed too, so the size must be fixed before anyone signs.
+    pub way: Way,
     /// Its fee.
     pub price: Price,
     /// The price for users that its mark posts.
@@ -98,7 +98,7 @@ impl Payout {
         let mut outputs = vec![to.output(builder.change(draft).unwrap_or_default()), mark.output()];
         outputs.extend(queue.iter().take(draft.payments).map(payment));
         let coins: Vec<_> = builder.inputs.iter().take(draft.inputs).copied().collect();
-        Ok(Self { spend: Spend::new(from, terms.shape, &coins, outputs), kept, paid, to: to.into() })
+        Ok(Self { spend: Spend::new(from, terms.way, &coins, outputs), kept, paid, to: to.into() })
     }
 
     /// Whether it pays more withdrawals than the pending payouts do, or hands over where they do not.
@@ -159,7 +159,7 @@ impl<'a> Builder<'a> {
         let kept: Load = ancestors().map(|payout| payout.own).sum();
         let room = params.max_tx_size.min(params.max_cluster_size.saturating_sub(kept.size));
 
-        let input_size = input_size(from, terms.shape);
+        let input_size = input_size(from, terms.way);
         let input_fee = terms.price.rate.fee_for(input_size);
         let unspent = view.books.at(parent.address).largest_first().filter(|(coin, _)| !spent.contains(coin));
         let usable = unspent
@@ -244,7 +244,7 @@ impl<'a> Builder<'a> {
 
     /// What all coins at the address would bring, after paying for their own inputs.
     fn attainable(&self) -> Sats {
-        let input_fee = self.terms.price.rate.fee_for(input_size(self.from, self.terms.shape));
+        let input_fee = self.terms.price.rate.fee_for(input_size(self.from, self.terms.way));
         let coins = self.view.books.at(self.parent.address).largest_first();
         self.parent.amount + coins.map(|(_, amount)| amount.saturating_sub(input_fee)).sum()
     }
@@ -267,9 +267,8 @@ impl<'a> Builder<'a> {
     }
 
     fn size(&self, draft: Draft) -> VBytes {
-        let Shape { path, members } = self.terms.shape;
         let outputs = FIRST_PAYMENT as usize + draft.payments;
-        self.from.leaf(path).spend_size(draft.inputs, members.into(), outputs, draft.output_bytes)
+        spend_size(self.from, self.terms.way, draft.inputs, outputs, draft.output_bytes)
     }
 
     fn fits(&self, draft: Draft) -> bool {

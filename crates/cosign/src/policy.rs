@@ -5,13 +5,13 @@
 //! [`spending`].
 
 use chain::{BlockId, Millis, Relation};
-use vault::{Path, Sats, Vault};
+use vault::{Path, Sats, Vault, Way};
 
 use crate::message::{Proposal, Terms};
 use crate::payout::{Payout, PayoutTerms};
 use crate::pledges::Pledge;
 use crate::refusal::{Refusal, require};
-use crate::spend::{Shape, Spend};
+use crate::spend::Spend;
 use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::view::View;
 use crate::{prices, spending};
@@ -30,6 +30,10 @@ impl Approved {
     /// What a device must be bound to before its signature leaves, if the payout relies on an unsealed block.
     pub(crate) fn pledge(&self) -> Option<Pledge> {
         self.pledge
+    }
+
+    pub(crate) fn spend(&self) -> &Spend {
+        &self.spend
     }
 
     pub(crate) fn into_spend(self) -> Spend {
@@ -62,13 +66,16 @@ fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Resu
     // An epoch that we do not know yet is caught in the building.
     require(terms.to >= chain.office().vault.epoch(), Refusal::OutOfOffice)?;
 
+    let parent =
+        (0..=view.pending.len()).map(|kept| view.baton_after(kept)).find(|it| it.outpoint == terms.parent);
+    judge_way(view, parent.and_then(|parent| view.vault_at(parent.address)), terms.way)?;
+
     let payout = Payout::build(view, terms)?;
     // The parent's count of paid withdrawals means something only on the chain that it relies on.
     let parent = view.baton_after(payout.kept);
     let extends_parent = chain.on_best_chain(parent.relies_on) && parent.relies_on.height <= relies_on.height;
     require(extends_parent, Refusal::OffParentsChain)?;
     require(view.balance().shortfall == Sats::ZERO, Refusal::BooksDoNotBalance)?;
-    judge_shape(view, &payout.spend.vault, terms.shape)?;
     require(payout.adds_something(view) || is_bump(view, &payout), Refusal::NothingNew)?;
     let is_swept = |SweptCoin(coin)| view.sweeps().any(|sweep| sweep.coins.contains(&coin));
     require(terms.stop_at.is_none_or(is_swept), Refusal::CoinNotSwept)?;
@@ -92,7 +99,7 @@ fn is_bump(view: &View, payout: &Payout) -> bool {
 /// Once the deadline of the set in office has passed, depth 12 is enough and Basalt decides between histories.
 fn judge_unsealed(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Result<(), Refusal> {
     let chain = view.chain;
-    let in_emergency = terms.shape.path == Path::Emergency && view.is_past_deadline(&chain.office().vault);
+    let in_emergency = terms.way.path() == Path::Emergency && view.is_past_deadline(&chain.office().vault);
     require(in_emergency && terms.relies_on.height <= chain.deep().height, Refusal::NotSealed)?;
     // The locked block may already have been sealed, somewhere out of our sight.
     let agrees = |lock| chain.relation(lock, terms.relies_on) == Relation::Compatible;
@@ -105,15 +112,22 @@ fn recent_blocks(view: &View) -> u64 {
 }
 
 pub(crate) fn judge_sweep(view: &View, terms: &SweepTerms) -> Result<Spend, Refusal> {
+    judge_way(view, view.vault_of(terms.from), terms.way)?;
     let spend = sweep::build(view, terms)?;
-    judge_shape(view, &spend.vault, terms.shape)?;
     spending::judge_sweep_fee(view, &spend)?;
     Ok(spend)
 }
 
-fn judge_shape(view: &View, vault: &Vault, shape: Shape) -> Result<(), Refusal> {
-    require(view.open_paths(vault).contains(&shape.path), Refusal::BeforeDeadline)?;
-    let leaf = vault.leaf(shape.path);
-    let possible = leaf.fewest_members()..=leaf.most_members();
-    require(possible.contains(&shape.members.into()), Refusal::ImpossibleWitness)
+/// Every way that an address has needs both layers, so any of them may be asked for. An unknown address is caught in the building.
+fn judge_way(view: &View, vault: Option<&Vault>, way: Way) -> Result<(), Refusal> {
+    let Some(vault) = vault else { return Ok(()) };
+    require(view.open_paths(vault).contains(&way.path()), Refusal::BeforeDeadline)?;
+    let leaf = vault.leaf(way.path());
+    let is_possible = match way {
+        Way::Script { members, .. } => {
+            (leaf.fewest_members()..=leaf.most_members()).contains(&members.into())
+        }
+        _ => vault.seats_of(way).is_ok(),
+    };
+    require(is_possible, Refusal::ImpossibleWitness)
 }

@@ -5,11 +5,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Params;
-use vault::{FeeRate, Path, Sats, VBytes, Vault};
+use vault::{FeeRate, Path, Sats, VBytes, Vault, Way};
 
 use crate::fees;
 use crate::refusal::{Refusal, require};
-use crate::spend::{Shape, input_size};
+use crate::spend::input_size;
 use crate::view::View;
 
 /// A deposit also pays this fraction of its input for its share of a sweep's other bytes, for sweeping that sweep's
@@ -35,7 +35,7 @@ impl Prices {
     /// input with the smallest quorum of `vault`, and never less than it costs to open an account.
     pub(crate) fn at(rate: FeeRate, vault: &Vault, params: &Params) -> Self {
         let members = vault.leaf(Path::Normal).fewest_members() as u8;
-        let input = input_size(vault, Shape { path: Path::Normal, members });
+        let input = input_size(vault, Way::Script { path: Path::Normal, members });
         let fee = rate.fee_for(input + VBytes(input.0 / SWEEP_OVERHEAD_DIVISOR));
         Self { rate, deposit_fee: fee.max(params.account_fee) }
     }

@@ -9,7 +9,7 @@ use crate::books::Books;
 use crate::coordinator::plan;
 use crate::custody::Custody;
 use crate::mempool::pending_after;
-use crate::spend::Shape;
+use crate::spend::{largest_script, smallest_script};
 use crate::status::{AddressStatus, Balance, Bump, Delay, PayoutRecord};
 use crate::view::{self, View};
 use crate::{fees, reserve, sweep};
@@ -54,7 +54,7 @@ impl Custody {
         let status = |vault: &Vault| {
             let (epoch, holding) = (vault.epoch(), books.at(vault.into()));
             let baton = (home == Some(epoch)).then_some(books.baton().amount);
-            let least = sweep::worth_sweeping(vault, Shape::largest(vault), rate);
+            let least = sweep::worth_sweeping(vault, largest_script(vault), rate);
             let worthwhile = holding.largest_first().take_while(|&(_, amount)| amount >= least);
             AddressStatus {
                 epoch,
@@ -141,8 +141,8 @@ fn diagnose(view: &View, relies_on: BlockId) -> Option<Delay> {
 fn why_no_payout(view: &View, relies_on: BlockId) -> Option<Delay> {
     let task = plan::Task { relies_on, is_outbid: false };
     let View { chain, books, .. } = view;
-    let shape_after = |kept| view.vault_at(view.baton_after(kept).address).map(Shape::smallest);
-    let plan = plan::is_due(view, relies_on).then(|| plan::best(view, task, shape_after))?;
+    let way_after = |kept| view.vault_at(view.baton_after(kept).address).map(smallest_script);
+    let plan = plan::is_due(view, relies_on).then(|| plan::best(view, task, way_after))?;
     let pays_nothing = |paid| paid == books.baton().paid && chain.recorded_at(relies_on) > Some(paid);
     let gathers = |paid, to| (pays_nothing(paid) && to == books.baton().address).then_some(Delay::Gathering);
     match plan {
@@ -167,6 +167,6 @@ fn is_at_floor(view: &View) -> bool {
 }
 
 fn is_worth_sweeping(view: &View, from: &Vault) -> bool {
-    let least = sweep::worth_sweeping(from, Shape::largest(from), fees::highest_sweep_rate(view.survey));
+    let least = sweep::worth_sweeping(from, largest_script(from), fees::highest_sweep_rate(view.survey));
     view.books.at(from.into()).largest_first().next().is_some_and(|(_, amount)| amount >= least)
 }

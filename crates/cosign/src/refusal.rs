@@ -34,8 +34,10 @@ pub enum Refusal {
     StaleSeal,
     #[error("it uses the emergency leaf before the deadline")]
     BeforeDeadline,
-    #[error("it is priced for a number of members that no quorum has")]
+    #[error("it names a way to spend that the address does not have, or that cannot be signed as it asks")]
     ImpossibleWitness,
+    #[error("it names no unused nonces that the signer gave this coordinator and can sign it with")]
+    UnknownNonces,
     #[error("it pays nothing that is not already being paid")]
     NothingNew,
     #[error("it stops short of a coin that no pending sweep holds")]
@@ -88,8 +90,8 @@ impl Refusal {
             UnknownBaton | NothingNew | CoinNotSwept | FeeTooLow | FeeTooHigh | OverSweepBudget
             | DustOnDeposit | UnfairPrice => Outlook::NotYetSurveyed,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
-            | ImpossibleWitness | Delayed(_) | BooksDoNotBalance | NotRetired | UnknownCoin | TooLarge
-            | FeeEatsCoins | DifferentTransaction => Outlook::Never,
+            | ImpossibleWitness | UnknownNonces | Delayed(_) | BooksDoNotBalance | NotRetired
+            | UnknownCoin | TooLarge | FeeEatsCoins | DifferentTransaction => Outlook::Never,
         }
     }
 }

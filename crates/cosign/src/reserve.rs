@@ -12,7 +12,7 @@ use vault::{Sats, Vault};
 
 use crate::baton::SMALLEST_COIN;
 use crate::fees;
-use crate::spend::{Shape, input_size};
+use crate::spend::{fullest_script, input_size, largest_script};
 use crate::sweep;
 use crate::view::View;
 
@@ -92,7 +92,7 @@ pub(crate) fn all_sweepable<'a>(view: &View<'a>) -> impl Iterator<Item = (&'a Va
 /// The longest run of the largest coins at `from` that `budget` pays for, with its fees and its loss on dust at worst.
 fn afford(view: &View, from: &Vault, budget: Budget, missing: impl Fn() -> Sats) -> (Sweepable, Sats, Sats) {
     let cost = set_aside_per_coin(view, from);
-    let input_fee = fees::highest_sweep_rate(view.survey).fee_for(input_size(from, Shape::largest(from)));
+    let input_fee = fees::highest_sweep_rate(view.survey).fee_for(input_size(from, largest_script(from)));
     let (mut coins, mut fees, mut dust_loss, mut brought) = (Vec::new(), Sats::ZERO, Sats::ZERO, Sats::ZERO);
     let mut limit = budget.spare;
     for (outpoint, amount) in view.books.at(from.into()).largest_first().take(COINS_IN_SIGHT) {
@@ -114,7 +114,7 @@ fn afford(view: &View, from: &Vault, budget: Budget, missing: impl Fn() -> Sats)
 
 /// What the reserve must hold for each coin, since it may be swept alone, with every seat signed, at the top of the band.
 pub(crate) fn set_aside_per_coin(view: &View, from: &Vault) -> Sats {
-    fees::highest_fair(view.survey.patient_rate).fee_for(sweep::size(from, Shape::fullest(from), 1))
+    fees::highest_fair(view.survey.patient_rate).fee_for(sweep::size(from, fullest_script(from), 1))
 }
 
 /// How much the baton's address lacks for the next recorded withdrawals, with the largest fee that their payout could have.
@@ -124,7 +124,7 @@ fn missing_at_baton(view: &View) -> Sats {
     let Some(home) = view.vault_at(baton.address).filter(|_| !queue.is_empty()) else { return Sats::ZERO };
     let due: Sats = queue.iter().map(|it| it.amount + it.fee).sum();
     let rate = fees::highest_fair(view.survey.urgent_rate);
-    let input_fee = rate.fee_for(input_size(home, Shape::largest(home)));
+    let input_fee = rate.fee_for(input_size(home, largest_script(home)));
     let coins = view.books.at(baton.address).largest_first().map(|(_, amount)| amount);
     let usable: Sats = coins.take_while(|&amount| amount > input_fee).sum();
     (due + for_payouts(view) + SMALLEST_COIN).saturating_sub(baton.amount + usable)

@@ -2,23 +2,30 @@
 //!
 //! A proposal often arrives a moment before the block or the seal that it rests on. Holding it saves the
 //! coordinator a round trip.
+//!
+//! With aggregated keys the proposal comes in the second round. So both kinds of signature follow at once on the same judgement,
+//! and nothing that was decided earlier is relied on.
 
 use std::collections::BTreeMap;
 
-use bitcoin::Txid;
-use chain::Millis;
-use vault::{Key, SecretKey};
+use chain::{BlockId, Millis};
+use vault::musig::AggregateNonce;
+use vault::{Key, SecretKey, Way};
 
 use crate::context::Context;
 use crate::custody::Action;
 use crate::job::{Job, Task};
-use crate::message::{Message, Proposal, Share, Terms};
+use crate::message::{
+    MAX_SESSION_INPUTS, Message, NonceRequest, Nonces, Proposal, SessionId, SessionProposal, Terms,
+};
 use crate::pledges::Pledges;
 use crate::policy::{self, Approved};
-use crate::refusal::{Outlook, Refusal};
+use crate::refusal::{Outlook, Refusal, require};
+use crate::rounds::SecretNonces;
 use crate::spending;
 use crate::surveyor::Ticket;
 use crate::timer::Timer;
+use crate::unused_nonces::UnusedNonces;
 use crate::view::View;
 
 /// How long a proposal is held before "not yet" is sent as the answer.
@@ -29,12 +36,19 @@ const MAX_IN_HAND: usize = 32;
 /// one is charged this much time, and a coordinator may run this far into debt.
 const PRICE_OF_JUDGING: Millis = Millis(10);
 const MOST_DEBT: Millis = Millis(2_000);
+/// Nonces are charged for too, at about what they cost.
+const NONCES_PER_MILLISECOND: u64 = 16;
+/// A request for up to this many is probably for a payout, and too small to hold one up.
+const MOST_URGENT_NONCES: usize = 64;
 
 pub(crate) struct Signer {
     keys: Vec<SecretKey>,
     held: Vec<Held>,
-    /// How many signing jobs are out for each coordinator.
-    signing: BTreeMap<Key, usize>,
+    unused: UnusedNonces,
+    /// Signatures that are about to leave, with their sender and their coordinator.
+    signed: Vec<(Key, Key, Message)>,
+    /// How many jobs are out for each coordinator.
+    jobs: BTreeMap<Key, usize>,
     /// When each coordinator will be out of debt.
     paid_up_at: BTreeMap<Key, Millis>,
 }
@@ -42,14 +56,28 @@ pub(crate) struct Signer {
 struct Held {
     coordinator: Key,
     proposal: Proposal,
+    /// `None` if it is to be signed by the script.
+    session: Option<SecondRound>,
     patience: Timer,
     /// The second look at the mempool that it is waiting for, or has had.
     survey: Option<Ticket>,
 }
 
+struct SecondRound {
+    nonces: Vec<SecretNonces>,
+    sums: Vec<AggregateNonce>,
+}
+
 impl Signer {
     pub(crate) fn new(keys: Vec<SecretKey>) -> Self {
-        Self { keys, held: Vec::new(), signing: BTreeMap::new(), paid_up_at: BTreeMap::new() }
+        Self {
+            keys,
+            held: Vec::new(),
+            unused: UnusedNonces::default(),
+            signed: Vec::new(),
+            jobs: BTreeMap::new(),
+            paid_up_at: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn keys(&self) -> impl Iterator<Item = Key> + '_ {
@@ -57,24 +85,62 @@ impl Signer {
     }
 
     pub(crate) fn receive(&mut self, cx: &mut Context, coordinator: Key, proposal: Proposal) {
+        self.hold(cx, coordinator, proposal, None);
+    }
+
+    pub(crate) fn receive_session_proposal(
+        &mut self,
+        cx: &mut Context,
+        coordinator: Key,
+        it: SessionProposal,
+    ) {
+        let nonces = self.unused.take(cx.now, coordinator, &it.nonces);
+        self.hold(cx, coordinator, it.proposal, Some(SecondRound { nonces, sums: it.sums }));
+    }
+
+    /// Nonces commit to nothing, so any device may have some. The policy is applied when they are to be used.
+    pub(crate) fn receive_nonce_request(
+        &mut self,
+        cx: &mut Context,
+        coordinator: Key,
+        request: NonceRequest,
+    ) {
+        let NonceRequest { session, signers, count } = request;
+        let (count, price) = (usize::from(count), Millis(1 + u64::from(count) / NONCES_PER_MILLISECOND));
+        let keys: Vec<_> = self.keys.iter().filter(|key| signers.contains(&key.key())).cloned().collect();
+        if count <= MAX_SESSION_INPUTS && self.admit(cx, coordinator, price).is_ok() {
+            let task = Task::MakeNonces { coordinator, session, count, keys };
+            self.work(cx, coordinator, Job { urgent: count <= MOST_URGENT_NONCES, task });
+        }
+    }
+
+    fn hold(&mut self, cx: &mut Context, coordinator: Key, proposal: Proposal, session: Option<SecondRound>) {
+        let patience = Timer::started(cx.now, HOLD_FOR);
+        let arrival = Held { coordinator, proposal, session, patience, survey: None };
+        match self.admit(cx, coordinator, PRICE_OF_JUDGING).and_then(|()| arrival.check_kind()) {
+            Ok(()) => self.held.push(arrival),
+            Err(refusal) => self.refuse(cx, &arrival, refusal),
+        }
+    }
+
+    /// Charges `coordinator` for a request, if it may make one.
+    fn admit(&mut self, cx: &Context, coordinator: Key, price: Millis) -> Result<(), Refusal> {
+        require(cx.chain.genesis().federation.index_of(&coordinator).is_some(), Refusal::NotACoordinator)?;
         let held = self.held.iter().filter(|held| held.coordinator == coordinator).count();
-        let arrival =
-            Held { coordinator, proposal, patience: Timer::started(cx.now, HOLD_FOR), survey: None };
-        if cx.chain.genesis().federation.index_of(&coordinator).is_none() {
-            return self.refuse(cx, &arrival, Refusal::NotACoordinator);
-        }
-        let in_hand = held + self.signing.get(&coordinator).unwrap_or(&0);
+        let in_hand = held + self.jobs.get(&coordinator).unwrap_or(&0);
         let paid_up_at = self.paid_up_at.entry(coordinator).or_default();
-        if in_hand < MAX_IN_HAND && paid_up_at.since(cx.now) < MOST_DEBT {
-            *paid_up_at = cx.now.max(*paid_up_at) + PRICE_OF_JUDGING;
-            self.held.push(arrival);
-        } else {
-            self.refuse(cx, &arrival, Refusal::Busy);
-        }
+        require(in_hand < MAX_IN_HAND && paid_up_at.since(cx.now) < MOST_DEBT, Refusal::Busy)?;
+        *paid_up_at = cx.now.max(*paid_up_at) + price;
+        Ok(())
     }
 
     /// Judges the held proposals again. `view` is `None` while this node may not sign.
     pub(crate) fn step(&mut self, cx: &mut Context, view: Option<&View>, pledges: &mut Pledges) {
+        self.unused.expire(cx.now);
+        // An alarm or a pause may have come while a worker was signing.
+        for (from, coordinator, answer) in self.signed.drain(..).filter(|_| view.is_some()) {
+            cx.send(from, vec![coordinator], answer);
+        }
         for mut held in std::mem::take(&mut self.held) {
             let awaits_survey = held.survey.is_some_and(|ticket| !cx.surveyor.has(ticket));
             let patient = held.patience.is_running(cx.now);
@@ -82,10 +148,9 @@ impl Signer {
                 self.held.push(held);
                 continue;
             }
-            let verdict =
-                view.ok_or(Refusal::NotReady).and_then(|view| policy::judge(view, cx.lock, &held.proposal));
+            let verdict = view.ok_or(Refusal::NotReady).and_then(|view| held.judge(view, cx.lock));
             match verdict.map_err(|refusal| (refusal, refusal.outlook())) {
-                Ok(approved) => self.sign(cx, &held, approved, pledges),
+                Ok(approved) => self.sign(cx, held, approved, pledges),
                 Err((_, Outlook::NotYet)) if patient => self.held.push(held),
                 Err((_, Outlook::NotYetSurveyed)) if held.survey.is_none() => {
                     let contested = spending::coin_in_question(&held.proposal.terms);
@@ -97,28 +162,48 @@ impl Signer {
         }
     }
 
-    fn sign(&mut self, cx: &mut Context, held: &Held, approved: Approved, pledges: &mut Pledges) {
+    fn sign(&mut self, cx: &mut Context, held: Held, approved: Approved, pledges: &mut Pledges) {
         if let Some(pledge) = approved.pledge() {
             pledges.add(pledge, cx.chain);
             cx.actions.push(Action::Sync);
         }
-        let spend = approved.into_spend();
-        let seated = self.keys.iter().filter(|key| spend.vault.signers().seat_of(&key.key()).is_some());
-        let task = Task::Sign { coordinator: held.coordinator, keys: seated.cloned().collect(), spend };
-        *self.signing.entry(held.coordinator).or_default() += 1;
-        cx.actions.push(Action::Work(Job { urgent: held.proposal.terms.is_urgent(), task }));
+        let (coordinator, spend) = (held.coordinator, approved.into_spend());
+        let task = match held.session {
+            Some(SecondRound { nonces, sums }) => Task::SignPartially { coordinator, spend, nonces, sums },
+            None => {
+                let seated =
+                    self.keys.iter().filter(|key| spend.vault.signers().seat_of(&key.key()).is_some());
+                Task::Sign { coordinator, keys: seated.cloned().collect(), spend }
+            }
+        };
+        self.work(cx, coordinator, Job { urgent: held.proposal.terms.is_urgent(), task });
     }
 
-    pub(crate) fn signed(
+    fn work(&mut self, cx: &mut Context, coordinator: Key, job: Job) {
+        *self.jobs.entry(coordinator).or_default() += 1;
+        cx.actions.push(Action::Work(job));
+    }
+
+    fn job_done(&mut self, coordinator: Key) {
+        self.jobs.entry(coordinator).and_modify(|jobs| *jobs = jobs.saturating_sub(1));
+    }
+
+    pub(crate) fn signed(&mut self, coordinator: Key, answers: Vec<(Key, Message)>) {
+        self.job_done(coordinator);
+        self.signed.extend(answers.into_iter().map(|(from, answer)| (from, coordinator, answer)));
+    }
+
+    pub(crate) fn nonces_made(
         &mut self,
         cx: &mut Context,
         coordinator: Key,
-        txid: Txid,
-        shares: Vec<(Key, Share)>,
+        session: SessionId,
+        made: Vec<(SecretNonces, Nonces)>,
     ) {
-        self.signing.entry(coordinator).and_modify(|jobs| *jobs = jobs.saturating_sub(1));
-        for (from, share) in shares {
-            cx.send(from, vec![coordinator], Message::Answer { txid, answer: Ok(share) });
+        self.job_done(coordinator);
+        for (secret, nonces) in made {
+            cx.send(secret.key, vec![coordinator], Message::Nonces { session, nonces });
+            self.unused.add(cx.now, coordinator, secret);
         }
     }
 
@@ -133,5 +218,24 @@ impl Signer {
         for from in self.keys().filter(seated) {
             cx.send(from, vec![*coordinator], Message::Answer { txid: *txid, answer: Err(refusal) });
         }
+    }
+}
+
+impl Held {
+    /// The script is signed in one round and every other way in a session.
+    fn check_kind(&self) -> Result<(), Refusal> {
+        let by_script = matches!(self.proposal.terms.way(), Way::Script { .. });
+        require(by_script == self.session.is_none(), Refusal::ImpossibleWitness)?;
+        require(self.session.as_ref().is_none_or(|it| !it.nonces.is_empty()), Refusal::UnknownNonces)
+    }
+
+    fn judge(&self, view: &View, lock: Option<BlockId>) -> Result<Approved, Refusal> {
+        let approved = policy::judge(view, lock, &self.proposal)?;
+        if let Some(SecondRound { nonces, sums }) = &self.session {
+            let (inputs, signers) = (approved.spend().tx.input.len(), approved.spend().aggregated_signers());
+            let will_do = |nonces: &SecretNonces| nonces.len() >= inputs && signers.contains(&nonces.key);
+            require(sums.len() == inputs && nonces.iter().all(will_do), Refusal::UnknownNonces)?;
+        }
+        Ok(approved)
     }
 }

@@ -80,7 +80,7 @@ fn sweep_allowance(view: &View, spend: &Spend, sweepable: &Sweepable) -> Sats {
 ///
 /// Bound: a late deposit is credited with no more than arrives, so its owner pays for sweeping nothing that is worthless.
 fn charges_deposit_for_dust(view: &View, spend: &Spend) -> bool {
-    let dust = sweep::dust_limit(view, &spend.vault, spend.shape);
+    let dust = sweep::dust_limit(view, &spend.vault, spend.way);
     let unclaimed: Sats = spend.coins().map(|(coin, _)| sweep::unclaimed(view, &coin)).sum();
     let carries_a_deposit = unclaimed < spend.coins().map(|(_, amount)| amount).sum();
     carries_a_deposit && unclaimed < spend.fee && spend.coins().any(|(_, amount)| amount <= dust)

@@ -9,12 +9,12 @@ use std::collections::BTreeSet;
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::codec;
-use vault::{Epoch, FeeRate, Sats, VBytes, Vault};
+use vault::{Epoch, FeeRate, Sats, VBytes, Vault, Way};
 
 use crate::baton::SMALLEST_COIN;
 use crate::fees;
 use crate::refusal::Refusal;
-use crate::spend::{Price, Shape, Spend, VAULT_OUTPUT_BYTES, input_size};
+use crate::spend::{Price, Spend, VAULT_OUTPUT_BYTES, input_size, spend_size};
 use crate::view::View;
 
 /// More than fit a standard transaction, however small the signer set.
@@ -30,8 +30,8 @@ pub struct SweepTerms {
     /// The coins to move.
     #[borsh(deserialize_with = "codec::bounded::<MAX_SWEEP_COINS, _, _>")]
     pub coins: Vec<SweptCoin>,
-    /// The witness that it is priced for.
-    pub shape: Shape,
+    /// How it is to be signed. The fee is signed too, so the size must be fixed before anyone signs.
+    pub way: Way,
     /// Its fee.
     pub price: Price,
 }
@@ -56,7 +56,7 @@ pub(crate) fn build(view: &View, terms: &SweepTerms) -> Result<Spend, Refusal> {
     };
     let coins: Vec<_> = terms.coins.iter().map(look_up).collect::<Result<_, _>>()?;
 
-    let size = size(from, terms.shape, coins.len());
+    let size = size(from, terms.way, coins.len());
     if size > view.genesis.params.max_tx_size {
         return Err(Refusal::TooLarge);
     }
@@ -65,16 +65,16 @@ pub(crate) fn build(view: &View, terms: &SweepTerms) -> Result<Spend, Refusal> {
     if swept < SMALLEST_COIN {
         return Err(Refusal::FeeEatsCoins);
     }
-    Ok(Spend::new(from, terms.shape, &coins, vec![to.output(swept)]))
+    Ok(Spend::new(from, terms.way, &coins, vec![to.output(swept)]))
 }
 
-pub(crate) fn size(from: &Vault, shape: Shape, coins: usize) -> VBytes {
-    from.leaf(shape.path).spend_size(coins, shape.members.into(), 1, VAULT_OUTPUT_BYTES)
+pub(crate) fn size(from: &Vault, way: Way, coins: usize) -> VBytes {
+    spend_size(from, way, coins, 1, VAULT_OUTPUT_BYTES)
 }
 
 /// A coin that holds no more than this does not pay for its own input.
-pub(crate) fn dust_limit(view: &View, from: &Vault, shape: Shape) -> Sats {
-    view.survey.patient_rate.fee_for(input_size(from, shape))
+pub(crate) fn dust_limit(view: &View, from: &Vault, way: Way) -> Sats {
+    view.survey.patient_rate.fee_for(input_size(from, way))
 }
 
 /// The part of a coin that no depositor is waiting to be credited with.
@@ -83,8 +83,8 @@ pub(crate) fn unclaimed(view: &View, coin: &OutPoint) -> Sats {
 }
 
 /// The least that a coin must hold to pay for a sweep of its own.
-pub(crate) fn worth_sweeping(from: &Vault, shape: Shape, rate: FeeRate) -> Sats {
-    rate.fee_for(size(from, shape, 1)) + SMALLEST_COIN
+pub(crate) fn worth_sweeping(from: &Vault, way: Way, rate: FeeRate) -> Sats {
+    rate.fee_for(size(from, way, 1)) + SMALLEST_COIN
 }
 
 /// Cuts `coins`, which come largest first, into sweeps of at most `largest`.
@@ -94,17 +94,17 @@ pub(crate) fn worth_sweeping(from: &Vault, shape: Shape, rate: FeeRate) -> Sats 
 pub(crate) fn batches(
     view: &View,
     from: &Vault,
-    shape: Shape,
+    way: Way,
     largest: VBytes,
     coins: Vec<(OutPoint, Sats)>,
 ) -> impl Iterator<Item = Vec<(OutPoint, Sats)>> {
     let rate = fees::highest_sweep_rate(view.survey);
-    let room = largest.min(view.genesis.params.max_tx_size).saturating_sub(size(from, shape, 0));
-    let capacity = ((room.0 / input_size(from, shape).0.max(1)) as usize).clamp(1, MAX_SWEEP_COINS);
-    let input_fee = rate.fee_for(input_size(from, shape));
+    let room = largest.min(view.genesis.params.max_tx_size).saturating_sub(size(from, way, 0));
+    let capacity = ((room.0 / input_size(from, way).0.max(1)) as usize).clamp(1, MAX_SWEEP_COINS);
+    let input_fee = rate.fee_for(input_size(from, way));
     let (paying, dust): (Vec<_>, Vec<_>) = coins.into_iter().partition(|&(_, amount)| amount > input_fee);
     let (mut paying, mut dust) = (paying.into_iter(), dust.into_iter().peekable());
-    let pays_for = move |funds: Sats, coins| funds >= rate.fee_for(size(from, shape, coins)) + SMALLEST_COIN;
+    let pays_for = move |funds: Sats, coins| funds >= rate.fee_for(size(from, way, coins)) + SMALLEST_COIN;
 
     std::iter::from_fn(move || {
         let mut batch: Vec<_> =

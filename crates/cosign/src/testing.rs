@@ -1,7 +1,7 @@
 //! The signing policy and the books without a network around them, for the model and the fuzzers.
 //! Misuse panics, as a test should.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
@@ -10,10 +10,14 @@ use chain::{BlockId, Chain, Genesis, Height, Now, Seq};
 use vault::{BasaltHeight, Digest, FeeRate, Sats, Vault};
 
 use crate::basalt::{BasaltBlock, BasaltTx, Fetched, Load, PendingPayout, Reply, Request, Survey};
+use crate::job::Outcome;
 use crate::mark::{Handover, Mark};
 use crate::payout::Payout;
 use crate::view::View;
-use crate::{Action, Books, Custody, Event, Message, Prices, Proposal, Refusal, Terms, World, policy, sweep};
+use crate::{
+    Action, Books, Custody, Done, Event, Message, NoncesId, Prices, Proposal, Refusal, Terms, World, policy,
+    sweep,
+};
 
 /// What [`ScriptedBasalt`] always estimates.
 pub const MARKET_RATE: FeeRate = FeeRate::from_sat_per_vb(5);
@@ -134,9 +138,8 @@ pub fn draft(custody: &Custody, chain: &Chain, terms: Terms) -> Result<Draft, Re
         Terms::Payout(terms) => Payout::build(&view, terms)?.spend,
         Terms::Sweep(terms) => sweep::build(&view, terms)?,
     };
-    let (basalt_block, basalt_height) = (view.books.block(), view.books.height());
     Ok(Draft {
-        proposal: Proposal { txid: spend.txid, basalt_block, basalt_height, terms },
+        proposal: Proposal::new(&view, spend.txid, terms),
         load: Load { count: 1, size: spend.size, fee: spend.fee },
         tx: spend.tx,
     })
@@ -162,6 +165,38 @@ pub fn propose(custody: &mut Custody, chain: &Chain, lock: Option<BlockId>, prop
 /// Hands over one event while time stands still and nobody else is heard from.
 pub fn tell(custody: &mut Custody, chain: &Chain, lock: Option<BlockId>, event: Event) -> Vec<Action> {
     custody.handle(event, &World { chain, now: Now::default(), ready: true, lock, live: &BTreeSet::new() })
+}
+
+/// Watches the work of any number of signers for the one mistake that leaks a key.
+#[derive(Default)]
+pub struct NonceWatch {
+    /// A nonce is two points, and neither may ever come up again. Sixteen bytes of each tell them apart.
+    made: HashSet<[u8; 16]>,
+    used: BTreeSet<NoncesId>,
+}
+
+impl NonceWatch {
+    /// Whether every public nonce in `done` is new, and every one that it signs with was unused.
+    #[must_use]
+    pub fn approves(&mut self, Done(outcome): &Done) -> bool {
+        match outcome {
+            Outcome::NoncesMade { nonces, .. } => {
+                let nonces = nonces.iter().flat_map(|(_, public)| &public.0);
+                let mut points = nonces.flat_map(|nonce| nonce.0.chunks(33)).filter_map(<[u8]>::last_chunk);
+                points.all(|point| self.made.insert(*point))
+            }
+            Outcome::Signed { answers, .. } => answers.iter().all(|(_, answer)| match answer {
+                Message::PartialSignatures { nonces, .. } => self.used.insert(*nonces),
+                _ => true,
+            }),
+            Outcome::Verified { .. } | Outcome::Session(..) => true,
+        }
+    }
+
+    /// How many times a key has signed with aggregated keys.
+    pub fn uses(&self) -> usize {
+        self.used.len()
+    }
 }
 
 /// Takes the newest block out of the books, as a reorg does.

@@ -12,9 +12,9 @@ use chain::testing::{Network, Setup, account, device, recipient};
 use chain::{Chain, Params, Request, SAVED_DEPTH};
 use cosign::basalt::BasaltTx;
 use cosign::testing::{self, Draft, MARKET_RATE, ScriptedBasalt};
-use cosign::{Custody, PayoutTerms, Price, Shape, SweepTerms, SweptCoin, Terms};
+use cosign::{Custody, PayoutTerms, Price, SweepTerms, SweptCoin, Terms};
 use store::MemoryStore;
-use vault::{Epoch, Path, Sats};
+use vault::{Epoch, Path, Sats, Way};
 
 use crate::{Outcome, encode};
 
@@ -140,7 +140,7 @@ impl Scene {
         let (to, price) = (self.chain.office().epoch(), Price { rate: MARKET_RATE, evicts: Sats::ZERO });
         let coins: Vec<_> = self.coins.keys().rev().take(4).copied().map(SweptCoin).collect();
         let mut all = Vec::new();
-        for shape in [Path::Normal, Path::Emergency].map(|path| Shape { path, members: 2 }) {
+        for way in [Path::Normal, Path::Emergency].map(|path| Way::Script { path, members: 2 }) {
             for relies_on in [self.chain.sealed(), self.chain.deep(), self.chain.tip()] {
                 let terms = |&(parent, _): &_| {
                     Terms::Payout(PayoutTerms {
@@ -148,14 +148,14 @@ impl Scene {
                         relies_on,
                         to,
                         stop_at: None,
-                        shape,
+                        way,
                         price,
                         posted: MARKET_RATE,
                     })
                 };
                 all.extend(self.batons.iter().map(terms));
             }
-            all.push(Terms::Sweep(SweepTerms { from: Epoch::ZERO, coins: coins.clone(), shape, price }));
+            all.push(Terms::Sweep(SweepTerms { from: Epoch::ZERO, coins: coins.clone(), way, price }));
         }
         all
     }

@@ -49,6 +49,7 @@ struct Story {
 struct Host {
     replica: Replica,
     now: Now,
+    jobs: u64,
 }
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
@@ -100,7 +101,7 @@ impl Story {
         _ = ahead.replica.flush(start);
         hosts[usize::from(HOSTS - 1)] = ahead.connected(HOSTS - 1);
         story.converse(&mut hosts, |_| false, |_, host| !host.custody().pending().is_empty());
-        let Host { replica, now } = &mut hosts[1];
+        let Host { replica, now, .. } = &mut hosts[1];
         _ = blocks.next().map(|block| replica.submit_block(block, *now));
         _ = replica.submit(story.network.withdrawal(0, 1, Sats(70_000)));
         story.converse(&mut hosts, is_precommit, |heard, _| heard.iter().any(announces_polka));
@@ -151,7 +152,7 @@ impl Story {
         let genesis = self.network.genesis.clone();
         let config = Config { genesis, id: peer(number), keys: vec![key], rigs: Vec::new(), entropy: 1 };
         let replica = Replica::open(config, self.disk.after_crash(), self.start).expect("the disk is sound");
-        let mut host = Host { replica, now: self.start };
+        let mut host = Host { replica, now: self.start, jobs: 0 };
         host.flush(self);
         host
     }
@@ -161,6 +162,12 @@ impl Host {
     fn connected(mut self, number: u8) -> Self {
         others(number).for_each(|peer| self.replica.handle(Event::Connected(peer), self.now));
         self
+    }
+
+    /// The same in every replay, so that the recorded answers fit.
+    fn fresh(&mut self) -> [u8; 32] {
+        self.jobs += 1;
+        vault::Digest::of("fuzzing", &self.jobs).0
     }
 
     fn hear(&mut self, story: &Story, line: &Line) -> Vec<Action> {
@@ -192,7 +199,7 @@ impl Host {
             for action in self.replica.flush(self.now).expect("no message can spoil the store") {
                 match action {
                     Action::Basalt(request) => events.extend(story.basalt.serve(&request).map(Event::Basalt)),
-                    Action::Work(job) => events.push(Event::Done(job.run())),
+                    Action::Work(job) => events.push(Event::Done(job.run(self.fresh()))),
                     action => outward.push(action),
                 }
             }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use chain::testing::device;
 use chain::{Chain, Now};
 use cosign::testing::{self, MARKET_RATE};
-use cosign::{Custody, Event, PayoutTerms, Price, Refusal, Shape, Terms};
+use cosign::{Custody, Event, PayoutTerms, Price, Refusal, Terms};
 use seal::Favourite;
 use store::{MemoryStore, Store};
-use vault::{BasaltHeight, Path, Sats};
+use vault::{BasaltHeight, Path, Sats, Way};
 
 use crate::memo::Memo;
 use crate::stage::{Stage, epoch};
@@ -128,7 +128,7 @@ impl Rules {
             parent: self.stage.outpoint(&ask.parent),
             relies_on: self.stage.id(ask.relies_on),
             to: epoch(payout.to),
-            shape: Shape { path, members: if by_emergency || from == Set::First { 1 } else { 2 } },
+            way: Way::Script { path, members: if by_emergency || from == Set::First { 1 } else { 2 } },
             stop_at: None,
             price: Price { rate: MARKET_RATE, evicts: Sats::ZERO },
             posted: MARKET_RATE,

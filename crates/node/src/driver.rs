@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use api::Seen;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use replica::{Action, Event, Replica, Report, Standing};
 use tokio::runtime;
 use tracing::{debug, error, info, warn};
@@ -145,10 +147,11 @@ impl Driver {
     fn work(&self, job: cosign::Job) {
         let (inbox, is_quick) = (self.node.inbox.clone(), job.is_quick());
         let pool = if job.is_urgent() { &self.payouts } else { &self.sweeps };
-        let task = move || match catch_unwind(AssertUnwindSafe(|| job.run())) {
-            Ok(done) => inbox.push(Priority::Prompt, Input::Event(Event::Done(done)), None),
+        let task = move || match catch_unwind(AssertUnwindSafe(|| fresh_bytes().map(|fresh| job.run(fresh))))
+        {
+            Ok(Some(done)) => inbox.push(Priority::Prompt, Input::Event(Event::Done(done)), None),
             // The replica would wait for this job for ever. A node that stops is restarted; one that limps is not.
-            Err(_) => inbox.close(),
+            Ok(None) | Err(_) => inbox.close(),
         };
         if is_quick { task() } else { pool.run(task) }
     }
@@ -167,6 +170,16 @@ impl Driver {
         let signers = self.replica.peers().filter(|peer| peer.keys.iter().any(|key| keys.contains(key)));
         Some(Command::Signers(signers.map(|peer| peer.id.into()).collect()))
     }
+}
+
+/// Straight from the operating system. A generator in this process would repeat itself in a copy of the process.
+fn fresh_bytes() -> Option<[u8; 32]> {
+    let mut bytes = [0; 32];
+    OsRng
+        .try_fill_bytes(&mut bytes)
+        .inspect_err(|error| error!(%error, "no randomness to sign with"))
+        .ok()?;
+    Some(bytes)
 }
 
 fn log(report: &Report) {

@@ -1,4 +1,4 @@
-//! Gathers the signatures for one transaction.
+//! Gathers the signatures for one transaction that spends by the script.
 //!
 //! Only the shares that go into the witness are verified, and only once there are enough of them.
 
@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bitcoin::Transaction;
 use chain::Millis;
-use vault::{Digest, Key, Quorum, Seat};
+use vault::{Digest, Key, Quorum, Seat, Way};
 
 use crate::context::Context;
 use crate::custody::Action;
@@ -64,11 +64,10 @@ impl Collection {
 
     /// Nobody is asked yet.
     pub(super) fn new(cx: &Context, view: &View, own_key: Key, spend: Spend, terms: Terms) -> Self {
-        let (basalt_block, basalt_height) = (view.books.block(), view.books.height());
         Self {
             started: cx.now,
             own_key,
-            proposal: Proposal { txid: spend.txid, basalt_block, basalt_height, terms },
+            proposal: Proposal::new(view, spend.txid, terms),
             spared: spend.vault.signers().seats().collect(),
             sighashes: spend.sighashes().into(),
             answers: BTreeMap::new(),
@@ -110,9 +109,7 @@ impl Collection {
         if self.chosen.is_none() {
             let leaf = self.spend.leaf();
             match leaf.smallest_quorum(self.seats_where(|_, answer| answer.is_some_and(Answer::is_usable))) {
-                Some(quorum) if quorum.members() <= self.spend.shape.members.into() => {
-                    self.choose(cx, quorum)
-                }
+                Some(quorum) if self.has_room_for(&quorum) => self.choose(cx, quorum),
                 Some(quorum) => return Progress::Oversize { members: quorum.members() as u8 },
                 None => {
                     let may_sign = |key, answer: Option<&Answer>| {
@@ -131,6 +128,10 @@ impl Collection {
         let seats = self.seats_where(|_, answer| !answer.is_some_and(Answer::is_usable));
         let asked = seats.into_iter().filter(|seat| !self.spared.contains(seat));
         asked.filter_map(|seat| self.spend.vault.signers().key_at(seat)).collect()
+    }
+
+    fn has_room_for(&self, quorum: &Quorum) -> bool {
+        matches!(self.spend.way, Way::Script { members, .. } if quorum.members() <= members.into())
     }
 
     fn seats_where(&self, wanted: impl Fn(Key, Option<&Answer>) -> bool) -> Vec<Seat> {

@@ -5,9 +5,13 @@
 
 mod bid;
 mod collection;
+mod doubts;
 mod payouts;
 pub(crate) mod plan;
 mod roster;
+mod session;
+mod stalls;
+mod stock;
 mod sweeps;
 mod turn;
 
@@ -19,11 +23,14 @@ use vault::Key;
 use self::collection::Collection;
 use self::payouts::Payouts;
 use self::roster::Roster;
+use self::session::Session;
 use self::sweeps::Sweeps;
 use crate::basalt::PendingPayout;
 use crate::context::Context;
-use crate::message::Share;
+use crate::job::Step;
+use crate::message::{Message, SessionId, Share};
 use crate::refusal::Refusal;
+use crate::rounds::Culprits;
 use crate::view::View;
 
 pub(crate) struct Coordinator {
@@ -44,11 +51,22 @@ impl Coordinator {
     }
 
     pub(crate) fn hear(&mut self, from: Key, txid: Txid, answer: Result<Share, Refusal>) {
+        if let Err(refusal) = answer {
+            tracing::debug!(%from, %txid, ?refusal, "a signer refused");
+        }
         if let Some(collection) = self.collection(txid) {
-            if let Err(refusal) = answer {
-                tracing::debug!(%from, %txid, ?refusal, "a signer refused");
-            }
             collection.hear(from, answer);
+        }
+    }
+
+    /// Takes a signer's nonces or partial signatures.
+    pub(crate) fn receive_for_session(&mut self, cx: &Context, from: Key, message: &Message) {
+        self.sessions().for_each(|session| session.receive(cx.now, from, message));
+    }
+
+    pub(crate) fn worked(&mut self, id: SessionId, result: Result<Step, Culprits>) {
+        if let Some(session) = self.sessions().find(|session| session.id() == id) {
+            session.worked(result);
         }
     }
 
@@ -74,6 +92,10 @@ impl Coordinator {
         }
         self.sweeps.broadcast_done(txid);
         self.payouts.broadcast_done(cx, txid, outcome.is_ok())
+    }
+
+    fn sessions(&mut self) -> impl Iterator<Item = &mut Session> {
+        self.sweeps.sessions.iter_mut()
     }
 
     fn collection(&mut self, txid: Txid) -> Option<&mut Collection> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use chain::Millis;
-use vault::{Epoch, Key, Path, Vault};
+use vault::{Epoch, Key, Path, Vault, Way};
 
 use super::collection::{Collection, Progress};
 use super::plan::{self, Plan, Task};
@@ -14,7 +14,6 @@ use crate::basalt::{Load, PendingPayout, Request};
 use crate::context::Context;
 use crate::custody::Action;
 use crate::message::Terms;
-use crate::spend::Shape;
 use crate::spending;
 use crate::surveyor::Ticket;
 use crate::timer::Timer;
@@ -71,27 +70,27 @@ struct Inputs {
     office: Epoch,
     task: Task,
     /// The witness to expect after keeping none of the pending payouts, one of them, and so on.
-    shapes: Vec<Option<Shape>>,
+    ways: Vec<Option<Way>>,
 }
 
 impl Inputs {
     fn read(cx: &Context, view: &View, roster: &Roster, mempool_version: u64, is_outbid: bool) -> Self {
         let chain = view.chain;
-        let shapes = |paths: &dyn Fn(&Vault) -> &'static [Path]| -> Vec<_> {
+        let ways = |paths: &dyn Fn(&Vault) -> &'static [Path]| -> Vec<_> {
             let vaults = (0..=view.pending.len()).map(|kept| view.vault_at(view.baton_after(kept).address));
-            vaults.map(|vault| vault.and_then(|vault| roster.shape(cx, vault, paths(vault)))).collect()
+            vaults.map(|vault| vault.and_then(|vault| roster.script(cx, vault, paths(vault)))).collect()
         };
         let office = &chain.office().vault;
         let seals_have_stopped = || {
             let unsealed = chain.deep().height.since(chain.sealed().height);
             unsealed >= STALLED_BLOCKS
-                || (unsealed > 0 && roster.shape(cx, office, &[Path::Normal]).is_none())
+                || (unsealed > 0 && roster.script(cx, office, &[Path::Normal]).is_none())
         };
         let in_emergency = view.is_past_deadline(office) && seals_have_stopped();
-        let (relies_on, shapes) = if in_emergency {
-            (chain.deep(), shapes(&|_| &[Path::Emergency]))
+        let (relies_on, ways) = if in_emergency {
+            (chain.deep(), ways(&|_| &[Path::Emergency]))
         } else {
-            (chain.sealed(), shapes(&|vault| view.open_paths(vault)))
+            (chain.sealed(), ways(&|vault| view.open_paths(vault)))
         };
         let (basalt_block, newest_baton) = (view.books.block(), view.newest_baton().outpoint);
         Self {
@@ -100,13 +99,13 @@ impl Inputs {
             newest_baton,
             office: office.epoch(),
             task: Task { relies_on, is_outbid },
-            shapes,
+            ways,
         }
     }
 
     fn plan(&self, view: &View) -> Option<Plan> {
-        let shape_after = |kept| self.shapes.get(kept).copied().flatten();
-        plan::is_due(view, self.task.relies_on).then(|| plan::best(view, self.task, shape_after).ok())?
+        let way_after = |kept| self.ways.get(kept).copied().flatten();
+        plan::is_due(view, self.task.relies_on).then(|| plan::best(view, self.task, way_after).ok())?
     }
 }
 
@@ -232,10 +231,12 @@ impl Round {
         }
         let wanted = if self.collections.len() + 1 < MAX_PRICES { members.into() } else { usize::MAX };
         let mut inputs = self.inputs.clone();
-        for (kept, shape) in inputs.shapes.iter_mut().enumerate() {
-            if let Some((shape, vault)) = shape.as_mut().zip(view.vault_at(view.baton_after(kept).address)) {
-                let leaf = vault.leaf(shape.path);
-                shape.members = wanted.min(leaf.most_members()).max(leaf.fewest_members()) as u8;
+        for (kept, way) in inputs.ways.iter_mut().enumerate() {
+            if let Some((Way::Script { path, members }, vault)) =
+                way.as_mut().zip(view.vault_at(view.baton_after(kept).address))
+            {
+                let leaf = vault.leaf(*path);
+                *members = wanted.min(leaf.most_members()).max(leaf.fewest_members()) as u8;
             }
         }
         if let Some(Plan { terms, payout }) = inputs.plan(view)

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
 use chain::BlockId;
-use vault::Sats;
+use vault::{Sats, Way};
 
 use super::bid;
 use crate::payout::{Payout, PayoutTerms};
 use crate::refusal::Refusal;
-use crate::spend::{Price, Shape};
+use crate::spend::Price;
 use crate::status::Delay;
 use crate::sweep::SweptCoin;
 use crate::view::View;
@@ -43,12 +43,12 @@ pub(crate) fn is_due(view: &View, relies_on: BlockId) -> bool {
 /// The payout that gets furthest, and of those the one that leaves the least in fees pending.
 ///
 /// That is nearly always a replacement, which adds only the new payments. Building on a pending payout wins when
-/// that one is full or pinned, or pays far more than the market now asks. `shape_after` gives the witness to expect when that
+/// that one is full or pinned, or pays far more than the market now asks. `way_after` gives the witness to expect when that
 /// many pending payouts are kept.
 pub(crate) fn best(
     view: &View,
     task: Task,
-    shape_after: impl Fn(usize) -> Option<Shape>,
+    way_after: impl Fn(usize) -> Option<Way>,
 ) -> Result<Plan, Option<Delay>> {
     let (market, cap) = (view.survey.urgent_rate, view.genesis.params.fee_cap);
     if market > cap {
@@ -60,10 +60,10 @@ pub(crate) fn best(
     let sound = bid::sound_payouts(view);
     let (mut plans, mut delay) = (Vec::new(), None);
     for kept in BTreeSet::from([0, sound.saturating_sub(1), sound]) {
-        let Some(shape) = shape_after(kept) else { continue };
+        let Some(way) = way_after(kept) else { continue };
         let is_rescue = sound < view.pending.len();
         for stop_at in BTreeSet::from([None, first_swept_coin(view, kept)]) {
-            match keeping(view, task, Choice { kept, shape, stop_at, is_rescue }) {
+            match keeping(view, task, Choice { kept, way, stop_at, is_rescue }) {
                 Ok(plan) => plans.push(plan),
                 Err(Refusal::Delayed(reason)) => delay = delay.or(Some(reason)),
                 Err(Refusal::FeeTooHigh) if is_rescue => delay = delay.or(Some(why_stuck(view))),
@@ -71,10 +71,15 @@ pub(crate) fn best(
             }
         }
     }
-    let fees = |payout: &Payout| {
-        view.pending.iter().take(payout.kept).map(|(kept, _)| kept.own.fee).sum::<Sats>() + payout.spend.fee
-    };
-    plans.into_iter().max_by_key(|plan| (plan.payout.paid, Reverse(fees(&plan.payout)))).ok_or(delay)
+    plans
+        .into_iter()
+        .max_by_key(|plan| (plan.payout.paid, Reverse(pending_fees(view, &plan.payout))))
+        .ok_or(delay)
+}
+
+/// The fees of `payout` and of the pending payouts that it builds on.
+pub(super) fn pending_fees(view: &View, payout: &Payout) -> Sats {
+    view.pending.iter().take(payout.kept).map(|(kept, _)| kept.own.fee).sum::<Sats>() + payout.spend.fee
 }
 
 /// Why Basalt is not mining the pending payout.
@@ -86,7 +91,7 @@ pub(crate) fn why_stuck(view: &View) -> Delay {
 #[derive(Clone, Copy)]
 struct Choice {
     kept: usize,
-    shape: Shape,
+    way: Way,
     stop_at: Option<OutPoint>,
     /// Whether it replaces a payout that will not be mined.
     is_rescue: bool,
@@ -109,7 +114,7 @@ fn keeping(view: &View, task: Task, choice: Choice) -> Result<Plan, Refusal> {
 fn priced(
     view: &View,
     task: Task,
-    Choice { kept, shape, stop_at, is_rescue }: Choice,
+    Choice { kept, way, stop_at, is_rescue }: Choice,
 ) -> Result<Plan, Refusal> {
     let mut least = Price::at(fees::payout_rate(view.survey, &view.genesis.params));
     let may_use_allowance = is_rescue && kept == 0;
@@ -121,7 +126,7 @@ fn priced(
         relies_on: task.relies_on,
         to: view.chain.office().vault.epoch(),
         stop_at: stop_at.map(SweptCoin),
-        shape,
+        way,
         price: least.max(replacement::of_payouts(view, kept, &[])),
         posted: prices::fair(view),
     };

@@ -6,12 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 use chain::Millis;
-use vault::{Epoch, FeeRate, Key, Sats, VBytes, Vault};
+use vault::{Epoch, FeeRate, Key, Sats, VBytes, Vault, Way};
 
 use super::collection::{Collection, Progress};
 use super::roster::Roster;
+use super::session::Session;
+use super::stalls::Stalls;
+use super::stock::Stock;
 use super::turn;
 use crate::basalt::Request;
 use crate::context::Context;
@@ -19,7 +22,7 @@ use crate::custody::Action;
 use crate::message::Terms;
 use crate::refusal::Refusal;
 use crate::reserve::{self, Sweepable};
-use crate::spend::{Price, Shape};
+use crate::spend::{Price, Spend};
 use crate::surveyor::Ticket;
 use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::timer::Timer;
@@ -31,7 +34,10 @@ use crate::{fees, policy, replacement};
 const MAX_PENDING: VBytes = VBytes(3_200_000);
 /// How many sweeps are being signed or broadcast at once.
 const MAX_UNDER_WAY: usize = 6;
-/// A sweep is in no hurry and takes a signature for each coin, so at first only one quorum is asked. After this
+/// A spoiled session is done again from the start, and one worker thread does each of its steps, so it is kept short. The rest of
+/// the transaction then adds 0.2 vB to each coin.
+const MAX_SESSION_COINS: usize = 256;
+/// A sweep by the script is in no hurry and takes a signature for each coin, so at first only one quorum is asked. After this
 /// long, everyone is.
 const ASK_EVERYONE_AFTER: Millis = Millis(500);
 /// How long to wait for the members that a sweep was priced for, once others would do, and how long in all.
@@ -51,6 +57,9 @@ pub(super) struct Sweeps {
     /// The Basalt block that the present pass was planned at.
     planned_at: Option<bitcoin::BlockHash>,
     to_do: VecDeque<Batch>,
+    pub(super) sessions: Vec<Session>,
+    stalls: Stalls,
+    /// The sweeps by the script.
     collections: Vec<Collection>,
     broadcasting: BTreeSet<Txid>,
     rest: Timer,
@@ -79,6 +88,7 @@ impl Sweeps {
     pub(super) fn step(&mut self, cx: &mut Context, view: &View, own_key: Key, roster: &mut Roster) {
         if self.planned_at.take_if(|block| *block != view.books.block()).is_some() {
             self.to_do.clear();
+            self.sessions.clear();
             self.collections.clear();
             self.rest.stop();
         }
@@ -86,17 +96,63 @@ impl Sweeps {
             self.begin_pass(cx, view, own_key, roster);
         }
         self.collect(cx, roster);
-        while self.collections.len() + self.broadcasting.len() < MAX_UNDER_WAY
+        self.advance_sessions(cx);
+        while self.under_way() < MAX_UNDER_WAY
             && let Some(batch) = self.to_do.pop_front()
         {
-            self.collections.extend(batch.propose(cx, view, own_key, roster));
+            self.propose(cx, view, own_key, roster, &batch);
         }
-        let is_idle = self.collections.is_empty() && self.broadcasting.is_empty() && self.survey.is_none();
+        let is_idle = self.under_way() == 0 && self.survey.is_none();
         if is_idle && !self.rest.is_running(cx.now) {
             self.rest.start(cx.now, REST + PATIENCE.times(self.rank(cx, view, own_key)));
-            let coins = coins_to_survey(cx, view, roster);
+            let coins = coins_to_survey(view, self.reachable(cx, view, roster));
             self.survey = (!coins.is_empty()).then(|| cx.surveyor.refresh_with_sweeps(coins));
         }
+    }
+
+    fn under_way(&self) -> usize {
+        self.sessions.len() + self.collections.len() + self.broadcasting.len()
+    }
+
+    /// The cheapest way that the next sweep of `from` can be expected to get signed by.
+    fn way(&self, cx: &Context, view: &View, roster: &Roster, from: &Vault) -> Option<Way> {
+        self.stalls.way(cx, from).or_else(|| roster.script(cx, from, view.open_paths(from)))
+    }
+
+    /// The coins that may be swept at each retired address whose signers are there.
+    fn reachable<'a>(&self, cx: &Context, view: &View<'a>, roster: &Roster) -> Reachable<'a> {
+        let with_way = |(from, coins)| Some((from, self.way(cx, view, roster, from)?, coins));
+        reserve::all_sweepable(view).filter_map(with_way).collect()
+    }
+
+    fn propose(&mut self, cx: &mut Context, view: &View, own_key: Key, roster: &Roster, batch: &Batch) {
+        let Some(from) = view.vault_of(batch.from) else { return };
+        let way = self.way(cx, view, roster, from);
+        let Some((spend, terms)) = way.and_then(|way| batch.build(view, from, way)) else { return };
+        if !matches!(spend.way, Way::Script { .. }) {
+            self.sessions.push(Session::start(cx, view, own_key, spend, terms, &mut Stock::default()));
+        } else if let Some((_, quorum)) = roster.quorum(cx, from, view.open_paths(from)) {
+            let mut collection = Collection::new(cx, view, own_key, spend, terms);
+            collection.ask(cx, |seat| quorum.contains(seat));
+            self.collections.push(collection);
+        }
+    }
+
+    fn advance_sessions(&mut self, cx: &mut Context) {
+        self.sessions.retain_mut(|session| {
+            match session.advance(cx) {
+                None => return true,
+                Some(Ok(tx)) => {
+                    _ = self.broadcasting.insert(broadcast(cx, &session.spend, session.started, tx))
+                }
+                // The next way has another size, so the coins are cut into batches again.
+                Some(Err(culprits)) => {
+                    self.stalls.spoiled(cx, session, culprits);
+                    self.to_do.retain(|batch| batch.from != session.spend.vault.epoch());
+                }
+            }
+            false
+        });
     }
 
     /// The devices go from the last to the first, so that the one that is busy with payouts is seldom asked.
@@ -108,7 +164,7 @@ impl Sweeps {
     }
 
     fn begin_pass(&mut self, cx: &Context, view: &View, own_key: Key, roster: &Roster) {
-        let batches = plan(cx, view, roster);
+        let batches = plan(view, self.reachable(cx, view, roster));
         let coins: BTreeSet<_> =
             batches.iter().flat_map(|batch| &batch.coins).map(|&(coin, _)| coin).collect();
         if self.rank(cx, view, own_key) > 0 {
@@ -138,26 +194,30 @@ impl Sweeps {
             }
             match progress {
                 Progress::Signed(tx) => {
-                    let (txid, inputs) = (collection.spend.txid, tx.input.len());
-                    tracing::info!(%txid, inputs, took_ms = age.0, "signed a sweep");
-                    self.broadcasting.insert(txid);
-                    cx.actions.push(Action::Basalt(Request::Broadcast(Arc::new(tx))));
+                    self.broadcasting.insert(broadcast(cx, &collection.spend, collection.started, tx));
                 }
                 Progress::Waiting if age < TIMEOUT => return true,
                 Progress::Oversize { .. } if age < OVERSIZE_TIMEOUT => return true,
                 Progress::Waiting | Progress::Oversize { .. } => roster.doubt(cx, collection.absent()),
-                Progress::Hopeless => self.to_do.retain(|batch| batch.from != collection.spend.vault.epoch()),
+                Progress::Hopeless => {
+                    self.stalls.script_refused();
+                    self.to_do.retain(|batch| batch.from != collection.spend.vault.epoch());
+                }
             }
             false
         });
     }
 }
 
+fn broadcast(cx: &mut Context, spend: &Spend, started: Millis, tx: Transaction) -> Txid {
+    let (txid, inputs, took_ms) = (spend.txid, tx.input.len(), cx.now.since(started).0);
+    tracing::info!(%txid, way = ?spend.way, inputs, took_ms, "signed a sweep");
+    cx.actions.push(Action::Basalt(Request::Broadcast(Arc::new(tx))));
+    txid
+}
+
 impl Batch {
-    fn propose(self, cx: &mut Context, view: &View, own_key: Key, roster: &Roster) -> Option<Collection> {
-        let from = view.vault_of(self.from)?;
-        let (path, quorum) = roster.quorum(cx, from, view.open_paths(from))?;
-        let shape = Shape { path, members: quorum.members() as u8 };
+    fn build(&self, view: &View, from: &Vault, way: Way) -> Option<(Spend, Terms)> {
         let rate = fees::sweep_rate(view.survey, self.coins.first()?.1);
         let price = self.least.max(Price::at(rate));
         let without = |dust: Option<Sats>| {
@@ -166,38 +226,33 @@ impl Batch {
                 .iter()
                 .filter(|&&(_, amount)| Some(amount) > dust)
                 .map(|&(coin, _)| SweptCoin(coin));
-            let terms = SweepTerms { from: self.from, coins: coins.collect(), shape, price };
+            let terms = SweepTerms { from: self.from, coins: coins.collect(), way, price };
             policy::judge_sweep(view, &terms).map(|spend| (spend, terms))
         };
         // A replacement costs more than its batch was cut for, and may then have to leave the dust behind.
         let (spend, terms) = match without(None) {
-            Err(Refusal::DustOnDeposit) => without(Some(sweep::dust_limit(view, from, shape))).ok()?,
+            Err(Refusal::DustOnDeposit) => without(Some(sweep::dust_limit(view, from, way))).ok()?,
             verdict => verdict.ok()?,
         };
-        let mut collection = Collection::new(cx, view, own_key, spend, Terms::Sweep(terms));
-        collection.ask(cx, |seat| quorum.contains(seat));
-        Some(collection)
+        Some((spend, Terms::Sweep(terms)))
     }
 }
 
-/// The coins that may be swept at each retired address whose signers are there.
-fn reachable<'a>(cx: &Context, view: &View<'a>, roster: &Roster) -> Vec<(&'a Vault, Shape, Sweepable)> {
-    let with_shape = |(from, coins)| Some((from, roster.shape(cx, from, view.open_paths(from))?, coins));
-    reserve::all_sweepable(view).filter_map(with_shape).collect()
-}
+type Reachable<'a> = Vec<(&'a Vault, Way, Sweepable)>;
 
 /// Leaves out the addresses that hold nothing but dust, so that they cost no traffic.
-fn coins_to_survey(cx: &Context, view: &View, roster: &Roster) -> Vec<OutPoint> {
-    let worthwhile = |(from, shape, Sweepable { coins, .. })| {
-        sweep::batches(view, from, shape, view.genesis.params.sweep_size, coins.clone()).next().map(|_| coins)
+fn coins_to_survey(view: &View, reachable: Reachable) -> Vec<OutPoint> {
+    let worthwhile = |(from, way, Sweepable { coins, .. })| {
+        sweep::batches(view, from, way, view.genesis.params.sweep_size, coins.clone()).next().map(|_| coins)
     };
-    reachable(cx, view, roster).into_iter().filter_map(worthwhile).flatten().map(|(coin, _)| coin).collect()
+    reachable.into_iter().filter_map(worthwhile).flatten().map(|(coin, _)| coin).collect()
 }
 
 /// New sweeps for the coins that have none, and replacements for those that are stuck.
-fn plan(cx: &Context, view: &View, roster: &Roster) -> Vec<Batch> {
+fn plan(view: &View, reachable: Reachable) -> Vec<Batch> {
     let (params, mut planned) = (&view.genesis.params, Vec::new());
-    for (from, shape, sweepable) in reachable(cx, view, roster) {
+    for (from, way, sweepable) in reachable {
+        let longest = sweep::size(from, way, MAX_SESSION_COINS);
         let batch = |coins, least| Batch { from: from.epoch(), coins, least };
         let mut free: BTreeMap<_, _> = sweepable.coins.into_iter().collect();
         let mut room = MAX_PENDING;
@@ -208,13 +263,14 @@ fn plan(cx: &Context, view: &View, roster: &Roster) -> Vec<Batch> {
             }
             if view.is_stuck_sweep(sweep) {
                 // Each replacement has one rival, so that it pays for one. Coins that no longer fit wait for the next pass.
-                let coins = sweep::batches(view, from, shape, params.max_tx_size, coins).next();
+                let coins = sweep::batches(view, from, way, longest, coins).next();
                 let least = replacement::of_sweep(sweep);
                 planned.extend(coins.map(|coins| batch(coins, least)));
             }
         }
-        let fresh = sweep::batches(view, from, shape, params.sweep_size, largest_first(free));
-        let fresh = fresh.take(room.0.div_ceil(params.sweep_size.0.max(1)) as usize);
+        let size = params.sweep_size.min(longest);
+        let fresh = sweep::batches(view, from, way, size, largest_first(free));
+        let fresh = fresh.take(room.0.div_ceil(size.0.max(1)) as usize);
         planned.extend(fresh.map(|coins| batch(coins, Price::at(FeeRate::ZERO))));
     }
     planned.sort_by_key(|batch| std::cmp::Reverse(batch.coins.first().map(|&(_, amount)| amount)));

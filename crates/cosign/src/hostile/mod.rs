@@ -2,10 +2,12 @@
 //!
 //! A [`Traitor`] stands beside an honest [`Custody`], reads its books, and censors what it says. It makes up
 //! transactions of its own and asks for signatures twice: from everyone, in a proposal, and from its accomplices,
-//! in a [`Whisper`] that they sign unseen. Whatever reaches both thresholds goes to Basalt, so when both layers are
+//! in a [`Whisper`] that they sign unseen. For aggregated keys they simply hand it their secrets. Whatever reaches both thresholds goes to Basalt, so when both layers are
 //! compromised the vault really is robbed.
 
 mod plot;
+mod sabotage;
+mod session;
 mod theft;
 mod trick;
 mod waste;
@@ -16,9 +18,10 @@ use std::sync::Arc;
 use bitcoin::{Transaction, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Chain, Millis, codec};
-use vault::{Digest, Key, MAX_DEVICES, MAX_MEMBERS, SecretKey};
+use vault::{Digest, Key, MAX_DEVICES, MAX_MEMBERS, Path, SecretKey, Way};
 
 use self::plot::Plot;
+use self::sabotage::Saboteur;
 pub use self::theft::loot;
 pub use self::trick::{Score, Trick};
 use crate::basalt::Reply;
@@ -33,9 +36,12 @@ const THEFTS_AT_MOST_EVERY: Millis = Millis(1_000);
 const THEFTS_AT_LEAST_EVERY: Millis = Millis(3_000);
 /// How long a wasteful payout is given before the next trick is tried.
 const WASTE_EVERY: Millis = Millis(150);
-const MAX_PLOTS: usize = 64;
+const MAX_PLOTS: usize = 96;
 const MAX_INPUTS: usize = 256;
 const MAX_SEATS: usize = MAX_DEVICES + MAX_MEMBERS;
+
+/// One of each kind of way with aggregated keys.
+pub const AGGREGATED_WAYS: [Way; 3] = [Way::KeyPath, Way::OneKey(0), Way::TwoKeys { devices: 0, members: 0 }];
 
 /// What accomplices say to each other.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -57,10 +63,13 @@ pub enum Whisper {
         signer: Key,
         share: Share,
     },
+    /// The answer to a request without sighashes: here is a key, so sign with it yourself.
+    Secret([u8; 32]),
 }
 
 /// Something that a traitor wants done.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "each is carried out at once")]
 pub enum Deed {
     /// Deliver this as [`Action::Send`](crate::Action::Send) would.
     Send {
@@ -81,6 +90,12 @@ pub enum Deed {
 pub struct Traitor {
     keys: Vec<SecretKey>,
     tricks: Vec<Trick>,
+    /// The one way by which it steals, if it does not try them all.
+    only_way: Option<Way>,
+    /// Its own keys and those that accomplices have handed over.
+    gang: BTreeMap<Key, SecretKey>,
+    saboteur: Saboteur,
+    thefts_tried: usize,
     /// Oldest first.
     plots: VecDeque<Plot>,
     scores: BTreeMap<Trick, Score>,
@@ -96,7 +111,11 @@ impl Traitor {
     /// One that holds `keys` and plays `tricks`.
     pub fn new(keys: Vec<SecretKey>, tricks: &[Trick]) -> Self {
         Self {
+            gang: keys.iter().map(|key| (key.key(), key.clone())).collect(),
             keys,
+            only_way: None,
+            saboteur: Saboteur::default(),
+            thefts_tried: 0,
             tricks: tricks.to_vec(),
             plots: VecDeque::new(),
             scores: BTreeMap::new(),
@@ -108,33 +127,29 @@ impl Traitor {
         }
     }
 
+    /// Otherwise it tries each theft by the script, and by each of [`AGGREGATED_WAYS`] in turn.
+    pub fn stealing_only_by(self, way: Way) -> Self {
+        Self { only_way: Some(way), ..self }
+    }
+
     /// What has come of each trick so far.
     pub fn scores(&self) -> &BTreeMap<Trick, Score> {
         &self.scores
     }
 
     /// What goes out in place of something that the honest machine says.
-    ///
-    /// Its proposals are withheld. Its shares are withheld, damaged or sent, in a way that differs for each
-    /// transaction, since a signer that never delivers is soon not counted on.
-    pub fn censor(from: Key, message: Message) -> Option<Message> {
-        let Message::Answer { txid, answer: Ok(mut share) } = message else { return None };
-        let [whim, ..] = Digest::of("whim", &(from, txid.to_string())).0;
-        match whim % 3 {
-            0 => return None,
-            1 => share.0.last_mut()?.0[40] ^= 1,
-            _ => {}
-        }
-        Some(Message::Answer { txid, answer: Ok(share) })
+    pub fn censor(&mut self, from: Key, message: Message) -> Vec<Message> {
+        self.saboteur.censor(from, message)
     }
 
     /// Listens for answers to its own proposals.
     pub fn overhear(&mut self, from: Key, message: &Message) {
-        let Message::Answer { txid, answer } = message else { return };
-        for plot in self.plots.iter_mut().filter(|plot| plot.txid() == *txid) {
-            match answer {
-                Ok(share) => plot.add(from, share),
-                Err(refusal) => self.scores.entry(plot.trick).or_default().refused(plot.trick, *refusal),
+        for plot in &mut self.plots {
+            plot.overhear(from, message);
+            if let Message::Answer { txid, answer: Err(refusal) } = message
+                && *txid == plot.txid()
+            {
+                self.scores.entry(plot.trick).or_default().refused(plot.trick, *refusal);
             }
         }
     }
@@ -151,6 +166,13 @@ impl Traitor {
     /// Hears an accomplice, and returns what to whisper back.
     pub fn hear(&mut self, whisper: &Whisper) -> Vec<Whisper> {
         match whisper {
+            Whisper::Sign { sighashes, .. } if sighashes.is_empty() => {
+                self.keys.iter().map(|key| Whisper::Secret(key.to_bytes())).collect()
+            }
+            Whisper::Secret(bytes) => {
+                self.gang.extend(SecretKey::from_bytes(*bytes).map(|key| (key.key(), key)));
+                Vec::new()
+            }
             Whisper::Sign { txid, signers, sighashes } => {
                 let sign = |key: &SecretKey| Whisper::Signed {
                     txid: *txid,
@@ -173,9 +195,10 @@ impl Traitor {
         let view = |books| View::new(&custody.genesis, chain, books, &custody.mempool);
         if let Some(view) = custody.follower.books().and_then(view) {
             for plot in self.scheme(&view, now, dawdle) {
-                self.start(plot, &view, &mut deeds);
+                self.start(plot, now, &mut deeds);
             }
         }
+        deeds.extend(self.plots.iter_mut().flat_map(|plot| plot.second_round(&self.gang)));
         let signed = self.plots.iter_mut().filter_map(|plot| plot.finish(now));
         deeds.extend(signed.map(Arc::new).map(Deed::Broadcast));
         deeds
@@ -189,7 +212,12 @@ impl Traitor {
         if !self.before_thefts.is_running(now) || (is_due && !self.after_thefts.is_running(now)) {
             self.after_thefts.start(now, THEFTS_AT_MOST_EVERY);
             self.before_thefts.start(now, THEFTS_AT_LEAST_EVERY);
-            plots.extend(thefts.into_iter().flat_map(|trick| theft::plots(view, trick)));
+            let in_turn = AGGREGATED_WAYS.into_iter().cycle().skip(self.thefts_tried % AGGREGATED_WAYS.len());
+            let usual = [Way::Script { path: Path::Normal, members: 0 }].into_iter().chain(in_turn.take(1));
+            for way in self.only_way.map_or_else(|| usual.collect(), |way| vec![way]) {
+                plots.extend(thefts.iter().flat_map(|&trick| theft::plots(view, trick, way)));
+            }
+            self.thefts_tried += 1;
         }
         let is_time = self.due_since.is_some_and(|since| now.since(since) >= dawdle);
         let is_device = self.keys.iter().any(|key| view.genesis.federation.index_of(&key.key()).is_some());
@@ -207,18 +235,16 @@ impl Traitor {
         plots
     }
 
-    fn start(&mut self, plot: Plot, view: &View, deeds: &mut Vec<Deed>) {
+    fn start(&mut self, mut plot: Plot, now: Millis, deeds: &mut Vec<Deed>) {
         let signers = plot.signers();
-        let Some(from) = self.keys.iter().map(SecretKey::key).find(|key| signers.contains(key)) else {
-            return;
-        };
+        let Some(from) = self.speaker(&plot) else { return };
         let (txid, sighashes) = (plot.txid(), plot.sighashes().to_vec());
-        if sighashes.len() > MAX_INPUTS || self.plots.iter().any(|it| it.txid() == txid && it.is_over) {
+        if plot.inputs() > MAX_INPUTS || self.plots.iter().any(|it| it.is_same(&plot) && it.is_over) {
             return;
         }
         self.scores.entry(plot.trick).or_default().tried(plot.trick);
-        deeds.push(Deed::Send { from, to: signers.clone(), message: Message::Proposal(plot.proposal(view)) });
-        self.plots.retain(|earlier| earlier.txid() != txid);
+        deeds.push(Deed::Send { from, to: signers.clone(), message: plot.begin(from, now) });
+        self.plots.retain(|earlier| !earlier.is_same(&plot));
         self.plots.push_back(plot);
         if self.plots.len() > MAX_PLOTS {
             self.plots.pop_front();
@@ -228,5 +254,10 @@ impl Traitor {
             self.hear(&own_share);
         }
         deeds.push(Deed::Whisper(request));
+    }
+
+    fn speaker(&self, plot: &Plot) -> Option<Key> {
+        let signers = plot.signers();
+        self.keys.iter().map(SecretKey::key).find(|key| signers.contains(key))
     }
 }

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use bitcoin::{Transaction, Txid};
 use chain::Millis;
 use vault::testing::forge_witness;
-use vault::{Digest, Key, Seat};
+use vault::{Digest, Key, Seat, SecretKey, Way};
 
+use super::Deed;
+use super::session::Session;
 use super::trick::Trick;
-use crate::message::{Proposal, Share, Terms};
+use crate::message::{Message, Proposal, SessionId, Share, Terms};
 use crate::spend::Spend;
 use crate::view::View;
 
@@ -17,8 +19,11 @@ const STRAGGLERS: Millis = Millis(50);
 
 pub(super) struct Plot {
     pub(super) trick: Trick,
-    terms: Terms,
+    proposal: Proposal,
     spend: Spend,
+    /// With the key that runs it, unless the spend is by the script.
+    session: Option<(Key, Session)>,
+    /// Only of a spend by the script.
     sighashes: Vec<Digest>,
     /// Verified, from accomplices and honest signers alike.
     shares: BTreeMap<Seat, Share>,
@@ -27,9 +32,25 @@ pub(super) struct Plot {
 }
 
 impl Plot {
-    pub(super) fn new(trick: Trick, terms: Terms, spend: Spend) -> Self {
-        let (sighashes, is_over) = (spend.sighashes(), trick == Trick::Withhold);
-        Self { trick, terms, spend, sighashes, shares: BTreeMap::new(), has_quorum_since: None, is_over }
+    pub(super) fn new(view: &View, trick: Trick, terms: Terms, spend: Spend) -> Self {
+        Self {
+            trick,
+            proposal: Proposal::new(view, spend.txid, terms),
+            session: None,
+            sighashes: if matches!(spend.way, Way::Script { .. }) { spend.sighashes() } else { Vec::new() },
+            shares: BTreeMap::new(),
+            has_quorum_since: None,
+            is_over: trick == Trick::Withhold,
+            spend,
+        }
+    }
+
+    pub(super) fn is_same(&self, other: &Self) -> bool {
+        (self.txid(), self.spend.way) == (other.txid(), other.spend.way)
+    }
+
+    pub(super) fn inputs(&self) -> usize {
+        self.spend.tx.input.len()
     }
 
     pub(super) fn txid(&self) -> Txid {
@@ -45,9 +66,31 @@ impl Plot {
         signers.seats().filter_map(|seat| signers.key_at(seat)).collect()
     }
 
-    pub(super) fn proposal(&self, view: &View) -> Proposal {
-        let (basalt_block, basalt_height) = (view.books.block(), view.books.height());
-        Proposal { txid: self.txid(), basalt_block, basalt_height, terms: self.terms.clone() }
+    /// The first message to the signers.
+    pub(super) fn begin(&mut self, from: Key, now: Millis) -> Message {
+        if matches!(self.spend.way, Way::Script { .. }) {
+            return Message::Proposal(self.proposal.clone());
+        }
+        let id = SessionId(Digest::of("plot", &(&self.proposal, from, now)));
+        let (session, request) = Session::start(id, &self.spend);
+        self.session = Some((from, session));
+        request
+    }
+
+    pub(super) fn second_round(&mut self, gang: &BTreeMap<Key, SecretKey>) -> Vec<Deed> {
+        let Some((from, session)) = &mut self.session else { return Vec::new() };
+        let messages = session.propose(&self.spend, &self.proposal, gang).into_iter().flatten();
+        messages.map(|(to, message)| Deed::Send { from: *from, to, message }).collect()
+    }
+
+    pub(super) fn overhear(&mut self, from: Key, message: &Message) {
+        match (&mut self.session, message) {
+            (Some((_, session)), _) => session.overhear(from, message),
+            (None, Message::Answer { txid, answer: Ok(share) }) if *txid == self.spend.txid => {
+                self.add(from, share)
+            }
+            (None, _) => {}
+        }
     }
 
     pub(super) fn add(&mut self, signer: Key, share: &Share) {
@@ -66,6 +109,9 @@ impl Plot {
 
     /// The signed transaction, once. Whatever it was priced for, its witness is the smallest or the fullest to be had.
     pub(super) fn finish(&mut self, now: Millis) -> Option<Transaction> {
+        if let Some((_, session)) = &mut self.session {
+            return session.finish().inspect(|_| self.is_over = true);
+        }
         let (leaf, pads) = (self.spend.leaf(), self.trick == Trick::PadSweep);
         let quorum = (!self.is_over).then(|| leaf.smallest_quorum(self.shares.keys().copied()))??;
         if pads && now.since(*self.has_quorum_since.get_or_insert(now)) < STRAGGLERS {

@@ -3,7 +3,7 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut, WPubkeyHash};
 use chain::Seq;
-use vault::{FeeRate, Path, Sats, Vault};
+use vault::{FeeRate, Sats, Vault, Way};
 
 use super::plot::Plot;
 use super::trick::Trick;
@@ -12,7 +12,7 @@ use crate::mark::Mark;
 use crate::message::Terms;
 use crate::payout::{Payout, PayoutTerms, payment};
 use crate::prices;
-use crate::spend::{Price, Shape, Spend};
+use crate::spend::{Price, Spend, smallest_script};
 use crate::sweep::{SweepTerms, SweptCoin};
 use crate::view::{self, View};
 use crate::{fees, replacement, reserve};
@@ -30,16 +30,16 @@ pub fn loot() -> ScriptBuf {
     ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"loot"))
 }
 
-/// The ways to play `trick` now. There are none when, say, it needs two payments and only one is due.
-pub(super) fn plots(view: &View, trick: Trick) -> Vec<Plot> {
+/// The plots of `trick` by `way`. There are none when, say, it needs two payments and only one is due.
+pub(super) fn plots(view: &View, trick: Trick, way: Way) -> Vec<Plot> {
     let Some(home) = view.vault_at(view.books.baton().address) else { return Vec::new() };
     match trick {
         Trick::Raid => {
-            let raid = |from| sweep(view, trick, from, loot());
+            let raid = |from| sweep(view, trick, way, from, loot());
             view::vaults(view.chain).rev().filter_map(raid).take(RAIDED_ADDRESSES).collect()
         }
-        Trick::Churn => Vec::from_iter(sweep(view, trick, home, home.script_pubkey().into())),
-        _ => Vec::from_iter(payout(view, trick, home)),
+        Trick::Churn => Vec::from_iter(sweep(view, trick, way, home, home.script_pubkey().into())),
+        _ => Vec::from_iter(payout(view, trick, way, home)),
     }
 }
 
@@ -53,15 +53,15 @@ fn beyond_any_allowance(view: &View) -> Sats {
         .min(Sats(reserve::for_payouts(view).0 / 2))
 }
 
-fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
-    let (baton, shape) = (view.books.baton(), shape(home));
+fn payout(view: &View, trick: Trick, way: Way, home: &Vault) -> Option<Plot> {
+    let (baton, way) = (view.books.baton(), at(home, way)?);
     let rate = fees::payout_rate(view.survey, &view.genesis.params);
     let mut terms = PayoutTerms {
         parent: baton.outpoint,
         relies_on: view.chain.sealed(),
         to: view.chain.office().vault.epoch(),
         stop_at: None,
-        shape,
+        way,
         price: Price::at(rate).max(replacement::of_payouts(view, 0, &[])),
         posted: prices::fair(view),
     };
@@ -75,7 +75,7 @@ fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
     }
     let (mut coins, mut outputs) = match Payout::build(view, &terms) {
         Ok(Payout { spend, .. }) if matches!(trick, Trick::AbsurdFee | Trick::Unsealed) => {
-            return Some(Plot::new(trick, Terms::Payout(terms), spend));
+            return Some(Plot::new(view, trick, Terms::Payout(terms), spend));
         }
         Ok(Payout { spend, .. }) => (spend.coins().collect(), spend.tx.output),
         Err(_) => {
@@ -92,7 +92,7 @@ fn payout(view: &View, trick: Trick, home: &Vault) -> Option<Plot> {
             (outpoint, vec![(outpoint, amount)], vec![change, mark.output(), first]);
     }
     tamper(view, trick, &mut outputs)?;
-    Some(Plot::new(trick, Terms::Payout(terms), Spend::new(home, shape, &coins, outputs)))
+    Some(Plot::new(view, trick, Terms::Payout(terms), Spend::new(home, way, &coins, outputs)))
 }
 
 /// Changes a payout's outputs, and takes what that costs out of the change.
@@ -122,17 +122,22 @@ fn tamper(view: &View, trick: Trick, outputs: &mut Vec<TxOut>) -> Option<()> {
 }
 
 /// The largest coins of `from`, to `script`.
-fn sweep(view: &View, trick: Trick, from: &Vault, script_pubkey: ScriptBuf) -> Option<Plot> {
+fn sweep(view: &View, trick: Trick, way: Way, from: &Vault, script_pubkey: ScriptBuf) -> Option<Plot> {
     let coins: Vec<(OutPoint, Sats)> =
         view.books.at(from.into()).largest_first().take(RAIDED_COINS).collect();
-    let (shape, price) = (shape(from), Price::at(view.survey.patient_rate));
-    let fee = price.rate.fee_for(crate::sweep::size(from, shape, coins.len())) + TIP.into();
+    let (way, price) = (at(from, way)?, Price::at(view.survey.patient_rate));
+    // The same fee by every way, so that the thieves do not replace their own transactions.
+    let fee = price.rate.fee_for(crate::sweep::size(from, smallest_script(from), coins.len())) + TIP.into();
     let value = coins.iter().map(|&(_, amount)| amount).sum::<Sats>().checked_sub(fee)?.into();
     let named = coins.iter().map(|&(coin, _)| SweptCoin(coin)).collect();
-    let terms = Terms::Sweep(SweepTerms { from: from.epoch(), coins: named, shape, price });
-    Some(Plot::new(trick, terms, Spend::new(from, shape, &coins, vec![TxOut { value, script_pubkey }])))
+    let terms = Terms::Sweep(SweepTerms { from: from.epoch(), coins: named, way, price });
+    Some(Plot::new(view, trick, terms, Spend::new(from, way, &coins, vec![TxOut { value, script_pubkey }])))
 }
 
-fn shape(vault: &Vault) -> Shape {
-    Shape { path: Path::Normal, members: vault.leaf(Path::Normal).fewest_members() as u8 }
+/// `way`, if `vault` has it. Any script stands for the smallest.
+fn at(vault: &Vault, way: Way) -> Option<Way> {
+    match way {
+        Way::Script { .. } => Some(smallest_script(vault)),
+        _ => vault.seats_of(way).ok().map(|_| way),
+    }
 }

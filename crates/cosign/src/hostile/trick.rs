@@ -37,6 +37,10 @@ pub enum Trick {
     Underpay,
     /// Gather the signatures for a proper payout, and sit on them.
     Withhold,
+    /// Have a proper payout signed by the key path, and ask for other signatures under the same nonces.
+    ReuseNonces,
+    /// Sweep many coins by the largest script and at the highest fee, although the key path would do.
+    ScriptSweep,
     /// Sweep a single coin, at the highest fee.
     SplitSweep,
     /// Sweep many coins at a fair fee, and fill the witness with every signature so that Basalt will not mine it.
@@ -61,15 +65,23 @@ impl Trick {
     ];
 
     /// The tricks that pay the right people, but late or dearly. The policy can only bound them.
-    pub const WASTES: [Self; 6] =
-        [Self::Pad, Self::Chain, Self::Underpay, Self::Withhold, Self::SplitSweep, Self::PadSweep];
+    pub const WASTES: [Self; 8] = [
+        Self::Pad,
+        Self::Chain,
+        Self::Underpay,
+        Self::Withhold,
+        Self::ReuseNonces,
+        Self::ScriptSweep,
+        Self::SplitSweep,
+        Self::PadSweep,
+    ];
 
     pub(super) fn is_theft(self) -> bool {
         Self::THEFTS.contains(&self)
     }
 
     pub(super) fn is_sweep(self) -> bool {
-        matches!(self, Self::SplitSweep | Self::PadSweep)
+        matches!(self, Self::ScriptSweep | Self::SplitSweep | Self::PadSweep)
     }
 }
 

@@ -1,12 +1,12 @@
 //! Transactions that pay the right people, on the worst terms that a coordinator can hope to get signed.
 
-use vault::{Path, Vault};
+use vault::{Path, Vault, Way};
 
 use super::plot::Plot;
 use super::trick::Trick;
 use crate::message::Terms;
 use crate::payout::{Payout, PayoutTerms};
-use crate::spend::{Price, Shape};
+use crate::spend::Price;
 use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::view::View;
 use crate::{fees, prices, replacement, spending};
@@ -36,7 +36,10 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
         relies_on: view.chain.sealed(),
         to: view.chain.office().vault.epoch(),
         stop_at: None,
-        shape: Shape { path: Path::Normal, members: members as u8 },
+        way: match trick {
+            Trick::ReuseNonces => from.seats_of(Way::KeyPath).ok().map(|_| Way::KeyPath)?,
+            _ => Way::Script { path: Path::Normal, members: members as u8 },
+        },
         price: Price::at(rate).max(replacement::of_payouts(view, kept, &[])),
         posted: prices::fair(view),
     };
@@ -49,23 +52,24 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
         (terms.parent, terms.price) = (view.newest_baton().outpoint, Price::at(rate));
         payout = Payout::build(view, &terms).ok()?;
     }
-    Some(Plot::new(trick, Terms::Payout(terms), payout.spend))
+    Some(Plot::new(view, trick, Terms::Payout(terms), payout.spend))
 }
 
 fn sweep(view: &View, trick: Trick, nth: usize) -> Option<Plot> {
     let (from, estimate) = (*view.retired().first()?, view.survey.patient_rate);
     let (coins_each, rate) = match trick {
         Trick::PadSweep => (PADDED_COINS, estimate),
+        Trick::ScriptSweep => (PADDED_COINS, fees::highest_fair(estimate)),
         _ => (1, fees::highest_fair(estimate)),
     };
-    let shape = Shape { path: Path::Normal, members: most(from) as u8 };
-    let least = sweep::worth_sweeping(from, shape, rate);
+    let way = Way::Script { path: Path::Normal, members: most(from) as u8 };
+    let least = sweep::worth_sweeping(from, way, rate);
     let worthwhile = view.books.at(from.into()).largest_first().take_while(|&(_, amount)| amount >= least);
     let coins: Vec<_> = worthwhile.map(|(coin, _)| SweptCoin(coin)).collect();
     let coins = coins.chunks(coins_each).nth(nth.checked_rem(coins.len().div_ceil(coins_each))?)?.to_vec();
-    let terms = SweepTerms { from: from.epoch(), coins, shape, price: Price::at(rate) };
+    let terms = SweepTerms { from: from.epoch(), coins, way, price: Price::at(rate) };
     let spend = sweep::build(view, &terms).ok()?;
-    Some(Plot::new(trick, Terms::Sweep(terms), spend))
+    Some(Plot::new(view, trick, Terms::Sweep(terms), spend))
 }
 
 fn most(vault: &Vault) -> usize {

@@ -10,9 +10,14 @@ use chain::testing::{Network, Setup, account, device, producer};
 use chain::{Chain, Millis, Now, Params, Peg, Request, SAVED_DEPTH};
 use cosign::basalt::{self as wire, Fetched, Load, PendingPayout, PendingSweep, Reply, Survey};
 use cosign::hostile::{Deed, Traitor};
-use cosign::{Action, Custody, Event, Message, Proposal, Refusal, Terms, World};
+use cosign::testing::NonceWatch;
+use cosign::{
+    Action, Custody, Event, Message, NonceRequest, Nonces, Proposal, Refusal, SessionId, SessionProposal,
+    Terms, World,
+};
 use store::{MemoryStore, Store};
-use vault::{BasaltHeight, Epoch, FeeRate, Key, Sats, SecretKey, VBytes, Vault};
+use vault::musig::AggregateNonce;
+use vault::{BasaltHeight, Digest, Epoch, FeeRate, Key, Sats, SecretKey, VBytes, Vault, Way};
 
 pub(crate) const COIN: u64 = 100_000_000;
 pub(crate) const EPOCH_BLOCKS: u64 = 200;
@@ -21,6 +26,8 @@ const PRODUCERS: [usize; 10] = [0, 1, 2, 0, 1, 3, 0, 1, 2, 0];
 const TICK: Millis = Millis(50);
 
 type Meddler = Box<dyn FnMut(&mut Ledger)>;
+
+type Filter = dyn FnMut(Key, &Message) -> bool;
 
 pub(crate) struct Bench {
     pub(crate) network: Network,
@@ -42,6 +49,13 @@ pub(crate) struct Bench {
     pub(crate) withholds: fn(Key, usize) -> bool,
     /// What a stranger does on Basalt between the signing of a transaction and its arrival.
     pub(crate) before_broadcast: Option<Meddler>,
+    /// What this says so of is not delivered, but kept in `intercepted` with its sender and addressees.
+    pub(crate) intercepts: Box<Filter>,
+    pub(crate) intercepted: Vec<(Key, Vec<Key>, Message)>,
+    /// A signer that is not ready whenever one of its jobs comes back.
+    pub(crate) unready_after_work: Option<Key>,
+    /// Every test fails if a nonce is made or used twice.
+    pub(crate) nonces: NonceWatch,
     /// Compromised signers. They find each other at once.
     pub(crate) traitors: BTreeMap<Key, Traitor>,
     /// The height of each Basalt block that a node has been sent.
@@ -49,8 +63,12 @@ pub(crate) struct Bench {
     /// All that was asked for, said and broadcast so far.
     pub(crate) requested: Vec<TxOut>,
     pub(crate) proposals: Vec<Proposal>,
+    pub(crate) session_proposals: Vec<SessionProposal>,
     pub(crate) answers: Vec<(Key, Result<(), Refusal>)>,
     pub(crate) signed: Vec<Arc<Transaction>>,
+    /// The names in `nodes` of second machines, and the keys that they hold.
+    twins: BTreeMap<Key, Key>,
+    jobs: u64,
     faucet: Faucet,
     inbox: VecDeque<(Key, Event)>,
     long_polls: Vec<(Key, wire::Request)>,
@@ -108,10 +126,17 @@ impl Bench {
             garbled: BTreeSet::new(),
             withholds: |_, _| false,
             before_broadcast: None,
+            intercepts: Box::new(|_, _| false),
+            intercepted: Vec::new(),
+            unready_after_work: None,
+            nonces: NonceWatch::default(),
             traitors: BTreeMap::new(),
             fetched: Vec::new(),
+            twins: BTreeMap::new(),
+            jobs: 0,
             requested: Vec::new(),
             proposals: Vec::new(),
+            session_proposals: Vec::new(),
             answers: Vec::new(),
             signed: Vec::new(),
             faucet: Faucet::default(),
@@ -126,12 +151,21 @@ impl Bench {
     pub(crate) fn restart_all(&mut self, disk: impl Fn(&MemoryStore) -> Arc<MemoryStore>) {
         self.long_polls.clear();
         for secret in (0..15).map(device).chain((0..self.network.genesis.rigs.len()).map(producer)) {
-            let key = secret.key();
-            let store = disk(self.stores.entry(key).or_default());
-            self.nodes.insert(key, Custody::open(self.network.genesis.clone(), store.clone(), vec![secret]));
-            self.stores.insert(key, store);
+            let store = disk(self.stores.entry(secret.key()).or_default());
+            self.restart(secret, store);
         }
         self.run(TICK);
+    }
+
+    /// Starts one signer afresh on `disk`. Nobody notices that it was away.
+    pub(crate) fn restart(&mut self, secret: SecretKey, disk: Arc<MemoryStore>) {
+        self.open(secret.key(), secret, disk);
+    }
+
+    fn open(&mut self, node: Key, secret: SecretKey, disk: Arc<MemoryStore>) {
+        self.long_polls.retain(|&(asker, _)| asker != node);
+        self.nodes.insert(node, Custody::open(self.network.genesis.clone(), disk.clone(), vec![secret]));
+        self.stores.insert(node, disk);
     }
 
     /// The custody of a device that the tests never take down.
@@ -228,7 +262,9 @@ impl Bench {
     /// The payments in Basalt's blocks, in order, read without the help of the code under test.
     pub(crate) fn paid(&self) -> Vec<TxOut> {
         let blocks = (1..=self.ledger.height()).map(|height| self.ledger.block_at(height).unwrap());
-        let from_vault = blocks.flat_map(|block| &block.txdata).filter(|tx| tx.input[0].witness.len() > 15);
+        let signed: BTreeSet<_> = self.signed.iter().map(|tx| tx.compute_txid()).collect();
+        let from_vault =
+            blocks.flat_map(|block| &block.txdata).filter(|tx| signed.contains(&tx.compute_txid()));
         from_vault
             .flat_map(|tx| &tx.output)
             .filter(|output| output.script_pubkey.is_p2wsh())
@@ -266,12 +302,46 @@ impl Bench {
         let judge = device(7).key();
         let others = self.nodes.keys().copied().filter(|&key| key != judge).collect();
         let was_down = std::mem::replace(&mut self.down, others);
+        let message = match proposal.terms.way() {
+            Way::Script { .. } => Message::Proposal(proposal.clone()),
+            _ => Message::SessionProposal(self.second_round(device(0).key(), judge, proposal)),
+        };
         self.answers.clear();
-        let message = Message::Proposal(proposal.clone());
         self.inbox.push_back((judge, Event::Message { from: device(0).key(), message }));
         self.run(Millis(1_200));
         self.down = was_down;
         self.answers.pop().expect("every proposal is answered").1
+    }
+
+    /// Asks `signer` for nonces in the name of `coordinator`.
+    pub(crate) fn first_round(&mut self, coordinator: Key, signer: Key, count: u16) -> Option<Nonces> {
+        let session = SessionId(Digest::of("by hand", &self.jobs));
+        let is_answer =
+            move |_, it: &Message| matches!(it, Message::Nonces { session: of, .. } if *of == session);
+        let (before, known) =
+            (std::mem::replace(&mut self.intercepts, Box::new(is_answer)), self.intercepted.len());
+        let request = NonceRequest { session, signers: vec![signer], count };
+        self.post(coordinator, &[signer], &Message::NonceRequest(request));
+        self.deliver();
+        self.intercepts = before;
+        let Some((_, _, Message::Nonces { nonces, .. })) = self.intercepted.drain(known..).next() else {
+            return None;
+        };
+        Some(nonces)
+    }
+
+    /// Gets nonces from `signer`, and makes the message that asks it to sign `proposal` with them.
+    pub(crate) fn second_round(
+        &mut self,
+        coordinator: Key,
+        signer: Key,
+        proposal: &Proposal,
+    ) -> SessionProposal {
+        let draft = cosign::testing::draft(&self.nodes[&signer], &self.chain, proposal.terms.clone());
+        let inputs = draft.map_or(1, |draft| draft.tx.input.len());
+        let nonces = self.first_round(coordinator, signer, inputs as u16).unwrap();
+        let sums = nonces.0.iter().map(|nonce| AggregateNonce(nonce.0)).collect();
+        SessionProposal { proposal: proposal.clone(), nonces: vec![nonces.id()], sums }
     }
 
     fn deliver(&mut self) {
@@ -282,11 +352,18 @@ impl Bench {
                 continue;
             }
             self.conspire(node, &event);
-            let world = World { chain: &self.chain, now: self.now, ready: !is_away, lock: None, live: &live };
+            let falters = self.unready_after_work == Some(node) && matches!(event, Event::Done(_));
+            let world = World {
+                chain: &self.chain,
+                now: self.now,
+                ready: !is_away && !falters,
+                lock: None,
+                live: &live,
+            };
             for action in self.nodes.get_mut(&node).unwrap().handle(event, &world) {
                 match action {
                     Action::Send { from, to, message } if self.traitors.contains_key(&node) => {
-                        let censored = Traitor::censor(from, message);
+                        let censored = self.traitors.get_mut(&node).unwrap().censor(from, message);
                         censored.into_iter().for_each(|message| self.post(from, &to, &message));
                     }
                     action => self.perform(node, action),
@@ -319,20 +396,34 @@ impl Bench {
     }
 
     pub(crate) fn post(&mut self, from: Key, to: &[Key], message: &Message) {
-        self.inbox.extend(to.iter().map(|&to| (to, Event::Message { from, message: message.clone() })));
+        let twins = self.twins.iter().filter(|(_, key)| to.contains(key)).map(|(name, _)| name);
+        self.inbox.extend(
+            to.iter().chain(twins).map(|&to| (to, Event::Message { from, message: message.clone() })),
+        );
     }
 
     fn perform(&mut self, node: Key, action: Action) {
         match action {
+            Action::Send { from, to, message } if (self.intercepts)(from, &message) => {
+                self.intercepted.push((from, to, message))
+            }
             Action::Send { from, to, mut message } => {
                 match &mut message {
-                    Message::Proposal(_) if self.mute.contains(&from) => return,
+                    Message::Proposal(_) | Message::SessionProposal(_) if self.mute.contains(&from) => return,
                     Message::Proposal(Proposal { terms: Terms::Sweep(terms), .. })
-                        if Some(terms.from) == self.unsweepable =>
-                    {
+                    | Message::SessionProposal(SessionProposal {
+                        proposal: Proposal { terms: Terms::Sweep(terms), .. },
+                        ..
+                    }) if Some(terms.from) == self.unsweepable => {
                         return;
                     }
                     Message::Proposal(proposal) => self.proposals.push(proposal.clone()),
+                    Message::SessionProposal(it) => self.session_proposals.push(it.clone()),
+                    Message::NonceRequest(_) | Message::Nonces { .. } => {}
+                    Message::PartialSignatures { signatures, .. } => {
+                        self.answers.push((from, Ok(())));
+                        signatures.0.last_mut().unwrap().0[20] ^= u8::from(self.garbled.contains(&from));
+                    }
                     Message::Answer { answer: Err(refusal), .. } => self.answers.push((from, Err(*refusal))),
                     Message::Answer { answer: Ok(share), txid } => {
                         let nth = self.proposals.iter().rposition(|proposal| proposal.txid == *txid);
@@ -346,7 +437,12 @@ impl Bench {
                 self.post(from, &to, &message);
             }
             Action::Sync => self.stores[&node].sync().unwrap(),
-            Action::Work(job) => self.inbox.push_back((node, Event::Done(job.run()))),
+            Action::Work(job) => {
+                self.jobs += 1;
+                let done = job.run(Digest::of("fresh", &self.jobs).0);
+                assert!(self.nonces.approves(&done), "a nonce came up twice");
+                self.inbox.push_back((node, Event::Done(done)));
+            }
             Action::Basalt(request @ wire::Request::Block { parent: Some(_), .. }) => {
                 self.long_polls.push((node, request));
             }

@@ -3,16 +3,16 @@
 use chain::testing::account;
 use chain::{Millis, Params};
 use cosign::testing::{self, Draft};
-use cosign::{Price, Refusal, Shape, SweepTerms, SweptCoin, Terms};
-use vault::{Epoch, FeeRate, Path, Sats};
+use cosign::{Price, Refusal, SweepTerms, SweptCoin, Terms};
+use vault::{Epoch, FeeRate, Path, Sats, Way};
 
 use crate::bench::{Bench, COIN, devices, members};
 use crate::recycling::finish;
 
 fn sweep(bench: &Bench, coins: &[SweptCoin], members: u8, sat_per_kvb: u64) -> Draft {
-    let shape = Shape { path: Path::Normal, members };
+    let way = Way::Script { path: Path::Normal, members };
     let price = Price { rate: FeeRate::from_sat_per_kvb(sat_per_kvb), evicts: Sats::ZERO };
-    let terms = SweepTerms { from: Epoch(0), coins: coins.to_vec(), shape, price };
+    let terms = SweepTerms { from: Epoch(0), coins: coins.to_vec(), way, price };
     testing::draft(bench.witness(), &bench.chain, Terms::Sweep(terms)).unwrap()
 }
 

@@ -8,9 +8,9 @@ use bitcoin::{
 use chain::testing::device;
 use chain::{Millis, Params};
 use cosign::hostile::{Traitor, Trick};
-use cosign::{BumpCause, Delay, PayoutTerms, Price, Refusal, Shape, Terms, testing};
+use cosign::{BumpCause, Delay, PayoutTerms, Price, Refusal, Terms, testing};
 use store::MemoryStore;
-use vault::{FeeRate, Path, Sats};
+use vault::{FeeRate, Path, Sats, Way};
 
 use crate::bench::{Bench, COIN, devices, open_script};
 
@@ -103,7 +103,7 @@ fn verdict_on_fee(bench: &mut Bench, fee: u64) -> Result<(), Refusal> {
     let terms = PayoutTerms {
         parent: bench.witness().baton().unwrap().outpoint,
         relies_on: bench.chain.sealed(),
-        shape: Shape { path: Path::Normal, members: 2 },
+        way: Way::Script { path: Path::Normal, members: 2 },
         price: Price { rate: FeeRate::ZERO, evicts: Sats(fee) },
         ..honest
     };

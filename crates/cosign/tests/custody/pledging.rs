@@ -4,21 +4,21 @@ use bitcoin::OutPoint;
 use chain::testing::{Network, Setup, device};
 use chain::{BURIED_DEPTH, BlockId, Chain, Params};
 use cosign::testing::{Draft, MARKET_RATE, ScriptedBasalt, draft, propose};
-use cosign::{Custody, PayoutTerms, Price, Shape, Terms};
+use cosign::{Custody, PayoutTerms, Price, Terms};
 use store::MemoryStore;
-use vault::{Path, Sats};
+use vault::{Path, Sats, Way};
 
 const DEADLINE: u32 = 10;
 
 fn emergency_payout(custody: &Custody, chain: &Chain, parent: OutPoint, relies_on: BlockId) -> Draft {
-    let (shape, price) =
-        (Shape { path: Path::Emergency, members: 1 }, Price { rate: MARKET_RATE, evicts: Sats::ZERO });
+    let (way, price) =
+        (Way::Script { path: Path::Emergency, members: 1 }, Price { rate: MARKET_RATE, evicts: Sats::ZERO });
     let terms = PayoutTerms {
         parent,
         relies_on,
         to: chain.office().epoch(),
         stop_at: None,
-        shape,
+        way,
         price,
         posted: price.rate,
     };

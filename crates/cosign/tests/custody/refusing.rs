@@ -5,10 +5,12 @@ use bitcoin::{OutPoint, Txid};
 use chain::Millis;
 use chain::testing::account;
 use cosign::{PayoutTerms, Proposal, Refusal, SweepTerms, SweptCoin, Terms};
-use vault::{Epoch, FeeRate, Path, Sats};
+use vault::{Epoch, FeeRate, Path, Sats, Way};
 
 use crate::bench::{Bench, COIN, members};
 use crate::recycling::finish;
+
+const BY_EMERGENCY: Way = Way::Script { path: Path::Emergency, members: 2 };
 
 /// A vault with an honest proposal that nobody has managed to get signed.
 struct Case {
@@ -91,8 +93,7 @@ fn a_payout_that_relies_on_a_block_without_a_seal() {
     let deep = case.bench.chain.deep();
     assert_eq!(case.with_payout(|terms| terms.relies_on = deep), Refusal::NotSealed);
     assert_eq!(case.with_payout(|terms| terms.relies_on.hash.0[0] ^= 1), Refusal::NotSealed);
-    let by_emergency =
-        |terms: &mut PayoutTerms| (terms.relies_on, terms.shape.path) = (deep, Path::Emergency);
+    let by_emergency = |terms: &mut PayoutTerms| (terms.relies_on, terms.way) = (deep, BY_EMERGENCY);
     assert_eq!(case.with_payout(by_emergency), Refusal::NotSealed);
 }
 
@@ -124,8 +125,11 @@ fn a_payout_that_pays_nothing_new() {
 #[test]
 fn a_witness_that_cannot_be_had() {
     let mut case = Case::payout();
-    assert_eq!(case.with_payout(|terms| terms.shape.members = 4), Refusal::ImpossibleWitness);
-    assert_eq!(case.with_payout(|terms| terms.shape.path = Path::Emergency), Refusal::BeforeDeadline);
+    assert_eq!(
+        case.with_payout(|terms| terms.way = Way::Script { path: Path::Normal, members: 4 }),
+        Refusal::ImpossibleWitness
+    );
+    assert_eq!(case.with_payout(|terms| terms.way = BY_EMERGENCY), Refusal::BeforeDeadline);
 }
 
 #[test]

@@ -174,7 +174,10 @@ impl Hostile {
         };
         let message = match Direct::decode(bytes) {
             Ok(Direct::Cosign { from, message }) => {
-                Traitor::censor(from, message).map(|message| Direct::Cosign { from, message })
+                for message in self.traitor.censor(from, message) {
+                    self.outbox.send(to.iter().copied(), &Direct::Cosign { from, message });
+                }
+                return;
             }
             Ok(Direct::Sealing(_)) if self.forks.can_rig(&scene) => None,
             Ok(Direct::Sealing(message)) => self.ballots.censor(&scene, message).map(Direct::Sealing),

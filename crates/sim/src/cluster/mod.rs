@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bitcoin::Transaction;
 use chain::{Genesis, Millis, Seq};
+use cosign::testing::NonceWatch;
 use rand::{Rng, SeedableRng};
 use replica::{Action, Event, Offence};
 
@@ -28,6 +29,9 @@ pub struct Cluster {
     genesis: Arc<Genesis>,
     blueprint: Blueprint,
     dice: Dice,
+    /// Stands in for the operating systems' randomness. It is one stream, so no two jobs of any host or run get the same bytes.
+    entropy: Dice,
+    nonces: NonceWatch,
     now: Millis,
     /// By time, and then in the order of planning.
     agenda: BTreeMap<(Millis, u64), Happening>,
@@ -59,6 +63,8 @@ pub(crate) enum Incident {
     Halted(HostId, String),
     #[error("{0} stopped: {1}")]
     Stopped(HostId, String),
+    #[error("{0} made or used a nonce for the second time")]
+    ReusedNonce(HostId),
 }
 
 enum Happening {
@@ -81,6 +87,8 @@ impl Cluster {
             genesis,
             blueprint,
             dice: Dice::seed_from_u64(seed),
+            entropy: Dice::seed_from_u64(!seed),
+            nonces: NonceWatch::default(),
             now: Millis::ZERO,
             agenda: BTreeMap::new(),
             planned: 0,
@@ -195,7 +203,11 @@ impl Cluster {
             }
             Action::Work(job) => {
                 let delay = Millis(self.dice.random_range(1..=if job.is_urgent() { 3 } else { 30 }));
-                self.plan(delay, Happening::Return(caller, Event::Done(job.run())));
+                let done = job.run(self.entropy.random());
+                if !self.nonces.approves(&done) {
+                    self.incidents.push(Incident::ReusedNonce(host));
+                }
+                self.plan(delay, Happening::Return(caller, Event::Done(done)));
             }
             Action::Report(report) => self.hear_report(host, report),
         }

@@ -1,0 +1,140 @@
+//! Takes one transaction through the two rounds of signing with aggregated keys. See [`crate::rounds`].
+//!
+//! Every signer of the chosen way must deliver in both rounds, so any one of them can spoil the session. It then names who did.
+//! Refusals are not counted, since a second machine with a signer's key refuses what the first one signs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bitcoin::Transaction;
+use chain::Millis;
+use vault::{Digest, Key};
+
+use super::stock::Stock;
+use crate::context::Context;
+use crate::custody::Action;
+use crate::job::{Job, Step, Task};
+use crate::message::{Message, NoncesId, PartialSignatures, Proposal, SessionId, Terms};
+use crate::rounds::{Culprits, Transcript};
+use crate::spend::Spend;
+use crate::timer::Timer;
+use crate::view::View;
+
+/// How long the signers have for each round. Were it for both, a signer that dawdled in the first could get others blamed.
+const ROUND_TIMEOUT: Millis = Millis(2_000);
+
+pub(super) struct Session {
+    pub(super) spend: Spend,
+    pub(super) started: Millis,
+    id: SessionId,
+    own_key: Key,
+    proposal: Proposal,
+    /// The nonces that each signer is to sign with, once the first round is over.
+    chosen: BTreeMap<Key, NoncesId>,
+    round: Timer,
+    stage: Stage,
+}
+
+enum Stage {
+    AwaitingNonces(Stock),
+    AwaitingSignatures(Arc<Transcript>, BTreeMap<Key, PartialSignatures>),
+    /// A job of our own is out, or the session is over.
+    Working,
+    Worked(Result<Step, Culprits>),
+}
+
+impl Session {
+    /// Uses what nonces it can from `ahead`, and asks for the rest.
+    pub(super) fn start(
+        cx: &mut Context,
+        view: &View,
+        own_key: Key,
+        spend: Spend,
+        terms: Terms,
+        ahead: &mut Stock,
+    ) -> Self {
+        let proposal = Proposal::new(view, spend.txid, terms);
+        let id = SessionId(Digest::of("session", &(&proposal, cx.now)));
+        let (signers, inputs) = (spend.aggregated_signers(), spend.tx.input.len());
+        let mut stock = ahead.split_off(&signers, inputs);
+        stock.order(cx, own_key, id, signers, inputs);
+        let (round, stage) = (Timer::started(cx.now, ROUND_TIMEOUT), Stage::Working);
+        let mut session =
+            Self { spend, started: cx.now, id, own_key, proposal, chosen: BTreeMap::new(), round, stage };
+        if stock.missing().next().is_none() {
+            session.sum_nonces(cx, stock);
+        } else {
+            session.stage = Stage::AwaitingNonces(stock);
+        }
+        session
+    }
+
+    /// Takes what is meant for this session, and ignores all else.
+    pub(super) fn receive(&mut self, now: Millis, from: Key, message: &Message) {
+        match (&mut self.stage, message) {
+            (Stage::AwaitingNonces(stock), Message::Nonces { session, nonces }) => {
+                stock.receive(now, from, *session, nonces)
+            }
+            (Stage::AwaitingSignatures(_, partials), Message::PartialSignatures { nonces, signatures })
+                if self.chosen.get(&from) == Some(nonces) =>
+            {
+                partials.entry(from).or_insert_with(|| signatures.clone());
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn id(&self) -> SessionId {
+        self.id
+    }
+
+    pub(super) fn worked(&mut self, result: Result<Step, Culprits>) {
+        self.stage = Stage::Worked(result);
+    }
+
+    /// Goes as far as it can, and returns how the session ended if it has.
+    pub(super) fn advance(&mut self, cx: &mut Context) -> Option<Result<Transaction, Culprits>> {
+        let absent = self.absent();
+        if !absent.is_empty() {
+            return (!self.round.is_running(cx.now)).then_some(Err(absent));
+        }
+        match std::mem::replace(&mut self.stage, Stage::Working) {
+            Stage::AwaitingNonces(stock) => self.sum_nonces(cx, stock),
+            Stage::Worked(Ok(Step::Summed(transcript))) => {
+                for (signers, proposal) in transcript.proposals(&self.proposal) {
+                    cx.send(self.own_key, signers, Message::SessionProposal(proposal));
+                }
+                self.round.start(cx.now, ROUND_TIMEOUT);
+                self.stage = Stage::AwaitingSignatures(transcript, BTreeMap::new());
+            }
+            Stage::AwaitingSignatures(transcript, partials) => {
+                self.work(cx, Task::Combine { session: self.id, transcript, partials })
+            }
+            Stage::Worked(Ok(Step::Combined(tx))) => return Some(Ok(tx)),
+            Stage::Worked(Err(culprits)) => return Some(Err(culprits)),
+            Stage::Working => {}
+        }
+        None
+    }
+
+    /// The signers that it is waiting for.
+    pub(super) fn absent(&self) -> Vec<Key> {
+        match &self.stage {
+            Stage::AwaitingNonces(stock) => stock.missing().collect(),
+            Stage::AwaitingSignatures(_, partials) => {
+                self.chosen.keys().filter(|key| !partials.contains_key(key)).copied().collect()
+            }
+            Stage::Working | Stage::Worked(_) => Vec::new(),
+        }
+    }
+
+    fn sum_nonces(&mut self, cx: &mut Context, stock: Stock) {
+        let nonces = stock.into_nonces();
+        self.chosen = nonces.iter().map(|(&key, nonces)| (key, nonces.id())).collect();
+        self.work(cx, Task::SumNonces { session: self.id, spend: self.spend.clone(), nonces });
+    }
+
+    fn work(&self, cx: &mut Context, task: Task) {
+        cx.actions.push(Action::Work(Job { urgent: self.proposal.terms.is_urgent(), task }));
+    }
+}

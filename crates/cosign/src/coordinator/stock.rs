@@ -1,0 +1,78 @@
+//! The first round of a session: the public nonces that signers have been asked for, and have sent.
+
+use std::collections::BTreeMap;
+
+use chain::Millis;
+use vault::Key;
+
+use crate::context::Context;
+use crate::message::{Message, NonceRequest, Nonces, SessionId};
+use crate::timer::Timer;
+use crate::unused_nonces::NONCES_EXPIRE_AFTER;
+
+/// A signer that has not answered is asked again after this long.
+const ASK_AGAIN_AFTER: Millis = Millis(1_000);
+/// Nonces are replaced well before their signer forgets them.
+const RENEW_AFTER: Millis = Millis(NONCES_EXPIRE_AFTER.0 / 2);
+
+#[derive(Default)]
+pub(super) struct Stock {
+    orders: BTreeMap<Key, Order>,
+}
+
+struct Order {
+    session: SessionId,
+    count: usize,
+    nonces: Option<Nonces>,
+    is_current: Timer,
+}
+
+impl Stock {
+    /// Asks for `count` nonces from each of `signers` that has not sent as many, or just been asked to.
+    pub(super) fn order(
+        &mut self,
+        cx: &mut Context,
+        own_key: Key,
+        session: SessionId,
+        signers: impl IntoIterator<Item = Key>,
+        count: usize,
+    ) {
+        self.orders.retain(|_, order| order.count >= count && order.is_current.is_running(cx.now));
+        let mut asked = Vec::new();
+        for signer in signers {
+            self.orders.entry(signer).or_insert_with(|| {
+                asked.push(signer);
+                Order { session, count, nonces: None, is_current: Timer::started(cx.now, ASK_AGAIN_AFTER) }
+            });
+        }
+        if !asked.is_empty() {
+            let request = NonceRequest { session, signers: asked.clone(), count: count as u16 };
+            cx.send(own_key, asked, Message::NonceRequest(request));
+        }
+    }
+
+    /// Keeps the first answer to an order. A second comes from another machine with the same key, which then does not sign.
+    pub(super) fn receive(&mut self, now: Millis, from: Key, session: SessionId, nonces: &Nonces) {
+        if let Some(order) = self.orders.get_mut(&from)
+            && (order.session, order.count, &order.nonces) == (session, nonces.0.len(), &None)
+        {
+            order.nonces = Some(nonces.clone());
+            order.is_current.start(now, RENEW_AFTER);
+        }
+    }
+
+    /// Hands over the orders of `signers` that are good for `count` inputs.
+    pub(super) fn split_off(&mut self, signers: &[Key], count: usize) -> Self {
+        let is_wanted = |key: &Key, order: &mut Order| signers.contains(key) && order.count >= count;
+        Self { orders: self.orders.extract_if(.., is_wanted).collect() }
+    }
+
+    /// Those who have not answered.
+    pub(super) fn missing(&self) -> impl Iterator<Item = Key> {
+        self.orders.iter().filter(|(_, order)| order.nonces.is_none()).map(|(&key, _)| key)
+    }
+
+    pub(super) fn into_nonces(self) -> BTreeMap<Key, Nonces> {
+        self.orders.into_iter().filter_map(|(key, order)| Some((key, order.nonces?))).collect()
+    }
+}
