@@ -8,6 +8,7 @@ mod collection;
 mod doubts;
 mod payouts;
 pub(crate) mod plan;
+mod race;
 mod roster;
 mod session;
 mod stalls;
@@ -61,6 +62,7 @@ impl Coordinator {
 
     /// Takes a signer's nonces or partial signatures.
     pub(crate) fn receive_for_session(&mut self, cx: &Context, from: Key, message: &Message) {
+        self.payouts.races.receive(cx.now, from, message);
         self.sessions().for_each(|session| session.receive(cx.now, from, message));
     }
 
@@ -95,7 +97,7 @@ impl Coordinator {
     }
 
     fn sessions(&mut self) -> impl Iterator<Item = &mut Session> {
-        self.sweeps.sessions.iter_mut()
+        self.payouts.session().into_iter().chain(&mut self.sweeps.sessions)
     }
 
     fn collection(&mut self, txid: Txid) -> Option<&mut Collection> {

@@ -8,12 +8,15 @@ use vault::{Epoch, Key, Path, Vault, Way};
 
 use super::collection::{Collection, Progress};
 use super::plan::{self, Plan, Task};
+use super::race::{Race, Races, Standing};
 use super::roster::Roster;
+use super::session::Session;
 use super::turn::{self, Goal, Turn};
 use crate::basalt::{Load, PendingPayout, Request};
 use crate::context::Context;
 use crate::custody::Action;
 use crate::message::Terms;
+use crate::spend::Spend;
 use crate::spending;
 use crate::surveyor::Ticket;
 use crate::timer::Timer;
@@ -45,21 +48,25 @@ pub(super) struct Payouts {
     /// The plan, or the lack of one, and all that it was made from.
     planned: Option<(Inputs, Option<Plan>)>,
     judging_first: Timer,
+    pub(super) races: Races,
 }
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Idle,
-    Collecting(Round),
+    Collecting(Box<Round>),
     /// Our view was wrong about something. Look again before the next try.
     Recovering(Ticket, Timer),
 }
 
-/// The same payments, priced for one or more witnesses. The first to be signed wins.
+/// The same payments, priced for one or more witnesses of the script. The first to be signed wins, unless the `race` is open.
 struct Round {
     inputs: Inputs,
     collections: Vec<Collection>,
+    race: Option<Race>,
+    /// The collection that has been signed, by its place, while it waits for the race.
+    signed: Option<(usize, Transaction)>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -115,6 +122,11 @@ impl Payouts {
         round.collections.iter_mut().find(|collection| collection.spend.txid == txid)
     }
 
+    pub(super) fn session(&mut self) -> Option<&mut Session> {
+        let Stage::Collecting(round) = &mut self.stage else { return None };
+        round.race.as_mut().map(|race| &mut race.session)
+    }
+
     pub(super) fn step(
         &mut self,
         cx: &mut Context,
@@ -130,7 +142,9 @@ impl Payouts {
         let sent = self.sent.last().cloned();
         let Some(expected) = view.expecting(sent.as_ref()) else { return };
         self.stage = match std::mem::take(&mut self.stage) {
-            Stage::Collecting(round) => round.advance(cx, &expected, own_key, roster, &mut self.sent),
+            Stage::Collecting(round) => {
+                round.advance(cx, &expected, own_key, roster, &mut self.races, &mut self.sent)
+            }
             Stage::Recovering(survey, pause) if cx.surveyor.has(survey) && !pause.is_running(cx.now) => {
                 Stage::Idle
             }
@@ -140,6 +154,11 @@ impl Payouts {
         if let (Stage::Idle, Some(expected)) = (&self.stage, view.expecting(sent.as_ref())) {
             let inputs = Inputs::read(cx, &expected, roster, version, self.refused >= REFUSALS_UNTIL_OUTBID);
             self.begin(cx, &expected, own_key, inputs);
+        }
+        if self.races.is_time_to_restock(cx) {
+            let rank = turn::rank(cx, view.genesis.federation.devices(), own_key);
+            let goes_first = self.turn.goes_first(cx, rank);
+            self.races.restock(cx, view, own_key, goes_first);
         }
     }
 
@@ -156,7 +175,9 @@ impl Payouts {
         if self.turn.is_ours(cx, view, rank, Goal { paid: payout.paid, to: terms.to }) {
             let collection =
                 Collection::start(cx, view, own_key, payout.spend.clone(), Terms::Payout(*terms));
-            self.stage = Stage::Collecting(Round { inputs, collections: vec![collection] });
+            let race = self.races.start(cx, view, own_key, inputs.task, payout);
+            let round = Round { inputs, collections: vec![collection], race, signed: None };
+            self.stage = Stage::Collecting(Box::new(round));
         }
     }
 
@@ -180,33 +201,39 @@ impl Payouts {
 impl Round {
     /// Once a payout is signed, it is broadcast and added to `sent`.
     fn advance(
-        mut self,
+        mut self: Box<Self>,
         cx: &mut Context,
         view: &View,
         own_key: Key,
         roster: &mut Roster,
+        races: &mut Races,
         sent: &mut Vec<PendingPayout>,
     ) -> Stage {
         if self.inputs.office != view.chain.office().vault.epoch() {
             return Stage::Idle;
         }
-        let progress: Vec<_> = self.collections.iter_mut().map(|collection| collection.advance(cx)).collect();
-        let Some(first) = self.collections.first() else { return Stage::Idle };
-        let (hopeless, mut oversize) =
-            (progress.iter().all(|progress| matches!(progress, Progress::Hopeless)), None);
-        for (index, (collection, progress)) in self.collections.iter().zip(progress).enumerate() {
-            match progress {
-                Progress::Signed(tx) => {
-                    if index > 0 {
-                        let devices = view.genesis.federation.devices();
-                        roster.doubt(cx, first.absent().into_iter().filter(|key| !devices.contains(key)));
-                    }
-                    sent.push(broadcast(cx, view, collection, tx));
+        let (hopeless, oversize) = self.collect(cx);
+        if let Some(race) = &mut self.race {
+            match races.advance(cx, race, self.signed.is_some()) {
+                Standing::Won(tx) => {
+                    sent.push(broadcast(cx, view, &race.session.spend, race.session.started, tx));
                     return Stage::Idle;
                 }
-                Progress::Oversize { members } => oversize = Some(members),
-                Progress::Waiting | Progress::Hopeless => oversize = None,
+                Standing::Open if self.signed.is_some() => return Stage::Collecting(self),
+                Standing::Open => {}
+                Standing::Lost => self.race = None,
             }
+        }
+        let Some(first) = self.collections.first() else { return Stage::Idle };
+        if let Some((index, tx)) = self.signed.take()
+            && let Some(winner) = self.collections.get(index)
+        {
+            if index > 0 {
+                let devices = view.genesis.federation.devices();
+                roster.doubt(cx, first.absent().into_iter().filter(|key| !devices.contains(key)));
+            }
+            sent.push(broadcast(cx, view, &winner.spend, first.started, tx));
+            return Stage::Idle;
         }
         let timed_out = cx.now.since(first.started) > ROUND_TIMEOUT;
         // Refusals are mostly honest, and hold against the refusers only when there is another leaf to turn to.
@@ -221,6 +248,25 @@ impl Round {
             self.reprice(cx, view, own_key, members);
         }
         Stage::Collecting(self)
+    }
+
+    /// Moves the collections on until one is signed. Returns whether all are hopeless, and how many members the last one would
+    /// need room for if it is oversize.
+    fn collect(&mut self, cx: &mut Context) -> (bool, Option<u8>) {
+        let (mut hopeless, mut oversize) = (true, None);
+        for (index, collection) in self.collections.iter_mut().enumerate() {
+            if self.signed.is_some() {
+                break;
+            }
+            let progress = collection.advance(cx);
+            hopeless &= matches!(progress, Progress::Hopeless);
+            match progress {
+                Progress::Signed(tx) => self.signed = Some((index, tx)),
+                Progress::Oversize { members } => oversize = Some(members),
+                Progress::Waiting | Progress::Hopeless => oversize = None,
+            }
+        }
+        (hopeless, oversize)
     }
 
     /// Enough have signed, but a member that the fee counted on has not. Instead of waiting to learn whether it is
@@ -247,11 +293,17 @@ impl Round {
     }
 }
 
-fn broadcast(cx: &mut Context, view: &View, collection: &Collection, tx: Transaction) -> PendingPayout {
-    let own = Load { count: 1, size: tx.weight().into(), fee: collection.spend.fee };
+fn broadcast(
+    cx: &mut Context,
+    view: &View,
+    spend: &Spend,
+    started: Millis,
+    tx: Transaction,
+) -> PendingPayout {
+    let own = Load { count: 1, size: tx.weight().into(), fee: spend.fee };
     let (inputs, payments) = (tx.input.len(), tx.output.len().saturating_sub(2));
-    let took_ms = cx.now.since(collection.started).0;
-    tracing::info!(txid = %collection.spend.txid, inputs, payments, rate = %own.rate(), took_ms, "signed a payout");
+    let took_ms = cx.now.since(started).0;
+    tracing::info!(txid = %spend.txid, way = ?spend.way, inputs, payments, rate = %own.rate(), took_ms, "signed a payout");
     let payout = PendingPayout::alone(&tx, own, view.books.height());
     cx.actions.push(Action::Basalt(Request::Broadcast(Arc::new(tx))));
     payout

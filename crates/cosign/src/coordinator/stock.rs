@@ -1,6 +1,6 @@
 //! The first round of a session: the public nonces that signers have been asked for, and have sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chain::Millis;
 use vault::Key;
@@ -65,6 +65,11 @@ impl Stock {
     pub(super) fn split_off(&mut self, signers: &[Key], count: usize) -> Self {
         let is_wanted = |key: &Key, order: &mut Order| signers.contains(key) && order.count >= count;
         Self { orders: self.orders.extract_if(.., is_wanted).collect() }
+    }
+
+    /// A signer that has been away may have restarted, and lost its nonces.
+    pub(super) fn forget_all_but(&mut self, live: &BTreeSet<Key>) {
+        self.orders.retain(|key, _| live.contains(key));
     }
 
     /// Those who have not answered.
