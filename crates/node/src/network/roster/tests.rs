@@ -112,7 +112,8 @@ fn a_crowd_that_starts_from_two_addresses_becomes_one_sparse_graph() {
 #[test]
 fn a_thousand_nodes_on_one_address_stay_joined_when_the_hosts_are_cut_off() {
     let mut world = World::new(1_000);
-    world.run(15);
+    // The addresses that are handed out favour early nodes, which are full, so the last need some twenty seconds.
+    world.run(40);
     assert!(world.rosters[HOSTS..].iter().all(|roster| roster.independent().peers >= OUTBOUND));
 
     world.split(|node| u8::from(node < HOSTS));
