@@ -31,6 +31,7 @@ const OTHERS_SURVEY_EVERY: Millis = Millis(2_000);
 
 /// Something that happened.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "an event is handled at once, and never stored")]
 pub enum Event {
     /// Time has passed, or the [`World`] has changed.
     Tick,
