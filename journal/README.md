@@ -40,6 +40,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [final-answers](final-answers.md): when a request is dead, and signing again is safe.
 - [connection-limits](connection-limits.md): one budget for each port, and eviction instead of refusal.
 - [checksums](checksums.md): accounts and key files that a typo cannot turn into others.
+- [deriving-addresses](deriving-addresses.md): which addresses a node derives, when, and what waits for them.
 
 **Finding out whether it works**
 

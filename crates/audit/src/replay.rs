@@ -4,13 +4,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use chain::{
-    Action, Added, Block, BlockId, Chain, Credit, Genesis, Header, Height, Millis, Now, Office, OpenError,
-    Peg, Seal, Seq,
+    Action, Added, Block, BlockId, Chain, Credit, Genesis, Header, Height, Millis, Now, OpenError, Peg, Seal,
+    Seq,
 };
 use cosign::Address;
 use serde::Serialize;
 use store::MemoryStore;
-use vault::{BasaltHeight, FeeRate, Key, Sats};
+use vault::{BasaltHeight, FeeRate, Key, Sats, Vault};
 
 use crate::{Finding, Passbook};
 
@@ -19,6 +19,8 @@ pub struct Replay {
     chain: Chain,
     /// Those whose blocks are yet to come, oldest first.
     seals: VecDeque<Seal>,
+    /// The vault of each of the chain's offices.
+    vaults: Vec<Vault>,
     /// Every account that has ever been paid.
     accounts: BTreeSet<Key>,
     other_prices: Vec<Height>,
@@ -71,8 +73,10 @@ impl Replay {
     /// `seals` are those that changed the office and any later ones, oldest first.
     pub fn new(genesis: Arc<Genesis>, seals: Vec<Seal>) -> Result<Self, OpenError> {
         let accounts = genesis.accounts.iter().map(|&(key, _)| key).collect();
+        let chain = Chain::open(genesis, MemoryStore::shared())?;
         Ok(Self {
-            chain: Chain::open(genesis, MemoryStore::shared())?,
+            vaults: vec![Vault::new(chain.office().signers.clone())],
+            chain,
             seals: seals.into(),
             accounts,
             other_prices: Vec::new(),
@@ -100,6 +104,8 @@ impl Replay {
             let number = seal.number();
             self.chain.add_seal(seal).map_err(|why| Finding::BadSeal(number, why))?;
         }
+        let incoming = self.chain.offices().iter().skip(self.vaults.len());
+        self.vaults.extend(incoming.map(|office| Vault::new(office.signers.clone())));
         Ok(())
     }
 
@@ -108,9 +114,9 @@ impl Replay {
         self.chain.tip().height
     }
 
-    /// The committees that were elected and took office, oldest first.
-    pub fn offices(&self) -> &[Office] {
-        self.chain.offices()
+    /// The vaults of the committees that were elected and took office, oldest first.
+    pub fn vaults(&self) -> &[Vault] {
+        &self.vaults
     }
 
     /// Holds `basalt` against the chain. It must have been read before the seals were, or it may show a handover
@@ -118,7 +124,7 @@ impl Replay {
     pub fn reconcile(&self, basalt: &Passbook) -> Result<Report, Finding> {
         self.check_batons(basalt)?;
         self.check_payments(basalt)?;
-        let balance = basalt.books.balance(self.offices().iter().map(|office| &office.vault));
+        let balance = basalt.books.balance(&self.vaults);
         let claimed = self.claims(basalt);
         if claimed != balance.owed {
             return Err(Finding::Unbalanced { basalt: balance.owed, larkspur: claimed });
@@ -149,7 +155,7 @@ impl Replay {
             if self.chain.fees_earned(baton.relies_on, baton.paid) != Some(baton.fees) {
                 return Err(Finding::WrongFees(baton.outpoint.txid));
             }
-            if !self.offices().iter().any(|office| Address::from(&office.vault) == baton.address) {
+            if !self.vaults.iter().any(|vault| Address::from(vault) == baton.address) {
                 return Err(Finding::Usurped(height));
             }
         }

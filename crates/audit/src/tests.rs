@@ -34,7 +34,7 @@ impl History {
         }
         let blocks = network.grow(&mut chain, [0; 12]);
         let seals = vec![network.seal_deep(&mut chain)];
-        Self { vault: chain.office().vault.clone(), network, chain, blocks, seals }
+        Self { vault: vault::testing::derived(&chain.office().signers), network, chain, blocks, seals }
     }
 
     fn funds(&self) -> Sats {

@@ -4,7 +4,7 @@
 //! orphans that those blocks name as well. A pool therefore gains no weight by holding its blocks back and pushing
 //! other producers' off the chain.
 
-use vault::{Epoch, Member, SignerSet, Vault};
+use vault::{Epoch, Member, SignerSet};
 
 use crate::state::State;
 use crate::{Genesis, Header, Slot, Turnout};
@@ -22,13 +22,13 @@ pub(crate) fn closed_by(genesis: &Genesis, header: &Header) -> Option<Epoch> {
     (genesis.params.closing_height(epoch) == header.height).then_some(epoch)
 }
 
-/// The address elected for `epoch`, given the `state` after its `closing` block. If the block's Basalt height
+/// The signer set elected for `epoch`, given the `state` after its `closing` block. If the block's Basalt height
 /// gives no valid deadline there is none, and whoever is in office stays.
-pub(crate) fn elect(genesis: &Genesis, state: &State, epoch: Epoch, closing: &Header) -> Option<Vault> {
+pub(crate) fn elect(genesis: &Genesis, state: &State, epoch: Epoch, closing: &Header) -> Option<SignerSet> {
     let mut members = standings(state);
     members.truncate(genesis.params.committee_size);
     let deadline = closing.basalt_height.plus(genesis.params.emergency_delay_blocks);
-    SignerSet::new(epoch, genesis.federation.clone(), members, deadline).ok().map(Vault::new)
+    SignerSet::new(epoch, genesis.federation.clone(), members, deadline).ok()
 }
 
 /// How the open election of `state` has gone up to the slot `until`.

@@ -91,8 +91,17 @@ pub fn first_vault(
     params: &Params,
     height: BasaltHeight,
 ) -> Result<Vault, SignerSetError> {
+    first_signers(federation, committee, params, height).map(Vault::new)
+}
+
+fn first_signers(
+    federation: &Federation,
+    committee: &[Member],
+    params: &Params,
+    height: BasaltHeight,
+) -> Result<SignerSet, SignerSetError> {
     let deadline = height.plus(params.emergency_delay_blocks);
-    SignerSet::new(Epoch::ZERO, federation.clone(), committee.to_vec(), deadline).map(Vault::new)
+    SignerSet::new(Epoch::ZERO, federation.clone(), committee.to_vec(), deadline)
 }
 
 impl Genesis {
@@ -134,11 +143,16 @@ impl Genesis {
         if self.supply() > bitcoin::Amount::MAX_MONEY.into() {
             return Err(GenesisError::TooMuchMoney);
         }
-        self.first_vault()?;
+        self.first_signers()?;
         Ok(())
     }
 
-    /// The vault of epoch 0. It exists if the file passes its [`check`](Self::check).
+    /// The signer set of epoch 0. It exists if the file passes its [`check`](Self::check).
+    pub fn first_signers(&self) -> Result<SignerSet, SignerSetError> {
+        first_signers(&self.federation, &self.committee, &self.params, self.basalt.height)
+    }
+
+    /// Derives that set's vault, which takes up to a second.
     pub fn first_vault(&self) -> Result<Vault, SignerSetError> {
         first_vault(&self.federation, &self.committee, &self.params, self.basalt.height)
     }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vault::{BasaltHeight, Digest, Epoch, Key, MAX_DEVICES, MAX_MEMBERS, SecretKey, Signature, Vault};
+use vault::{BasaltHeight, Digest, Epoch, Key, MAX_DEVICES, MAX_MEMBERS, SecretKey, Signature, SignerSet};
 
 use crate::{BlockId, GenesisHash, SealNumber, StatementId, codec};
 
@@ -74,8 +74,8 @@ pub struct Seal {
 /// A signer set that has taken office.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Office {
-    /// Its address.
-    pub vault: Vault,
+    /// Its members and its deadline. The chain never derives its address, which is expensive.
+    pub signers: SignerSet,
     /// Basalt's height at the time, as the seal's proposer saw it.
     pub basalt_height: BasaltHeight,
     /// The seal in which it took office: 0 for the set of genesis.
@@ -170,6 +170,6 @@ impl Seal {
 impl Office {
     /// The epoch that the set was elected for.
     pub fn epoch(&self) -> Epoch {
-        self.vault.epoch()
+        self.signers.epoch()
     }
 }

@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
-use vault::{Key, Sats, Vault, Weight};
+use vault::{Key, Sats, SignerSet, Weight};
 
 use crate::{Credit, Genesis, Slot, Ticket, Turnout};
 
@@ -46,8 +46,8 @@ pub(crate) struct State {
     pub(crate) counted: OrdMap<Ticket, ()>,
     /// How each election on this chain went, oldest first.
     pub(crate) turnouts: Vector<Turnout>,
-    /// Every address ever elected on this chain, oldest first. The first is that of genesis.
-    pub(crate) elections: Vector<Vault>,
+    /// Every signer set ever elected on this chain, oldest first. The first is that of genesis.
+    pub(crate) elections: Vector<SignerSet>,
     pub(crate) last_credit: Option<Credit>,
 }
 
@@ -67,13 +67,13 @@ pub(crate) struct Delta {
     pub(crate) tally: Vec<Change<Key, Weight>>,
     pub(crate) counted: Vec<Change<Ticket, ()>>,
     pub(crate) turnout: Option<Turnout>,
-    pub(crate) elected: Option<Vault>,
+    pub(crate) elected: Option<SignerSet>,
     /// The last credit before the block and after it, if it has credits.
     pub(crate) last_credit: Option<(Option<Credit>, Credit)>,
 }
 
 impl State {
-    pub(crate) fn at_genesis(genesis: &Genesis, first_vault: Vault) -> Self {
+    pub(crate) fn at_genesis(genesis: &Genesis, first_signers: SignerSet) -> Self {
         let opening = |&(key, balance)| (key, Account { balance, nonce: 0 });
         Self {
             accounts: genesis.accounts.iter().map(opening).collect(),
@@ -81,7 +81,7 @@ impl State {
             tally: OrdMap::new(),
             counted: OrdMap::new(),
             turnouts: Vector::new(),
-            elections: Vector::unit(first_vault),
+            elections: Vector::unit(first_signers),
             last_credit: None,
         }
     }

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use store::{Store, StoreError, Table, TableKey};
-use vault::{Key, Vault, Weight};
+use vault::{Key, SignerSet, Weight};
 
 use crate::state::{Account, Candidacy, Change, Delta, State};
 use crate::{
@@ -36,7 +36,7 @@ const PRODUCERS: Rows<Key, Candidacy> = Table::new("chain/producers");
 const TALLY: Rows<Key, Weight> = Table::new("chain/tally");
 const COUNTED: Rows<Ticket, ()> = Table::new("chain/counted");
 const TURNOUTS: Table<u64, Turnout> = Table::new("chain/turnouts");
-const ELECTIONS: Table<u64, Vault> = Table::new("chain/elections");
+const ELECTIONS: Table<u64, SignerSet> = Table::new("chain/elections");
 const LAST_CREDIT: Table<(), Credit> = Table::new("chain/last-credit");
 
 // Seals, which are kept for ever.
@@ -78,7 +78,7 @@ pub(crate) struct TreeRow {
     pub(crate) header: Header,
     pub(crate) parked: bool,
     /// The address that this very block elects.
-    pub(crate) elected: Option<Vault>,
+    pub(crate) elected: Option<SignerSet>,
 }
 
 /// Reads a row that other rows promise. If it is missing the store is marked unreadable, which stops the node

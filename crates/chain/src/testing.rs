@@ -9,7 +9,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, ScriptBuf, Txid, WPubkeyHash};
 use store::{MemoryStore, SharedStore};
 pub use vault::testing::{device, federation, producer};
-use vault::{BasaltHeight, Digest, Federation, FeeRate, Key, Member, Sats, SecretKey, Vault, Weight};
+use vault::{BasaltHeight, Digest, Federation, FeeRate, Key, Member, Sats, SecretKey, SignerSet, Weight};
 
 use crate::{
     Action, Attestation, BasaltStart, Block, BlockId, Body, Chain, Credit, Genesis, GenesisHash, Hashrate,
@@ -272,7 +272,7 @@ impl Network {
             number: chain.last_seal_number().next(),
             block,
             sitting,
-            office: chain.newest_election(block).map_or(sitting, Vault::epoch).max(sitting),
+            office: chain.newest_election(block).map_or(sitting, SignerSet::epoch).max(sitting),
             succession: chain.succession(),
             basalt_height: self.peg.buried.unwrap_or_default(),
         }
@@ -297,9 +297,9 @@ impl Network {
 
     /// The next seal for `chain`, on `block`, attested by every sitting and incoming member.
     pub fn seal(&self, chain: &Chain, block: BlockId) -> Seal {
-        let sets = [Some(&chain.office().vault), chain.newest_election(block)];
+        let sets = [Some(&chain.office().signers), chain.newest_election(block)];
         let is_member = |&index: &usize| {
-            sets.iter().flatten().any(|vault| vault.signers().seat_of(&self.producers[index].key()).is_some())
+            sets.iter().flatten().any(|set| set.seat_of(&self.producers[index].key()).is_some())
         };
         let statement = self.statement(chain, block);
         let attestations = self.attest(&statement, (0..self.producers.len()).filter(is_member));

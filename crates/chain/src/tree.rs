@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use vault::{BasaltHeight, Vault};
+use vault::{BasaltHeight, SignerSet};
 
 use crate::{BlockHash, BlockId, Header, Height, Slot, Ticket};
 
@@ -18,7 +18,7 @@ pub(crate) const MAX_BLOCKS_PER_TICKET: usize = 4;
 pub(crate) struct Node {
     pub(crate) header: Header,
     /// The newest election closed at this block.
-    pub(crate) election: Vault,
+    pub(crate) election: SignerSet,
     pub(crate) coin_toss: u64,
     pub(crate) parked: bool,
 }

@@ -195,9 +195,9 @@ impl Books {
     }
 
     /// The balance sheet. Only coins at the addresses of `offices`, the sets that have been in office, count.
-    pub fn balance<'a>(&self, offices: impl IntoIterator<Item = &'a Vault>) -> Balance {
+    pub fn balance(&self, offices: impl IntoIterator<Item: Into<Address>>) -> Balance {
         let (mut held, mut uncredited) = (self.page.baton.amount, Sats::ZERO);
-        for holding in offices.into_iter().map(|vault| self.at(vault.into())) {
+        for holding in offices.into_iter().map(|office| self.at(office.into())) {
             held += holding.value;
             uncredited += holding.claimed;
         }
@@ -209,6 +209,33 @@ impl Books {
             reserve: held.saturating_sub(spoken_for),
             shortfall: spoken_for.saturating_sub(held),
         }
+    }
+
+    /// The balance sheet of a node that has not derived every address. It counts those that the baton has named, and
+    /// those of `vaults`, which a reorg can let sweeps reach before the baton does.
+    pub(crate) fn balance_with<'a>(&self, vaults: impl Iterator<Item = &'a Vault>) -> Balance {
+        let ahead = vaults.map(Address::from).filter(|&address| !self.addresses.contains(address));
+        self.balance(self.addresses.places().map(|(address, _)| address).chain(ahead))
+    }
+
+    /// The addresses that the baton has named, oldest first. Honest signers name each office's, in order.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = Address> {
+        self.addresses.iter()
+    }
+
+    /// The place of a baton's address among [`addresses`](Self::addresses).
+    pub(crate) fn place_of(&self, baton: &Baton) -> usize {
+        self.addresses.place(baton.address) as usize
+    }
+
+    /// The places of those that hold coins.
+    pub(crate) fn places_with_coins(&self) -> impl Iterator<Item = usize> {
+        self.addresses.places().filter(|&(it, _)| self.at(it).value > Sats::ZERO).map(|(_, place)| place)
+    }
+
+    /// Whether a sweep has left coins at an address that the baton has not named.
+    pub(crate) fn has_coins_ahead(&self) -> bool {
+        self.coins.addresses().any(|address| !self.addresses.contains(address))
     }
 
     pub(crate) fn dust_loss(&self) -> Sats {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use bitcoin::{OutPoint, Script};
+use bitcoin::{OutPoint, Script, ScriptBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::codec;
 use vault::{Key, Sats, Vault};
@@ -17,8 +17,13 @@ pub struct Address(pub(crate) [u8; 32]);
 
 impl Address {
     /// The address that `script` pays, if it is a Taproot one.
-    pub(crate) fn of(script: &Script) -> Option<Self> {
+    pub fn of(script: &Script) -> Option<Self> {
         script.is_p2tr().then(|| script.as_bytes().last_chunk().copied().map(Self))?
+    }
+
+    /// The script of an output that pays it.
+    pub fn script_pubkey(self) -> ScriptBuf {
+        ScriptBuf::builder().push_int(1).push_slice(self.0).into_script()
     }
 }
 
@@ -84,6 +89,11 @@ impl Coins {
     pub(crate) fn at(&self, address: Address) -> &Holding {
         static EMPTY: Holding = Holding { by_size: BTreeSet::new(), value: Sats::ZERO, claimed: Sats::ZERO };
         self.by_address.get(&address).unwrap_or(&EMPTY)
+    }
+
+    /// The addresses that hold a coin.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = Address> {
+        self.by_address.keys().copied()
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Coin> {

@@ -23,7 +23,8 @@ use crate::queries::Diagnosis;
 use crate::signer::Signer;
 use crate::status::Alarm;
 use crate::surveyor::Surveyor;
-use crate::view::{self, View};
+use crate::vaults::{self, Vaults};
+use crate::view::View;
 
 /// How often the mempool is surveyed when nobody asks. Nodes that do not sign need it only to tell users.
 const SIGNERS_SURVEY_EVERY: Millis = Millis(500);
@@ -89,6 +90,7 @@ pub struct World<'a> {
 pub struct Custody {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) follower: Follower,
+    pub(crate) vaults: Vaults,
     pub(crate) mempool: Mempool,
     pub(crate) diagnosis: Cell<Option<Diagnosis>>,
     surveyor: Surveyor,
@@ -104,6 +106,7 @@ impl Custody {
         let device = keys.iter().map(SecretKey::key).find(|key| genesis.federation.devices().contains(key));
         Self {
             follower: Follower::open(genesis.clone(), store.clone()),
+            vaults: Vaults::open(store.clone(), keys.iter().map(SecretKey::key).collect()),
             mempool: Mempool::default(),
             diagnosis: Cell::default(),
             surveyor: Surveyor::default(),
@@ -136,6 +139,7 @@ impl Custody {
         if let Some(books) = self.follower.books() {
             self.mempool.count_misses(books);
         }
+        self.derive(&mut cx, world.ready);
         self.watch(&cx);
         self.act(&mut cx, world.ready);
         self.ask_basalt(&mut cx);
@@ -181,6 +185,7 @@ impl Custody {
 
     fn finish(&mut self, cx: &mut Context, outcome: Outcome) {
         match (outcome, &mut self.coordinator) {
+            (Outcome::Derived(vault), _) => self.vaults.derived(vault),
             (Outcome::Signed { coordinator, answers }, _) => self.signer.signed(coordinator, answers),
             (Outcome::NoncesMade { coordinator, session, nonces }, _) => {
                 self.signer.nonces_made(cx, coordinator, session, nonces)
@@ -193,11 +198,25 @@ impl Custody {
         }
     }
 
+    /// A node that is catching up passes many addresses that it will never need, so it derives none on the way.
+    fn derive(&mut self, cx: &mut Context, ready: bool) {
+        let Some(books) = self.follower.books() else { return };
+        self.vaults.update(cx.chain, books);
+        if ready {
+            self.vaults.look_ahead(cx.chain);
+        }
+        if self.follower.current(cx.now).is_some() {
+            let signs = || is_seated(&self.signer, cx.chain, Some(books));
+            cx.actions.extend(self.vaults.next_job(signs).map(Action::Work));
+        }
+    }
+
     /// Checks that the two chains still agree with each other.
     fn watch(&mut self, cx: &Context) {
-        let Some(baton) = self.follower.current(cx.now).map(|books| *books.baton()) else { return };
+        let Some(books) = self.follower.current(cx.now) else { return };
+        let baton = *books.baton();
         if let Some(buried) = self.follower.buried_baton() {
-            self.pledges.release(buried, cx.chain);
+            self.pledges.release(buried, books, cx.chain);
         }
         if cx.chain.relation(baton.relies_on, cx.chain.sealed()) == Relation::Conflicting {
             self.raise(Alarm::BatonOffChain(baton.relies_on));
@@ -217,7 +236,8 @@ impl Custody {
 
     fn act(&mut self, cx: &mut Context, ready: bool) {
         let books = self.follower.current(cx.now).filter(|_| ready && self.alarm.is_none());
-        let view = books.and_then(|books| View::new(&self.genesis, cx.chain, books, &self.mempool));
+        let view =
+            books.and_then(|books| View::new(&self.genesis, cx.chain, books, &self.vaults, &self.mempool));
         self.signer.step(cx, view.as_ref(), &mut self.pledges);
         if let Some((coordinator, view)) = self.coordinator.as_mut().zip(view) {
             coordinator.step(cx, &view, self.mempool.version());
@@ -251,9 +271,7 @@ impl Custody {
 
     /// Whether this node holds a key that may be asked to sign: for the address in office, or one that has coins.
     pub fn signs(&self, chain: &Chain) -> bool {
-        let retired = self.follower.books().into_iter().flat_map(|books| view::retired(chain, books));
-        let mut in_use = retired.chain(self.home(chain)).chain([&chain.office().vault]);
-        in_use.any(|vault| self.signer.keys().any(|key| vault.signers().seat_of(&key).is_some()))
+        is_seated(&self.signer, chain, self.follower.books())
     }
 
     /// The unsealed blocks that Basalt may yet settle. A device votes for no block that conflicts with one of them.
@@ -275,4 +293,10 @@ impl Custody {
     pub fn settled(&self) -> Option<BlockId> {
         self.follower.buried_baton().filter(|baton| baton.by_emergency).map(|baton| baton.relies_on)
     }
+}
+
+fn is_seated(signer: &Signer, chain: &Chain, books: Option<&Books>) -> bool {
+    let in_use = books.into_iter().flat_map(|books| vaults::needed_offices(chain, books));
+    let mut offices = [chain.office()].into_iter().chain(in_use);
+    offices.any(|office| signer.keys().any(|key| office.signers.seat_of(&key).is_some()))
 }

@@ -29,6 +29,11 @@ impl Addresses {
         by_place.into_values()
     }
 
+    /// Each with its place, in no useful order.
+    pub(crate) fn places(&self) -> impl Iterator<Item = (Address, usize)> {
+        self.0.iter().map(|(&address, &place)| (address, place as usize))
+    }
+
     pub(crate) fn len(&self) -> u32 {
         self.0.len() as u32
     }
@@ -38,7 +43,7 @@ impl Addresses {
     }
 
     /// An address that is not here yet comes after all that are.
-    fn place(&self, address: Address) -> u32 {
+    pub(crate) fn place(&self, address: Address) -> u32 {
         self.0.get(&address).copied().unwrap_or(u32::MAX)
     }
 }

@@ -1,11 +1,11 @@
-//! Signature work, packed up so that a driver can do it on other threads.
+//! Signing, verifying and deriving addresses, packed up so that a driver can do it on other threads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::{Transaction, Txid};
 use vault::musig::{AggregateNonce, NonceSource};
-use vault::{Digest, Key, SecretKey};
+use vault::{Digest, Key, SecretKey, SignerSet, Vault};
 
 use crate::message::{Message, Nonces, PartialSignatures, SessionId, Share};
 use crate::rounds::{Culprits, SecretNonces, Transcript};
@@ -17,12 +17,26 @@ const QUICK_SIGNATURES: usize = 4;
 /// Pure CPU work. Run it anywhere, and hand the result back as an event.
 #[derive(Debug)]
 pub struct Job {
-    pub(crate) urgent: bool,
+    pub(crate) priority: Priority,
     pub(crate) task: Task,
+}
+
+/// What a [`Job`] is for. Jobs should not queue behind those of another priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// A withdrawal is waiting for it.
+    Payout,
+    /// It is part of a sweep.
+    Sweep,
+    /// It derives an address that a signer or a client needs.
+    Address,
+    /// It derives an address that nobody is waiting for, and should yield the processor to all other work.
+    Idle,
 }
 
 #[derive(Debug)]
 pub(crate) enum Task {
+    Derive(SignerSet),
     // A signer's.
     Sign { coordinator: Key, spend: Spend, keys: Vec<SecretKey> },
     MakeNonces { coordinator: Key, session: SessionId, count: usize, keys: Vec<SecretKey> },
@@ -39,6 +53,7 @@ pub struct Done(pub(crate) Outcome);
 
 #[derive(Debug)]
 pub(crate) enum Outcome {
+    Derived(Vault),
     /// `answers` hold signatures or partial signatures, each with the key that sends it.
     Signed {
         coordinator: Key,
@@ -66,9 +81,9 @@ pub(crate) enum Step {
 }
 
 impl Job {
-    /// Whether a withdrawal is waiting on it. Such a job should not queue behind the others.
-    pub fn is_urgent(&self) -> bool {
-        self.urgent
+    /// How soon it is wanted.
+    pub fn priority(&self) -> Priority {
+        self.priority
     }
 
     /// Whether it is so small that the driver had best do it on the spot.
@@ -86,7 +101,13 @@ impl Job {
     /// Nonces are derived from `fresh` and the key alone. **The same bytes for two jobs can leak the key.** Take them from the
     /// operating system for each job, and use them for nothing else.
     pub fn run(self, fresh: [u8; 32]) -> Done {
+        self.run_with(fresh, |signers| Vault::new(signers.clone()))
+    }
+
+    /// Does the work, with a vault from `derive` if it is a derivation. A simulation's nodes can so share one.
+    pub(crate) fn run_with(self, fresh: [u8; 32], derive: impl FnOnce(&SignerSet) -> Vault) -> Done {
         Done(match self.task {
+            Task::Derive(signers) => Outcome::Derived(derive(&signers)),
             Task::Sign { coordinator, spend, keys } => {
                 let sighashes = spend.sighashes();
                 let answer = |key: &SecretKey| {

@@ -48,13 +48,14 @@ mod sweep;
 pub mod testing;
 mod timer;
 mod unused_nonces;
+mod vaults;
 mod view;
 
 pub use baton::Baton;
 pub use books::{Books, Entries};
 pub use coins::Address;
 pub use custody::{Action, Custody, Event, World};
-pub use job::{Done, Job};
+pub use job::{Done, Job, Priority};
 pub use message::{
     Message, NonceRequest, Nonces, NoncesId, PartialSignatures, Proposal, SessionId, SessionProposal, Share,
     Terms,

@@ -6,6 +6,7 @@ use chain::codec;
 use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
 use vault::{BasaltHeight, Digest, Key, MAX_DEVICES, MAX_MEMBERS, Signature, Way};
 
+use crate::job::Priority;
 use crate::payout::PayoutTerms;
 use crate::refusal::Refusal;
 use crate::sweep::SweepTerms;
@@ -89,9 +90,9 @@ impl Terms {
         }
     }
 
-    /// Whether a withdrawal is waiting on it.
-    pub(crate) fn is_urgent(&self) -> bool {
-        matches!(self, Self::Payout(_))
+    /// That of the work of signing it.
+    pub(crate) fn priority(&self) -> Priority {
+        if matches!(self, Self::Payout(_)) { Priority::Payout } else { Priority::Sweep }
     }
 }
 

@@ -21,7 +21,7 @@ use crate::reserve;
 use crate::spend::{Price, Spend, VAULT_OUTPUT_BYTES, input_size, spend_size};
 use crate::status::Delay;
 use crate::sweep::SweptCoin;
-use crate::view::{self, View};
+use crate::view::View;
 
 /// The serialized size of the smallest payment, to a P2WPKH recipient.
 const SMALLEST_PAYMENT_BYTES: u64 = 31;
@@ -76,7 +76,7 @@ impl Payout {
             relies_on: terms.relies_on,
             fees: parent.fees,
             prices: Prices::at(terms.posted, to, &view.genesis.params),
-            handover: handover(view, from, to),
+            handover: handover(view, from, to)?,
         };
         let builder = Builder::new(view, terms, kept, from, &mark);
         let due = recorded.since(parent.paid).min(builder.room.0 / SMALLEST_PAYMENT_BYTES + 1);
@@ -111,13 +111,16 @@ impl Payout {
 }
 
 /// What the mark says about a move of the baton from one address to another, if it moves.
-fn handover(view: &View, from: &Vault, to: &Vault) -> Option<Handover> {
-    let later = || view::vaults(view.chain).filter(|vault| vault.epoch() > from.epoch());
-    let deadline = later().find(|vault| vault.epoch() <= to.epoch())?.signers().deadline();
-    Some(Handover {
-        elected_at: BasaltHeight(deadline.0.saturating_sub(view.genesis.params.emergency_delay_blocks)),
-        skipped: later().filter(|vault| vault.epoch() < to.epoch()).map(Address::from).collect(),
-    })
+fn handover(view: &View, from: &Vault, to: &Vault) -> Result<Option<Handover>, Refusal> {
+    let later = || view.chain.offices().iter().filter(|office| office.epoch() > from.epoch());
+    let Some(first) = later().find(|office| office.epoch() <= to.epoch()) else { return Ok(None) };
+    let delay = view.genesis.params.emergency_delay_blocks;
+    let skipped = later().filter(|office| office.epoch() < to.epoch());
+    let skipped = skipped.map(|office| view.vault_of(office.epoch()).map(Address::from));
+    Ok(Some(Handover {
+        elected_at: BasaltHeight(first.signers.deadline().0.saturating_sub(delay)),
+        skipped: skipped.collect::<Option<_>>().ok_or(Refusal::UnknownEpoch)?,
+    }))
 }
 
 pub(crate) fn payment(withdrawal: &Withdrawal) -> TxOut {

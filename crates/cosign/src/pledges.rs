@@ -11,7 +11,7 @@ use store::{SharedStore, Table};
 use vault::Epoch;
 
 use crate::baton::Baton;
-use crate::view::vault_at;
+use crate::books::Books;
 
 const PLEDGES: Table<(), Vec<Pledge>> = Table::new("pledges");
 
@@ -55,9 +55,9 @@ impl Pledges {
     ///
     /// The baton's number alone would not do. A handover can beat the parent of a pledged payout, and the new set has
     /// no emergency in which to make the next baton, so the pledge would hold up seals until its deadline.
-    pub(crate) fn release(&mut self, buried: &Baton, chain: &Chain) {
+    pub(crate) fn release(&mut self, buried: &Baton, books: &Books, chain: &Chain) {
         let (before, sealed) = (self.open.len(), chain.sealed());
-        let home = vault_at(chain, buried.address);
+        let home = chain.offices().get(books.place_of(buried));
         self.open.retain(|pledge| {
             pledge.baton > buried.number
                 && home.is_none_or(|home| home.epoch() <= pledge.from)

@@ -64,7 +64,7 @@ fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Resu
     let newest = if is_sealed { chain.sealed() } else { chain.deep() };
     require(newest.height.since(relies_on.height) <= recent_blocks(view), Refusal::StaleSeal)?;
     // An epoch that we do not know yet is caught in the building.
-    require(terms.to >= chain.office().vault.epoch(), Refusal::OutOfOffice)?;
+    require(terms.to >= view.destination(), Refusal::OutOfOffice)?;
 
     let parent =
         (0..=view.pending.len()).map(|kept| view.baton_after(kept)).find(|it| it.outpoint == terms.parent);
@@ -99,7 +99,7 @@ fn is_bump(view: &View, payout: &Payout) -> bool {
 /// Once the deadline of the set in office has passed, depth 12 is enough and Basalt decides between histories.
 fn judge_unsealed(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Result<(), Refusal> {
     let chain = view.chain;
-    let in_emergency = terms.way.path() == Path::Emergency && view.is_past_deadline(&chain.office().vault);
+    let in_emergency = terms.way.path() == Path::Emergency && view.is_emergency();
     require(in_emergency && terms.relies_on.height <= chain.deep().height, Refusal::NotSealed)?;
     // The locked block may already have been sealed, somewhere out of our sight.
     let agrees = |lock| chain.relation(lock, terms.relies_on) == Relation::Compatible;

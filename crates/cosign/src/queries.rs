@@ -1,17 +1,18 @@
 //! Answers to "where is my withdrawal?" and "is the money all there?".
 
 use bitcoin::OutPoint;
-use chain::{BlockId, Chain, Now, Seq};
+use chain::{BlockId, Chain, Now, Office, Seq};
 use vault::{BasaltHeight, Epoch, FeeRate, Sats, Vault};
 
 use crate::baton::Baton;
 use crate::books::Books;
+use crate::coins::Address;
 use crate::coordinator::plan;
 use crate::custody::Custody;
 use crate::mempool::pending_after;
 use crate::spend::{largest_script, smallest_script};
 use crate::status::{AddressStatus, Balance, Bump, Delay, PayoutRecord};
-use crate::view::{self, View};
+use crate::view::View;
 use crate::{fees, reserve, sweep};
 
 impl Custody {
@@ -30,26 +31,50 @@ impl Custody {
         self.follower.books().map_or(0, Books::credits)
     }
 
-    /// Where the mined baton is. This is the address to deposit to.
-    pub fn home<'a>(&self, chain: &'a Chain) -> Option<&'a Vault> {
-        view::vault_at(chain, self.baton()?.address)
+    /// Where the mined baton is. This is the address to deposit to. `None` until this node has derived it.
+    pub fn home(&self) -> Option<&Vault> {
+        self.vaults.at(self.baton()?.address)
     }
 
-    /// The balance sheet.
+    /// The vaults in use, oldest first: the baton's, those of later offices, and retired ones that hold coins.
+    /// `None` until this node has derived them all.
+    pub fn vaults(&self, chain: &Chain) -> Option<impl Iterator<Item = &Vault>> {
+        let books = self.follower.books().filter(|_| self.home().is_some())?;
+        (self.vaults.has_current(chain, books) && self.vaults.has_retired(chain, books))
+            .then(|| self.vaults.iter())
+    }
+
+    /// The address of each of the chain's offices, oldest first, for as far as they are known.
+    ///
+    /// Those that this node has not derived are what the baton named on Basalt. Never show one as a deposit address.
+    pub fn office_addresses(&self, chain: &Chain) -> Vec<Address> {
+        let mut named = self.follower.books().into_iter().flat_map(Books::addresses);
+        let address = |office: &Office| self.vaults.of(office.epoch()).map(Address::from).or(named.next());
+        chain.offices().iter().map_while(address).collect()
+    }
+
+    /// Says that a client was told "not yet". A node that does not sign otherwise derives addresses only when idle.
+    pub fn hurry(&self) {
+        self.vaults.hurry();
+    }
+
+    /// The balance sheet. `None` while coins lie at an address that may be one which this node has yet to derive.
     pub fn balance(&self, chain: &Chain) -> Option<Balance> {
-        Some(self.follower.books()?.balance(view::vaults(chain)))
+        let books = self.follower.books()?;
+        (!books.has_coins_ahead() || self.vaults.has_current(chain, books))
+            .then(|| books.balance_with(self.vaults.iter()))
     }
 
     /// The coins at an address, largest first. The baton is not among them.
-    pub fn coins(&self, vault: &Vault) -> impl Iterator<Item = (OutPoint, Sats)> + use<'_> {
-        let address = vault.into();
+    pub fn coins(&self, address: impl Into<Address>) -> impl Iterator<Item = (OutPoint, Sats)> {
+        let address = address.into();
         self.follower.books().into_iter().flat_map(move |books| books.at(address).largest_first())
     }
 
-    /// Every address that has been in office, oldest first.
-    pub fn addresses(&self, chain: &Chain) -> Vec<AddressStatus> {
+    /// The addresses in use that this node has derived, oldest first.
+    pub fn addresses(&self) -> Vec<AddressStatus> {
         let Some(books) = self.follower.books() else { return Vec::new() };
-        let home = self.home(chain).map(Vault::epoch);
+        let home = self.home().map(Vault::epoch);
         let rate = self.mempool.survey().map_or(FeeRate::ZERO, fees::highest_sweep_rate);
         let status = |vault: &Vault| {
             let (epoch, holding) = (vault.epoch(), books.at(vault.into()));
@@ -64,7 +89,7 @@ impl Custody {
                 worth_sweeping: if Some(epoch) < home { worthwhile.count() } else { 0 },
             }
         };
-        view::vaults(chain).map(status).collect()
+        self.vaults.iter().map(status).collect()
     }
 
     /// The payout that pays withdrawal `seq`, mined or pending.
@@ -103,14 +128,13 @@ impl Custody {
 
     /// Why a saved withdrawal cannot be paid now even if all signers are there, if that is so.
     pub fn delay(&self, chain: &Chain, now: Now) -> Option<Delay> {
-        let view = |books| View::new(&self.genesis, chain, books, &self.mempool);
+        let view = |books| View::new(&self.genesis, chain, books, &self.vaults, &self.mempool);
         let Some(view) = self.follower.current(now.steady).and_then(view) else {
             return Some(Delay::BasaltUnreachable);
         };
         // In an emergency, payments do not wait for seals.
-        let relies_on =
-            if view.is_past_deadline(&chain.office().vault) { chain.deep() } else { chain.sealed() };
-        let of = (view.books.block(), self.mempool.version(), relies_on, chain.office().epoch());
+        let relies_on = if view.is_emergency() { chain.deep() } else { chain.sealed() };
+        let of = (view.books.block(), self.mempool.version(), relies_on, view.destination());
         let known = self.diagnosis.get().filter(|known| known.of == of);
         let diagnosis = known.unwrap_or_else(|| Diagnosis { of, delay: diagnose(&view, relies_on) });
         self.diagnosis.set(Some(diagnosis));
@@ -119,7 +143,7 @@ impl Custody {
 
     /// Whether coins that are worth sweeping stay at an old address because the reserve is at its floor.
     pub fn is_at_floor(&self, chain: &Chain) -> bool {
-        let view = |books| View::new(&self.genesis, chain, books, &self.mempool);
+        let view = |books| View::new(&self.genesis, chain, books, &self.vaults, &self.mempool);
         self.follower.books().and_then(view).is_some_and(|view| is_at_floor(&view))
     }
 }
@@ -128,7 +152,7 @@ impl Custody {
 /// more people ask.
 #[derive(Clone, Copy)]
 pub(crate) struct Diagnosis {
-    /// All that it depends on: Basalt's block, the mempool's version, the block to pay up to, and the office.
+    /// All that it depends on: Basalt's block, the mempool's version, the block to pay up to, and where the baton goes.
     of: (bitcoin::BlockHash, u64, BlockId, Epoch),
     delay: Option<Delay>,
 }

@@ -20,7 +20,7 @@ pub enum Refusal {
     BehindOnBasalt,
     #[error("it spends neither the mined baton nor a pending payout's")]
     UnknownBaton,
-    #[error("it names a signer set that has not taken office")]
+    #[error("it names a signer set that has not taken office, or whose address the signer has not derived")]
     UnknownEpoch,
     #[error("it sends the baton to a signer set that is no longer in office")]
     OutOfOffice,

@@ -14,7 +14,7 @@ use vault::{Key, SecretKey, Way};
 
 use crate::context::Context;
 use crate::custody::Action;
-use crate::job::{Job, Task};
+use crate::job::{Job, Priority, Task};
 use crate::message::{
     MAX_SESSION_INPUTS, Message, NonceRequest, Nonces, Proposal, SessionId, SessionProposal, Terms,
 };
@@ -110,7 +110,8 @@ impl Signer {
         let keys: Vec<_> = self.keys.iter().filter(|key| signers.contains(&key.key())).cloned().collect();
         if count <= MAX_SESSION_INPUTS && self.admit(cx, coordinator, price).is_ok() {
             let task = Task::MakeNonces { coordinator, session, count, keys };
-            self.work(cx, coordinator, Job { urgent: count <= MOST_URGENT_NONCES, task });
+            let priority = if count <= MOST_URGENT_NONCES { Priority::Payout } else { Priority::Sweep };
+            self.work(cx, coordinator, Job { priority, task });
         }
     }
 
@@ -176,7 +177,7 @@ impl Signer {
                 Task::Sign { coordinator, keys: seated.cloned().collect(), spend }
             }
         };
-        self.work(cx, coordinator, Job { urgent: held.proposal.terms.is_urgent(), task });
+        self.work(cx, coordinator, Job { priority: held.proposal.terms.priority(), task });
     }
 
     fn work(&mut self, cx: &mut Context, coordinator: Key, job: Job) {
@@ -214,7 +215,7 @@ impl Signer {
         // The refusal may be that we do not know the address, so it comes from every key that has had a seat.
         let chain = cx.chain;
         let seated =
-            |key: &Key| crate::view::vaults(chain).rev().any(|vault| vault.signers().seat_of(key).is_some());
+            |key: &Key| chain.offices().iter().rev().any(|office| office.signers.seat_of(key).is_some());
         for from in self.keys().filter(seated) {
             cx.send(from, vec![*coordinator], Message::Answer { txid: *txid, answer: Err(refusal) });
         }

@@ -7,16 +7,17 @@ use std::sync::Arc;
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
 use chain::{BlockId, Chain, Genesis, Height, Now, Seq};
+use vault::testing::derived;
 use vault::{BasaltHeight, Digest, FeeRate, Sats, Vault};
 
 use crate::basalt::{BasaltBlock, BasaltTx, Fetched, Load, PendingPayout, Reply, Request, Survey};
-use crate::job::Outcome;
+use crate::job::{Outcome, Task};
 use crate::mark::{Handover, Mark};
 use crate::payout::Payout;
 use crate::view::View;
 use crate::{
-    Action, Books, Custody, Done, Event, Message, NoncesId, Prices, Proposal, Refusal, Terms, World, policy,
-    sweep,
+    Action, Books, Custody, Done, Event, Job, Message, NoncesId, Prices, Proposal, Refusal, Terms, World,
+    policy, sweep,
 };
 
 /// What [`ScriptedBasalt`] always estimates.
@@ -34,7 +35,7 @@ pub struct ScriptedBasalt {
 impl ScriptedBasalt {
     /// Pays `coins` to the first vault, and names the first of them in `genesis` as the baton.
     pub fn found(genesis: &mut Genesis, coins: &[Sats]) -> Self {
-        let vault = genesis.first_vault().expect("the committee is sound");
+        let vault = derived(&genesis.first_signers().expect("the committee is sound"));
         let grant = transaction(Vec::new(), coins.iter().map(|&amount| vault.output(amount)).collect());
         genesis.basalt.baton = OutPoint::new(grant.txid, 0);
         let mut basalt = Self { blocks: Vec::new(), pending: Vec::new() };
@@ -162,9 +163,26 @@ pub fn propose(custody: &mut Custody, chain: &Chain, lock: Option<BlockId>, prop
     tell(custody, chain, lock, event).iter().any(|action| matches!(action, Action::Work(_)))
 }
 
-/// Hands over one event while time stands still and nobody else is heard from.
+/// Hands over one event while time stands still and nobody else is heard from. Addresses are derived at once.
 pub fn tell(custody: &mut Custody, chain: &Chain, lock: Option<BlockId>, event: Event) -> Vec<Action> {
-    custody.handle(event, &World { chain, now: Now::default(), ready: true, lock, live: &BTreeSet::new() })
+    let world = World { chain, now: Now::default(), ready: true, lock, live: &BTreeSet::new() };
+    let (mut events, mut actions) = (vec![event], Vec::new());
+    while let Some(event) = events.pop() {
+        for action in custody.handle(event, &world) {
+            match action {
+                Action::Work(job) if matches!(job.task, Task::Derive(_)) => {
+                    events.push(Event::Done(run(job, [0; 32])))
+                }
+                action => actions.push(action),
+            }
+        }
+    }
+    actions
+}
+
+/// Runs a job, but derives each address only once in this process.
+pub fn run(job: Job, fresh: [u8; 32]) -> Done {
+    job.run_with(fresh, derived)
 }
 
 /// Watches the work of any number of signers for the one mistake that leaks a key.
@@ -189,7 +207,7 @@ impl NonceWatch {
                 Message::PartialSignatures { nonces, .. } => self.used.insert(*nonces),
                 _ => true,
             }),
-            Outcome::Verified { .. } | Outcome::Session(..) => true,
+            Outcome::Derived(_) | Outcome::Verified { .. } | Outcome::Session(..) => true,
         }
     }
 
@@ -205,6 +223,6 @@ pub fn take_back(books: &mut Books) -> bool {
 }
 
 fn view<'a>(custody: &'a Custody, chain: &'a Chain) -> Result<View<'a>, Refusal> {
-    let view = |books| View::new(&custody.genesis, chain, books, &custody.mempool);
+    let view = |books| View::new(&custody.genesis, chain, books, &custody.vaults, &custody.mempool);
     custody.follower.books().and_then(view).ok_or(Refusal::NotReady)
 }

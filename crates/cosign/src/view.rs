@@ -10,11 +10,13 @@ use crate::coins::Address;
 use crate::mempool::{Mempool, pending_after};
 use crate::missed::Missed;
 use crate::status::Balance;
+use crate::vaults::Vaults;
 
 pub(crate) struct View<'a> {
     pub(crate) genesis: &'a Genesis,
     pub(crate) chain: &'a Chain,
     pub(crate) books: &'a Books,
+    pub(crate) vaults: &'a Vaults,
     pub(crate) survey: &'a Survey,
     /// The unmined payouts, oldest first, each with the baton that it makes.
     pub(crate) pending: Vec<(&'a PendingPayout, Baton)>,
@@ -27,10 +29,19 @@ impl<'a> View<'a> {
         genesis: &'a Genesis,
         chain: &'a Chain,
         books: &'a Books,
+        vaults: &'a Vaults,
         mempool: &'a Mempool,
     ) -> Option<Self> {
         let (survey, missed) = (mempool.survey()?, mempool.missed());
-        Some(Self { genesis, chain, books, survey, pending: pending_after(survey, books.baton()), missed })
+        Some(Self {
+            genesis,
+            chain,
+            books,
+            vaults,
+            survey,
+            pending: pending_after(survey, books.baton()),
+            missed,
+        })
     }
 
     /// The view as it will be once Basalt has taken `sent`. `None` if that depends on more than this node can
@@ -83,35 +94,41 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn vault_at(&self, address: Address) -> Option<&'a Vault> {
-        vault_at(self.chain, address)
+        self.vaults.at(address)
     }
 
     pub(crate) fn vault_of(&self, epoch: Epoch) -> Option<&'a Vault> {
-        vaults(self.chain).rfind(|vault| vault.epoch() == epoch)
+        self.vaults.of(epoch)
     }
 
     pub(crate) fn balance(&self) -> Balance {
-        self.books.balance(vaults(self.chain))
+        self.books.balance_with(self.vaults.iter())
+    }
+
+    /// The epoch that a payout sends the baton to: the one in office, or the baton's own until this node has derived the
+    /// addresses that a handover names.
+    pub(crate) fn destination(&self) -> Epoch {
+        let stays = || self.vault_at(self.newest_baton().address).map(Vault::epoch);
+        let can_move = self.vaults.has_current(self.chain, self.books);
+        (!can_move).then(stays).flatten().unwrap_or(self.chain.office().epoch())
+    }
+
+    /// Whether the baton at `address` has no handover ahead of it for now.
+    pub(crate) fn is_destination(&self, address: Address) -> bool {
+        self.vault_at(address).is_some_and(|vault| vault.epoch() == self.destination())
+    }
+
+    /// Whether the deadline of the set in office has passed.
+    pub(crate) fn is_emergency(&self) -> bool {
+        self.books.height() >= self.chain.office().signers.deadline()
     }
 
     /// The addresses that the mined baton has left behind and that still hold coins, newest first.
+    ///
+    /// They share one budget, so there are none until all of them are derived.
     pub(crate) fn retired(&self) -> Vec<&'a Vault> {
-        retired(self.chain, self.books).collect()
+        let home = self.vault_at(self.books.baton().address).map(Vault::epoch);
+        let home = home.filter(|_| self.vaults.has_retired(self.chain, self.books));
+        self.vaults.iter().rev().filter(|vault| Some(vault.epoch()) < home).collect()
     }
-}
-
-/// The addresses of the signer sets that have taken office, oldest first.
-pub(crate) fn vaults(chain: &Chain) -> impl DoubleEndedIterator<Item = &Vault> {
-    chain.offices().iter().map(|office| &office.vault)
-}
-
-pub(crate) fn vault_at(chain: &Chain, address: Address) -> Option<&Vault> {
-    vaults(chain).rfind(|&vault| Address::from(vault) == address)
-}
-
-/// See [`View::retired`].
-pub(crate) fn retired<'a>(chain: &'a Chain, books: &'a Books) -> impl Iterator<Item = &'a Vault> {
-    let left_behind =
-        vaults(chain).rev().skip_while(|&vault| Address::from(vault) != books.baton().address).skip(1);
-    left_behind.filter(|&vault| books.at(vault.into()).largest_first().len() > 0)
 }

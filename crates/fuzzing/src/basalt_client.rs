@@ -108,7 +108,7 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
             let mut custody = Custody::open(chain.genesis().clone(), MemoryStore::shared(), vec![device(0)]);
             basalt.show(&mut custody, chain);
             tell(&mut custody, chain, None, Event::Basalt(reply));
-            _ = (custody.pending(), custody.addresses(chain), custody.delay(chain, chain::Now::default()));
+            _ = (custody.pending(), custody.addresses(), custody.delay(chain, chain::Now::default()));
         });
     }
     Outcome::taken_if(taken)

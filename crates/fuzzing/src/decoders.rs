@@ -30,7 +30,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     ];
     let mut bodies: Vec<_> = replica::messages().map(|message| message[1..].to_vec()).collect();
     bodies.push(encode(&network.withdrawal(0, 0, vault::Sats(50_000))));
-    bodies.push(encode(network.chain().office().vault.signers()));
+    bodies.push(encode(&network.chain().office().signers));
     bodies.extend(controls.iter().map(encode));
     let frames = controls.map(Frame::Control).into_iter().chain([Frame::Message([7; 40].into())]);
     bodies.push(frames.flat_map(|frame| written(&frame)).collect());

@@ -196,7 +196,10 @@ impl Scene {
         let fee = taken - tx.output.iter().map(|output| output.value.to_sat()).sum::<u64>();
         let evicted: u64 = self.basalt.pending.iter().map(|payout| payout.own.fee.0).sum();
         assert!(fee <= evicted + 2 * MARKET_RATE.fee_for(load.size).0, "the fee is near the market's");
-        assert_eq!(tx.output[0].script_pubkey, *self.chain.office().vault.script_pubkey());
+        assert_eq!(
+            tx.output[0].script_pubkey,
+            *vault::testing::derived(&self.chain.office().signers).script_pubkey()
+        );
 
         let batons: Vec<_> = self.batons.iter().filter(|(baton, _)| inputs.contains(baton)).collect();
         match batons[..] {
@@ -212,7 +215,7 @@ impl Scene {
         let height = self.basalt.blocks.len() as u32 - 1;
         assert!(tx.lock_time.to_consensus_u32() <= height, "the emergency leaf waits for the deadline");
         let in_emergency =
-            height >= self.chain.office().vault.signers().deadline().0 && tx.lock_time.to_consensus_u32() > 0;
+            height >= self.chain.office().signers.deadline().0 && tx.lock_time.to_consensus_u32() > 0;
         let due = &self.queue[paid..if in_emergency { self.queue.len() } else { self.sealed }];
         assert!(due.starts_with(&tx.output[2..]), "it pays what is due, in order");
     }

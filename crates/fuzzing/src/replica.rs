@@ -199,7 +199,7 @@ impl Host {
             for action in self.replica.flush(self.now).expect("no message can spoil the store") {
                 match action {
                     Action::Basalt(request) => events.extend(story.basalt.serve(&request).map(Event::Basalt)),
-                    Action::Work(job) => events.push(Event::Done(job.run(self.fresh()))),
+                    Action::Work(job) => events.push(Event::Done(cosign::testing::run(job, self.fresh()))),
                     action => outward.push(action),
                 }
             }

@@ -34,6 +34,8 @@ pub(crate) struct Driver {
     runtime: runtime::Handle,
     payouts: Pool,
     sweeps: Pool,
+    addresses: Pool,
+    idle: Pool,
     named_signers_at: Instant,
     /// The election that was open when the one before it was last judged for the log.
     judged_during: Epoch,
@@ -54,6 +56,8 @@ impl Driver {
             runtime,
             payouts: Pool::new("payouts", PAYOUT_THREADS).map_err(Error::System)?,
             sweeps: Pool::new("sweeps", SWEEP_THREADS).map_err(Error::System)?,
+            addresses: Pool::new("addresses", 1).map_err(Error::System)?,
+            idle: Pool::idle("idle").map_err(Error::System)?,
             named_signers_at: Instant::now(),
             judged_during: Epoch::ZERO,
         })
@@ -146,7 +150,12 @@ impl Driver {
 
     fn work(&self, job: cosign::Job) {
         let (inbox, is_quick) = (self.node.inbox.clone(), job.is_quick());
-        let pool = if job.is_urgent() { &self.payouts } else { &self.sweeps };
+        let pool = match job.priority() {
+            cosign::Priority::Payout => &self.payouts,
+            cosign::Priority::Sweep => &self.sweeps,
+            cosign::Priority::Address => &self.addresses,
+            cosign::Priority::Idle => &self.idle,
+        };
         let task = move || match catch_unwind(AssertUnwindSafe(|| fresh_bytes().map(|fresh| job.run(fresh))))
         {
             Ok(Some(done)) => inbox.push(Priority::Prompt, Input::Event(Event::Done(done)), None),
@@ -163,9 +172,9 @@ impl Driver {
         }
         self.named_signers_at = Instant::now();
         let chain = self.replica.chain();
-        let recent = chain.offices().iter().rev().take(RECENT_OFFICES).map(|office| &office.vault);
-        let vaults = recent.chain(chain.newest_election(chain.tip()));
-        let members = vaults.flat_map(|vault| vault.signers().members()).map(|member| &member.key);
+        let recent = chain.offices().iter().rev().take(RECENT_OFFICES).map(|office| &office.signers);
+        let sets = recent.chain(chain.newest_election(chain.tip()));
+        let members = sets.flat_map(|set| set.members()).map(|member| &member.key);
         let keys: BTreeSet<_> = members.chain(self.node.genesis.federation.devices()).collect();
         let signers = self.replica.peers().filter(|peer| peer.keys.iter().any(|key| keys.contains(key)));
         Some(Command::Signers(signers.map(|peer| peer.id.into()).collect()))

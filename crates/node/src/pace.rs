@@ -42,7 +42,7 @@ fn election(chain: &Chain, epoch: Epoch) -> Option<ElectionPace> {
 pub(crate) fn warning(chain: &Chain, pace: &Pace) -> Option<String> {
     let ElectionPace { epoch, block_seconds, usual_block_seconds, limit_block_seconds, .. } =
         pace.closed.filter(|_| pace.declined)?;
-    let (office, deadline) = (chain.office().epoch(), chain.office().vault.signers().deadline().0);
+    let (office, deadline) = (chain.office().epoch(), chain.office().signers.deadline().0);
     Some(format!(
         "this node declines the election of {epoch}, which took {block_seconds:.1} s for each block; \
          {usual_block_seconds:.1} s is usual and {limit_block_seconds:.1} s is the limit. Payments go on under the \

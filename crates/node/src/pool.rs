@@ -1,7 +1,6 @@
-//! Threads for signing and checking signatures.
+//! Threads for signing, checking signatures and deriving addresses.
 //!
-//! Payouts and sweeps have a pool each, so a payout never waits behind a sweep. Threads start on first use: a
-//! plain producer has none.
+//! Each priority has a pool, so a payout never waits behind a sweep. Threads start on first use.
 
 use std::num::NonZero;
 use std::time::Duration;
@@ -11,8 +10,8 @@ use tokio::runtime::{Builder, Runtime};
 
 /// Runs tasks in the order given. Its queue is as long as the jobs that the replica has open, which that bounds.
 ///
-/// It is a Tokio runtime of which only the blocking threads are used, so it must not be dropped in async code.
-pub(crate) struct Pool(Runtime);
+/// It is a Tokio runtime of which only the blocking threads are used.
+pub(crate) struct Pool(Option<Runtime>);
 
 impl Pool {
     /// A pool of up to `most_threads`, and no more than the machine has cores.
@@ -23,10 +22,41 @@ impl Pool {
             .max_blocking_threads(most_threads.min(cores))
             .thread_keep_alive(Duration::MAX)
             .build()
-            .map(Self)
+            .map(|runtime| Self(Some(runtime)))
+    }
+
+    /// One thread that runs only when no other wants the processor. Many nodes may share a machine, and all derive the
+    /// same address at the same moment.
+    pub(crate) fn idle(name: &'static str) -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        builder
+            .thread_name(name)
+            .max_blocking_threads(1)
+            .on_thread_start(lower_priority)
+            .build()
+            .map(|runtime| Self(Some(runtime)))
     }
 
     pub(crate) fn run(&self, task: impl FnOnce() + Send + 'static) {
-        self.0.spawn_blocking(task);
+        if let Some(runtime) = &self.0 {
+            runtime.spawn_blocking(task);
+        }
+    }
+}
+
+/// A node that stops does not wait for its jobs, since an idle one can take any time on a busy machine.
+impl Drop for Pool {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Only Linux has a niceness for each thread.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19) {
+        tracing::warn!(%error, "could not lower a background thread's priority");
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use chain::{GenesisHash, Millis, Now};
-use vault::{Digest, Key, SecretKey, Signature, Vault};
+use vault::{Digest, Key, SecretKey, Signature, SignerSet};
 
 use crate::peer::Peer;
 use crate::wire::{Direct, Footing, MAX_KEYS};
@@ -136,11 +136,10 @@ impl Replica {
 
     fn may_have_to_sign(&self) -> bool {
         let (presence, chain) = (&self.presence, &self.chain);
-        let is_seated =
-            |vault: &Vault| vault.signers().members().iter().any(|member| presence.owns(&member.key));
+        let is_seated = |set: &SignerSet| set.members().iter().any(|member| presence.owns(&member.key));
         let contenders = self.genesis.params.committee_size + RUNNERS_UP;
         presence.device.is_some()
-            || is_seated(&chain.office().vault)
+            || is_seated(&chain.office().signers)
             || chain.newest_election(chain.tip()).is_some_and(is_seated)
             || self.custody.signs(chain)
             || chain.tally().iter().take(contenders).any(|member| presence.owns(&member.key))

@@ -50,7 +50,7 @@ impl Attester {
         if block.height < agreed || (block.height == agreed && incoming.is_none()) {
             return Vec::new();
         }
-        let sets = [Some(chain.office().vault.signers()), incoming];
+        let sets = [Some(&chain.office().signers), incoming];
         let members = || sets.into_iter().flatten().flat_map(SignerSet::members);
         let seated = self.keys.iter().filter(|secret| members().any(|member| member.key == secret.key()));
         let (seats, after_seal) = (incoming.map(SignerSet::epoch), chain.last_seal_number());

@@ -40,7 +40,7 @@ impl Favourite {
         basalt_height: BasaltHeight,
         chain: &Chain,
     ) -> Option<BlockId> {
-        if basalt_height < chain.office().vault.signers().deadline() {
+        if basalt_height < chain.office().signers.deadline() {
             return paid;
         }
         let extends_paid = |&block: &BlockId| {

@@ -88,7 +88,7 @@ impl Pool {
     }
 
     fn backing(&self, block: BlockId, chain: &Chain) -> Option<Backing> {
-        let sitting = chain.office().vault.signers();
+        let sitting = &chain.office().signers;
         // A quorum on the easiest path is cheap to rule out, and most blocks here lack even that.
         self.quorum(sitting, Path::Emergency, block, None, chain)?;
         let (path, elected) = (chain.attest_path(block)?, incoming(chain, block));
@@ -156,6 +156,6 @@ fn could_be_sealed(chain: &Chain, block: BlockId) -> bool {
 /// The sets for which `key` could attest `block`. The block may not have reached us, in which case our own tip is
 /// the best guess at who has been elected.
 fn sets_of<'a>(key: &Key, block: BlockId, chain: &'a Chain) -> impl Iterator<Item = &'a SignerSet> {
-    let sets = [Some(chain.office().vault.signers()), incoming(chain, block), incoming(chain, chain.tip())];
+    let sets = [Some(&chain.office().signers), incoming(chain, block), incoming(chain, chain.tip())];
     sets.into_iter().flatten().filter(move |set| set.members().iter().any(|member| member.key == *key))
 }

@@ -93,6 +93,6 @@ pub(crate) fn last_agreed(chain: &Chain) -> BlockId {
 
 /// The set that could take office in a seal of `block`.
 pub(crate) fn incoming(chain: &Chain, block: BlockId) -> Option<&SignerSet> {
-    let elected = chain.newest_election(block)?.signers();
+    let elected = chain.newest_election(block)?;
     (elected.epoch() > chain.office().epoch()).then_some(elected)
 }

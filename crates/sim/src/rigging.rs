@@ -83,7 +83,7 @@ impl Rigging {
         let (host, Trial { cluster, checker, .. }) = (self.accomplice, &mut self.trial);
         let (keys, chain) = (cluster.keys(host), cluster.replica(host).expect("the accomplice runs").chain());
         let is_theirs = |office: &chain::Office| {
-            let set = office.vault.signers();
+            let set = &office.signers;
             set.weight_of(keys.iter().filter_map(|key| set.seat_of(key))) >= set.weight_needed(Path::Normal)
         };
         if chain.offices().iter().any(is_theirs) { checker.hear(host, chain) } else { outcome }

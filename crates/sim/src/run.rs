@@ -221,7 +221,7 @@ impl Trial {
                 ballot = ?replica.ballot(),
                 must_agree = ?custody.must_agree(chain),
                 baton = ?custody.baton().map(|baton| (baton.paid, baton.relies_on)),
-                home = ?custody.home(chain).map(Vault::epoch),
+                home = ?custody.home().map(Vault::epoch),
                 pending = custody.pending().len(),
             );
         }

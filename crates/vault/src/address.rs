@@ -19,7 +19,6 @@ use bitcoin::secp256k1::Scalar;
 use bitcoin::taproot::TAPROOT_LEAF_TAPSCRIPT;
 use bitcoin::{Address, Network, Script, ScriptBuf, TapNodeHash, TapTweakHash, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
 use crate::keys::SECP;
 use crate::merkle::{self, Node};
@@ -29,9 +28,8 @@ use crate::{Digest, Epoch, Group, Key, Leaf, Path, Sats, Seat, SignerSet, Way, W
 /// BIP 341's point H. It is the SHA-256 of the generator's encoding, so nobody knows its discrete logarithm.
 const NUMS_POINT: &str = "50929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0";
 
-/// The address of one signer set, and the ways to spend from it. Cheap to clone; encoded as its signer set.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "SignerSet", into = "SignerSet")]
+/// The address of one signer set, and the ways to spend from it. Cheap to clone.
+#[derive(Clone)]
 pub struct Vault {
     output: Arc<Output>,
     /// Absent once pruned.
@@ -241,32 +239,8 @@ impl PartialEq for Vault {
 
 impl Eq for Vault {}
 
-impl From<SignerSet> for Vault {
-    fn from(signers: SignerSet) -> Self {
-        Self::new(signers)
-    }
-}
-
-impl From<Vault> for SignerSet {
-    fn from(vault: Vault) -> Self {
-        vault.signers().clone()
-    }
-}
-
 impl fmt::Debug for Vault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Vault({}, {:x})", self.epoch(), self.script_pubkey())
-    }
-}
-
-impl BorshSerialize for Vault {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(self.signers(), writer)
-    }
-}
-
-impl BorshDeserialize for Vault {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        SignerSet::deserialize_reader(reader).map(Self::new)
     }
 }

@@ -111,19 +111,12 @@ impl Leaf {
 
     /// The fewest member signatures that a quorum can have: when the heaviest members sign.
     pub fn fewest_members(&self) -> usize {
-        self.members_until_enough(self.signers.members().iter().map(|member| member.weight))
+        self.signers.fewest_members(self.path)
     }
 
     /// A bound on the member signatures of a smallest quorum, whoever is present: any this many are enough.
     pub fn most_members(&self) -> usize {
-        self.members_until_enough(self.signers.members().iter().rev().map(|member| member.weight))
-    }
-
-    fn members_until_enough(&self, weights: impl Iterator<Item = Weight>) -> usize {
-        let needed = self.signers.weight_needed(self.path);
-        let sums_before =
-            weights.scan(Weight::ZERO, |sum, weight| Some(std::mem::replace(sum, *sum + weight)));
-        sums_before.take_while(|&sum| sum < needed).count()
+        self.signers.most_members(self.path)
     }
 
     /// The exact weight of one input and its witness, signed by the needed devices and this many members.

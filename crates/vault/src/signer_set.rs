@@ -220,6 +220,23 @@ impl SignerSet {
         Weight(self.total_weight().0 / divisor + 1)
     }
 
+    /// How few members have that weight.
+    pub fn fewest_members(&self, path: Path) -> usize {
+        self.members_until_enough(path, self.members.iter())
+    }
+
+    /// How many members have it, whichever they are.
+    pub fn most_members(&self, path: Path) -> usize {
+        self.members_until_enough(path, self.members.iter().rev())
+    }
+
+    fn members_until_enough<'a>(&self, path: Path, members: impl Iterator<Item = &'a Member>) -> usize {
+        let needed = self.weight_needed(path);
+        let sums_before =
+            members.scan(Weight::ZERO, |sum, it| Some(std::mem::replace(sum, *sum + it.weight)));
+        sums_before.take_while(|&sum| sum < needed).count()
+    }
+
     /// The fewest devices that are enough for `path`.
     pub fn devices_needed(&self, path: Path) -> usize {
         self.federation.devices_needed(path)

@@ -1,5 +1,8 @@
 //! Signer sets whose secrets everybody knows, for tests and benchmarks. Misuse panics, as a test should.
 
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, OnceLock};
+
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Transaction, TxOut, Witness};
 
@@ -161,4 +164,22 @@ pub fn spend(leaf: &Leaf, coins: impl IntoIterator<Item = OutPoint>, outputs: Ve
 /// A witness with whatever `signature_of` gives in each seat, as an attacker would build it.
 pub fn forge_witness(leaf: &Leaf, signature_of: impl Fn(Seat) -> Option<Signature>) -> Witness {
     leaf.fill_seats(signature_of)
+}
+
+/// The vault of `signers`, derived once for all the nodes and tests in this process.
+pub fn derived(signers: &SignerSet) -> Vault {
+    /// Bounds the memory of a long run of simulations.
+    const MOST_KEPT: usize = 256;
+    static KEPT: Mutex<VecDeque<(SignerSet, Arc<OnceLock<Vault>>)>> = Mutex::new(VecDeque::new());
+
+    let mut kept = KEPT.lock().expect("nothing panics under this lock");
+    let slot = kept.iter().find(|(known, _)| known == signers).map(|(_, slot)| slot.clone());
+    let slot = slot.unwrap_or_else(|| {
+        let slot = Arc::<OnceLock<Vault>>::default();
+        kept.truncate(MOST_KEPT);
+        kept.push_front((signers.clone(), slot.clone()));
+        slot
+    });
+    drop(kept);
+    slot.get_or_init(|| Vault::new(signers.clone())).clone()
 }

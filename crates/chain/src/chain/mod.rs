@@ -78,7 +78,7 @@ impl Chain {
     /// Starts from genesis, or goes on from what `store` holds. Stored blocks are not judged again.
     pub fn open(genesis: Arc<Genesis>, store: SharedStore) -> Result<Self, OpenError> {
         genesis.check()?;
-        let first_vault = genesis.first_vault().map_err(GenesisError::from)?;
+        let first_signers = genesis.first_signers().map_err(GenesisError::from)?;
         let (lottery, origin) = (Lottery::new(&genesis), genesis.header());
         let head = HEAD.get(&*store, &()).unwrap_or_else(|| {
             BEST.put(&*store, &Height::ZERO, &origin);
@@ -89,7 +89,7 @@ impl Chain {
             return Err(OpenError::OtherNetwork);
         }
 
-        let sealed_state = tables::load_sealed(&*store, State::at_genesis(&genesis, first_vault.clone()));
+        let sealed_state = tables::load_sealed(&*store, State::at_genesis(&genesis, first_signers.clone()));
         let tree = load_tree(&*store, &lottery, &head, &sealed_state)?;
         let mut tip_state = sealed_state.clone();
         for height in head.sealed.height.next().0..=head.tip.height.0 {
@@ -98,7 +98,7 @@ impl Chain {
         }
 
         let first_office = Office {
-            vault: first_vault,
+            signers: first_signers,
             basalt_height: genesis.basalt.height,
             seal: SealNumber::ZERO,
             block: origin.id(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vault::{Key, Member, Sats, Vault};
+use vault::{Key, Member, Sats, SignerSet};
 
 use super::Chain;
 use crate::tables::{BEST, BLOCKS, SEALS, WITHDRAWALS};
@@ -187,14 +187,14 @@ impl Chain {
         election::standings(&self.tip_state)
     }
 
-    /// The newest address elected at or below a block: that of genesis, until an election closes. `None` if the
-    /// block is unknown. Never show it as a deposit address: it may lose a reorg, or never take office.
-    pub fn newest_election(&self, at: BlockId) -> Option<&Vault> {
+    /// The newest signer set elected at or below a block: that of genesis, until an election closes. `None` if the
+    /// block is unknown. It may lose a reorg, or never take office.
+    pub fn newest_election(&self, at: BlockId) -> Option<&SignerSet> {
         if let Some(node) = self.tree.get(at) {
             return Some(&node.election);
         }
         let closed = self.on_best_chain(at).then(|| self.genesis.params.epoch_closed_by(at.height))?;
-        self.sealed_state.elections.iter().rev().find(|vault| vault.epoch() <= closed)
+        self.sealed_state.elections.iter().rev().find(|signers| signers.epoch() <= closed)
     }
 
     /// The signer set in office.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use vault::{Path, SignerSet, Vault};
+use vault::{Path, SignerSet};
 
 use super::{Chain, Update};
 use crate::tables::{CONFLICT, OFFICES, SEAL_AT_HEIGHT, SEALS};
@@ -49,8 +49,8 @@ impl Chain {
         let incoming = self.judge(&seal.statement, &seal.attestations)?.cloned();
 
         let Statement { number, block, basalt_height, .. } = seal.statement;
-        if let Some(vault) = incoming {
-            self.office = Office { vault, basalt_height, seal: number, block };
+        if let Some(signers) = incoming {
+            self.office = Office { signers, basalt_height, seal: number, block };
             self.offices.push(self.office.clone());
             OFFICES.put(&*self.store, &number, &self.office);
         }
@@ -66,7 +66,7 @@ impl Chain {
     /// A parked block's Basalt height is only its producer's word. If that could lower the threshold, the devices
     /// with a third of the weight could declare an emergency at any time.
     pub fn attest_path(&self, block: BlockId) -> Option<Path> {
-        let deadline = self.office.vault.signers().deadline();
+        let deadline = self.office.signers.deadline();
         if self.header(block)?.basalt_height < deadline {
             return Some(Path::Normal);
         }
@@ -79,7 +79,7 @@ impl Chain {
         &self,
         statement: &Statement,
         attestations: &[Attestation],
-    ) -> Result<Option<&Vault>, SealError> {
+    ) -> Result<Option<&SignerSet>, SealError> {
         self.check_place(statement)?;
         let block = statement.block;
         // Only the newest election closed at the block can take office, and only from an older one.
@@ -90,7 +90,7 @@ impl Chain {
             return Err(Never::NotElected(statement.office).into());
         }
 
-        let sitting = self.office.vault.signers();
+        let sitting = &self.office.signers;
         let attesters = self.attesters(statement, attestations)?;
         // The sitting set attests with more than half its weight, or more than a third after its deadline.
         match self.attest_path(block) {
@@ -98,8 +98,8 @@ impl Chain {
             None => require_weight(sitting, Path::Normal, &attesters).map_err(|_| NotYet::Parked(block))?,
         }
         // The incoming set shows that it can sign, always at its normal threshold.
-        if let Some(vault) = incoming {
-            require_weight(vault.signers(), Path::Normal, &attesters)?;
+        if let Some(signers) = incoming {
+            require_weight(signers, Path::Normal, &attesters)?;
         }
         Ok(incoming)
     }
@@ -173,7 +173,7 @@ impl Chain {
     /// A retired committee's word is not enough, since its keys guard nothing and may have been sold. If two histories
     /// have each seated a committee of their own, Basalt pays only one, and that raises the alarm on the other.
     fn note_conflict(&mut self, theirs: Seal) {
-        let sitting = self.office.vault.signers();
+        let sitting = &self.office.signers;
         // Their block is not held here, so this node's own tip says whether the deadline has come.
         let is_late = self.tip_header().basalt_height >= sitting.deadline();
         let path = if is_late { Path::Emergency } else { Path::Normal };

@@ -12,7 +12,7 @@ fn network(producers: usize, epoch_blocks: u64) -> Network {
 }
 
 fn elected(chain: &Chain) -> &SignerSet {
-    chain.newest_election(chain.tip()).unwrap().signers()
+    chain.newest_election(chain.tip()).unwrap()
 }
 
 fn seats(set: &SignerSet) -> Vec<(Key, u32)> {
@@ -82,8 +82,8 @@ fn a_single_producer_holds_office_epoch_after_epoch_at_a_new_address_each_time()
     let offices = chain.offices();
     let terms: Vec<_> = offices.iter().map(|office| (office.epoch().0, office.block.height.0)).collect();
     assert_eq!(terms, [(0, 0), (1, 12), (2, 24), (3, 36)]);
-    assert_eq!(offices[1].vault.signers().members(), offices[2].vault.signers().members());
-    assert_ne!(offices[1].vault.script_pubkey(), offices[2].vault.script_pubkey());
+    assert_eq!(offices[1].signers.members(), offices[2].signers.members());
+    assert_ne!(offices[1].signers, offices[2].signers);
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn a_reorg_across_the_boundary_changes_the_winner_and_the_loser_never_takes_offi
 
         net.grow(&mut witness, run(0, depth));
         let loser = witness.newest_election(witness.tip()).unwrap().clone();
-        assert_eq!(seats(loser.signers()), [(key(0), 11), (key(1), 9)]);
+        assert_eq!(seats(&loser), [(key(0), 11), (key(1), 9)]);
         let first_seal = net.seal_deep(&mut witness);
         assert_eq!(witness.office().epoch(), Epoch(0));
 
@@ -123,8 +123,8 @@ fn a_reorg_across_the_boundary_changes_the_winner_and_the_loser_never_takes_offi
         bystander.add_seal(net.seal_deep(&mut witness)).unwrap();
 
         assert_eq!(witness.tip(), last(&winning).id());
-        assert_eq!(seats(witness.office().vault.signers()), [(key(1), 11), (key(0), 9)]);
+        assert_eq!(seats(&witness.office().signers), [(key(1), 11), (key(0), 9)]);
         assert_eq!((witness.offices(), witness.tally()), (bystander.offices(), bystander.tally()));
-        assert!(witness.offices().iter().all(|office| office.vault != loser));
+        assert!(witness.offices().iter().all(|office| office.signers != loser));
     }
 }

@@ -65,7 +65,7 @@ impl Mine {
     }
 
     fn accomplices_share(&self) -> f64 {
-        let set = self.chain.newest_election(self.chain.tip()).unwrap().signers();
+        let set = self.chain.newest_election(self.chain.tip()).unwrap();
         let seats = self.secrets[POOLS..].iter().filter_map(|secret| set.seat_of(&secret.key()));
         f64::from(set.weight_of(seats).0) / f64::from(set.total_weight().0)
     }

@@ -162,7 +162,7 @@ fn a_recipient_of_any_other_kind_is_refused() {
 fn the_vault_can_be_a_recipient_since_no_block_rule_reads_an_address() {
     let net = Network::default();
     let mut chain = net.chain();
-    let vault = chain.office().vault.script_pubkey().to_owned();
+    let vault = vault::Vault::new(chain.office().signers.clone()).script_pubkey().to_owned();
     assert_eq!(chain.submit(withdrawal_to(&net, 0, vault, 9_000)), Ok(Submitted::New));
 }
 

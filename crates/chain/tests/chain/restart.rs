@@ -8,7 +8,7 @@ use chain::{
 };
 use proptest::prelude::*;
 use store::{MemoryStore, Store, StoreError};
-use vault::{Member, Sats, Vault};
+use vault::{Member, Sats, SignerSet};
 
 use crate::{last, run};
 
@@ -20,7 +20,7 @@ struct Ledger {
     candidacies: Vec<Option<Candidacy>>,
     queue: Vec<Withdrawal>,
     tally: Vec<Member>,
-    elections: Vec<Option<Vault>>,
+    elections: Vec<Option<SignerSet>>,
     last_credit: Option<Credit>,
 }
 

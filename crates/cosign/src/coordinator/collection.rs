@@ -148,7 +148,7 @@ impl Collection {
             {
                 let (txid, sighashes, share) = (self.spend.txid, self.sighashes.clone(), share.clone());
                 let task = Task::Verify { txid, signer, sighashes, share };
-                cx.actions.push(Action::Work(Job { urgent: self.proposal.terms.is_urgent(), task }));
+                cx.actions.push(Action::Work(Job { priority: self.proposal.terms.priority(), task }));
                 self.answers.insert(seat, Answer::Checking);
             }
         }

@@ -74,7 +74,7 @@ struct Inputs {
     basalt_block: bitcoin::BlockHash,
     mempool_version: u64,
     newest_baton: OutPoint,
-    office: Epoch,
+    destination: Epoch,
     task: Task,
     /// The witness to expect after keeping none of the pending payouts, one of them, and so on.
     ways: Vec<Option<Way>>,
@@ -87,13 +87,13 @@ impl Inputs {
             let vaults = (0..=view.pending.len()).map(|kept| view.vault_at(view.baton_after(kept).address));
             vaults.map(|vault| vault.and_then(|vault| roster.script(cx, vault, paths(vault)))).collect()
         };
-        let office = &chain.office().vault;
+        let lacks_quorum = |office| roster.script(cx, office, &[Path::Normal]).is_none();
         let seals_have_stopped = || {
             let unsealed = chain.deep().height.since(chain.sealed().height);
             unsealed >= STALLED_BLOCKS
-                || (unsealed > 0 && roster.script(cx, office, &[Path::Normal]).is_none())
+                || (unsealed > 0 && view.vault_of(chain.office().epoch()).is_some_and(lacks_quorum))
         };
-        let in_emergency = view.is_past_deadline(office) && seals_have_stopped();
+        let in_emergency = view.is_emergency() && seals_have_stopped();
         let (relies_on, ways) = if in_emergency {
             (chain.deep(), ways(&|_| &[Path::Emergency]))
         } else {
@@ -104,7 +104,7 @@ impl Inputs {
             basalt_block,
             mempool_version,
             newest_baton,
-            office: office.epoch(),
+            destination: view.destination(),
             task: Task { relies_on, is_outbid },
             ways,
         }
@@ -209,7 +209,7 @@ impl Round {
         races: &mut Races,
         sent: &mut Vec<PendingPayout>,
     ) -> Stage {
-        if self.inputs.office != view.chain.office().vault.epoch() {
+        if self.inputs.destination != view.destination() {
             return Stage::Idle;
         }
         let (hopeless, oversize) = self.collect(cx);

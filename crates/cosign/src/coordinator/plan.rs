@@ -35,7 +35,7 @@ pub(crate) struct Task {
 pub(crate) fn is_due(view: &View, relies_on: BlockId) -> bool {
     let newest = view.newest_baton();
     view.chain.recorded_at(relies_on).is_some_and(|recorded| recorded > newest.paid)
-        || newest.address != (&view.chain.office().vault).into()
+        || !view.is_destination(newest.address)
         || bid::sound_payouts(view) < view.pending.len()
         || prices::is_stale(view)
 }
@@ -124,7 +124,7 @@ fn priced(
     let mut terms = PayoutTerms {
         parent: view.baton_after(kept).outpoint,
         relies_on: task.relies_on,
-        to: view.chain.office().vault.epoch(),
+        to: view.destination(),
         stop_at: stop_at.map(SweptCoin),
         way,
         price: least.max(replacement::of_payouts(view, kept, &[])),
@@ -163,7 +163,7 @@ fn has_room(view: &View, payout: &Payout) -> bool {
 /// The largest coin beside the baton that a pending sweep holds. There is one only after a reorg has undone a handover.
 fn first_swept_coin(view: &View, kept: usize) -> Option<OutPoint> {
     let address = view.baton_after(kept).address;
-    if address == (&view.chain.office().vault).into() {
+    if view.is_destination(address) {
         return None;
     }
     let swept: BTreeSet<_> = view.sweeps().flat_map(|sweep| &sweep.coins).collect();

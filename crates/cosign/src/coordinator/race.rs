@@ -67,7 +67,7 @@ impl Races {
         self.restocked.start(cx.now, RESTOCK_EVERY);
         self.ahead.forget_all_but(cx.live);
         let home = view.vault_at(view.books.baton().address);
-        let in_use = home.into_iter().chain([&view.chain.office().vault]).filter(|_| goes_first);
+        let in_use = home.into_iter().chain(view.vault_of(view.destination())).filter(|_| goes_first);
         let live_keys = |vault: &Vault| -> Vec<Key> {
             let seats = live_seats(cx, vault, |_| true);
             seats.into_iter().filter_map(|seat| vault.signers().key_at(seat)).collect()

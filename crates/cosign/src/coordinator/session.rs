@@ -135,6 +135,6 @@ impl Session {
     }
 
     fn work(&self, cx: &mut Context, task: Task) {
-        cx.actions.push(Action::Work(Job { urgent: self.proposal.terms.is_urgent(), task }));
+        cx.actions.push(Action::Work(Job { priority: self.proposal.terms.priority(), task }));
     }
 }

@@ -192,7 +192,7 @@ impl Traitor {
     /// Starts the plots that are due and finishes those that are signed. A payout is made to wait for `dawdle`.
     pub fn step(&mut self, custody: &Custody, chain: &Chain, now: Millis, dawdle: Millis) -> Vec<Deed> {
         let mut deeds = Vec::new();
-        let view = |books| View::new(&custody.genesis, chain, books, &custody.mempool);
+        let view = |books| View::new(&custody.genesis, chain, books, &custody.vaults, &custody.mempool);
         if let Some(view) = custody.follower.books().and_then(view) {
             for plot in self.scheme(&view, now, dawdle) {
                 self.start(plot, now, &mut deeds);

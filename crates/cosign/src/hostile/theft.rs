@@ -14,7 +14,7 @@ use crate::payout::{Payout, PayoutTerms, payment};
 use crate::prices;
 use crate::spend::{Price, Spend, smallest_script};
 use crate::sweep::{SweepTerms, SweptCoin};
-use crate::view::{self, View};
+use crate::view::View;
 use crate::{fees, replacement, reserve};
 
 /// How many coins of an address are raided at once, and how many addresses.
@@ -36,7 +36,7 @@ pub(super) fn plots(view: &View, trick: Trick, way: Way) -> Vec<Plot> {
     match trick {
         Trick::Raid => {
             let raid = |from| sweep(view, trick, way, from, loot());
-            view::vaults(view.chain).rev().filter_map(raid).take(RAIDED_ADDRESSES).collect()
+            view.vaults.iter().rev().filter_map(raid).take(RAIDED_ADDRESSES).collect()
         }
         Trick::Churn => Vec::from_iter(sweep(view, trick, way, home, home.script_pubkey().into())),
         _ => Vec::from_iter(payout(view, trick, way, home)),
@@ -59,7 +59,7 @@ fn payout(view: &View, trick: Trick, way: Way, home: &Vault) -> Option<Plot> {
     let mut terms = PayoutTerms {
         parent: baton.outpoint,
         relies_on: view.chain.sealed(),
-        to: view.chain.office().vault.epoch(),
+        to: view.destination(),
         stop_at: None,
         way,
         price: Price::at(rate).max(replacement::of_payouts(view, 0, &[])),

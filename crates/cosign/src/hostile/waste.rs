@@ -34,7 +34,7 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
     let mut terms = PayoutTerms {
         parent: parent.outpoint,
         relies_on: view.chain.sealed(),
-        to: view.chain.office().vault.epoch(),
+        to: view.destination(),
         stop_at: None,
         way: match trick {
             Trick::ReuseNonces => from.seats_of(Way::KeyPath).ok().map(|_| Way::KeyPath)?,

@@ -12,11 +12,12 @@ use cosign::basalt::{self as wire, Fetched, Load, PendingPayout, PendingSweep, R
 use cosign::hostile::{Deed, Traitor};
 use cosign::testing::NonceWatch;
 use cosign::{
-    Action, Custody, Event, Message, NonceRequest, Nonces, Proposal, Refusal, SessionId, SessionProposal,
-    Terms, World,
+    Action, Custody, Event, Job, Message, NonceRequest, Nonces, Priority, Proposal, Refusal, SessionId,
+    SessionProposal, Terms, World,
 };
 use store::{MemoryStore, Store};
 use vault::musig::AggregateNonce;
+use vault::testing::derived;
 use vault::{BasaltHeight, Digest, Epoch, FeeRate, Key, Sats, SecretKey, VBytes, Vault, Way};
 
 pub(crate) const COIN: u64 = 100_000_000;
@@ -56,6 +57,11 @@ pub(crate) struct Bench {
     pub(crate) unready_after_work: Option<Key>,
     /// Every test fails if a nonce is made or used twice.
     pub(crate) nonces: NonceWatch,
+    /// Nodes whose derivations of addresses do not end until they leave this set.
+    pub(crate) slow_to_derive: BTreeSet<Key>,
+    /// Every derivation that was begun.
+    pub(crate) derivations: Vec<(Key, Priority)>,
+    deriving: Vec<(Key, Job)>,
     /// Compromised signers. They find each other at once.
     pub(crate) traitors: BTreeMap<Key, Traitor>,
     /// The height of each Basalt block that a node has been sent.
@@ -104,7 +110,7 @@ impl Bench {
         let balance = Sats(coins.iter().sum::<u64>() - reserve);
         let mut genesis =
             Setup { weights: weights.to_vec(), accounts: 1, balance, params, ..Setup::default() }.genesis();
-        let vault = genesis.first_vault().unwrap();
+        let vault = derived(&genesis.first_signers().unwrap());
         let outputs = coins.iter().map(|&sats| vault.output(Sats(sats))).chain(faucet::endowment());
         let mut ledger = Ledger::new(Rules::default(), outputs.collect());
         ledger.set_market_rate(Rate::from_sat_per_vb(5));
@@ -130,6 +136,9 @@ impl Bench {
             intercepted: Vec::new(),
             unready_after_work: None,
             nonces: NonceWatch::default(),
+            slow_to_derive: BTreeSet::new(),
+            derivations: Vec::new(),
+            deriving: Vec::new(),
             traitors: BTreeMap::new(),
             fetched: Vec::new(),
             twins: BTreeMap::new(),
@@ -174,7 +183,7 @@ impl Bench {
     }
 
     pub(crate) fn vault(&self, epoch: usize) -> Vault {
-        self.chain.offices()[epoch].vault.clone()
+        derived(&self.chain.offices()[epoch].signers)
     }
 
     // Larkspur
@@ -291,6 +300,9 @@ impl Bench {
             for (node, request) in std::mem::take(&mut self.long_polls) {
                 let reply = self.serve(request);
                 self.inbox.push_back((node, Event::Basalt(reply)));
+            }
+            for (node, job) in self.deriving.extract_if(.., |(node, _)| !self.slow_to_derive.contains(node)) {
+                self.inbox.push_back((node, Event::Done(cosign::testing::run(job, [0; 32]))));
             }
             self.inbox.extend(self.nodes.keys().map(|&node| (node, Event::Tick)));
             self.deliver();
@@ -438,8 +450,14 @@ impl Bench {
             }
             Action::Sync => self.stores[&node].sync().unwrap(),
             Action::Work(job) => {
+                if matches!(job.priority(), Priority::Address | Priority::Idle) {
+                    self.derivations.push((node, job.priority()));
+                    if self.slow_to_derive.contains(&node) {
+                        return self.deriving.push((node, job));
+                    }
+                }
                 self.jobs += 1;
-                let done = job.run(Digest::of("fresh", &self.jobs).0);
+                let done = cosign::testing::run(job, Digest::of("fresh", &self.jobs).0);
                 assert!(self.nonces.approves(&done), "a nonce came up twice");
                 self.inbox.push_back((node, Event::Done(done)));
             }

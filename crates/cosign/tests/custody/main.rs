@@ -5,6 +5,7 @@
 mod bench;
 mod collecting;
 mod deposits;
+mod deriving;
 mod emergency;
 mod hostile;
 mod overcharging;

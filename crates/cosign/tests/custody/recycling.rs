@@ -28,10 +28,10 @@ fn nothing_is_swept_and_no_address_is_shown_until_the_handover_is_mined() {
     bench.elect();
     bench.run(Millis(2_000));
     assert_eq!(bench.signed.len(), 1);
-    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(0)));
+    assert_eq!(bench.witness().home(), Some(&bench.vault(0)));
 
     bench.mine(1);
-    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(1)));
+    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
     assert_eq!(finish(&mut bench), 1);
     assert_eq!(bench.coins_at(0), [0; 0]);
 }

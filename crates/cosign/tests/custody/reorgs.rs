@@ -117,7 +117,7 @@ fn a_top_up_that_a_reorg_puts_ahead_of_the_handover_is_not_lost() {
     let mut bench = handover_undone_and_outbid();
     let top_up = bench.send(&[bench.vault(1).output(Sats(7 * COIN))]);
     bench.mine(30);
-    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(0)));
+    assert_eq!(bench.witness().home(), Some(&bench.vault(0)));
 
     bench.down.clear();
     bench.run(Millis(600));
@@ -158,7 +158,7 @@ fn an_undone_handover_leaves_the_coins_of_many_stuck_sweeps_behind_instead_of_ev
     bench.save(&[400 * COIN]);
     bench.run(Millis(2_000));
     bench.mine(1);
-    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(1)));
+    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
     wait(&mut bench);
     assert_eq!(bench.paid(), bench.requested);
     assert_eq!(mined_coins_at(&bench, 0), 0);
@@ -186,7 +186,7 @@ fn planning_ends_when_a_withdrawal_can_be_funded_only_without_paying_for_the_swe
     bench.save(&[100 * COIN - 240_000]);
     bench.run(Millis(2_000));
     bench.mine(1);
-    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(1)));
+    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
 }
 
 #[test]
@@ -258,7 +258,7 @@ fn deposits_keep_their_credit_when_a_reorg_puts_their_sweeps_ahead_of_two_handov
     bench.down = members(0..4);
     bench.ledger.reorg(bench.ledger.height() - start).unwrap();
     bench.mine(2);
-    assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(0)));
+    assert_eq!(bench.witness().home(), Some(&bench.vault(0)));
     assert!(bench.ledger.mempool().entries().all(|entry| entry.tx.output.len() == 2));
     bench.set_market(1);
     bench.mine(6);

@@ -91,7 +91,7 @@ fn sweeps_stop_at_the_floor_and_payouts_and_handovers_go_on() {
     for epoch in 2..5 {
         bench.send(&vec![bench.vault(epoch - 1).output(Sats(15_000)); 2]);
         recycle(&mut bench);
-        assert_eq!(bench.witness().home(&bench.chain), Some(&bench.vault(epoch)));
+        assert_eq!(bench.witness().home(), Some(&bench.vault(epoch)));
     }
     assert!(reserve(&bench) > FLOOR * 9 / 10, "{}", reserve(&bench));
 }

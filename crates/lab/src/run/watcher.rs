@@ -31,7 +31,7 @@ pub(super) fn spawn(network: &Arc<Network>, tasks: &mut JoinSet<()>) {
     let network = network.clone();
     tasks.spawn(async move {
         loop {
-            census(&network).await;
+            census_of(&network, |status| !is_handing_over(&network, status)).await;
             sleep(CENSUS.max(CENSUS_PER_NODE * network.endpoints.len() as u32)).await;
         }
     });
@@ -46,8 +46,21 @@ pub(super) fn spawn_for_height(network: &Arc<Network>, tasks: &mut JoinSet<()>) 
 
 /// Asks every node for its status, and for its committees if it has a new one.
 pub(super) async fn census(network: &Network) {
+    census_of(network, |_| true).await;
+}
+
+/// A node that is asked for an address which it lacks derives it at full priority. Asking all of them just after an
+/// election would take the processor from the signers, which no real client could do, since nodes share no machine.
+fn is_handing_over(network: &Network, status: &Status) -> bool {
+    let view = network.view();
+    let office = view.offices.iter().rfind(|office| office.epoch == status.office);
+    office.is_some_and(|office| status.basalt_height <= Some(office.in_office_basalt_height.plus(1)))
+}
+
+async fn census_of(network: &Network, is_asked: impl Fn(&Status) -> bool) {
+    let is_asked = &is_asked;
     let ask = |endpoint| async move {
-        if let Some(status) = network.status(endpoint).await {
+        if let Some(status) = network.status(endpoint).await.filter(is_asked) {
             learn_committees(network, endpoint, &status).await;
         }
     };

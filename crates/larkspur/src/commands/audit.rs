@@ -8,11 +8,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, bail, ensure};
 use api::{Client, Committee, PageQuery};
 use audit::{Finding, Passbook, Replay, Report};
-use chain::{Genesis, Height, Office, Seal};
+use chain::{Genesis, Height, Seal};
 use cosign::basalt::{BasaltBlock, Fetched, Reply, Request};
 use indicatif::ProgressBar;
 use serde_json::json;
-use vault::{BasaltHeight, Path as SpendPath};
+use vault::{BasaltHeight, Path as SpendPath, Vault};
 
 use crate::amount::Amount;
 use crate::output::{Output, advise};
@@ -82,15 +82,14 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
     let mut replay = Replay::new(genesis.clone(), seals)?;
     sources.read_larkspur(&mut replay, end, &later).await?;
     let report = replay.reconcile(&passbook)?;
-    let agrees =
-        |(index, claim)| replay.offices().get(index).is_some_and(|office| is_the_same(claim, office));
+    let agrees = |(index, claim)| replay.vaults().get(index).is_some_and(|vault| is_the_same(claim, vault));
     ensure!(
         claimed.iter().enumerate().all(agrees),
         "this node names committees that its own blocks do not elect"
     );
 
     sources.progress.finish_and_clear();
-    show(args.output, &genesis, replay.offices(), &report).map(|()| ExitCode::SUCCESS)
+    show(args.output, &genesis, replay.vaults(), &report).map(|()| ExitCode::SUCCESS)
 }
 
 impl Sources {
@@ -166,23 +165,23 @@ fn read_genesis(file: &Path) -> anyhow::Result<Genesis> {
     Ok(serde_json::from_slice(&std::fs::read(file)?)?)
 }
 
-fn is_the_same(claim: &Committee, office: &Office) -> bool {
-    let members = office.vault.signers().members().iter().map(|member| (member.key, member.weight));
-    (claim.epoch, claim.script.as_script()) == (office.epoch(), office.vault.script_pubkey())
+fn is_the_same(claim: &Committee, vault: &Vault) -> bool {
+    let members = vault.signers().members().iter().map(|member| (member.key, member.weight));
+    (claim.epoch, claim.script.as_script()) == (vault.epoch(), vault.script_pubkey())
         && members.eq(claim.members.iter().map(|member| (member.key, member.weight)))
 }
 
-fn show(output: Output, genesis: &Genesis, offices: &[Office], report: &Report) -> anyhow::Result<()> {
-    let address = |office: &Office| office.vault.address(api::NETWORK).to_string();
-    let committee = |office: &Office| {
+fn show(output: Output, genesis: &Genesis, vaults: &[Vault], report: &Report) -> anyhow::Result<()> {
+    let address = |vault: &Vault| vault.address(api::NETWORK).to_string();
+    let committee = |vault: &Vault| {
         let (members, fewest) =
-            (office.vault.signers().members().len(), office.vault.leaf(SpendPath::Normal).fewest_members());
+            (vault.signers().members().len(), vault.leaf(SpendPath::Normal).fewest_members());
         (
             "committee",
             format!(
                 "{}: {}, {members} members, of whom {fewest} can make a majority",
-                office.epoch(),
-                address(office)
+                vault.epoch(),
+                address(vault)
             ),
         )
     };
@@ -190,7 +189,7 @@ fn show(output: Output, genesis: &Genesis, offices: &[Office], report: &Report) 
         ("network", format!("{}, genesis {}", genesis.name, genesis.hash())),
         ("read", format!("Larkspur to {}, and to {}", report.larkspur, report.basalt)),
     ];
-    rows.extend(offices.iter().map(committee));
+    rows.extend(vaults.iter().map(committee));
     if let Some(first) = report.other_prices.first() {
         let count = report.other_prices.len();
         let warning = format!(
@@ -211,8 +210,8 @@ fn show(output: Output, genesis: &Genesis, offices: &[Office], report: &Report) 
                 .into(),
         ),
     ]);
-    let as_json = |office: &Office| json!({"epoch": office.epoch(), "address": address(office), "members": office.vault.signers().members()});
-    let committees: Vec<_> = offices.iter().map(as_json).collect();
+    let as_json = |vault: &Vault| json!({"epoch": vault.epoch(), "address": address(vault), "members": vault.signers().members()});
+    let committees: Vec<_> = vaults.iter().map(as_json).collect();
     output.show(
         &json!({"passed": true, "genesis": genesis.hash(), "committees": committees, "figures": report}),
         &rows,

@@ -19,6 +19,13 @@ pub(super) type Result<T> = std::result::Result<T, Failure>;
 pub(super) struct Failure(pub(super) Error);
 
 impl Failure {
+    /// For an answer that needs one of the vault's addresses.
+    pub(super) fn no_address() -> Self {
+        let message =
+            "this node has not yet derived the vault's address, or seen the seal that put it in office";
+        Self::new(ErrorCode::NotReady, message)
+    }
+
     pub(super) fn new(code: ErrorCode, message: impl ToString) -> Self {
         Self(Error::new(code, message))
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use chain::{Attestation, BlockId, Millis, Statement};
-use vault::{Path, SignerSet, Vault};
+use vault::{Path, SignerSet};
 
 use super::Scene;
 use super::forgery::{self, Endorsement, Forgery};
@@ -53,10 +53,10 @@ impl Rigging {
 
     fn choose(&mut self, scene: &mut Scene) -> Option<(Forgery, Millis)> {
         let chain = &scene.node.chain;
-        let sitting = chain.office().vault.signers();
+        let sitting = &chain.office().signers;
         let (statement, attestations) =
             self.attestations.iter().rev().find_map(|(&block, attestations)| {
-                let elected = chain.newest_election(block).map(Vault::signers)?;
+                let elected = chain.newest_election(block)?;
                 let seating = forgery::statement(scene, block);
                 let is_a_gain = seating.changes_office() && share(scene, elected) > share(scene, sitting);
                 if is_a_gain && is_backed(scene, &seating, attestations, &[sitting, elected]) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Attestation, BlockId, MAX_ATTESTATIONS, Seal, Statement, StatementId, codec};
 use seal::{Candidate, Lock, Phase, Polka, Vote};
-use vault::{Key, Signature, Vault};
+use vault::{Key, Signature, SignerSet};
 
 use super::Scene;
 use crate::PeerId;
@@ -86,7 +86,7 @@ pub(super) fn statement(scene: &Scene, block: BlockId) -> Statement {
         number: chain.last_seal_number().next(),
         block,
         sitting,
-        office: chain.newest_election(block).map_or(sitting, Vault::epoch).max(sitting),
+        office: chain.newest_election(block).map_or(sitting, SignerSet::epoch).max(sitting),
         succession: chain.succession(),
         basalt_height: scene.node.custody.basalt_height().unwrap_or_default(),
     }
@@ -96,7 +96,7 @@ pub(super) fn statement(scene: &Scene, block: BlockId) -> Statement {
 pub(super) fn attest(scene: &Scene, block: BlockId) -> Vec<Attestation> {
     let chain = &scene.node.chain;
     let Some(elected) = chain.newest_election(block) else { return Vec::new() };
-    let members = || [&chain.office().vault, elected].into_iter().flat_map(|vault| vault.signers().members());
+    let members = || [&chain.office().signers, elected].into_iter().flat_map(SignerSet::members);
     let secrets = scene.node.presence.secrets().iter();
     let seated = secrets.filter(|it| members().any(|member| member.key == it.key()));
     let (seats, after_seal) = (Some(elected.epoch()), chain.last_seal_number());

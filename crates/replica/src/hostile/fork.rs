@@ -6,7 +6,7 @@
 //! election, and show everyone a seal that puts their producers in office.
 
 use chain::{BlockId, Header, Millis, Slot};
-use vault::{Path, SignerSet, Vault};
+use vault::{Path, SignerSet};
 
 use super::forgery::{self, Endorsement, Forgery};
 use super::{Scene, Whisper};
@@ -109,7 +109,7 @@ fn show(scene: &mut Scene, forgery: &Forgery) {
         let attestations = forgery.attestations().into_iter();
         return attestations.for_each(|it| scene.tell_devices(seal::Message::Attestation(it)));
     };
-    let elected = scene.node.chain.newest_election(seal.block()).map(Vault::signers);
+    let elected = scene.node.chain.newest_election(seal.block());
     let is_theirs = |set: &SignerSet| {
         let seats = seal.attestations.iter().filter_map(|it| set.seat_of(&it.key));
         set.weight_of(seats) >= set.weight_needed(Path::Normal)

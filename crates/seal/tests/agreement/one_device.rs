@@ -273,7 +273,7 @@ fn fork_choice_is_offered_the_newest_attested_polka_after_the_deadline_unless_ba
     let forged = Lock { polka: bench.polka(2, &rival), candidate: main.clone() };
     assert_eq!(favourite.hear(&forged, chain), Err(Forged::Signature));
 
-    let deadline = chain.office().vault.signers().deadline();
+    let deadline = chain.office().signers.deadline();
     assert_eq!(favourite.or_paid(None, BasaltHeight(deadline.0 - 1), chain), None);
     assert_eq!(favourite.or_paid(Some(bench.rival[0].id()), deadline, chain), Some(rival.statement.block));
     for paid in [main.statement.block, bench.rival[2].id()] {
@@ -404,7 +404,7 @@ fn a_leader_that_let_its_round_fail_is_not_handed_the_lead_back_by_an_accomplice
 fn a_leader_proposes_on_a_third_of_the_weight_once_the_block_records_the_deadline() {
     for (short_by, proposes) in [(1, false), (0, true)] {
         let mut bench = Bench::new(0);
-        let recorded = bench.chain.office().vault.signers().deadline().0 - short_by;
+        let recorded = bench.chain.office().signers.deadline().0 - short_by;
         let kit = bench.kit.buried_at(recorded);
         let late = kit.grow(&mut bench.chain, [4; 12]).remove(0);
         assert_eq!((late.id(), late.header.basalt_height), (bench.chain.deep(), BasaltHeight(recorded)));

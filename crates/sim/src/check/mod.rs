@@ -148,18 +148,18 @@ impl Checker {
 
     fn hear_offices(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
         let params = &chain.genesis().params;
-        for vault in chain.offices().iter().map(|office| &office.vault) {
-            let epoch = vault.epoch();
+        for signers in chain.offices().iter().map(|office| &office.signers) {
+            let epoch = signers.epoch();
             if let Some(shown) = self.offices.get(&epoch) {
-                if shown != vault {
+                if shown.signers() != signers {
                     return Err(Violation::SplitCommittee(host, epoch));
                 }
                 continue;
             }
             if epoch != Epoch::ZERO {
-                self.check_election(vault.signers(), params)?;
+                self.check_election(signers, params)?;
             }
-            self.offices.insert(epoch, vault.clone());
+            self.offices.insert(epoch, vault::testing::derived(signers));
         }
         Ok(())
     }

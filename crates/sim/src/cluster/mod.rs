@@ -202,8 +202,13 @@ impl Cluster {
                 self.plan(delay, Happening::AskBasalt(caller, request));
             }
             Action::Work(job) => {
-                let delay = Millis(self.dice.random_range(1..=if job.is_urgent() { 3 } else { 30 }));
-                let done = job.run(self.entropy.random());
+                let delay = Millis(match job.priority() {
+                    cosign::Priority::Payout => self.dice.random_range(1..=3),
+                    cosign::Priority::Sweep => self.dice.random_range(1..=30),
+                    cosign::Priority::Address => 700,
+                    cosign::Priority::Idle => 3_000,
+                });
+                let done = cosign::testing::run(job, self.entropy.random());
                 if !self.nonces.approves(&done) {
                     self.incidents.push(Incident::ReusedNonce(host));
                 }

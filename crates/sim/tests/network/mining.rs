@@ -23,7 +23,7 @@ fn a_rig_pointed_at_a_new_key_gets_it_advertised_and_elected() {
     trial.cluster.steer(PRODUCER, None, Some(new_key));
 
     run_until(&mut trial.cluster, |cluster| {
-        chain(cluster, HostId(0)).office().vault.signers().seat_of(&new_key).is_some()
+        chain(cluster, HostId(0)).office().signers.seat_of(&new_key).is_some()
     });
     trial.work_for(seconds(5)).unwrap();
     trial.finish().unwrap();

@@ -107,10 +107,10 @@ fn decoding_runs_the_same_checks() {
     };
     let from_borsh = |emergency_threshold: u8, members: &[Member]| {
         let fields = (set.epoch(), set.devices(), 3u8, emergency_threshold, members, set.deadline());
-        borsh::from_slice::<Vault>(&borsh::to_vec(&fields).unwrap()).map_err(|error| error.to_string())
+        borsh::from_slice::<SignerSet>(&borsh::to_vec(&fields).unwrap()).map_err(|error| error.to_string())
     };
     assert_eq!(from_json("/epoch", json!(1)), Ok(set.clone()));
-    assert_eq!(from_borsh(2, set.members()), Ok(Vault::new(set.clone())));
+    assert_eq!(from_borsh(2, set.members()), Ok(set.clone()));
 
     let no_devices = FederationError::EmergencyWithoutDevices.to_string();
     assert_eq!(from_json("/federation/emergency_threshold", json!(0)).unwrap_err(), no_devices);
@@ -136,11 +136,12 @@ proptest! {
     #[test]
     fn a_damaged_encoding_is_refused_or_names_another_address(at: prop::sample::Index, flip in 1..=255u8) {
         let vault = Vault::new(elect([member(0, 9), member(1, 1)]).unwrap());
-        let mut bytes = borsh::to_vec(&vault).unwrap();
+        let mut bytes = borsh::to_vec(vault.signers()).unwrap();
         *at.get_mut(&mut bytes) ^= flip;
 
-        if let Ok(other) = borsh::from_slice::<Vault>(&bytes) {
-            prop_assert_ne!(other.script_pubkey(), vault.script_pubkey());
+        if let Ok(other) = borsh::from_slice::<SignerSet>(&bytes) {
+            let theirs = Vault::new(other.clone());
+prop_assert_ne!(theirs.script_pubkey(), vault.script_pubkey());
             prop_assert_eq!(borsh::to_vec(&other).unwrap(), bytes);
         }
     }

@@ -33,7 +33,7 @@ pub(super) async fn deposit_address(
             "nobody can hold that key, so a deposit to it would be lost",
         ));
     }
-    app.read(move |view| view.deposit_address(key)).await?.map(Json).ok_or_else(books_not_open)
+    app.read(move |view| view.deposit_address(key)).await?.map(Json).ok_or_else(Failure::no_address)
 }
 
 /// The present fee and the expected wait of a withdrawal.
@@ -46,7 +46,7 @@ pub(super) async fn quote(State(app): State<App>, Query(query): Query<QuoteQuery
 /// What the vault holds, against what is owed.
 #[utoipa::path(get, path = "/vault", tag = "vault", responses((status = OK, body = VaultSummary)))]
 pub(super) async fn vault(State(app): State<App>) -> Result<Json<VaultSummary>> {
-    app.read(|view| view.vault()).await?.map(Json).ok_or_else(books_not_open)
+    app.read(|view| view.vault()).await?.map(Json).ok_or_else(Failure::no_address)
 }
 
 /// The coins at one epoch's address, largest first.
@@ -60,12 +60,5 @@ pub(super) async fn coins(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Coin>>> {
     allowance.spend_on(page.length())?;
-    let coins = app.read(move |view| view.coins(epoch, page)).await?;
-    coins
-        .map(Json)
-        .ok_or_else(|| Failure::new(ErrorCode::NotFound, format!("{epoch} has not been in office")))
-}
-
-fn books_not_open() -> Failure {
-    Failure::new(ErrorCode::NotReady, "this node has not yet seen the seal that Basalt's baton relies on")
+    app.read(move |view| view.coins(epoch, page)).await?.map(Json)
 }

@@ -5,7 +5,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 
 use crate::http::App;
-use crate::http::failure::Result;
+use crate::http::failure::{Failure, Result};
 use crate::http::limits::Allowance;
 
 /// Each layer's live weight, against its threshold.
@@ -22,7 +22,7 @@ pub(super) async fn committees(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Committee>>> {
     allowance.spend_on(page.length())?;
-    app.read_sealed(move |view| view.committees(page)).await.map(Json)
+    app.read_sealed(move |view| view.committees(page)).await?.map(Json).ok_or_else(Failure::no_address)
 }
 
 /// The running tally of the election under way, which is not final, and the pace of it and of the one before.

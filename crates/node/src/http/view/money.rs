@@ -9,6 +9,7 @@ use api::{
 use bitcoin::hashes::Hash;
 use bitcoin::{Script, ScriptBuf, WPubkeyHash};
 use chain::{BURIED_DEPTH, Refusal};
+use cosign::Address;
 use vault::{Epoch, Key, Sats, Vault};
 
 use super::View;
@@ -48,7 +49,7 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn deposit_address(&self, account: Key) -> Option<DepositAddress> {
-        let home = self.custody.home(self.chain)?;
+        let home = self.or_hurry(self.custody.home())?;
         Some(DepositAddress {
             account,
             epoch: home.epoch(),
@@ -67,7 +68,11 @@ impl View<'_> {
             return Err(Refusal::Dust { amount, least: minimum }.into());
         }
         // The chain allows it, but the sender would only be giving the money to the reserve.
-        if self.vaults().any(|vault| script.as_deref() == Some(vault.script_pubkey())) {
+        if script
+            .as_deref()
+            .and_then(Address::of)
+            .is_some_and(|it| self.custody.office_addresses(self.chain).contains(&it))
+        {
             return Err(Failure::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
         let largest = ScriptBuf::new().to_p2wsh();
@@ -91,7 +96,8 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn vault(&self) -> Option<VaultSummary> {
-        let (balance, home) = (self.custody.balance(self.chain)?, self.custody.home(self.chain)?.epoch());
+        let vaults = self.or_hurry(self.custody.vaults(self.chain))?;
+        let (balance, home) = (self.custody.balance(self.chain)?, self.custody.home()?.epoch());
         let describe = |(vault, status): (&Vault, cosign::AddressStatus)| VaultAddress {
             epoch: status.epoch,
             role: match status.epoch.cmp(&home) {
@@ -106,7 +112,7 @@ impl View<'_> {
             coins_worth_sweeping: status.worth_sweeping,
             deadline: vault.signers().deadline(),
         };
-        let in_use = self.vaults().zip(self.custody.addresses(self.chain));
+        let in_use = vaults.zip(self.custody.addresses());
         let in_use =
             in_use.filter(|(_, status)| status.coins > 0 || status.epoch == self.chain.office().epoch());
         Some(VaultSummary {
@@ -121,12 +127,20 @@ impl View<'_> {
         })
     }
 
-    pub(in crate::http) fn coins(&self, epoch: Epoch, page: PageQuery) -> Option<Page<Coin>> {
-        let vault = self.vaults().find(|vault| vault.epoch() == epoch)?;
-        Some(Page::cut(self.custody.coins(vault), page).map(|(outpoint, value)| Coin { outpoint, value }))
+    pub(in crate::http) fn coins(&self, epoch: Epoch, page: PageQuery) -> Result<Page<Coin>, Failure> {
+        let place = self.chain.offices().iter().position(|office| office.epoch() == epoch);
+        let place = place
+            .ok_or_else(|| Failure::new(ErrorCode::NotFound, format!("{epoch} has not been in office")))?;
+        let address = self.or_hurry(self.custody.office_addresses(self.chain).get(place).copied());
+        let coins = self.custody.coins(address.ok_or_else(Failure::no_address)?);
+        Ok(Page::cut(coins, page).map(|(outpoint, value)| Coin { outpoint, value }))
     }
 
-    fn vaults(&self) -> impl Iterator<Item = &Vault> {
-        self.chain.offices().iter().map(|office| &office.vault)
+    /// Passes on what needs a derived address. If that is missing, the client will ask again, so it is wanted soon.
+    pub(super) fn or_hurry<T>(&self, found: Option<T>) -> Option<T> {
+        if found.is_none() {
+            self.custody.hurry();
+        }
+        found
     }
 }

@@ -13,14 +13,16 @@ use crate::pace;
 const RUNNERS_UP: usize = 5;
 
 impl View<'_> {
-    pub(in crate::http) fn committees(&self, page: PageQuery) -> Page<Committee> {
-        Page::cut(self.chain.offices().iter(), page).map(|office| Committee {
+    pub(in crate::http) fn committees(&self, page: PageQuery) -> Option<Page<Committee>> {
+        let (offices, addresses) = (self.chain.offices(), self.custody.office_addresses(self.chain));
+        let addresses = self.or_hurry(Some(addresses).filter(|known| known.len() == offices.len()))?;
+        Some(Page::cut(offices.iter().zip(addresses), page).map(|(office, address)| Committee {
             epoch: office.epoch(),
-            script: office.vault.script_pubkey().into(),
-            members: office.vault.signers().members().iter().map(candidate).collect(),
-            deadline: office.vault.signers().deadline(),
+            script: address.script_pubkey(),
+            members: office.signers.members().iter().map(candidate).collect(),
+            deadline: office.signers.deadline(),
             in_office_basalt_height: office.basalt_height,
-        })
+        }))
     }
 
     pub(in crate::http) fn election(&self) -> Election {
@@ -46,8 +48,7 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn signers(&self) -> Signers {
-        let vault = &self.chain.office().vault;
-        let set = vault.signers();
+        let set = &self.chain.office().signers;
         let live = self.live.iter().copied().chain(self.recent_sealers()).collect();
         let devices = set.devices().iter().map(|&key| (key, Weight(1)));
         let members = set.members().iter().map(|member| (member.key, member.weight));
@@ -58,13 +59,13 @@ impl View<'_> {
             hears_all: self.replica.is_device(),
             devices: layer(devices, &live, |path| Weight(set.devices_needed(path) as u32)),
             members: layer(members, &live, |path| set.weight_needed(path)),
-            fewest_members: vault.leaf(Path::Normal).fewest_members(),
+            fewest_members: set.fewest_members(Path::Normal),
         }
     }
 
     /// Members make themselves known to devices alone. To any other node, the newest seal shows that a quorum is up.
     fn recent_sealers(&self) -> impl Iterator<Item = Key> {
-        let devices = self.chain.office().vault.signers().devices();
+        let devices = self.chain.office().signers.devices();
         let patience = self.genesis.real_time(self.genesis.params.block_seconds.saturating_mul(SAVED_DEPTH));
         let is_recent = self.age(&self.chain.tip_header()) < patience
             && self.missing_seal().is_none()
@@ -78,7 +79,7 @@ impl View<'_> {
     }
 
     pub(super) fn is_emergency(&self) -> bool {
-        self.custody.basalt_height() >= Some(self.chain.office().vault.signers().deadline())
+        self.custody.basalt_height() >= Some(self.chain.office().signers.deadline())
     }
 
     /// Only a device hears every signer, so only it can tell.

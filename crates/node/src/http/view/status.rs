@@ -100,7 +100,7 @@ impl View<'_> {
             withdrawals,
             oldest_wait_seconds: oldest.map_or(0.0, |since| self.age(&since).0 as f64 / 1000.0),
             oldest_wait_blocks: oldest.map_or(0, |since| self.basalt_blocks_since(&since)),
-            coins_to_sweep: self.custody.addresses(self.chain).iter().map(|it| it.worth_sweeping).sum(),
+            coins_to_sweep: self.custody.addresses().iter().map(|it| it.worth_sweeping).sum(),
         }
     }
 

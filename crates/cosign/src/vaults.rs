@@ -1,0 +1,181 @@
+//! The vaults that this node has derived from the signer sets in its chain.
+//!
+//! Deriving one takes up to a second, so it is a background job, and the result is stored. A node derives only what it
+//! needs: the baton's address, those of later offices, and retired addresses that still hold coins. Until a vault is
+//! here, whatever needs it answers "not yet".
+//!
+//! Every vault here was derived by this node. An address that was taken on trust could send deposits to a thief.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use chain::{Chain, Office};
+use store::{SharedStore, Table};
+use vault::{Epoch, Key, SignerSet, Vault};
+
+use crate::books::Books;
+use crate::coins::Address;
+use crate::job::{Job, Priority, Task};
+
+/// By epoch. Only signer sets that have taken office are stored.
+const STORED: Table<u64, Vec<u8>> = Table::new("vaults");
+
+/// An election's address is derived ahead once its closing block is this deep. Few reorgs go so far, and the winners
+/// cannot take office for another eight blocks.
+const AHEAD_AT_DEPTH: u64 = 4;
+
+pub(crate) struct Vaults {
+    store: SharedStore,
+    own_keys: Vec<Key>,
+    /// The vaults in use. All have taken office.
+    loaded: BTreeMap<Epoch, Vault>,
+    /// The signer sets whose vaults are needed and not derived yet, the most pressing first.
+    missing: Vec<SignerSet>,
+    /// What `loaded` and `missing` were chosen from: the books' block, and the epoch in office.
+    chosen_from: Option<(bitcoin::BlockHash, Epoch)>,
+    ahead: Option<Ahead>,
+    /// The jobs that are out: at most one of each priority.
+    running: BTreeMap<Priority, SignerSet>,
+    /// Whether a client is waiting for what is missing.
+    is_awaited: Cell<bool>,
+}
+
+/// The newest election, which has not taken office and may yet lose a reorg.
+struct Ahead {
+    signers: SignerSet,
+    vault: Option<Vault>,
+}
+
+impl Vaults {
+    pub(crate) fn open(store: SharedStore, own_keys: Vec<Key>) -> Self {
+        let (loaded, missing, running, is_awaited) = Default::default();
+        Self { store, own_keys, loaded, missing, chosen_from: None, ahead: None, running, is_awaited }
+    }
+
+    pub(crate) fn of(&self, epoch: Epoch) -> Option<&Vault> {
+        self.loaded.get(&epoch)
+    }
+
+    pub(crate) fn at(&self, address: Address) -> Option<&Vault> {
+        self.iter().rfind(|&vault| Address::from(vault) == address)
+    }
+
+    /// Oldest first.
+    pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = &Vault> {
+        self.loaded.values()
+    }
+
+    /// Whether every retired address that holds coins has its vault.
+    pub(crate) fn has_retired(&self, chain: &Chain, books: &Books) -> bool {
+        retired_offices(chain, books).all(|office| self.of(office.epoch()).is_some())
+    }
+
+    /// Whether the baton's address and every later one has its vault.
+    pub(crate) fn has_current(&self, chain: &Chain, books: &Books) -> bool {
+        current_offices(chain, books).iter().all(|office| self.of(office.epoch()).is_some())
+    }
+
+    /// Derives what is missing at the priority of a signer's work.
+    pub(crate) fn hurry(&self) {
+        self.is_awaited.set(true);
+    }
+
+    /// Loads the vaults that have come into use, and drops those that no longer are.
+    pub(crate) fn update(&mut self, chain: &Chain, books: &Books) {
+        let chosen_from = Some((books.block(), chain.office().epoch()));
+        if std::mem::replace(&mut self.chosen_from, chosen_from) == chosen_from {
+            return;
+        }
+        let mut before = std::mem::take(&mut self.loaded);
+        self.missing.clear();
+        for Office { signers, .. } in needed_offices(chain, books) {
+            let vault = before.remove(&signers.epoch()).or_else(|| self.load(signers));
+            match vault.or_else(|| self.adopt_ahead(signers)) {
+                Some(vault) => drop(self.loaded.insert(signers.epoch(), vault)),
+                None => self.missing.push(signers.clone()),
+            }
+        }
+    }
+
+    /// Picks the election to derive ahead. Each epoch gets one guess, so rival closing blocks cause no more work.
+    pub(crate) fn look_ahead(&mut self, chain: &Chain) {
+        let params = &chain.genesis().params;
+        let Some(signers) = chain.newest_election(chain.tip()) else { return };
+        let guessed = self.ahead.as_ref().map(|ahead| ahead.signers.epoch());
+        let depth = chain.tip().height.since(params.closing_height(signers.epoch())) + 1;
+        if Some(signers.epoch()) > guessed.max(Some(chain.office().epoch())) && depth >= AHEAD_AT_DEPTH {
+            self.ahead = Some(Ahead { signers: signers.clone(), vault: None });
+        }
+    }
+
+    /// The next derivation to start, if any. `signs` is whether this node signs for an address in use.
+    pub(crate) fn next_job(&mut self, signs: impl FnOnce() -> bool) -> Option<Job> {
+        if self.missing.is_empty() {
+            self.is_awaited.set(false);
+        }
+        let ahead = self.ahead.as_ref().filter(|ahead| ahead.vault.is_none()).map(|ahead| &ahead.signers);
+        let signers = self.missing.first().or(ahead)?;
+        // A node that only follows delays no payment, so it takes only the processor time that nothing else wants.
+        let is_pressing = self.is_awaited.get() || self.has_seat(signers) || signs();
+        let priority = if is_pressing { Priority::Address } else { Priority::Idle };
+        if self.running.contains_key(&priority) || self.running.contains_key(&Priority::Address) {
+            return None;
+        }
+        self.running.insert(priority, signers.clone());
+        Some(Job { priority, task: Task::Derive(signers.clone()) })
+    }
+
+    /// Takes the result of a job. Only those who sign for an address need its tables of leaves.
+    pub(crate) fn derived(&mut self, vault: Vault) {
+        let vault = if self.has_seat(vault.signers()) { vault } else { vault.pruned() };
+        self.running.retain(|_, signers| signers != vault.signers());
+        if let Some(ahead) = self.ahead.as_mut().filter(|ahead| ahead.signers == *vault.signers()) {
+            ahead.vault = Some(vault.clone());
+        }
+        if self.missing.contains(vault.signers()) {
+            self.missing.retain(|signers| signers != vault.signers());
+            self.loaded.insert(vault.epoch(), self.save(vault));
+        }
+    }
+
+    fn adopt_ahead(&self, signers: &SignerSet) -> Option<Vault> {
+        let vault = self.ahead.as_ref()?.vault.clone().filter(|vault| vault.signers() == signers)?;
+        Some(self.save(vault))
+    }
+
+    fn save(&self, vault: Vault) -> Vault {
+        STORED.put(&*self.store, &vault.epoch().0.into(), &vault.to_bytes());
+        vault
+    }
+
+    /// A stored vault that does not fit is derived again.
+    fn load(&self, signers: &SignerSet) -> Option<Vault> {
+        let vault = Vault::from_bytes(&STORED.get(&*self.store, &signers.epoch().0.into())?).ok()?;
+        (vault.signers() == signers).then_some(vault)
+    }
+
+    fn has_seat(&self, signers: &SignerSet) -> bool {
+        self.own_keys.iter().any(|key| signers.seat_of(key).is_some())
+    }
+}
+
+/// The offices whose vaults are in use: the baton's, since payouts wait for it, and then the others, newest first.
+///
+/// The books list the vault's addresses in the order of the offices, which tells whose each one is without deriving it.
+pub(crate) fn needed_offices<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a Office> {
+    let mut current = current_offices(chain, books).iter();
+    current.next().into_iter().chain(current.rev()).chain(retired_offices(chain, books))
+}
+
+/// The office that has the mined baton, and those after it. There is none while the chain lags behind the books.
+fn current_offices<'a>(chain: &'a Chain, books: &Books) -> &'a [Office] {
+    chain.offices().get(books.place_of(books.baton())..).unwrap_or_default()
+}
+
+/// The offices before those, if they still hold coins. Newest first.
+fn retired_offices<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a Office> {
+    let home = books.place_of(books.baton());
+    let mut places: Vec<_> = books.places_with_coins().filter(|&place| place < home).collect();
+    places.sort_unstable();
+    places.into_iter().rev().filter_map(|place| chain.offices().get(place))
+}

@@ -1,0 +1,124 @@
+//! Deriving an address is slow, so nodes do it seldom, and nothing goes wrong while they do.
+
+use chain::testing::account;
+use chain::{Millis, SAVED_DEPTH};
+use cosign::{Custody, Priority};
+use store::MemoryStore;
+use vault::{Key, Sats};
+
+use crate::bench::{Bench, COIN, EPOCH_BLOCKS, devices};
+use crate::recycling::finish;
+
+fn derivations_per_node(bench: &Bench) -> usize {
+    bench.derivations.len().div_ceil(bench.nodes.len())
+}
+
+/// Adds a node that holds no seat.
+fn add_follower(bench: &mut Bench) -> Key {
+    let custody = Custody::open(bench.network.genesis.clone(), MemoryStore::shared(), Vec::new());
+    bench.nodes.insert(account(9).key(), custody);
+    account(9).key()
+}
+
+#[test]
+fn payouts_go_on_from_the_old_address_until_the_new_one_is_derived() {
+    let mut bench = Bench::new(&[COIN; 3]);
+    bench.slow_to_derive = bench.nodes.keys().copied().collect();
+    bench.elect();
+    bench.save(&[70_000; 3]);
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!(bench.witness().home(), Some(&bench.vault(0)));
+
+    bench.slow_to_derive.clear();
+    finish(&mut bench);
+    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
+    assert_eq!(bench.coins_at(0), [0; 0]);
+}
+
+#[test]
+fn a_node_shows_no_deposit_address_that_it_has_not_derived_and_its_books_stay_right() {
+    let mut bench = Bench::new(&[COIN; 30]);
+    bench.slow_to_derive = devices([7]);
+    bench.hand_over();
+    bench.run(Millis(1_200));
+    finish(&mut bench);
+    assert_eq!(bench.coins_at(0), [0; 0]);
+    assert_eq!(bench.witness().home(), None);
+    let balance = bench.witness().balance(&bench.chain).unwrap();
+    assert_eq!(balance.held, Sats(bench.coins_at(1).iter().sum()));
+
+    bench.slow_to_derive.clear();
+    bench.run(Millis(50));
+    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
+}
+
+#[test]
+fn a_restart_derives_nothing_and_a_wiped_node_only_the_addresses_with_coins() {
+    let mut bench = Bench::new(&[COIN; 3]);
+    for _ in 0..4 {
+        bench.elect();
+        finish(&mut bench);
+    }
+    bench.unsweepable = Some(bench.vault(1).epoch());
+    bench.send(&[bench.vault(1).output(Sats(COIN))]);
+    bench.mine(1);
+    assert_eq!(derivations_per_node(&bench), 5);
+
+    bench.derivations.clear();
+    bench.stores.values().for_each(|disk| store::Store::sync(&**disk).unwrap());
+    bench.restart_all(MemoryStore::after_crash);
+    assert_eq!((derivations_per_node(&bench), bench.witness().home()), (0, Some(&bench.vault(4))));
+
+    bench.restart_all(|_| MemoryStore::shared());
+    assert_eq!(derivations_per_node(&bench), 2);
+    let in_use: Vec<_> = bench.witness().vaults(&bench.chain).unwrap().cloned().collect();
+    assert_eq!(in_use, [bench.vault(1), bench.vault(4)]);
+    let all: Vec<_> = (0..5).map(|epoch| (&bench.vault(epoch)).into()).collect();
+    assert_eq!(bench.witness().office_addresses(&bench.chain), all);
+}
+
+#[test]
+fn the_address_is_ready_before_its_signers_take_office() {
+    let mut bench = Bench::new(&[COIN; 3]);
+    bench.grow(EPOCH_BLOCKS + SAVED_DEPTH / 2);
+    bench.run(Millis(50));
+    bench.slow_to_derive = bench.nodes.keys().copied().collect();
+    bench.save(&[]);
+    bench.mine(1);
+    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
+}
+
+#[test]
+fn rival_closing_blocks_cause_one_derivation_and_the_loser_s_address_is_never_used() {
+    let mut bench = Bench::new(&[COIN; 3]);
+    bench.grow(EPOCH_BLOCKS - 1);
+    let parent = bench.chain.tip_header();
+    bench.derivations.clear();
+    for producer in 0..4 {
+        let branch = bench.network.branch(&parent, std::iter::repeat_n(producer, 5 + producer));
+        bench.network.feed(&mut bench.chain, &branch);
+        bench.run(Millis(50));
+    }
+    assert_eq!(derivations_per_node(&bench), 1);
+
+    bench.save(&[]);
+    bench.mine(1);
+    assert_eq!((derivations_per_node(&bench), bench.witness().home()), (2, Some(&bench.vault(1))));
+}
+
+#[test]
+fn a_node_with_no_seat_derives_when_idle_unless_a_client_waits_and_keeps_no_tables() {
+    let mut bench = Bench::new(&[COIN; 3]);
+    let follower = add_follower(&mut bench);
+    bench.slow_to_derive.insert(follower);
+    bench.derivations.clear();
+    bench.run(Millis(200));
+    bench.nodes[&follower].hurry();
+    bench.run(Millis(200));
+    assert_eq!(bench.derivations, [(follower, Priority::Idle), (follower, Priority::Address)]);
+
+    bench.slow_to_derive.clear();
+    bench.run(Millis(50));
+    assert!(bench.nodes[&follower].home().unwrap().is_pruned());
+}
