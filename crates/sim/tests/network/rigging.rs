@@ -66,6 +66,10 @@ fn the_blocks_of_a_pool_that_is_muted_in_its_winning_slots_count_all_the_same() 
 fn a_late_seal_on_old_attestations_cuts_off_honest_blocks_and_gains_nothing() {
     let mut rigging = Rigging::new(FederationSize::FOUR, 3, 200, 19, 0);
     rigging.attack(Tactic::Decoys, 1.0).unwrap();
+    // The devices may just have sealed the election, and the reorg must not reach below that seal.
+    while honest_pool(&rigging).deep().height < honest_pool(&rigging).sealed().height.plus(8) {
+        rigging.trial.work_for(seconds(1)).unwrap();
+    }
     let attested = honest_pool(&rigging).deep();
 
     let epoch = rigging.attack(Tactic::LateSeal, 1.0).unwrap();
