@@ -6,6 +6,7 @@ mod coordinators;
 mod elections;
 mod emergency;
 mod fees;
+mod flood;
 mod hostile;
 mod members;
 mod old_addresses;
