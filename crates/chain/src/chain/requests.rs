@@ -40,8 +40,11 @@ pub enum RequestStatus {
 impl Chain {
     /// Offers a request to the pool. Offering the same one again is harmless.
     pub fn submit(&mut self, request: Request) -> Result<Submitted, Refusal> {
-        let Some(request) = self.check_unrecorded(request)? else { return Ok(Submitted::Known) };
         let context = Context { genesis: &self.genesis, state: &self.tip_state, tariff: self.tariff() };
+        if self.pool.has_no_room_for(&request, context) {
+            return Err(Refusal::PoolFull);
+        }
+        let Some(request) = self.check_unrecorded(request)? else { return Ok(Submitted::Known) };
         self.pool.submit(request, context, self.tree.tip().height)
     }
 

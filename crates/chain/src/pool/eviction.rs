@@ -54,9 +54,16 @@ impl Candidates {
         self.lanes[Lane::of(entry.request()) as usize].push(candidate);
     }
 
-    /// The request that is furthest from a block, if it is further than `newcomer`.
-    pub(super) fn take_beyond(&mut self, lane: Lane, newcomer: Distance) -> Option<Candidate> {
+    /// The request that is furthest from a block. Those that have left the pool are forgotten on the way.
+    pub(super) fn furthest(
+        &mut self,
+        lane: Lane,
+        is_held: impl Fn(&Candidate) -> bool,
+    ) -> Option<&Candidate> {
         let lane = &mut self.lanes[lane as usize];
-        (lane.peek()?.distance > newcomer).then(|| lane.pop())?
+        while !is_held(lane.peek()?) {
+            lane.pop();
+        }
+        lane.peek()
     }
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use vault::{Key, Sats};
 
-use self::eviction::{Candidates, Distance};
+use self::eviction::{Candidate, Candidates, Distance};
 use crate::draft::{Context, Draft};
 use crate::state::State;
 use crate::{Action, CheckedRequest, Height, Refusal, Request, RequestId, Submitted};
@@ -126,6 +126,17 @@ impl Pool {
         waiting.fold(recorded, |next, nonce| if nonce == next { next.saturating_add(1) } else { next })
     }
 
+    /// Whether [`submit`](Self::submit) would find no room. Most of a flood is turned away by this, at no cost in
+    /// checking signatures.
+    pub(crate) fn has_no_room_for(&mut self, request: &Request, tip: Context<'_>) -> bool {
+        let lane = Lane::of(request);
+        self.is_full(lane)
+            && !self.entries.contains_key(&(request.account, request.nonce))
+            && self.assess(request, tip).is_ok_and(|(distance, available)| {
+                tip.admit(request, available).is_ok() && self.victim(lane, distance, tip).is_none()
+            })
+    }
+
     /// Takes a new request, if its account can pay for it after its earlier ones on top of the tip.
     pub(crate) fn submit(
         &mut self,
@@ -134,38 +145,26 @@ impl Pool {
         height: Height,
     ) -> Result<Submitted, Refusal> {
         let request = checked.request();
-        let account = tip.state.account(&request.account);
-        let behind = request.nonce.checked_sub(account.nonce).ok_or(Refusal::NonceContested)?;
-        if behind >= MAX_PENDING_PER_ACCOUNT {
-            return Err(Refusal::NonceAhead { next: account.nonce });
-        }
-        let earlier = self.entries.range((request.account, account.nonce)..(request.account, request.nonce));
-        let (count, committed) =
-            earlier.fold((0, Sats::ZERO), |(count, cost), (_, entry)| (count + 1, cost + entry.cost));
-        let available = account.balance.saturating_sub(committed);
-        let admitted = tip.admit(request, available);
-        let is_stuck = admitted.is_err()
-            || count < behind
-            || behind > 0 && self.holds_up(request.account, tip).is_some();
-
+        let (distance, available) = self.assess(request, tip)?;
         let rival = self.entries.get(&(request.account, request.nonce));
         // A replacement is relayed like a new request, so it must not be free to repeat. A nonce can be cancelled once,
         // and otherwise only a request that is about to pay replaces one that cannot.
         let rival_stays = |rival: &&Entry| match (&rival.request().action, &request.action) {
             (Action::Cancel, _) => true,
             (_, Action::Cancel) => false,
-            _ => is_stuck || tip.admit(rival.request(), available).is_ok(),
+            _ => distance.is_stuck || tip.admit(rival.request(), available).is_ok(),
         };
-        match (rival.filter(rival_stays), admitted) {
+        match (rival.filter(rival_stays), tip.admit(request, available)) {
             (Some(rival), _) if rival.checked.id() == checked.id() => return Ok(Submitted::Known),
             (Some(_), _) => return Err(Refusal::NonceContested),
             (None, Ok(_) | Err(Refusal::FeeTooLow { .. })) => {}
             (None, Err(refusal)) => return Err(refusal),
         }
 
-        let (lane, distance) = (Lane::of(request), Distance { is_stuck, behind });
-        if rival.is_none_or(|rival| Lane::of(rival.request()) != lane) {
-            self.make_room(lane, distance, tip)?;
+        let lane = Lane::of(request);
+        if rival.is_none_or(|rival| Lane::of(rival.request()) != lane) && self.is_full(lane) {
+            let evicted = self.victim(lane, distance, tip).ok_or(Refusal::PoolFull)?;
+            self.remove(evicted);
         }
         let fee = tip.fee(request).min(request.action.max_fee().unwrap_or(Sats::MAX));
         let place = self.insert(checked, fee, height);
@@ -265,16 +264,34 @@ impl Pool {
         tip.admit(next.request(), account.balance).err().map(|why| Obstacle::Behind(account.nonce, why))
     }
 
-    fn make_room(&mut self, lane: Lane, newcomer: Distance, tip: Context<'_>) -> Result<(), Refusal> {
-        if self.counts[lane as usize] < lane.capacity() {
-            return Ok(());
+    /// How far a request is from a block, and what the account's earlier requests leave for it to spend.
+    fn assess(&self, request: &Request, tip: Context<'_>) -> Result<(Distance, Sats), Refusal> {
+        let account = tip.state.account(&request.account);
+        let behind = request.nonce.checked_sub(account.nonce).ok_or(Refusal::NonceContested)?;
+        if behind >= MAX_PENDING_PER_ACCOUNT {
+            return Err(Refusal::NonceAhead { next: account.nonce });
         }
+        let earlier = self.entries.range((request.account, account.nonce)..(request.account, request.nonce));
+        let (count, committed) =
+            earlier.fold((0, Sats::ZERO), |(count, cost), (_, entry)| (count + 1, cost + entry.cost));
+        let available = account.balance.saturating_sub(committed);
+        let is_stuck = count < behind
+            || tip.admit(request, available).is_err()
+            || behind > 0 && self.holds_up(request.account, tip).is_some();
+        Ok((Distance { is_stuck, behind }, available))
+    }
+
+    fn is_full(&self, lane: Lane) -> bool {
+        self.counts[lane as usize] >= lane.capacity()
+    }
+
+    /// The request that is furthest from a block, if it is further than `newcomer`.
+    fn victim(&mut self, lane: Lane, newcomer: Distance, tip: Context<'_>) -> Option<Place> {
         let rank = || Candidates::rank(&Vec::from_iter(self.entries.values()), tip);
-        let candidates = self.candidates.get_or_insert_with(rank);
-        let evicted = std::iter::from_fn(|| candidates.take_beyond(lane, newcomer))
-            .find(|it| self.entries.get(&it.place).is_some_and(|entry| entry.arrival == it.arrival));
-        self.remove(evicted.ok_or(Refusal::PoolFull)?.place);
-        Ok(())
+        let is_held =
+            |it: &Candidate| self.entries.get(&it.place).is_some_and(|entry| entry.arrival == it.arrival);
+        let furthest = self.candidates.get_or_insert_with(rank).furthest(lane, is_held)?;
+        (furthest.distance > newcomer).then_some(furthest.place)
     }
 
     fn insert(&mut self, checked: CheckedRequest, fee: Sats, arrived_at: Height) -> Place {

@@ -133,6 +133,13 @@ fn withdrawals_go_before_a_flood_that_came_first_even_if_they_come_out_of_order(
 }
 
 #[test]
+fn a_request_for_which_there_is_no_room_is_refused_before_its_signature_is_checked() {
+    let (net, mut chain) = flooded();
+    let forged = Request { account: account(1).key(), ..transfer(&net, 0, 0) };
+    assert_eq!(chain.submit(forged), Err(Refusal::PoolFull));
+}
+
+#[test]
 fn a_producer_with_no_funds_advertises_itself_in_its_own_block_under_a_flood() {
     let (net, mut chain) = flooded();
     let newcomer = producer(9).key();

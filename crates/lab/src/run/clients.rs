@@ -280,7 +280,9 @@ impl Clients {
                         BLOCKS_UNTIL_LOOKUP
                     };
                     let wait = self.network.blocks_time(blocks);
-                    self.desk().postpone(id, true, wait, wait * 8);
+                    // The event stream tells of withdrawals that are saved, and of nothing else.
+                    let patience = if status.withdrawal.is_some() { 8 } else { 2 };
+                    self.desk().postpone(id, true, wait, wait * patience);
                 }
             }
         }
