@@ -58,7 +58,10 @@ impl Chain {
 
     /// Whether this node can build a block for `producer`, which is advertised or will be by that block.
     pub fn can_produce_for(&self, producer: Key) -> bool {
-        self.candidacy(producer).is_some() || self.pool.for_own_block(producer).is_some()
+        let is_recordable = |own| {
+            Draft::on(&self.genesis, self.tip_state.clone(), producer, self.tariff()).request(own).is_ok()
+        };
+        self.candidacy(producer).is_some() || self.pool.for_own_block(producer).is_some_and(is_recordable)
     }
 
     /// `None` if these very bytes are waiting, or if the request is recorded.

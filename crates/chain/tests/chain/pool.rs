@@ -161,6 +161,19 @@ fn a_producer_with_no_funds_advertises_itself_in_its_own_block_under_a_flood() {
 }
 
 #[test]
+fn an_advertisement_that_has_lost_its_nonce_is_not_relied_on_for_a_block() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let key = account(1).key();
+    chain.submit_for_own_block(key, Request::advertise(net.id(), &account(1), 0, None)).unwrap();
+    assert!(chain.can_produce_for(key));
+
+    chain.submit(transfer(&net, 1, 0)).unwrap();
+    net.grow(&mut chain, [0]);
+    assert!(!chain.can_produce_for(key));
+}
+
+#[test]
 fn accounts_take_turns_so_a_few_flooders_do_not_delay_anyone_elses_transfer() {
     let net = Network::default();
     let mut chain = net.chain();

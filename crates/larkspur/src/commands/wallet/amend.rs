@@ -29,7 +29,7 @@ impl Wallet {
             let problem = format!("it already offers {offered}, and that signature stays valid");
             return Err(advise(problem, "To pay less, cancel it and make a new withdrawal.").into());
         }
-        let action = Action::Withdraw { script, amount, max_fee: max_fee.max(offered) };
+        let action = Action::Withdraw { script, amount, max_fee };
         self.deliver(&self.sign_again(earlier.nonce, action).await?, wait).await
     }
 
@@ -55,8 +55,7 @@ impl Wallet {
 
     async fn sign_again(&self, nonce: u64, action: Action) -> anyhow::Result<Request> {
         let request = Request::sign(self.node.status().await?.genesis, &self.secret()?, nonce, action);
-        Outbox::new(&self.key_file).keep(&request)?;
-        Ok(request)
+        Outbox::new(&self.key_file).keep(request)
     }
 }
 

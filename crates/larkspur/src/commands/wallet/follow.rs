@@ -55,7 +55,8 @@ impl Wallet {
             Name::Id(id) => self.node.request(id).await,
             Name::Seq(seq) => self.node.withdrawal(seq).await,
         };
-        if let Some(status) = find().await? {
+        // A node that holds an older version with a lower maximum fee takes ours only once ours can be recorded.
+        if let Some(status) = find().await?.filter(|status| status.waiting.is_none() || signed.is_none()) {
             return Ok(status);
         }
         self.node.submit(signed.ok_or_else(unknown)?).await?;

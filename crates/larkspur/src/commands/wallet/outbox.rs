@@ -47,14 +47,20 @@ impl Outbox {
         Command { outbox: self, file: self.0.join(name) }
     }
 
-    /// Files a request under its id.
-    pub(super) fn keep(&self, request: &Request) -> anyhow::Result<()> {
+    /// Files a request under its id, and returns the version of it that offers the highest fee.
+    pub(super) fn keep(&self, request: Request) -> anyhow::Result<Request> {
+        if let Some(kept) =
+            self.find(request.id())?.filter(|it| it.action.max_fee() > request.action.max_fee())
+        {
+            return Ok(kept);
+        }
         let file = self.file_of(request.id());
         let keep = || {
-            self.draft(request)?.persist(&file)?;
+            self.draft(&request)?.persist(&file)?;
             self.sync()
         };
-        keep().with_context(|| format!("keeping the signed request in {}", file.display()))
+        keep().with_context(|| format!("keeping the signed request in {}", file.display()))?;
+        Ok(request)
     }
 
     /// The request that was kept under `id`.

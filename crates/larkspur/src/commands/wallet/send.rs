@@ -90,7 +90,7 @@ impl Wallet {
                 "An earlier run of this command did not finish. Going on with its request; no new one is made."
             );
         }
-        outbox.keep(&request)?;
+        let request = outbox.keep(request)?;
         match self.deliver(&request, options.wait).await {
             Ok(()) => Ok(command.release()?),
             // A request is given up only once it is certain that no block will ever record it.
