@@ -137,7 +137,7 @@ impl Custody {
             Event::Done(Done(outcome)) => self.finish(&mut cx, outcome),
         }
         if let Some(books) = self.follower.books() {
-            self.mempool.count_misses(books);
+            self.mempool.count_misses(books, chain);
         }
         self.derive(&mut cx, world.ready);
         self.watch(&cx);

@@ -1,6 +1,7 @@
 //! A node's own view of Basalt's mempool: the newest survey, and what the node itself has broadcast since.
 
 use bitcoin::OutPoint;
+use chain::Chain;
 use vault::FeeRate;
 
 use crate::basalt::{PendingPayout, Survey};
@@ -31,10 +32,10 @@ impl Mempool {
         self.misses.missed()
     }
 
-    /// To be called after each new block, survey or payout.
-    pub(crate) fn count_misses(&mut self, books: &Books) {
+    /// To be called after each new block, seal, survey or payout.
+    pub(crate) fn count_misses(&mut self, books: &Books, chain: &Chain) {
         if let Some(survey) = &self.survey {
-            self.misses.look(books, survey);
+            self.misses.look(books, survey, chain);
         }
     }
 

@@ -11,6 +11,7 @@ use bitcoin::OutPoint;
 use vault::{FeeRate, Sats, VBytes};
 
 use crate::message::Terms;
+use crate::missed::Missed;
 use crate::payout::Payout;
 use crate::refusal::{Refusal, require};
 use crate::reserve::{self, Sweepable};
@@ -38,7 +39,8 @@ pub(crate) fn judge_payout_fee(view: &View, payout: &Payout) -> Result<(), Refus
     judge_fee(view, &payout.spend, view.survey.urgent_rate, allowance)
 }
 
-/// A payout that spends the mined baton may pay m × C / 4 above the band for each block that was missed, up to four.
+/// The replacement of a payout that is stuck or was passed over may pay m × C / 4 above the band for each block that its
+/// payments have missed, up to four. A payout at the market is never rescued.
 ///
 /// Bound on cost: Basalt mines one spend of a baton, so the reserve loses at most m × C / 4 for each block missed.
 ///
@@ -46,7 +48,11 @@ pub(crate) fn judge_payout_fee(view: &View, payout: &Payout) -> Result<(), Refus
 /// missed blocks the payout can be replaced, and the fifth block takes it.
 pub(crate) fn payout_allowance(view: &View) -> Sats {
     let params = &view.genesis.params;
-    let blocks = u64::from(view.missed.blocks).min(BLOCKS_TO_FULL_ALLOWANCE);
+    let Missed { blocks, earlier_blocks, .. } = view.missed;
+    if blocks == 0 && !view.pending.first().is_some_and(|(first, _)| view.is_stuck(first)) {
+        return Sats::ZERO;
+    }
+    let blocks = (u64::from(blocks) + u64::from(earlier_blocks)).min(BLOCKS_TO_FULL_ALLOWANCE);
     let size = VBytes(params.max_cluster_size.0.saturating_mul(blocks) / BLOCKS_TO_FULL_ALLOWANCE);
     view.survey.urgent_rate.min(params.fee_cap).fee_for(size)
 }

@@ -232,22 +232,39 @@ fn a_recipient_that_pays_for_its_pin_at_the_last_moment_cannot_hold_the_next_pay
 
     pin(&mut bench, 11_000_000);
     bench.set_market(119);
-    assert_eq!(blocks_until_paid(&mut bench), 2);
+    assert_eq!(blocks_until_paid(&mut bench), 1);
+}
+
+#[test]
+fn the_block_that_a_withdrawal_waits_behind_a_pinned_payout_counts_toward_its_own_rescue() {
+    let mut bench = vault(100);
+    bench.save(&[COIN]);
+    pin(&mut bench, 10_000);
+    bench.save(&[COIN]);
+    next_block(&mut bench);
+
+    pin(&mut bench, 10_000_000);
+    bench.save(&[60_000]);
+    assert_eq!(verdict_on_fee(&mut bench, 200_000), Err(Refusal::FeeTooHigh), "it is at the market");
+    bench.set_market(109);
+    assert_eq!(blocks_until_paid(&mut bench), 4);
 }
 
 #[test]
 fn an_allowance_that_was_spent_is_not_passed_on() {
     let (mut bench, _) = held_by_a_pin();
     bench.mine(4);
-    bench.run(Millis(1_200));
-    // The rescue itself is passed over once.
-    mine_above(&mut bench, 100_000);
-    bench.mine(1);
-    assert_eq!(bench.paid(), bench.requested);
+    pin(&mut bench, 10_000);
+    bench.run(Millis(600));
     bench.save(&[60_000]);
+    next_block(&mut bench);
+    assert_eq!(bench.paid().len(), 1);
+
+    // Only the block that has just left the second withdrawal out still counts.
     bench.mute = devices(0..15);
-    bench.save(&[60_000]);
-    assert_eq!(verdict_on_fee(&mut bench, 200_000), Err(Refusal::FeeTooHigh));
+    bench.set_market(119);
+    assert_eq!(verdict_on_fee(&mut bench, 119 * ALLOWANCE_VBYTES + 80_000), Ok(()));
+    assert_eq!(verdict_on_fee(&mut bench, 119 * ALLOWANCE_VBYTES + 200_000), Err(Refusal::FeeTooHigh));
 }
 
 #[test]

@@ -154,8 +154,9 @@ fn an_undone_handover_leaves_the_coins_of_many_stuck_sweeps_behind_instead_of_ev
     let mut bench = Bench::new(&[COIN; 500]);
     undo_a_handover(&mut bench, 100);
     assert!(bench.ledger.mempool().vbytes() > 2 * 101_000);
+    bench.record(&[400 * COIN]);
+    bench.network.seal_deep(&mut bench.chain);
     bench.set_market(110);
-    bench.save(&[400 * COIN]);
     bench.run(Millis(2_000));
     bench.mine(1);
     assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
