@@ -13,6 +13,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [three-sites](three-sites.md): where the slowest signatures came from over long links, and blocks without witnesses.
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
 - [stuck](stuck.md): paying again for a transaction that will never be mined.
+- [pins](pins.md): mining by chunks, and an allowance that grows with the blocks missed.
 - [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
 - [deposits](deposits.md): a log that Basalt alone determines.
 - [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.

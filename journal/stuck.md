@@ -1,5 +1,7 @@
 # Stuck transactions: paying again for what will never be mined
 
+The rules for payouts that are described here have since been replaced: see [pins.md](pins.md).
+
 ## The problem
 
 A pending transaction holds its coins, and Basalt lets go of them only for a replacement that pays its whole fee again. We had one test

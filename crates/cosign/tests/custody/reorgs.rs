@@ -154,7 +154,7 @@ fn an_undone_handover_leaves_the_coins_of_many_stuck_sweeps_behind_instead_of_ev
     let mut bench = Bench::new(&[COIN; 500]);
     undo_a_handover(&mut bench, 100);
     assert!(bench.ledger.mempool().vbytes() > 2 * 101_000);
-    bench.record(&[400 * COIN]);
+    bench.record(&[140 * COIN]);
     bench.network.seal_deep(&mut bench.chain);
     bench.set_market(110);
     bench.run(Millis(2_000));

@@ -1,0 +1,56 @@
+# Pins: one allowance in place of a budget and its exceptions
+
+## The problem
+
+A recipient can spend its output of the pending payout in a transaction of 100,000 vB, and whoever replaces the payout must pay that fee
+again. Signers paid up to a fixed `pin_budget` for this. An outside attack showed that the budget was both too small and too large. A pin
+during a 9% rise in the market held the queue for 17 to 22 blocks, and repeated pins in a steady market raised fees 5.9 times. The same attack
+filled blocks with signature operations, which Basalt neither priced nor counted in its estimate, and 0 of 90 withdrawals were paid in 30 blocks.
+
+The fee policy had also grown an exception for each way in which a reorg can leave a transaction stuck ([stuck.md](stuck.md)).
+
+## What bounds a pin
+
+Basalt now mines by chunks, like Bitcoin Core's cluster mempool. A cluster's chunks have falling fee rates, so an unmined payout and its
+descendants pay less than the market rate m on at most the cluster limit C. Of 100,000 random clusters, 26,745 left the payout unmined, and
+the most expensive of those cost 0.9988 of m × C. Mining by ancestor sets has no such bound: a cheap child with 62 rich grandchildren costs 57 times it.
+
+So signers allow m × C / 4 for each block missed, up to four, and nothing for a payout at the market. That replaced the budget, the rule against
+needless replacements, a separate refusal for the cap, the slack on a replacement's price, and both exceptions for reorgs.
+
+## Counting missed blocks
+
+| Count | What goes wrong |
+|---|---|
+| The baton's age | After a quiet spell a hostile coordinator gets the whole allowance at once. |
+| The pending payout's time in the mempool | Each replacement resets it, so a hostile coordinator keeps it at zero. |
+| The age of the oldest unpaid withdrawal | During a backlog every payout gets the whole allowance. |
+| From the first version that the signer saw, carried over if a payout that was passed over is then mined in the band | We built this first. With four hostile coordinators and every payout pinned, the longest wait on real processes was 7 blocks. |
+| **The same, and a block that mines a pinned payout while others wait behind it counts too** | A hostile coordinator can now draw a quarter of the allowance in every block, where it could draw a fifth. That is still the stated bound. |
+
+The seven blocks were one in which the withdrawal was saved too late, one behind a payout that was pinned at the market, and five in an
+underpaid one.
+
+## A handover that conflicts with many sweeps
+
+If a reorg undoes a handover, its sweeps are back in the mempool, each in a cluster of its own. When the market has left them behind, a new
+handover that needs their coins must evict several, and no multiple of m × C is enough. We considered letting the allowance grow without limit,
+and keeping the old exception. Instead a payout may stop short of the first coin that a sweep holds. The handover is then mined with the
+coins that it had before, and the sweeps are replaced one by one under their own rule.
+
+## Wrong guesses
+
+- We took the evicted fees for the whole price of a replacement. Basalt also wanted a higher rate than each conflict's own, and a small, expensive
+  payout chained on a large, cheap one made that rate unaffordable. Core compares chunks, and now Basalt does. The chunk's rate also turned out to be
+  the one test of whether a transaction is stuck, so the special cases for undone coins went too.
+- Paying exactly what the mempool demands does not work against a live attacker, who adds a satoshi while each replacement is being signed.
+  After two refusals in one block, a coordinator offers the whole allowance.
+- An estimate just above the first chunk that does not fit is useless when that chunk is our own payout. It creeps up by 2% a round. The
+  estimate now leaves a tenth of the block free.
+- We expected to add signature operations to the size of the vault's own transactions. Its only output that has any is P2PKH, which counts for 20 vB
+  and is 34 long, so there is nothing to add. A test holds that in place.
+
+## What is left
+
+Sweeps follow the estimate for 25 blocks and have no count of missed blocks. Using the next block's estimate would make them bid against each
+other without end. So strangers who fill every block at the market rate can delay a withdrawal that needs coins from an old address.
