@@ -34,7 +34,8 @@ underpaid one.
 ## A handover that conflicts with many sweeps
 
 If a reorg undoes a handover, its sweeps are back in the mempool, each in a cluster of its own. When the market has left them behind, a new
-handover that needs their coins must evict several, and no multiple of m × C is enough. We considered letting the allowance grow without limit,
+handover that needs their coins must evict them. Honest sweeps hold runs of coins, so that costs a block or two of allowance. But if each needed coin
+is in another sweep, m × C is not enough. We considered letting the allowance grow without limit,
 and keeping the old exception. Instead a payout may stop short of the first coin that a sweep holds. The handover is then mined with the
 coins that it had before, and the sweeps are replaced one by one under their own rule.
 

@@ -151,18 +151,21 @@ fn sweeps_that_a_reorg_has_left_in_a_handovers_way_are_not_taken_for_a_pin() {
 
 #[test]
 fn an_undone_handover_leaves_the_coins_of_many_stuck_sweeps_behind_instead_of_evicting_them() {
-    let mut bench = Bench::new(&[COIN; 500]);
-    undo_a_handover(&mut bench, 100);
-    assert!(bench.ledger.mempool().vbytes() > 2 * 101_000);
-    bench.record(&[140 * COIN]);
-    bench.network.seal_deep(&mut bench.chain);
-    bench.set_market(110);
-    bench.run(Millis(2_000));
-    bench.mine(1);
-    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
-    wait(&mut bench);
-    assert_eq!(bench.paid(), bench.requested);
-    assert_eq!(mined_coins_at(&bench, 0), 0);
+    // The withdrawal needs a few coins of the first sweep, or all of them and a few of the second.
+    for coins in [55, 145] {
+        let mut bench = Bench::new(&[COIN; 500]);
+        undo_a_handover(&mut bench, 100);
+        assert!(bench.ledger.mempool().vbytes() > 2 * 101_000);
+        bench.record(&[coins * COIN]);
+        bench.network.seal_deep(&mut bench.chain);
+        bench.set_market(110);
+        bench.run(Millis(2_000));
+        bench.mine(1);
+        assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
+        wait(&mut bench);
+        assert_eq!(bench.paid(), bench.requested);
+        assert_eq!(mined_coins_at(&bench, 0), 0);
+    }
 }
 
 #[test]
