@@ -1,6 +1,6 @@
 //! Rigs mine when they run, for the key that they are pointed at.
 
-use chain::{Hashrate, Header, Height, Millis};
+use chain::{Hashrate, Header, Height};
 use sim::{Blueprint, Cluster, HostId};
 
 use crate::{busy_network, chain, run_until, seconds};
@@ -63,10 +63,8 @@ fn a_rig_does_not_mine_the_slots_that_passed_while_it_was_paused() {
     trial.cluster.run_for(seconds(10));
     trial.cluster.resume(PRODUCER);
     let resumed = slot(&trial.cluster);
-    // A producer still uses a ticket whose slot began up to half a second ago.
-    let in_time = genesis.slot_at((genesis.start_ms + trial.cluster.now()).since(Millis(500)));
 
     run_until(&mut trial.cluster, |cluster| chain(cluster, PRODUCER).tip_header().slot > resumed);
 
-    assert!(its_blocks(&trial.cluster).iter().all(|header| header.slot <= paused || header.slot >= in_time));
+    assert!(its_blocks(&trial.cluster).iter().all(|header| header.slot <= paused || header.slot >= resumed));
 }
