@@ -26,8 +26,8 @@ def limit(genesis, election, earlier, stated, during):
     length = genesis["params"]["epoch_blocks"]
     certainty = 1 - 2 / sqrt(length)
     shown = [each.pace / certainty for each in earlier if each.epoch > during and each.pace > 0 and certainty > 0]
-    appointed = sum(member["weight"] for member in genesis["committee"]) / length
-    usual_share = min(max([appointed, *(each.winners_share for each in earlier)]), 1)
+    expected = genesis["params"]["winners_percent"] / 100
+    usual_share = max([expected, *(each.winners_share for each in earlier)])
     slowdown = max(4 / 3 * min(election.winners_share / usual_share, 1), 7 / 6)
     return min([stated, *shown]) * (slowdown + 4 * max(1 / sqrt(length) - 1 / sqrt(2880), 0))
 

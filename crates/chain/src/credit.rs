@@ -7,7 +7,7 @@ use bitcoin::opcodes::all::{OP_PUSHBYTES_36, OP_RETURN};
 use bitcoin::{OutPoint, Script, ScriptBuf, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vault::{BasaltHeight, FeeRate, Key, Sats};
+use vault::{BasaltHeight, Digest, FeeRate, Key, Sats};
 
 use crate::{Seq, codec};
 
@@ -19,6 +19,9 @@ const MEMO_TAG: [u8; 4] = *b"LKSD";
 pub struct Credit {
     /// Its place in the log, from 0.
     pub number: u64,
+    /// The [`digest`](Self::digest) of the entry before it, or zeros. A node that finds one entry in its own log
+    /// thereby knows that all the earlier ones are true too, whoever sealed them.
+    pub previous: Digest,
     /// Who is credited.
     #[serde(with = "vault::as_bech32")]
     pub account: Key,
@@ -32,6 +35,16 @@ pub struct Credit {
     /// That block. A reorg that removes it has undone the credit.
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
     pub basalt_block: bitcoin::BlockHash,
+}
+
+impl Credit {
+    /// What the first entry has as its `previous`.
+    pub const NO_PREVIOUS: Digest = Digest([0; 32]);
+
+    /// Commits to this entry and to all before it.
+    pub fn digest(&self) -> Digest {
+        Digest::of("credit", self)
+    }
 }
 
 /// What a node's own connection to Basalt vouches for.

@@ -54,7 +54,8 @@ impl<'a> Draft<'a> {
     /// Records `credit` in a block that names Basalt height `recorded`.
     pub(crate) fn credit(&mut self, credit: &Credit, recorded: BasaltHeight) -> Result<(), Invalid> {
         // The log is recorded in order, each entry once.
-        if credit.number != self.state.next_credit() {
+        let previous = self.state.last_credit.as_ref().map_or(Credit::NO_PREVIOUS, Credit::digest);
+        if credit.number != self.state.next_credit() || credit.previous != previous {
             return Err(Invalid::CreditOutOfOrder);
         }
         // A block credits only what it claims to be buried.

@@ -121,6 +121,7 @@ impl Genesis {
             // The vault's script adds weights up in signed 32 bits.
             ("epoch_blocks", params.epoch_blocks, any / 2),
             ("committee_size", params.committee_size as u64, MAX_MEMBERS as u64),
+            ("winners_percent", params.winners_percent.into(), 100),
             ("emergency_delay_blocks", params.emergency_delay_blocks.into(), any),
             ("backlog_per_doubling", params.backlog_per_doubling, any),
             ("max_block_requests", params.max_block_requests as u64, MAX_BLOCK_REQUESTS as u64),

@@ -9,6 +9,8 @@
 //!
 //! None of this is a rule of consensus. It only decides what this node's own members attest.
 
+use std::cmp::Ordering;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use vault::{Epoch, Weight};
 
@@ -49,8 +51,8 @@ pub struct Turnout {
 pub struct AcceptedPace {
     /// Seconds of chain time for each block.
     pub block_seconds: u32,
-    /// The election that was open at the time. It and earlier ones no longer raise the pace.
-    pub during: Epoch,
+    /// The election that was open at the time, as far as it had gone. Only later blocks raise the pace.
+    pub during: Turnout,
 }
 
 /// What the network has shown that it can do.
@@ -74,6 +76,18 @@ impl Turnout {
     pub fn winners_share(&self) -> f64 {
         f64::from(self.winners_weight.0) / self.blocks.max(1) as f64
     }
+
+    /// The slots and blocks of it that came after `earlier`, which may be a part of this same election.
+    fn since(&self, earlier: &Self) -> Self {
+        let (slots, blocks) = match self.epoch.cmp(&earlier.epoch) {
+            Ordering::Less => (0, 0),
+            Ordering::Equal => {
+                (self.slots.saturating_sub(earlier.slots), self.blocks.saturating_sub(earlier.blocks))
+            }
+            Ordering::Greater => (self.slots, self.blocks),
+        };
+        Self { slots, blocks, ..*self }
+    }
 }
 
 impl Pace {
@@ -85,16 +99,17 @@ impl Pace {
     ) -> Self {
         let epoch_blocks = genesis.params.epoch_blocks as f64;
         let deviation = epoch_blocks.sqrt().recip();
-        let first_weight: f64 = genesis.committee.iter().map(|member| f64::from(member.weight.0)).sum();
         let mut pace = Self {
             block_seconds: accepted.map_or(genesis.params.block_seconds as f64, |it| it.block_seconds.into()),
-            winners_share: (first_weight / epoch_blocks).min(1.0),
+            winners_share: f64::from(genesis.params.winners_percent) / 100.0,
             noise: NOISE_DEVIATIONS * (deviation - LONG_EPOCH_BLOCKS.sqrt().recip()).max(0.0),
         };
         for election in elections {
             pace.winners_share = pace.winners_share.max(election.winners_share());
-            let without_luck = election.block_seconds() / (1.0 - LUCK_DEVIATIONS * deviation);
-            if without_luck > 0.0 && accepted.is_none_or(|accepted| election.epoch > accepted.during) {
+            let shown = accepted.map_or(*election, |accepted| election.since(&accepted.during));
+            let luck = LUCK_DEVIATIONS / epoch_blocks.min(shown.blocks as f64).sqrt();
+            let without_luck = shown.block_seconds() / (1.0 - luck);
+            if without_luck > 0.0 {
                 pace.block_seconds = pace.block_seconds.min(without_luck);
             }
         }

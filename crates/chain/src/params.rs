@@ -18,6 +18,9 @@ pub struct Params {
     pub epoch_blocks: u64,
     /// The most members that an election seats.
     pub committee_size: usize,
+    /// The percentage of an epoch's blocks that the members of a committee are expected to have made. An election in
+    /// which they made less is allowed less of a slowdown.
+    pub winners_percent: u8,
     /// Basalt blocks from the close of an election to its address's deadline.
     pub emergency_delay_blocks: u32,
     /// The price until a payout is buried, in satoshis per 1,000 vB.
@@ -59,6 +62,7 @@ impl Default for Params {
             basalt_block_seconds: 600,
             epoch_blocks: 2_880,
             committee_size: 20,
+            winners_percent: 97,
             emergency_delay_blocks: 4_032,
             opening_price: FeeRate::from_sat_per_vb(5),
             opening_deposit_fee: Sats(5_000),

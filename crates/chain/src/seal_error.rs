@@ -35,6 +35,9 @@ pub enum Never {
     /// This node already has that seal, or a later one. Honest peers send these all the time.
     #[error("its number is not above the last seal's")]
     Stale,
+    /// There cannot have been so many seals.
+    #[error("its number is above the sum of its block's height and its epoch")]
+    NumberTooHigh,
     /// The block is neither an ancestor nor a descendant of the sealed one.
     #[error("its block conflicts with the sealed block")]
     Conflicting,

@@ -110,7 +110,8 @@ impl FixedPeg {
         let salt = Digest::of("test deposit", &(number, account, amount)).0;
         let deposit = OutPoint::new(Txid::from_byte_array(salt), 0);
         let basalt_block = bitcoin::BlockHash::from_byte_array(salt);
-        let credit = Credit { number, account, amount, deposit, basalt_height, basalt_block };
+        let previous = self.credits.last().map_or(Credit::NO_PREVIOUS, Credit::digest);
+        let credit = Credit { number, previous, account, amount, deposit, basalt_height, basalt_block };
         self.buried = Some(basalt_height);
         self.credits.push(credit.clone());
         credit

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Credit, Genesis, codec};
-use vault::{BasaltHeight, Sats, Vault};
+use vault::{BasaltHeight, Digest, Sats, Vault};
 
 use crate::basalt::{BasaltBlock, BasaltTx};
 use crate::baton::{Baton, FIRST_PAYMENT};
@@ -47,6 +47,8 @@ struct Page {
     block: bitcoin::BlockHash,
     baton: Baton,
     credits: u64,
+    /// The digest of the newest credit.
+    last_credit: Digest,
     /// What Larkspur started with, plus all credits, less the withdrawals that are paid and the baton's total of fees.
     owed: Sats,
     /// What sweeping coins worth less than their inputs has cost since the last handover.
@@ -97,6 +99,7 @@ impl Books {
             block: block.hash,
             baton,
             credits: 0,
+            last_credit: Credit::NO_PREVIOUS,
             owed: genesis.supply(),
             dust_loss: Sats::ZERO,
         };
@@ -339,14 +342,11 @@ impl Clerk<'_> {
         if coin.address == page.baton.address {
             for Claim { deposit, account, amount } in std::mem::take(&mut coin.claims) {
                 let (number, basalt_height, basalt_block) = (page.credits, page.height, page.block);
-                self.entries.credits.push(Credit {
-                    number,
-                    account,
-                    amount,
-                    deposit,
-                    basalt_height,
-                    basalt_block,
-                });
+                let previous = page.last_credit;
+                let credit =
+                    Credit { number, previous, account, amount, deposit, basalt_height, basalt_block };
+                page.last_credit = credit.digest();
+                self.entries.credits.push(credit);
                 page.credits += 1;
                 page.owed += amount;
             }

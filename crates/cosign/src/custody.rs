@@ -235,7 +235,9 @@ impl Custody {
     }
 
     fn act(&mut self, cx: &mut Context, ready: bool) {
-        let books = self.follower.current(cx.now).filter(|_| ready && self.alarm.is_none());
+        // Funds are lost if a seal is taken as proof of a deposit. Retired keys can show a node a seal of anything.
+        let is_backed = || cx.chain.last_credit().is_none_or(|credit| self.follower.has_logged(credit));
+        let books = self.follower.current(cx.now).filter(|_| ready && self.alarm.is_none() && is_backed());
         let view =
             books.and_then(|books| View::new(&self.genesis, cx.chain, books, &self.vaults, &self.mempool));
         self.signer.step(cx, view.as_ref(), &mut self.pledges);

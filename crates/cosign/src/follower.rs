@@ -179,7 +179,12 @@ impl Follower {
     /// Whether Basalt's best chain has reached the height of `credit` and does not hold it.
     pub(crate) fn has_undone(&self, credit: &Credit, now: Millis) -> bool {
         self.current(now).is_some_and(|books| books.height() >= credit.basalt_height)
-            && self.logged(credit.number).as_ref() != Some(credit)
+            && !self.has_logged(credit)
+    }
+
+    /// Whether Basalt's best chain holds `credit`, and so every credit before it.
+    pub(crate) fn has_logged(&self, credit: &Credit) -> bool {
+        self.logged(credit.number).as_ref() == Some(credit)
     }
 
     fn logged(&self, number: u64) -> Option<Credit> {

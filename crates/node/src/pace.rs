@@ -15,7 +15,7 @@ pub(crate) fn of(chain: &Chain) -> Pace {
         limit_block_seconds: 0.0,
     };
     let accepted =
-        |it: chain::AcceptedPace| AcceptedPace { block_seconds: it.block_seconds, during: it.during };
+        |it: chain::AcceptedPace| AcceptedPace { block_seconds: it.block_seconds, during: it.during.epoch };
     Pace {
         open: election(chain, open).unwrap_or(unknown),
         closed,

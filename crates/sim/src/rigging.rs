@@ -98,10 +98,7 @@ impl Rigging {
             Tactic::Decoys | Tactic::Mute => {}
             Tactic::Surround => victims.iter().for_each(|&host| self.trial.cluster.surround(host)),
             Tactic::Flood => victims.iter().for_each(|&host| self.trial.cluster.pause(host)),
-            Tactic::LateSeal => {
-                let pool = HostId(self.accomplice.0 + 1);
-                faults::fork(&mut self.trial.cluster, pool, SAVED_DEPTH + 4, &mut self.dice);
-            }
+            Tactic::LateSeal => self.orphan_attested_blocks(epoch)?,
         }
         while self.read(chain::Chain::open_election) <= epoch {
             if tactic == Tactic::Mute {
@@ -122,6 +119,19 @@ impl Rigging {
             self.trial.cluster.start(host);
         }
         self.trial.finish().map(drop)
+    }
+
+    /// Replaces the epoch's first blocks, or as many of them as are not sealed, once some have been attested.
+    fn orphan_attested_blocks(&mut self, epoch: Epoch) -> Result<(), Violation> {
+        let opened = self.trial.cluster.genesis().params.closing_height(Epoch(epoch.0 - 1));
+        let depth = |chain: &chain::Chain| chain.tip().height.since(chain.sealed().height.max(opened));
+        while self.read(depth) < SAVED_DEPTH + 8 {
+            self.trial.watch_for(BEAT)?;
+        }
+        let (pool, cluster) = (HostId(self.accomplice.0 + 1), &mut self.trial.cluster);
+        let depth = cluster.replica(pool).map_or(0, |replica| depth(replica.chain()));
+        faults::fork(cluster, pool, depth, &mut self.dice);
+        Ok(())
     }
 
     fn read<T>(&self, ask: impl Fn(&chain::Chain) -> T) -> T {

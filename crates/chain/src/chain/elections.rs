@@ -10,7 +10,7 @@ impl Chain {
     /// How the election of `epoch` went on the best chain, or how it has gone so far if it is the open one.
     pub fn turnout(&self, epoch: Epoch) -> Option<Turnout> {
         if epoch == self.open_election() {
-            return Some(election::turnout(&self.genesis, &self.tip_state, epoch, self.tip_header().slot));
+            return Some(self.turnout_so_far());
         }
         self.tip_state.turnouts.get(usize::try_from(epoch.0.checked_sub(1)?).ok()?).copied()
     }
@@ -31,10 +31,10 @@ impl Chain {
         self.turnout(epoch).is_none_or(|turnout| self.pace_for(epoch).is_slow(&turnout))
     }
 
-    /// Takes the operator's word that the network now produces a block in this many seconds of chain time. A
-    /// later election that is faster raises the pace again.
+    /// Takes the operator's word that the network now produces a block in this many seconds of chain time. If
+    /// later blocks come faster, the pace rises again when their election closes.
     pub fn accept_pace(&mut self, block_seconds: u32) {
-        let accepted = AcceptedPace { block_seconds, during: self.open_election() };
+        let accepted = AcceptedPace { block_seconds, during: self.turnout_so_far() };
         ACCEPTED_PACE.put(&*self.store, &(), &accepted);
         self.accepted_pace = Some(accepted);
     }
@@ -57,6 +57,10 @@ impl Chain {
         let mut uncounted = std::mem::take(&mut self.uncounted);
         uncounted.retain(|_, block| self.may_yet_count(block));
         self.uncounted = uncounted;
+    }
+
+    fn turnout_so_far(&self) -> Turnout {
+        election::turnout(&self.genesis, &self.tip_state, self.open_election(), self.tip_header().slot)
     }
 
     fn may_yet_count(&self, block: &SignedHeader) -> bool {

@@ -110,6 +110,10 @@ impl Chain {
         if statement.number <= self.last_seal_number() {
             return Err(Never::Stale.into());
         }
+        // Each seal raises the height or the office. With a greater number the devices could use up all the numbers.
+        if statement.number.0 > statement.block.height.plus(statement.office.0.into()).0 {
+            return Err(Never::NumberTooHigh.into());
+        }
         // The succession lists every device once.
         let devices = self.genesis.federation.devices().len();
         let listed: BTreeSet<_> = statement.succession.iter().map(|&device| usize::from(device)).collect();

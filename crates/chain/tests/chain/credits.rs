@@ -123,3 +123,13 @@ fn a_memo_names_its_account_and_a_longer_script_names_nobody() {
     memo.push_slice([0]);
     assert_eq!(memo_account(&memo), None);
 }
+
+#[test]
+fn a_true_credit_cannot_follow_an_invented_one() {
+    let mut net = Network::default();
+    let [first, second] = [8, 9].map(|by| net.peg.deposit(account(by).key(), Sats(70_000)));
+    let invented = Credit { amount: Sats(70_000_000), ..first };
+    let block = net.block(&net.genesis.header(), 0, crediting(&[&invented, &second]));
+
+    assert_eq!(offer(&net, &mut net.chain(), &block), Err(Invalid::CreditOutOfOrder.into()));
+}

@@ -128,3 +128,15 @@ fn a_reorg_across_the_boundary_changes_the_winner_and_the_loser_never_takes_offi
         assert!(witness.offices().iter().all(|office| office.signers != loser));
     }
 }
+
+#[test]
+fn a_closing_block_whose_basalt_height_gives_no_deadline_elects_nobody() {
+    let mut net = network(4, 12);
+    let mut chain = net.chain();
+    net.peg = FixedPeg::at(500_000_000);
+
+    net.grow(&mut chain, run(0, 23));
+    net.seal_deep(&mut chain);
+
+    assert_eq!((chain.sealed().height.0, elected(&chain).epoch()), (12, Epoch(0)));
+}

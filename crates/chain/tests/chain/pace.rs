@@ -19,7 +19,7 @@ struct Mine {
 
 impl Mine {
     fn new() -> Self {
-        let mut weights = Vec::from_iter(BITCOIN_POOLS.map(|share| (share * 2_880.0) as u32));
+        let mut weights = Vec::from_iter(BITCOIN_POOLS.map(|share| (share * 100.0).ceil() as u32));
         weights.resize(POOLS + ACCOMPLICE_KEYS, 1);
         let secrets = (0..weights.len()).map(producer).collect();
         let net = Network::new(&Setup { weights, params: Params::default(), ..Setup::default() });
@@ -141,4 +141,13 @@ fn an_accomplice_that_crowds_small_pools_out_with_many_keys_is_allowed_less_of_a
     assert!(mine.accomplices_share() > 0.5);
     assert!(mine.chain.turnout(epoch).unwrap().block_seconds() < 40.0);
     assert!(mine.chain.declines(epoch));
+}
+
+#[test]
+fn an_accepted_pace_ends_with_the_election_in_which_the_hashrate_came_back() {
+    let mut mine = Mine::new();
+    assert!(mine.declines_an_epoch_at(0.6));
+    mine.chain.accept_pace(50);
+
+    assert_eq!([1.0, 0.6].map(|hashrate| mine.declines_an_epoch_at(hashrate)), [false, true]);
 }

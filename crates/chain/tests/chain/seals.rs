@@ -309,3 +309,14 @@ fn a_committee_that_has_left_office_cannot_raise_the_alarm() {
     chain.add_seal(seal_by(&net, &invented, &[3])).unwrap_err();
     assert!(chain.conflict().is_some(), "the member in office still can");
 }
+
+#[test]
+fn the_devices_cannot_jump_to_a_number_that_would_leave_later_seals_none() {
+    let net = Network::default();
+    let (mut chain, blocks) = grown(&net, 15);
+    let numbered = |number| Statement { number, ..net.statement(&chain, blocks[3].id()) };
+    let [too_high, highest] = [5, 4].map(|number| seal_by(&net, &numbered(SealNumber(number)), &[0, 1]));
+
+    assert_refused(&mut chain, too_high, Never::NumberTooHigh);
+    assert_accepted(&mut chain, highest);
+}

@@ -77,8 +77,8 @@ fn limit(
         earlier.iter().filter(|it| it.epoch > since).map(|it| it.block_seconds / (1.0 - 2.0 / length.sqrt()));
     let usual_pace = shown.filter(|pace| *pace > 0.0).fold(stated, f64::min);
 
-    let appointed: f64 = genesis.committee.iter().map(|member| f64::from(member.weight.0)).sum();
-    let usual_share = earlier.iter().map(|it| it.winners_share).fold(appointed / length, f64::max).min(1.0);
+    let expected = f64::from(genesis.params.winners_percent) / 100.0;
+    let usual_share = earlier.iter().map(|it| it.winners_share).fold(expected, f64::max);
     let luck = 4.0 * (1.0 / length.sqrt() - 1.0 / 2880_f64.sqrt()).max(0.0);
     usual_pace * ((4.0 / 3.0 * (winners_share / usual_share).min(1.0)).max(7.0 / 6.0) + luck)
 }

@@ -55,6 +55,8 @@ impl Founding {
         let advertised: Vec<Key> =
             (0..scenario.producers.len()).map(|number| keyring.producer(number).key()).collect();
         let committee = warm_up(scenario, &advertised, &params, keyring.seed)?;
+        let made: u64 = committee.iter().map(|member| u64::from(member.weight.0)).sum();
+        let params = Params { winners_percent: (100 * made / params.epoch_blocks).max(1) as u8, ..params };
 
         let vault = chain::first_vault(&federation, &committee, &params, BasaltHeight::ZERO)?;
         let basalt_outputs =

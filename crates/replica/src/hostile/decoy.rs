@@ -77,7 +77,7 @@ fn start_forgery(scene: &mut Scene) -> Forgery {
     let next = forgery::statement(scene, NOWHERE);
     tracing::warn!("hostile: made a decoy seal");
     // No real seal overtakes this number or this epoch, so it is never found to be stale.
-    let (number, epoch) = (next.number.plus(1 << 40), vault::Epoch(u32::MAX));
+    let (number, epoch) = (next.number.plus(1 << 30), vault::Epoch(u32::MAX));
     Forgery::start(scene, Statement { number, sitting: epoch, office: epoch, ..next }, &[])
 }
 

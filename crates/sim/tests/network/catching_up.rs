@@ -75,6 +75,28 @@ fn signers_that_all_return_with_old_disks_wait_for_the_followers_who_know_better
     trial.finish().unwrap();
 }
 
+/// With no payout since the backups, Basalt is in sight and gives no hint. Only the warm-up holds the signers back.
+#[test]
+fn signers_that_all_return_with_old_disks_do_not_take_each_others_word_at_once() {
+    let mut trial = busy_network(Blueprint { epoch_blocks: 10_000, ..Blueprint::default() });
+    trial.finish().unwrap();
+    let cluster = &mut trial.cluster;
+    cluster.run_for(seconds(2));
+    let signers: Vec<_> = cluster.devices().chain(cluster.producers()).collect();
+    let backups: Vec<_> = signers.iter().map(|&host| cluster.backup(host)).collect();
+    cluster.run_for(seconds(20));
+
+    for (&host, backup) in signers.iter().zip(&backups) {
+        cluster.swap_disk(host, backup);
+        cluster.start(host);
+    }
+    cluster.cut_off(&signers, true);
+    run_while(cluster, seconds(4), |cluster| signers.iter().all(|&host| !cluster.is_ready(host)));
+    cluster.heal();
+
+    expect_no_answer_from_the_past(&mut trial, &signers);
+}
+
 #[test]
 fn what_waited_in_the_sockets_during_a_pause_does_not_make_a_node_ready() {
     let mut trial = busy_network(Blueprint::default());
