@@ -179,8 +179,14 @@ impl Checker {
             .filter_map(|host| cluster.standing(host))
             .filter(|it| *it != Standing::Ready)
             .count();
+        // A seal takes a moment to reach every host, and the audit reads the balances at all of them.
+        let moves_money = |block: &&Block| !block.body.credits.is_empty() || !block.body.requests.is_empty();
+        let newest = self.blocks.iter().rfind(moves_money).map(|block| block.header.height);
+        let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
+        let lagging = replicas.filter(|replica| Some(replica.chain().sealed().height) < newest).count();
         let left = [
             (unready, "hosts are not ready"),
+            (lagging, "hosts lack a seal"),
             (unsaved, "withdrawals are not saved"),
             (unpaid, "withdrawals are not paid"),
             (uncredited, "deposits are mined and not credited, or the reverse"),
