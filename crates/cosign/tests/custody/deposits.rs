@@ -162,3 +162,21 @@ fn a_reorg_that_undoes_a_credited_deposit_stops_the_signing_even_after_a_restart
     bench.run(Millis(6_000));
     assert!(bench.proposals.is_empty());
 }
+
+/// Retired keys can show a node that is catching up a seal of any block at all.
+#[test]
+fn nothing_is_signed_on_a_sealed_chain_with_a_credit_that_basalt_does_not_show() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    // It is dated ahead, so that Basalt never contradicts it.
+    let invented = chain::testing::FixedPeg::at(1_000).deposit(account(9).key(), Sats(COIN));
+    let requests = vec![bench.network.withdrawal(9, 0, Sats(COIN / 2))];
+    let body = chain::Body { credits: vec![invented], requests, ..chain::Body::default() };
+    let block = bench.network.block(&bench.chain.tip_header(), 0, body);
+    bench.network.feed(&mut bench.chain, [&block]);
+    bench.chain.add_seal(bench.network.seal(&bench.chain, block.id())).unwrap();
+
+    bench.run(Millis(5_000));
+
+    assert_eq!(bench.chain.recorded_at(bench.chain.sealed()), Some(chain::Seq(1)));
+    assert_eq!(bench.ledger.mempool().entries().len(), 0);
+}
