@@ -36,6 +36,11 @@ impl Custody {
         self.vaults.at(self.baton()?.address)
     }
 
+    /// Whether Basalt shows the baton at an office that `chain` has yet to hear of.
+    pub fn has_missed_an_office(&self, chain: &Chain) -> bool {
+        self.follower.books().is_some_and(|books| books.place_of(books.baton()) >= chain.offices().len())
+    }
+
     /// The vaults in use, oldest first: the baton's, those of later offices, and retired ones that hold coins.
     /// `None` until this node has derived them all.
     pub fn vaults(&self, chain: &Chain) -> Option<impl Iterator<Item = &Vault>> {

@@ -66,7 +66,8 @@ pub struct Replica {
     position: Position,
     /// Custody has reached Basalt's tip since the node woke. An outage after that stops only custody.
     pub(crate) has_read_basalt: bool,
-    lacks_payout_block: bool,
+    /// Basalt shows a payout that relies on a block, or a change of office, that the chain lacks.
+    is_behind_the_baton: bool,
     pub(crate) footing_told: Footing,
 
     /// What the last step ended with.
@@ -115,7 +116,7 @@ impl Replica {
             comeback: Comeback::default(),
             position: Position::Waking,
             has_read_basalt: false,
-            lacks_payout_block: false,
+            is_behind_the_baton: false,
             footing_told: Footing::Unsure,
             stepped_at: now,
             tick_at: now.steady,
@@ -270,7 +271,8 @@ impl Replica {
     fn judge(&mut self, now: Now) {
         self.position = self.readiness.judge(self.peers.values().map(Peer::witness), now.steady);
         self.has_read_basalt |= self.custody.follows_basalt(now);
-        self.lacks_payout_block = self.missing_payout_block().is_some();
+        self.is_behind_the_baton =
+            self.missing_payout_block().is_some() || self.custody.has_missed_an_office(&self.chain);
         self.note_comeback(now);
     }
 
@@ -280,7 +282,7 @@ impl Replica {
             return Standing::Halted(reason);
         }
         match self.position {
-            Position::Level if self.has_read_basalt && !self.lacks_payout_block => Standing::Ready,
+            Position::Level if self.has_read_basalt && !self.is_behind_the_baton => Standing::Ready,
             Position::Level | Position::Behind | Position::Doubting | Position::Waking => {
                 Standing::CatchingUp
             }

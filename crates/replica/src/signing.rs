@@ -10,8 +10,15 @@ use crate::{Action, Offence, PeerId, Replica};
 
 impl Replica {
     /// A member tells every device what it has at depth 12.
+    ///
+    /// It does so only if the baton is at the address of an office that it knows. Otherwise it may be following seals by
+    /// retired keys, and its word would put the real committee in office on top of their forgery.
     pub(crate) fn attest(&mut self, now: Now) {
-        if self.is_ready() && self.presence.is_signer() && self.voter.is_none() {
+        if self.is_ready()
+            && self.presence.is_signer()
+            && self.voter.is_none()
+            && self.custody.home().is_some()
+        {
             for attestation in self.attester.attest(&self.chain, now) {
                 self.outbox.send(self.devices(), &Direct::Sealing(seal::Message::Attestation(attestation)));
             }

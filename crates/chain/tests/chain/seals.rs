@@ -114,7 +114,7 @@ fn seals_only_go_forward_and_may_skip_numbers() {
         seal_by(&net, &statement, &[0, 1])
     };
     let [fifth, fifth_again, backwards, in_place, sixth] =
-        [(5, 3), (5, 4), (6, 2), (6, 3), (6, 4)].map(|(number, block)| numbered(number, block));
+        [(5, 6), (5, 7), (6, 5), (6, 6), (6, 7)].map(|(number, block)| numbered(number, block));
 
     assert_accepted(&mut chain, fifth);
     assert_refused(&mut chain, fifth_again, Never::Stale);

@@ -10,6 +10,7 @@ mod outages;
 mod prices;
 mod rigging;
 mod seeds;
+mod stranded;
 
 use chain::{Chain, Millis};
 use sim::{Blueprint, Cluster, HostId, Trial};

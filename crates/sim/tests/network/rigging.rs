@@ -13,7 +13,7 @@ fn honest_pool(rigging: &Rigging) -> &chain::Chain {
 /// The accomplice's share of the weight in the newest election, whether or not that takes office.
 fn elected_share(rigging: &Rigging) -> f64 {
     let chain = honest_pool(rigging);
-    let set = chain.newest_election(chain.tip()).unwrap().signers();
+    let set = chain.newest_election(chain.tip()).unwrap();
     let seats =
         rigging.trial.cluster.keys(rigging.accomplice).into_iter().filter_map(|key| set.seat_of(&key));
     f64::from(set.weight_of(seats).0) / f64::from(set.total_weight().0)

@@ -1,0 +1,51 @@
+//! A member that has missed a change of office would take seals from keys that are retired, and perhaps sold.
+
+use chain::testing::Network;
+use chain::{Height, Statement};
+use sim::{Blueprint, Cluster, Trial};
+use vault::Epoch;
+
+use crate::{chain, run_until, run_while, seconds};
+
+#[test]
+fn a_member_that_the_devices_keep_in_an_old_epoch_falls_silent_once_the_baton_has_left() {
+    let mut trial = Trial::new(Blueprint { epoch_blocks: 60, committee_size: 4, ..Blueprint::default() }, 0);
+    let cluster = &mut trial.cluster;
+    let (victim, witness) = (cluster.producers().last().unwrap(), cluster.devices().next().unwrap());
+    run_until(cluster, |cluster| chain(cluster, victim).tip().height >= Height(62));
+    cluster.cut_off(&[victim], true);
+    run_until(cluster, |cluster| chain(cluster, witness).office().epoch() == Epoch(1));
+
+    // The same block and the same attestations make a second seal, in which nobody takes office.
+    let real = chain(cluster, witness);
+    let (seating, blocks) =
+        (real.seal(real.office().seal).unwrap(), Vec::from_iter(real.blocks_from(Height(50))));
+    let statement = Statement { office: Epoch::ZERO, ..seating.statement };
+    let twin = Network::with((**cluster.genesis()).clone()).commit(statement, seating.attestations);
+    cluster.call(victim, |replica, now| {
+        blocks.into_iter().for_each(|block| _ = replica.submit_block(block, now));
+        replica.add_seal(twin).unwrap();
+    });
+    // Its peers that agree with it are the attacker's, which is as good as having the others' word.
+    let accomplices = Vec::from_iter(cluster.followers());
+    let backup = {
+        cluster.call(victim, |replica, _| replica.sync().unwrap());
+        cluster.backup(victim)
+    };
+    for &host in &accomplices {
+        cluster.swap_disk(host, &backup);
+        cluster.start(host);
+    }
+    cluster.heal();
+
+    let has_read_the_handover = |cluster: &Cluster| {
+        let baton = |host| cluster.replica(host).unwrap().custody().baton().map(|baton| baton.address);
+        cluster.replica(witness).unwrap().custody().home().is_some_and(|home| home.epoch() > Epoch::ZERO)
+            && baton(victim) == baton(witness)
+    };
+    run_until(cluster, has_read_the_handover);
+    cluster.run_for(seconds(1));
+
+    assert_eq!(chain(cluster, victim).office().epoch(), Epoch::ZERO);
+    run_while(cluster, seconds(15), |cluster| !cluster.is_ready(victim));
+}
