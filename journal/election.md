@@ -23,7 +23,7 @@ we wanted a rule that does not depend on how a producer is silenced. There are t
 ## Lock 1: mining listens to blocks alone
 
 A producer mines on the best chain that it holds, whatever it believes about its peers. A polka, which commits the devices to
-nothing, steers fork choice only after the deadline, when emergency payouts need it. Peer selection is in [peers.md](peers.md).
+nothing, steers fork choice only after the deadline, when emergency payouts need it. Peer selection is in [surrounded.md](surrounded.md).
 
 We expected this to waste blocks, since a restarted node now mines on an old tip. With lock 3 they are not wasted: they count as orphans.
 
@@ -90,6 +90,31 @@ gained by signing an old ticket late, since every ticket in the span is within i
 would have to commit to a block of the epoch, to show that its work is fresh.
 
 A replaced key's blocks used to vanish, which raised everyone else's share with no slowdown. They now pass to its successor.
+
+## What an independent attack then found
+
+Someone who had written none of this attacked it, and stole 119 of 120 BTC in the simulation, with the devices, a 30% miner and the
+keys of a long-retired committee.
+
+The devices first kept one honest member, with 28% of the weight, from hearing of a change of office. The same attestations make a seal
+with the change and a seal without it, and a node that has taken the second finds every later seal stale. (Being the first to answer a
+member with an empty disk works too.) That member went on believing that the first committee was in office. Epochs later the
+retired keys sealed a block with an invented deposit, followed by a true one. A seal overrode the node's own reading of Basalt, and only the newest credit was ever
+compared with Basalt again. The member then attested the real committee into office on top of that block, and signed the thief's withdrawal.
+
+We had thought of a member's signature as resting on its own checks. It rested on a seal, and so on whoever the node believed to be in office. There are now two rules,
+and either stops this theft.
+
+- A member attests only while Basalt shows the baton at the address of an office that it knows. Basalt is the one source that retired keys cannot rewrite.
+- Each credit commits to the one before it, and a signer signs nothing unless its own log has the chain's newest.
+
+We tried to make the stranding itself impossible, and could not. Accepting a change of office under any seal number only moves the
+equivocation to which election is seated, and accepting one from an earlier committee would give retired keys a say over every node.
+
+The same review found three smaller faults. The devices could end all seals by jumping to the last number, so a number is now at most
+the block's height plus the epoch. The winners' usual share began at the sum of genesis's weights, which in percent made it 3.5% and switched the
+rule on many keys off: a 32% miner was seated with 50.9%. It is now a setting. And an accepted pace ignored the whole election in which it was given,
+so it outlived its outage by an epoch and seated a 19% miner with 36.6%. The blocks after the acceptance now count.
 
 ## What is left
 

@@ -68,7 +68,11 @@ fn prefix(Address([a, b, c, d, ..]): Address) -> u32 {
 impl Rescan {
     /// Passes over the blocks that cannot matter: those that pay none of the addresses, while they hold nothing to spend.
     pub(crate) fn skip(&mut self, filters: &Filters) {
+        // A block that came from another branch must be followed to the end, where that is found out.
+        let hash_before =
+            |height: BasaltHeight| filters.0.get(&BasaltHeight(height.0.checked_sub(1)?)).map(|it| it.0);
         while self.coins.iter().next().is_none()
+            && self.last_read.is_none_or(|last| hash_before(self.next) == Some(last))
             && let Some((hash, paid)) = self.wanted().and_then(|height| filters.0.get(&height))
             && self.addresses.iter().all(|address| paid.binary_search(&prefix(address)).is_err())
         {

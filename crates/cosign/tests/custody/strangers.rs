@@ -1,14 +1,17 @@
 //! What strangers do with their own coins is nothing to the books, and no coin of the vault escapes them.
 
+use std::sync::Arc;
+
 use bitcoin::key::{Secp256k1, XOnlyPublicKey};
 use bitcoin::taproot::{LeafVersion, TaprootBuilder};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
-use chain::Request;
 use chain::testing::account;
-use cosign::Books;
-use vault::Sats;
+use chain::{Millis, Request};
+use cosign::{Action, Books, Custody, Event, basalt as wire};
+use store::MemoryStore;
+use vault::{BasaltHeight, Sats};
 
-use crate::bench::{Bench, COIN, open_script};
+use crate::bench::{Bench, COIN, members, open_script};
 use crate::deposits::credited;
 use crate::recycling::finish;
 
@@ -115,4 +118,35 @@ fn a_handover_to_an_address_that_nobody_has_paid_fetches_no_block_again() {
 
     assert_eq!(bench.witness().home().map(vault::Vault::epoch), Some(vault::Epoch(1)));
     assert!(bench.fetched.iter().all(|&height| height == bench.ledger.height()), "{:?}", bench.fetched);
+}
+
+#[test]
+fn a_rescan_that_is_sent_a_block_of_another_branch_starts_again() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.down = members(0..4);
+    bench.elect();
+    bench.mine(1);
+    let mut other_branch = bench.ledger.clone();
+    other_branch.mine();
+    bench.deposit(1, &account(1), COIN);
+    let paid_at = bench.ledger.height() + 1;
+    bench.mine(2);
+    bench.down.clear();
+    bench.run(Millis(6_000));
+    bench.mine(10);
+
+    let mut node = Custody::open(bench.network.genesis.clone(), MemoryStore::shared(), Vec::new());
+    let (mut events, mut times_asked) = (vec![Event::Tick], 0);
+    while let Some(event) = events.pop() {
+        for action in cosign::testing::tell(&mut node, &bench.chain, None, event) {
+            let Action::Basalt(wire::Request::Block { height, .. }) = action else { continue };
+            times_asked += u32::from(height.0 == paid_at);
+            let ledger = if (height.0, times_asked) == (paid_at, 2) { &other_branch } else { &bench.ledger };
+            events.extend(ledger.block_at(height.0).map(|block| {
+                let (block, tip) = (Arc::new((&**block).into()), BasaltHeight(ledger.height()));
+                Event::Basalt(wire::Reply::Block(wire::Fetched::Block { block, tip }))
+            }));
+        }
+    }
+    assert_eq!((times_asked, node.credits()), (3, 1));
 }
