@@ -66,7 +66,7 @@ function note({ height, depth, withdrawal }, step, reached) {
   const payment = withdrawal?.payment;
   return {
     submitted: "signed and checked",
-    recorded: reached ? `in block ${count(height)}, now ${count(depth)} deep` : "in a Larkspur block",
+    recorded: height && reached ? `in block ${count(height)}, now ${count(depth)} deep` : "in a Larkspur block",
     saved: reached
       ? "sealed; it cannot be undone"
       : depth < SAVED_DEPTH

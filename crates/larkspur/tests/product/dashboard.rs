@@ -42,11 +42,14 @@ async fn it_says_that_all_is_well_then_that_payments_are_late_then_that_its_node
         &network,
         "device-1",
         "/",
-        &["Yes, all of it", "Yes, in order", "4 of 4 devices online", "1.50000000 BTC"],
+        &["Yes, all of it", "Yes, in order", "4 of 4 devices online", "1.50000000 BTC", "sat/vB"],
     )
     .await;
     shows(&network, "device-1", "/#/withdrawal/0", &["The recipient got exactly 1.50 BTC", RECIPIENT, txid])
         .await;
+    let mean = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    let page = format!("/#/withdrawal/{}", mean["id"].as_str().unwrap());
+    shows(&network, "device-1", &page, &["It is waiting", "offers at most 1 sat"]).await;
     shows(&network, "device-1", "/#/withdrawal/7", &["Not found"]).await;
     shows(&network, "producer-3", "/", &["Members heard", "more may be online"]).await;
 
