@@ -7,7 +7,7 @@ use bitcoin::opcodes::all::OP_DROP;
 use bitcoin::script::{Builder, PushBytesBuf};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use chain::testing::account;
-use chain::{GenesisHash, Request};
+use chain::{Action, GenesisHash, Request};
 use vault::{Epoch, Key, Sats, Vault};
 
 use crate::blueprint::{ACCOUNTS, OPENING_BALANCE};
@@ -25,6 +25,8 @@ const FORGED_BATON: Amount = Amount::from_sat(5_000_000);
 
 /// Everyone who has money on Larkspur.
 pub struct Users {
+    /// The maximum fee with which they first sign a withdrawal. Whenever they send it again, they offer any fee.
+    pub first_offer: Sats,
     network: GenesisHash,
     /// Each opening account's next nonce, and what it has left once all that it asked for is recorded, but for the fees.
     accounts: Vec<(u64, Sats)>,
@@ -51,6 +53,7 @@ impl Users {
     /// Users who have done nothing yet.
     pub fn new(cluster: &Cluster) -> Self {
         Self {
+            first_offer: Sats::MAX,
             network: cluster.genesis().hash(),
             accounts: vec![(0, OPENING_BALANCE); ACCOUNTS],
             withdrawals: Vec::new(),
@@ -72,10 +75,12 @@ impl Users {
         *balance = balance.checked_sub(amount).filter(|&left| left >= fees)?;
         let script = recipient(self.withdrawals.len()).to_p2wsh();
         let request = Request::withdraw(self.network, &account(from), *nonce, script.clone(), amount);
+        let action = Action::Withdraw { script: script.clone(), amount, max_fee: self.first_offer };
+        let first = Request::sign(self.network, &account(from), *nonce, action);
         *nonce += 1;
         let payment = TxOut { value: Amount::from_sat(amount.0), script_pubkey: script };
         self.withdrawals.push(Withdrawal { request: request.clone(), payment });
-        cluster.call(at, |replica, _| replica.submit(request.clone()));
+        cluster.call(at, |replica, _| replica.submit(first));
         Some(request)
     }
 

@@ -1,7 +1,8 @@
 //! Prices are in consensus, so a moving market and reorgs of the mark must cost no more than time.
 
-use chain::{Height, Peg};
+use chain::{Height, Obstacle, Peg, Refusal};
 use sim::{Blueprint, Cluster, HostId, Trial};
+use vault::Sats;
 
 use crate::{chain, run_until, seconds};
 
@@ -50,6 +51,30 @@ fn withdrawals_go_on_through_reorgs_of_sealed_prices() {
         headers.any(|it| peg.price(it.basalt_height) != Some((it.price, it.paid))),
         "no price was undone"
     );
+}
+
+#[test]
+fn withdrawals_that_wait_and_are_repriced_are_paid_once_whichever_version_wins() {
+    let mut trial = network_without_deposits();
+    let tight = Sats(1_000);
+    trial.users.first_offer = tight;
+    let mut waited = false;
+    for market in [200, 5, 200] {
+        trial.cluster.set_market_rate(market);
+        trial.cluster.reorg_basalt(9);
+        for _ in 0..25 {
+            trial.work_for(seconds(1)).unwrap();
+            let chain = chain(&trial.cluster, HostId(0));
+            let mut obstacles = chain.pending().filter_map(|request| chain.obstacle(request.id()));
+            waited |= obstacles.any(|it| matches!(it, Obstacle::Refused(Refusal::FeeTooLow { .. })));
+        }
+    }
+    trial.finish().unwrap();
+
+    let blocks = chain(&trial.cluster, HostId(0)).blocks_from(Height(1));
+    let offers = Vec::from_iter(blocks.flat_map(|block| block.body.requests).map(|it| it.action.max_fee()));
+    let mut since_the_first_tight_one = offers.iter().skip_while(|&&offer| offer != Some(tight));
+    assert!(waited && since_the_first_tight_one.any(|&offer| offer == Some(Sats::MAX)));
 }
 
 #[test]
