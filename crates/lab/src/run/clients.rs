@@ -23,6 +23,7 @@ use crate::scenario::{AccountId, Order};
 const TICK: Duration = Duration::from_millis(10);
 const MAX_BATCH: usize = 250;
 const MAX_CALLS_AT_ONCE: usize = 32;
+const MAX_OTHER_CALLS_AT_ONCE: usize = 4;
 /// The first wait after a failed call. It doubles up to the longest.
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LONGEST_RETRY: Duration = Duration::from_secs(3);
@@ -48,14 +49,32 @@ struct Desk {
     accounts: BTreeMap<AccountId, (SecretKey, u64)>,
     /// The requests that still need attention.
     open: HashMap<RequestId, OpenRequest>,
-    /// When each is next due. Ties go by event, so that an account's nonces go out in order.
-    ///
-    /// Withdrawals have the second queue to themselves, so that a flood of transfers delays them only if the nodes do.
-    due: [BinaryHeap<Reverse<(Instant, usize, RequestId)>>; 2],
+    /// Withdrawals have the second to themselves, so that a flood of transfers delays them only if the nodes do.
+    schedules: [Schedule; 2],
     asked: BTreeMap<usize, Asked>,
     events: HashMap<RequestId, usize>,
     /// The bystander's withdrawals, which some client outside the lab made.
     guests: BTreeMap<Seq, (Asked, TxOut)>,
+}
+
+/// When each open request next needs attention, with its event.
+#[derive(Default)]
+struct Schedule {
+    later: BinaryHeap<Reverse<(Instant, usize, RequestId)>>,
+    /// The earliest event goes first. In any other order a long backlog would fill the pools with requests behind gaps.
+    due: BinaryHeap<Reverse<(usize, RequestId)>>,
+}
+
+impl Schedule {
+    fn next(&mut self, now: Instant) -> Option<RequestId> {
+        while let Some(&Reverse((when, event, id))) = self.later.peek()
+            && when <= now
+        {
+            self.later.pop();
+            self.due.push(Reverse((event, id)));
+        }
+        self.due.pop().map(|Reverse((_, id))| id)
+    }
 }
 
 struct OpenRequest {
@@ -169,7 +188,8 @@ impl Clients {
     }
 
     async fn work(self, withdrawals: bool) {
-        let slots = Arc::new(Semaphore::new(MAX_CALLS_AT_ONCE));
+        let slots =
+            Arc::new(Semaphore::new(if withdrawals { MAX_CALLS_AT_ONCE } else { MAX_OTHER_CALLS_AT_ONCE }));
         let mut calls = JoinSet::new();
         while let Ok(slot) = slots.clone().acquire_owned().await {
             while calls.try_join_next().is_some() {}
@@ -296,19 +316,16 @@ impl Clients {
 impl Desk {
     fn open(&mut self, event: usize, account: AccountId, request: Request) {
         let id = request.id();
-        self.due[usize::from(request.is_withdrawal())].push(Reverse((Instant::now(), event, id)));
+        self.schedules[usize::from(request.is_withdrawal())].later.push(Reverse((Instant::now(), event, id)));
         self.open.insert(id, OpenRequest { event, account, request, taken: false, setbacks: 0, refusals: 0 });
     }
 
     /// One call's worth of requests to submit, and of requests to look up.
     fn take_due(&mut self, withdrawals: bool, now: Instant) -> (Vec<Request>, Vec<RequestId>) {
         let (mut submissions, mut lookups) = (Vec::new(), Vec::new());
-        let due = &mut self.due[usize::from(withdrawals)];
-        while let Some(&Reverse((when, _, id))) = due.peek()
-            && when <= now
-            && submissions.len() + lookups.len() < MAX_BATCH
+        while submissions.len() + lookups.len() < MAX_BATCH
+            && let Some(id) = self.schedules[usize::from(withdrawals)].next(now)
         {
-            due.pop();
             match self.open.get(&id) {
                 Some(open) if open.taken => lookups.push(id),
                 Some(open) => submissions.push(open.request.clone()),
@@ -324,7 +341,7 @@ impl Desk {
         open.setbacks = if open.taken == taken { open.setbacks + 1 } else { 0 };
         open.taken = taken;
         let wait = first.saturating_mul(2u32.saturating_pow(open.setbacks)).min(longest);
-        self.due[usize::from(open.request.is_withdrawal())].push(Reverse((
+        self.schedules[usize::from(open.request.is_withdrawal())].later.push(Reverse((
             Instant::now() + wait,
             open.event,
             id,
