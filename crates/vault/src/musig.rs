@@ -19,6 +19,9 @@ use secp256k1::{Keypair, Parity, PublicKey, Scalar, XOnlyPublicKey, musig as lib
 
 use crate::{Digest, Key, SecretKey, Signature};
 
+#[cfg(test)]
+mod vectors;
+
 /// Why a step of MuSig2 failed. An index is a position in the list that was passed in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MusigError {

@@ -5,5 +5,6 @@
 mod checksums;
 mod keys;
 mod leaves;
+mod musig;
 mod signer_sets;
 mod units;
