@@ -2,14 +2,16 @@
 
 import struct
 from collections import Counter
+from functools import cached_property, reduce
 from typing import NamedTuple
 
 from embit import bech32
 
 import taproot
+from tree import tree_of
 
-CHECKSIG, CHECKSIGADD, AT_LEAST, VERIFY, SWAP, IF, ADD, ENDIF, CHECKLOCKTIMEVERIFY, DROP = (
-    bytes([code]) for code in (0xAC, 0xBA, 0xA2, 0x69, 0x7C, 0x63, 0x93, 0x68, 0xB1, 0x75)
+CHECKSIG, CHECKSIGADD, AT_LEAST, VERIFY, SWAP, IF, ADD, ENDIF, CHECKLOCKTIMEVERIFY, DROP_TWO = (
+    bytes([code]) for code in (0xAC, 0xBA, 0xA2, 0x69, 0x7C, 0x63, 0x93, 0x68, 0xB1, 0x6D)
 )
 SAVED_DEPTH = 12
 
@@ -45,15 +47,25 @@ class SignerSet:
         self.epoch, self.members, self.deadline = epoch, members, deadline
         self.devices = [bytes.fromhex(key) for key in federation["devices"]]
         total = sum(weight for _, weight in members)
-        self.normal = self._leaf(federation["threshold"], total // 2 + 1, 0)
-        self.emergency = self._leaf(federation["emergency_threshold"], total // 3 + 1, deadline)
-        # Whoever could sign for this key would know the logarithm of the unspendable point.
-        self.internal, _ = taproot.add(taproot.UNSPENDABLE, digest("vault-epoch", struct.pack("<I", epoch)))
-        key, self.parity = taproot.output_key(self.internal, self.normal.hash, self.emergency.hash)
-        self.script = b"\x51\x20" + key
+        self.normal = self._leaf(b"", federation["threshold"], total // 2 + 1, 0)
+        lock = number(deadline) + CHECKLOCKTIMEVERIFY + number(epoch) + DROP_TWO
+        self.emergency = self._leaf(lock, federation["emergency_threshold"], total // 3 + 1, deadline)
 
-    def _leaf(self, devices_needed, weight_needed, not_before):
-        script = number(not_before) + CHECKLOCKTIMEVERIFY + DROP if not_before else b""
+    @cached_property
+    def tree(self):
+        return tree_of(tuple(self.devices), self.normal.devices_needed, tuple(self.members), self.normal.weight_needed)
+
+    @cached_property
+    def output_key(self):
+        """With its parity."""
+        root = reduce(taproot.branch, [self.normal.hash, self.emergency.hash, *self.tree.roots])
+        return taproot.output_key(self.tree.internal_key, root)
+
+    @cached_property
+    def script(self):
+        return b"\x51\x20" + self.output_key[0]
+
+    def _leaf(self, script, devices_needed, weight_needed, not_before):
         for seat, key in enumerate(self.devices):
             script += push(key) + (CHECKSIGADD if seat else CHECKSIG)
         script += number(devices_needed) + AT_LEAST + VERIFY + number(0)
@@ -64,12 +76,21 @@ class SignerSet:
 
     def control_block(self, leaf):
         other = self.emergency if leaf is self.normal else self.normal
-        return bytes([taproot.LEAF_VERSION | self.parity]) + self.internal + other.hash
+        return self._control_prefix() + other.hash + b"".join(self.tree.roots)
+
+    def commits_to(self, script, control_block):
+        """Whether the control block proves that `script` is a leaf of this address."""
+        proof = [control_block[at : at + 32] for at in range(33, len(control_block), 32)]
+        root = reduce(taproot.branch, proof, taproot.leaf_hash(script))
+        return control_block[:33] == self._control_prefix() and taproot.output_key(self.tree.internal_key, root) == self.output_key
+
+    def _control_prefix(self):
+        return bytes([taproot.LEAF_VERSION | self.output_key[1]]) + self.tree.internal_key
 
     def largest_input_vbytes(self):
         seats = len(self.devices) + len(self.members)
         signatures = self.normal.devices_needed + len(self.members)
-        return 41 + (1 + seats + 64 * signatures + 3 + len(self.normal.script) + 66) / 4
+        return 41 + (1 + seats + 64 * signatures + 3 + len(self.normal.script) + 1 + len(self.control_block(self.normal))) / 4
 
 
 def elect(genesis, blocks):

@@ -201,9 +201,16 @@ class PlantedFaults(unittest.TestCase):
         self.mine(replace(self.payout(ALICE, BOB), inputs=self.payout(ALICE).inputs))
         self.assert_reasons("too few devices", "too little weight")
 
-    def test_a_spend_by_the_key_path(self):
+    def with_witness(self, *witness):
         tx = self.payout(ALICE, BOB)
-        self.mine(replace(tx, inputs=(tx.inputs[0]._replace(witness=(bytes(64),)),)))
+        return replace(tx, inputs=(tx.inputs[0]._replace(witness=witness),))
+
+    def test_a_spend_by_the_key_path_that_nobody_signed(self):
+        self.mine(self.with_witness(bytes(64)))
+        self.assert_reasons("too few devices", "too little weight")
+
+    def test_a_leaf_that_is_not_in_the_tree(self):
+        self.mine(self.with_witness(bytes(64), push(self.signers.devices[0]) + b"\xac", self.signers.control_block(self.signers.normal)))
         self.assert_reasons("not a leaf of the vault")
 
     def test_the_emergency_leaf_without_its_lock_time(self):

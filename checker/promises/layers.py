@@ -1,42 +1,73 @@
 """Promise 2: every input that the vault ever signed carries both quorums, and goes where the policy allows."""
 
+from collections import Counter
+from functools import cache
+from typing import NamedTuple
+
 import taproot
-from formats import Mark
+from formats import Leaf, Mark
+
+WAYS = ("key path", "one-key leaf", "two-key leaf", "normal leaf", "emergency leaf")
+
+
+class Signed(NamedTuple):
+    """How an input was spent, the leaf whose thresholds apply, and the keys of all who signed it."""
+
+    way: str
+    policy: Leaf
+    keys: frozenset
 
 
 def both_layers(run):
-    inputs = emergencies = 0
+    ways = Counter()
     for tx in run.vault_spends:
         spent = [run.coin(each.spends) for each in tx.inputs]
         if None in spent or len({coin.script for coin in spent}) > 1:
             yield "mixes addresses", tx.txid
             continue
-        signers, sighash = run.signer_sets[spent[0].script], taproot.sighasher(tx, spent)
-        for index, each in enumerate(tx.inputs):
-            for reason, details in judge_input(tx, index, signers, sighash):
+        signers = run.signer_sets[spent[0].script]
+        for index, signed in enumerate(who_signed(tx, spent, signers)):
+            for reason, details in judge_input(tx, index, signers, signed):
                 yield reason, f"input {index} of {tx.txid}: {details}"
-            inputs += 1
-            emergencies += signers.emergency.script in each.witness
+            ways[signed and signed.way] += 1
         yield from judge_destination(run, tx, signers, spent)
-    return f"{inputs} inputs of {len(run.vault_spends)} transactions, {emergencies} by the emergency leaf"
+    by_way = ", ".join(f"{ways[way]} by the {way}" for way in WAYS)
+    return f"{ways.total()} inputs of {len(run.vault_spends)} transactions: {by_way}"
 
 
-def judge_input(tx, index, signers, sighash):
-    """`signers` was recomputed from Larkspur's blocks, and its address from its two leaves. So a witness that shows one of
-    those leaves with its control block is what the spent output commits to, and nothing else is."""
-    witness = tx.inputs[index].witness
-    leaves = [leaf for leaf in (signers.normal, signers.emergency) if witness[-2:] == (leaf.script, signers.control_block(leaf))]
-    if not leaves or len(witness) != len(signers.devices) + len(signers.members) + 2:
+def who_signed(tx, spent, signers):
+    """For each input a `Signed`, or None if its witness is no way to spend from the address that `signers` must have."""
+    sighash, commits_to = taproot.sighasher(tx, spent), cache(signers.commits_to)
+    for index, each in enumerate(tx.inputs):
+        if len(each.witness) == 1:
+            way, policy, signatures, digest = "key path", signers.normal, each.witness, sighash(index)
+            checks = [(signers.output_key[0], signers.tree.key_path)]
+        elif len(each.witness) > 2 and commits_to(*each.witness[-2:]):
+            script, signatures = each.witness[-2], each.witness[-3::-1]
+            (way, policy, checks), digest = read_leaf(signers, script), sighash(index, taproot.leaf_hash(script))
+        else:
+            yield None
+            continue
+        valid = (keys for (key, keys), signature in zip(checks, signatures) if taproot.verifies(key, signature, digest))
+        yield Signed(way, policy, frozenset().union(*valid)) if len(checks) == len(signatures) else None
+
+
+def read_leaf(signers, script):
+    """The way, the policy, and each key that the script checks, with the signers who stand behind that key."""
+    for way, leaf in (("normal leaf", signers.normal), ("emergency leaf", signers.emergency)):
+        if script == leaf.script:
+            return way, leaf, [(key, [key]) for key in [*signers.devices, *dict(signers.members)]]
+    keys = [script[at + 1 : at + 33] for at in range(0, len(script), 34)]
+    return WAYS[len(keys)], signers.normal, [(key, signers.tree.signers[key]) for key in keys]
+
+
+def judge_input(tx, index, signers, signed):
+    if signed is None:
         yield "not a leaf of the vault", f"epoch {signers.epoch}"
         return
-    leaf, signatures = leaves[0], witness[-3::-1]
-    digest = sighash(index, leaf.hash)
-
-    def signed(seats, signatures):
-        return sum(weight for (key, weight), each in zip(seats, signatures) if taproot.verifies(key, each, digest))
-
-    devices = signed([(key, 1) for key in signers.devices], signatures)
-    weight = signed(signers.members, signatures[len(signers.devices) :])
+    leaf = signed.policy
+    devices = len(signed.keys.intersection(signers.devices))
+    weight = sum(weight for key, weight in signers.members if key in signed.keys)
     if devices < leaf.devices_needed:
         yield "too few devices", f"{devices} of {leaf.devices_needed}"
     if weight < leaf.weight_needed:

@@ -17,7 +17,7 @@ fn main() {
     let flat: Vec<u32> = (1..=20).map(|rank| (379 * 379 / rank as u32).isqrt()).collect();
     for (name, weights) in [("pools", &POOL_WEIGHTS[..]), ("flat", &flat), ("equal", &EQUAL_WEIGHTS)] {
         let started = Instant::now();
-        let keyring = Keyring::new(Epoch(1), weights, BasaltHeight(4032)).with_tree();
+        let keyring = Keyring::new(Epoch(1), weights, BasaltHeight(4032));
         let derived = started.elapsed();
         let (vault, stored) = (keyring.vault(), keyring.vault().to_bytes());
         let started = Instant::now();

@@ -15,7 +15,6 @@ use std::{fmt, io};
 
 use bitcoin::hashes::Hash;
 use bitcoin::key::{TapTweak, XOnlyPublicKey};
-use bitcoin::secp256k1::Scalar;
 use bitcoin::taproot::TAPROOT_LEAF_TAPSCRIPT;
 use bitcoin::{Address, Network, Script, ScriptBuf, TapNodeHash, TapTweakHash, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,9 +23,6 @@ use crate::keys::SECP;
 use crate::merkle::{self, Node};
 use crate::tree::{Tables, Tree};
 use crate::{Digest, Epoch, Group, Key, Leaf, Path, Sats, Seat, SignerSet, Way, Weight, script};
-
-/// BIP 341's point H. It is the SHA-256 of the generator's encoding, so nobody knows its discrete logarithm.
-const NUMS_POINT: &str = "50929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0";
 
 /// The address of one signer set, and the ways to spend from it. Cheap to clone.
 #[derive(Clone)]
@@ -54,19 +50,19 @@ struct Output {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Roots {
     internal_key: Key,
+    /// Absent if every seat is always needed.
     one_key: Option<Node>,
-    two_keys: Option<Node>,
+    two_keys: Node,
 }
 
 impl Output {
     /// `None` if the internal key is not a point.
     fn new(signers: SignerSet, roots: Roots) -> Option<Self> {
-        let [normal, emergency] = [Path::Normal, Path::Emergency]
-            .map(|path| script::build(&signers, path, roots.two_keys.is_some()));
+        let [normal, emergency] = [Path::Normal, Path::Emergency].map(|path| script::build(&signers, path));
         let [normal_hash, emergency_hash] =
             [&normal, &emergency].map(|script| merkle::leaf(script.as_bytes()));
         let scripts = merkle::branch(&normal_hash, &emergency_hash);
-        let siblings: Vec<Node> = roots.two_keys.into_iter().chain(roots.one_key).collect();
+        let siblings: Vec<Node> = [roots.two_keys].into_iter().chain(roots.one_key).collect();
         let root = siblings.iter().fold(scripts, |node, sibling| merkle::branch(&node, sibling));
         let root = Some(TapNodeHash::from_byte_array(root));
 
@@ -91,22 +87,27 @@ impl Output {
 }
 
 impl Vault {
-    /// Derives the address that has the normal and the emergency leaf only.
-    pub fn new(signers: SignerSet) -> Self {
-        let roots = Roots { internal_key: unowned_key(signers.epoch()), one_key: None, two_keys: None };
-        Self { output: Arc::new(Output::new(signers, roots).expect("the key is a point")), tree: None }
-    }
-
     /// Derives the address. For 15 devices and 20 members this takes up to a second, so [store](Self::to_bytes) it.
-    pub fn with_tree(signers: SignerSet) -> Self {
+    pub fn new(signers: SignerSet) -> Self {
         let tree = Tree::derive(&signers);
         let roots = Roots {
             internal_key: Group::new(&signers, key_path_seats(&signers)).key.key(),
             one_key: tree.one_key_root(),
-            two_keys: Some(tree.two_key_root()),
+            two_keys: tree.two_key_root(),
         };
         let output = Output::new(signers, roots).expect("an aggregate key is a point");
         Self { output: Arc::new(output), tree: Some(Arc::new(tree)) }
+    }
+
+    /// A pruned vault with made-up hashes where the leaves with aggregate keys would be.
+    #[cfg(feature = "testing")]
+    pub(crate) fn with_made_up_leaves(signers: SignerSet) -> Self {
+        let internal_key = Group::new(&signers, key_path_seats(&signers)).key.key();
+        let roots = Roots { internal_key, one_key: Some([1; 32]), two_keys: [2; 32] };
+        Self {
+            output: Arc::new(Output::new(signers, roots).expect("an aggregate key is a point")),
+            tree: None,
+        }
     }
 
     /// The same address in a few kB, where the whole vault takes up to 300.
@@ -176,10 +177,6 @@ impl Vault {
         }
     }
 
-    pub(crate) fn has_key_path(&self) -> bool {
-        self.output.roots.two_keys.is_some()
-    }
-
     pub(crate) fn tree(&self) -> Option<&Tree> {
         self.tree.as_deref()
     }
@@ -193,7 +190,7 @@ impl Vault {
     pub(crate) fn siblings_above(&self, way: Way) -> Vec<Node> {
         let Output { roots, scripts, .. } = &*self.output;
         match way {
-            Way::OneKey(_) => roots.two_keys.iter().map(|it| merkle::branch(it, scripts)).collect(),
+            Way::OneKey(_) => vec![merkle::branch(&roots.two_keys, scripts)],
             _ => [*scripts].into_iter().chain(roots.one_key).collect(),
         }
     }
@@ -218,16 +215,6 @@ pub(crate) fn key_path_seats(signers: &SignerSet) -> Vec<Seat> {
 
 fn checksum(bytes: &[u8]) -> [u8; 32] {
     Digest::of("stored-vault", bytes).0
-}
-
-/// H + hash(epoch)·G. Whoever could sign for it would know the logarithm of H, so there is no key path.
-fn unowned_key(epoch: Epoch) -> Key {
-    let nums: XOnlyPublicKey = NUMS_POINT.parse().expect("H is on the curve");
-    let (key, _) = Scalar::from_be_bytes(Digest::of("vault-epoch", &epoch).0)
-        .ok()
-        .and_then(|offset| nums.add_tweak(&SECP, &offset).ok())
-        .expect("all but 2⁻¹²⁸ of hashes are valid offsets");
-    Key(key.serialize())
 }
 
 /// The signer set fixes everything else, so a pruned vault equals the whole one.

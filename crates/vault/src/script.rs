@@ -20,25 +20,21 @@
 
 use bitcoin::ScriptBuf;
 use bitcoin::opcodes::all::{
-    OP_2DROP, OP_ADD, OP_CHECKSIG, OP_CHECKSIGADD, OP_CLTV, OP_DROP, OP_ENDIF, OP_GREATERTHANOREQUAL, OP_IF,
-    OP_SWAP,
+    OP_2DROP, OP_ADD, OP_CHECKSIG, OP_CHECKSIGADD, OP_CLTV, OP_ENDIF, OP_GREATERTHANOREQUAL, OP_IF, OP_SWAP,
 };
 use bitcoin::script::Builder;
 
 use crate::{Path, SignerSet};
 
 /// The script of the leaf for `path`.
-pub(crate) fn build(signers: &SignerSet, path: Path, names_epoch: bool) -> ScriptBuf {
+pub(crate) fn build(signers: &SignerSet, path: Path) -> ScriptBuf {
     let script = match path {
         Path::Normal => Builder::new(),
-        Path::Emergency if names_epoch => Builder::new()
+        Path::Emergency => Builder::new()
             .push_int(signers.deadline().0.into())
             .push_opcode(OP_CLTV)
             .push_int(signers.epoch().0.into())
             .push_opcode(OP_2DROP),
-        Path::Emergency => {
-            Builder::new().push_int(signers.deadline().0.into()).push_opcode(OP_CLTV).push_opcode(OP_DROP)
-        }
     };
     let script = count_devices(script, signers, path).push_verify();
     weigh_members(script, signers, path).into_script()

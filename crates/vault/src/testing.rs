@@ -56,18 +56,46 @@ impl Keyring {
         members: impl IntoIterator<Item = (SecretKey, Weight)>,
         deadline: BasaltHeight,
     ) -> Self {
+        Self::build(epoch, federation, members, deadline, Vault::new)
+    }
+
+    /// Like [`with`](Self::with), for tests that try the two scripts on hundreds of signer sets.
+    ///
+    /// The scripts and their depth are the real ones. The address is not, and so takes no time to derive.
+    pub fn for_scripts(
+        epoch: Epoch,
+        federation: Federation,
+        members: impl IntoIterator<Item = (SecretKey, Weight)>,
+        deadline: BasaltHeight,
+    ) -> Self {
+        Self::build(epoch, federation, members, deadline, Vault::with_made_up_leaves)
+    }
+
+    fn build(
+        epoch: Epoch,
+        federation: Federation,
+        members: impl IntoIterator<Item = (SecretKey, Weight)>,
+        deadline: BasaltHeight,
+        vault_of: fn(SignerSet) -> Vault,
+    ) -> Self {
         let (members, mut secrets): (_, Vec<_>) = members
             .into_iter()
             .map(|(secret, weight)| (Member { key: secret.key(), weight }, secret))
             .unzip();
         secrets.extend((0..federation.devices().len()).map(device));
         let signers = SignerSet::new(epoch, federation, members, deadline).expect("the members are sound");
-        Self { vault: Vault::new(signers), secrets }
+        Self { vault: vault_of(signers), secrets }
     }
 
-    /// The same signers at the address that has aggregate keys.
-    pub fn with_tree(self) -> Self {
-        Self { vault: Vault::with_tree(self.signers().clone()), ..self }
+    /// A vault for which nobody here can sign.
+    pub fn without_secrets(signers: SignerSet) -> Self {
+        Self { vault: Vault::new(signers), secrets: Vec::new() }
+    }
+
+    /// Adds secrets, for a federation that was not made by [`federation`].
+    pub fn knowing(mut self, secrets: impl IntoIterator<Item = SecretKey>) -> Self {
+        self.secrets.extend(secrets);
+        self
     }
 
     /// The vault.

@@ -45,7 +45,7 @@ pub enum Way {
         members: u16,
     },
     /// One signature by each signer. It works for any quorum, in one round.
-    #[display("{path} script")]
+    #[display("{path} leaf")]
     Script {
         /// Which leaf is used.
         path: Path,
@@ -69,6 +69,17 @@ pub enum WayError {
 }
 
 impl Way {
+    /// What kind of way it is, for reports.
+    pub fn kind(self) -> &'static str {
+        match self {
+            Self::KeyPath => "key path",
+            Self::OneKey(_) => "one-key leaf",
+            Self::TwoKeys { .. } => "two-key leaf",
+            Self::Script { path: Path::Normal, .. } => "normal leaf",
+            Self::Script { path: Path::Emergency, .. } => "emergency leaf",
+        }
+    }
+
     /// The policy that its signers satisfy.
     pub fn path(self) -> Path {
         match self {
@@ -83,7 +94,7 @@ impl Vault {
     pub fn cheapest_way(&self, live: impl IntoIterator<Item = Seat>) -> Option<Way> {
         let live = Vec::from_iter(live);
         let quorum = self.leaf(Path::Normal).smallest_quorum(live.iter().copied())?;
-        if self.has_key_path() && quorum.seats().eq(self.key_path_seats()) {
+        if quorum.seats().eq(self.key_path_seats()) {
             return Some(Way::KeyPath);
         }
         let script = Way::Script { path: Path::Normal, members: quorum.members() as u8 };
@@ -96,7 +107,6 @@ impl Vault {
     pub fn input_weight(&self, way: Way) -> Result<bitcoin::Weight, WayError> {
         let depth = || Ok(self.in_tree(|tree| tree.depth(way))? + self.siblings_above(way).len());
         match way {
-            Way::KeyPath if !self.has_key_path() => Err(WayError::Unknown),
             Way::KeyPath => Ok(key_path_weight()),
             Way::OneKey(_) => Ok(leaf_weight(1, depth()?)),
             Way::TwoKeys { .. } => Ok(leaf_weight(2, depth()?)),
@@ -124,7 +134,6 @@ impl Vault {
     /// The seats that `way` cannot do without, in order. A script names none, since any quorum can sign it.
     pub fn seats_of(&self, way: Way) -> Result<Vec<Seat>, WayError> {
         match way {
-            Way::KeyPath if !self.has_key_path() => Err(WayError::Unknown),
             Way::KeyPath => Ok(self.key_path_seats()),
             Way::OneKey(_) | Way::TwoKeys { .. } => Ok(self.in_tree(|tree| tree.groups(way))?.concat()),
             Way::Script { .. } => self.input_weight(way).map(|_| Vec::new()),

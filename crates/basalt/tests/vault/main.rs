@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod aggregate_thefts;
 mod funded;
 mod thefts;
 mod thresholds;

@@ -1,11 +1,9 @@
-//! Ways to rob the vault. Each test first shows the honest spend being mined, then changes one thing.
+//! Ways to rob the vault by its normal and emergency leaves. Each test first shows the honest spend being mined, then changes one thing.
 
 use basalt::Reject;
 use bitcoin::absolute::LockTime;
-use bitcoin::key::{Keypair, Secp256k1, TapTweak};
-use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{Amount, ScriptBuf, Sequence, TapNodeHash, TapSighashType, Transaction, TxOut, Witness};
-use vault::testing::{self, EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, federation, forge_witness, producer};
+use bitcoin::{ScriptBuf, Sequence, Transaction};
+use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, federation, forge_witness, producer};
 use vault::{BasaltHeight, Epoch, Path, Seat, SecretKey, Weight};
 
 use crate::funded::{Funded, SCRIPT_FAILS};
@@ -181,39 +179,5 @@ fn a_signed_spend_cannot_be_redirected() {
 
         spend.output[0].script_pubkey = ScriptBuf::new().to_p2wsh();
         assert_eq!(funded.attempt(&spend), SCRIPT_FAILS);
-    }
-}
-
-#[test]
-fn no_signer_can_spend_by_the_key_path() {
-    let funded = vault_at(DEADLINE, &POOL_WEIGHTS);
-    assert_eq!(funded.attempt(&funded.honest(Path::Normal)), Ok(()));
-
-    let secp = Secp256k1::new();
-    let pair = |secret: &SecretKey| Keypair::from_seckey_slice(&secp, &secret.to_bytes()).unwrap();
-    let [normal, emergency] =
-        BOTH_PATHS.map(|path| funded.keyring.vault().leaf(path).script().tapscript_leaf_hash());
-    let tree = Some(TapNodeHash::from_node_hashes(normal.into(), emergency.into()));
-    let by_key_path = |funded: &Funded, signer: Keypair| {
-        let mut spend = funded.unsigned(Path::Normal);
-        let sighash = SighashCache::new(&spend)
-            .taproot_key_spend_signature_hash(0, &Prevouts::All(&funded.spent), TapSighashType::Default)
-            .unwrap();
-        spend.input[0].witness =
-            Witness::from_slice(&[secp.sign_schnorr_no_aux_rand(&sighash.into(), &signer).serialize()]);
-        funded.attempt(&spend)
-    };
-
-    // Had the same leaves been hung under a device's key, that device alone would take the coin.
-    let device = pair(&testing::device(0));
-    let script_pubkey = ScriptBuf::new_p2tr(&secp, device.x_only_public_key().0, tree);
-    let backdoored =
-        Funded::holding(funded.keyring.clone(), vec![TxOut { value: Amount::ONE_BTC, script_pubkey }]);
-    assert_eq!(by_key_path(&backdoored, device.tap_tweak(&secp, tree).to_keypair()), Ok(()));
-
-    for seat in funded.keyring.signers().seats() {
-        let signer = pair(funded.keyring.secret(seat));
-        assert_eq!(by_key_path(&funded, signer), SCRIPT_FAILS);
-        assert_eq!(by_key_path(&funded, signer.tap_tweak(&secp, tree).to_keypair()), SCRIPT_FAILS);
     }
 }

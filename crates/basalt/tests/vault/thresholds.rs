@@ -5,7 +5,7 @@ use bitcoin::{Amount, ScriptBuf, Transaction, TxOut, WitnessProgram, WitnessVers
 use proptest::prelude::*;
 use proptest::sample::{select, subsequence};
 use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, federation, producer};
-use vault::{BasaltHeight, Epoch, MAX_DEVICES, Path, Seat, VBytes, Way, Weight};
+use vault::{BasaltHeight, Epoch, Federation, MAX_DEVICES, Path, Seat, SecretKey, VBytes, Way, Weight};
 
 use crate::funded::{Funded, SCRIPT_FAILS};
 
@@ -36,11 +36,18 @@ impl Case {
         }
     }
 
-    /// The vault with `coins` coins, once its deadline has come.
+    fn federation(&self) -> Federation {
+        federation(self.devices, self.threshold, self.emergency_threshold)
+    }
+
+    fn members(&self) -> impl Iterator<Item = (SecretKey, Weight)> {
+        (0..).map(producer).zip(self.weights.iter().copied().map(Weight))
+    }
+
+    /// A vault with this case's scripts and `coins` coins, once its deadline has come.
     fn fund(&self, coins: usize) -> Funded {
-        let federation = federation(self.devices, self.threshold, self.emergency_threshold);
-        let members = (0..).map(producer).zip(self.weights.iter().copied().map(Weight));
-        let mut funded = Funded::new(Keyring::with(Epoch(1), federation, members, self.deadline), coins);
+        let keyring = Keyring::for_scripts(Epoch(1), self.federation(), self.members(), self.deadline);
+        let mut funded = Funded::new(keyring, coins);
         funded.mine_to(self.deadline);
         funded
     }
@@ -161,7 +168,7 @@ proptest! {
 
     #[test]
     fn the_cheapest_way_needs_only_those_present_and_is_mined_at_its_predicted_size(case in cases_with_quorum()) {
-        let funded = Funded::new(case.fund(1).keyring.with_tree(), 2);
+        let funded = Funded::new(Keyring::with(Epoch(1), case.federation(), case.members(), case.deadline), 2);
         let vault = funded.keyring.vault();
         let everyone = || vault.signers().seats();
         let all_but = |absent| everyone().filter(|&seat| seat != absent).collect();
@@ -197,12 +204,17 @@ fn the_largest_signer_set_that_can_be_built_can_spend() {
     for path in [Path::Normal, Path::Emergency] {
         assert_eq!(funded.attempt(&funded.signed_by(path, funded.keyring.signers().seats())), Ok(()));
     }
+    for way in [Way::KeyPath, Way::OneKey(0), Way::TwoKeys { devices: 0, members: 1 }] {
+        let spend = funded.keyring.sign_by(way, &funded.unsigned(Path::Normal), &funded.spent);
+        assert_eq!(funded.attempt(&spend), Ok(()));
+    }
 }
 
 #[test]
 fn the_prediction_says_exactly_how_many_inputs_fit_a_transaction() {
-    for (weights, members, most) in [(POOL_WEIGHTS, 2, 165), (EQUAL_WEIGHTS, 11, 132)] {
-        let sweep_of = |coins| Funded::new(Keyring::new(Epoch(1), &weights, BasaltHeight(4032)), coins);
+    for (weights, members, most) in [(POOL_WEIGHTS, 2, 160), (EQUAL_WEIGHTS, 11, 129)] {
+        let keyring = Keyring::new(Epoch(1), &weights, BasaltHeight(4032));
+        let sweep_of = |coins| Funded::new(keyring.clone(), coins);
         let (full, overfull) = (sweep_of(most), sweep_of(most + 1));
 
         assert!(predicted_size(&full, Path::Normal, members) <= VBytes(100_000));

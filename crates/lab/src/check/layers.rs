@@ -1,31 +1,42 @@
-//! Both layers signed every vault spend. Basalt has run the scripts; here the signatures are counted without them,
-//! so that a script which asks too little is caught too.
+//! Both layers signed every vault spend. Basalt has run the scripts; here the signers are named and counted without
+//! them, so that a script or an aggregate key which asks too little is caught too.
 
-use bitcoin::{Transaction, TxIn};
+use std::collections::BTreeMap;
+
+use bitcoin::{Transaction, TxOut, Witness};
 use rayon::prelude::*;
-use vault::{BasaltHeight, Digest, Leaf, Path, Seat, Signature};
+use vault::{BasaltHeight, Digest, Key, Path, Seat, Signature, SignerSet, Vault, Way};
 
 use super::{Evidence, Promise, Spend, Trail};
+
+/// The keys whose signatures a witness has room for, in the script's order, each with the seats that stand behind it.
+type Checks = Vec<(Key, Vec<Seat>)>;
 
 pub(super) fn both_layers(trail: &Trail, evidence: &Evidence) -> Promise {
     let check = |spend: &Spend| {
         let transaction =
             evidence.basalt.get(spend.height.0 as usize).and_then(|block| block.txdata.get(spend.index));
-        let checked =
-            transaction.ok_or("is not in its block").and_then(|tx| check_spend(trail, spend.height, tx));
+        let checked = transaction
+            .ok_or("is not in its block")
+            .and_then(|tx| Ok((check_spend(trail, spend.height, tx)?, tx.input.len())));
         checked.map_err(|flaw| format!("transaction {} {flaw}", spend.txid))
     };
     let checked: Vec<_> = trail.spends.par_iter().map(check).collect();
-    let emergencies = checked.iter().filter(|path| **path == Ok(Path::Emergency)).count();
+    let mut by_kind = BTreeMap::<_, usize>::new();
+    for (way, inputs) in checked.iter().flatten() {
+        *by_kind.entry(way.kind()).or_default() += inputs;
+    }
     let inputs = trail.coins.values().filter(|coin| coin.spent_by.is_some()).count();
+    let by_kind = by_kind.iter().map(|(kind, inputs)| format!(", {inputs} by the {kind}"));
     let evidence = format!(
-        "the signatures of {inputs} inputs in {} transactions, {emergencies} of those by the emergency leaf",
-        checked.len()
+        "the signers of {inputs} inputs in {} transactions{}",
+        checked.len(),
+        String::from_iter(by_kind)
     );
     Promise::judge("both_layers", evidence, checked.into_iter().filter_map(Result::err).collect())
 }
 
-fn check_spend(trail: &Trail, height: BasaltHeight, transaction: &Transaction) -> Result<Path, &'static str> {
+fn check_spend(trail: &Trail, height: BasaltHeight, transaction: &Transaction) -> Result<Way, &'static str> {
     let coins: Option<Vec<_>> =
         transaction.input.iter().map(|input| trail.coins.get(&input.previous_output)).collect();
     let coins = coins.ok_or("spends a stranger's coin beside the vault's")?;
@@ -33,33 +44,47 @@ fn check_spend(trail: &Trail, height: BasaltHeight, transaction: &Transaction) -
         coins.first().map(|coin| coin.epoch).filter(|&first| coins.iter().all(|coin| coin.epoch == first));
     let vault = epoch.and_then(|epoch| trail.vaults.get(&epoch)).ok_or("spends from two addresses")?;
 
-    let uses = |leaf: &&Leaf| {
-        transaction.input.iter().all(|input| input.witness.second_to_last() == Some(leaf.script().as_bytes()))
-    };
-    let leaves = [Path::Normal, Path::Emergency].map(|path| vault.leaf(path));
-    let leaf = leaves.into_iter().find(uses).ok_or("does not spend by one of its address's two leaves")?;
-    if leaf.path() == Path::Emergency && height <= vault.signers().deadline() {
+    // All inputs are held to the way of the first. The leaf is signed, so any that takes another will lack signers.
+    let way = transaction.input.first().and_then(|input| vault.signers_of(&input.witness));
+    let (way, _) = way.ok_or("does not spend by a way that its address has")?;
+    if way.path() == Path::Emergency && height <= vault.signers().deadline() {
         return Err("uses the emergency leaf before its deadline");
     }
     let spent: Vec<_> = coins.iter().map(|coin| vault.output(coin.value)).collect();
-    let sighashes = leaf.sighashes(transaction, &spent).map_err(|_| "has no sighashes")?;
-    transaction
-        .input
-        .par_iter()
-        .zip(&sighashes)
-        .try_for_each(|(input, sighash)| check_input(leaf, input, sighash))?;
-    Ok(leaf.path())
+    let (checks, sighashes) = checks_of(vault, way, transaction, &spent).ok_or("has no sighashes")?;
+    transaction.input.par_iter().zip(&sighashes).try_for_each(|(input, sighash)| {
+        check_quorum(vault.signers(), way.path(), who_signed(&checks, &input.witness, sighash))
+    })?;
+    Ok(way)
 }
 
-fn check_input(leaf: &Leaf, input: &TxIn, sighash: &Digest) -> Result<(), &'static str> {
-    let signers = leaf.signers();
-    let signed = |(seat, item): (Seat, &[u8])| {
-        signers.key_at(seat)?.verify(sighash, &Signature(item.try_into().ok()?)).then_some(seat)
-    };
-    let seats: Vec<Seat> = signers.seats().rev().zip(&input.witness).filter_map(signed).collect();
+fn checks_of(
+    vault: &Vault,
+    way: Way,
+    transaction: &Transaction,
+    spent: &[TxOut],
+) -> Option<(Checks, Vec<Digest>)> {
+    if let Way::Script { path, .. } = way {
+        let signers = vault.signers();
+        let checks = signers.seats().filter_map(|seat| Some((signers.key_at(seat)?, vec![seat]))).collect();
+        return Some((checks, vault.leaf(path).sighashes(transaction, spent).ok()?));
+    }
+    let spend = vault.expand(way).ok()?;
+    let checks = spend.groups().iter().map(|group| (group.key.key(), group.seats.clone())).collect();
+    Some((checks, spend.sighashes(transaction, spent).ok()?))
+}
+
+fn who_signed(checks: &Checks, witness: &Witness, sighash: &Digest) -> Vec<Seat> {
+    let is_signed =
+        |key: &Key, item: &[u8]| item.try_into().is_ok_and(|it| key.verify(sighash, &Signature(it)));
+    let signed = checks.iter().rev().zip(witness).filter(|((key, _), item)| is_signed(key, item));
+    signed.flat_map(|((_, seats), _)| seats).copied().collect()
+}
+
+fn check_quorum(signers: &SignerSet, path: Path, seats: Vec<Seat>) -> Result<(), &'static str> {
     let devices = seats.iter().filter(|seat| matches!(seat, Seat::Device(_))).count();
     let weight = u64::from(signers.weight_of(seats).0);
-    let (devices_needed, one_part_in) = match leaf.path() {
+    let (devices_needed, one_part_in) = match path {
         Path::Normal => (signers.federation().threshold(), 2),
         Path::Emergency => (signers.federation().emergency_threshold(), 3),
     };

@@ -222,3 +222,13 @@ fn the_independent_checker_passes_a_real_run_and_names_each_fault_planted_in_it(
         .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");
     assert!(exit.status.success(), "{}", String::from_utf8_lossy(&exit.stderr));
 }
+
+#[test]
+fn the_independent_checker_derives_the_documented_addresses_and_names_their_signers() {
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let exit = Command::new(root.join(".venv/bin/python"))
+        .arg(root.join("checker/test_tree.py"))
+        .output()
+        .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");
+    assert!(exit.status.success(), "{}", String::from_utf8_lossy(&exit.stderr));
+}

@@ -1,16 +1,13 @@
 //! Choosing a quorum, and what its witness costs.
 
-use bitcoin::hashes::{Hash, sha256};
-use bitcoin::secp256k1::constants::{GENERATOR_X, GENERATOR_Y};
-use bitcoin::secp256k1::{Secp256k1, SecretKey, XOnlyPublicKey};
-use bitcoin::taproot::ControlBlock;
 use bitcoin::{OutPoint, Transaction};
 use proptest::prelude::*;
-use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, forge_witness, spend};
-use vault::{BasaltHeight, Digest, Epoch, Leaf, Path, Sats, Seat, SighashError, Signature, VBytes};
+use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, federation, producer, spend};
+use vault::{BasaltHeight, Epoch, Leaf, Path, Sats, Seat, SighashError, Signature, VBytes, Weight};
 
 fn keyring(weights: &[u32]) -> Keyring {
-    Keyring::new(Epoch(3), weights, BasaltHeight(4032))
+    let members = (0..).map(producer).zip(weights.iter().copied().map(Weight));
+    Keyring::for_scripts(Epoch(3), federation(15, 11, 8), members, BasaltHeight(4032))
 }
 
 fn blank(_: Seat) -> Option<Signature> {
@@ -94,20 +91,20 @@ fn the_size_stays_exact_where_the_counts_grow_a_byte() {
     assert!(leaf.spend_size(usize::MAX, usize::MAX, usize::MAX, u64::MAX) > VBytes(1_000_000));
 }
 
-/// These are the figures in `journal/vault-script.md`. A change here changes what every recycle costs.
+/// These are the figures in `journal/aggregate-keys.md`. A change here changes what every recycle costs.
 #[test]
 fn the_default_committees_cost_what_the_journal_says() {
     let measure = |weights: &[u32], path| {
-        let keyring = keyring(weights);
+        let keyring = Keyring::new(Epoch(3), weights, BasaltHeight(4032));
         let leaf = keyring.vault().leaf(path);
         let input = blank_spend(&keyring, leaf, 1, 1).input[0].segwit_weight();
         (leaf.script().len(), leaf.fewest_members()..=leaf.most_members(), input.to_wu())
     };
 
-    assert_eq!(measure(&POOL_WEIGHTS, Path::Normal), (1319, 2..=19, 2420));
-    assert_eq!(measure(&POOL_WEIGHTS, Path::Emergency), (1324, 2..=17, 2233));
-    assert_eq!(measure(&EQUAL_WEIGHTS, Path::Normal), (1338, 11..=11, 3015));
-    assert_eq!(measure(&EQUAL_WEIGHTS, Path::Emergency), (1343, 7..=7, 2572));
+    assert_eq!(measure(&POOL_WEIGHTS, Path::Normal), (1319, 2..=19, 2484));
+    assert_eq!(measure(&POOL_WEIGHTS, Path::Emergency), (1325, 2..=17, 2298));
+    assert_eq!(measure(&EQUAL_WEIGHTS, Path::Normal), (1338, 11..=11, 3079));
+    assert_eq!(measure(&EQUAL_WEIGHTS, Path::Emergency), (1344, 7..=7, 2637));
 }
 
 #[test]
@@ -123,17 +120,4 @@ fn sighashes_need_every_spent_output_and_commit_to_all_of_them() {
     assert_ne!(honest[0], honest[1]);
     assert_ne!(honest[0], misled[0]);
     assert_eq!(leaf.sighashes(&spend, &[small]), Err(SighashError { inputs: 2, spent: 1 }));
-}
-
-#[test]
-fn anyone_can_check_that_the_internal_key_has_no_owner() {
-    let keyring = keyring(&POOL_WEIGHTS);
-    let witness = forge_witness(keyring.vault().leaf(Path::Normal), |_| None);
-    let internal_key = ControlBlock::decode(witness.last().unwrap()).unwrap().internal_key;
-
-    let hash_of_generator = sha256::Hash::hash(&[&[4][..], &GENERATOR_X, &GENERATOR_Y].concat());
-    let unowned = XOnlyPublicKey::from_slice(hash_of_generator.as_ref()).unwrap();
-    let offset = SecretKey::from_slice(&Digest::of("vault-epoch", &Epoch(3)).0).unwrap();
-
-    assert_eq!(internal_key, unowned.add_tweak(&Secp256k1::new(), &offset.into()).unwrap().0);
 }

@@ -8,3 +8,5 @@ mod leaves;
 mod musig;
 mod signer_sets;
 mod units;
+mod vectors;
+mod ways;

@@ -1,0 +1,58 @@
+//! The addresses and spends in `docs/addresses.json`, which the Python checker must arrive at too.
+
+use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::{OutPoint, ScriptBuf, TxOut};
+use serde::Deserialize;
+use vault::testing::{Keyring, spend};
+use vault::{BasaltHeight, Epoch, Federation, Path, Sats, Seat, SecretKey, Way, Weight};
+
+#[derive(Deserialize)]
+struct Vector {
+    devices: u8,
+    threshold: usize,
+    emergency_threshold: usize,
+    weights: Vec<Weight>,
+    epoch: Epoch,
+    deadline: BasaltHeight,
+    script: ScriptBuf,
+    #[serde(default)]
+    spends: Vec<Spend>,
+}
+
+#[derive(Deserialize)]
+struct Spend {
+    way: Way,
+    seats: Vec<Seat>,
+    transaction: String,
+}
+
+fn secret(number: u8) -> SecretKey {
+    let mut bytes = [0; 32];
+    bytes[31] = number;
+    SecretKey::from_bytes(bytes).unwrap()
+}
+
+fn keyring(vector: &Vector) -> Keyring {
+    let devices: Vec<_> = (1..=vector.devices).map(secret).collect();
+    let keys = devices.iter().map(SecretKey::key).collect();
+    let federation = Federation::new(keys, vector.threshold, vector.emergency_threshold).unwrap();
+    let members = (101..=u8::MAX).map(secret).zip(vector.weights.iter().copied());
+    Keyring::with(vector.epoch, federation, members, vector.deadline).knowing(devices)
+}
+
+#[test]
+fn the_documented_addresses_and_spends_are_ours() {
+    let vectors: Vec<Vector> = serde_json::from_str(include_str!("../../../../docs/addresses.json")).unwrap();
+    for vector in vectors {
+        let keyring = keyring(&vector);
+        let vault = keyring.vault();
+        assert_eq!(vault.script_pubkey(), vector.script.as_script());
+
+        let unsigned = spend(vault.leaf(Path::Normal), [OutPoint::null()], vec![TxOut::NULL]);
+        for Spend { way, seats, transaction } in vector.spends {
+            let signed = keyring.sign_by(way, &unsigned, &[vault.output(Sats(1000))]);
+            assert_eq!(serialize_hex(&signed), transaction);
+            assert_eq!(vault.signers_of(&signed.input[0].witness), Some((way, seats)));
+        }
+    }
+}
