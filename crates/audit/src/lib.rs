@@ -2,10 +2,12 @@
 //!
 //! [`Passbook`] reads Basalt: what the vault paid, and what it holds. [`Replay`] reads Larkspur with a node's own
 //! rules, so it elects every committee again and checks the seals that put them in office. [`Replay::reconcile`]
-//! then holds the one against the other. Basalt's own rules are not checked again: use a Basalt that you trust.
+//! then holds the one against the other. [`SignerLog`] names who signed each of the vault's inputs.
+//! Basalt's own rules are not checked again: use a Basalt that you trust.
 
 mod passbook;
 mod replay;
+mod signers;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +17,7 @@ use vault::{BasaltHeight, Sats};
 
 pub use passbook::Passbook;
 pub use replay::{Replay, Report};
+pub use signers::{Signed, SignerLog};
 
 /// Why an audit does not pass.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,6 +46,9 @@ pub enum Finding {
     /// A payment is missing, changed, repeated or out of order.
     #[error("payout {0} does not pay withdrawal {1} as it was recorded")]
     WrongPayment(Txid, Seq),
+    /// An address can be spent in a way that its signer set does not explain.
+    #[error("input {1} of {0} spends a vault coin, but not by a quorum of that coin's signers")]
+    Unsigned(Txid, usize),
     /// The baton left the elected committees.
     #[error("at {0} the baton stands at an address whose signers never took office")]
     Usurped(BasaltHeight),

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use api::{Client, Committee, PageQuery};
-use audit::{Finding, Passbook, Replay, Report};
+use audit::{Finding, Passbook, Replay, Report, Signed, SignerLog};
 use chain::{Genesis, Height, Seal};
 use cosign::basalt::{BasaltBlock, Fetched, Reply, Request};
 use indicatif::ProgressBar;
@@ -31,6 +31,9 @@ pub(crate) struct Args {
     /// The network's genesis file. Without it the node's is used: then check the hash that is printed.
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// Also name who signed each of the vault's inputs. Basalt is then read a second time, with its witnesses.
+    #[arg(long)]
+    signers: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -88,8 +91,14 @@ async fn audit(args: &Args) -> anyhow::Result<ExitCode> {
         "this node names committees that its own blocks do not elect"
     );
 
+    let mut signed = None;
+    if args.signers {
+        let log = SignerLog::new(replay.vaults().iter().cloned());
+        signed = Some(sources.read_signers(log, genesis.basalt.height, passbook.height()).await?);
+    }
+
     sources.progress.finish_and_clear();
-    show(args.output, &genesis, replay.vaults(), &report).map(|()| ExitCode::SUCCESS)
+    show(args.output, &genesis, replay.vaults(), &report, signed).map(|()| ExitCode::SUCCESS)
 }
 
 impl Sources {
@@ -115,6 +124,19 @@ impl Sources {
             passbook.enter(&block, &rescan)?;
         }
         Ok(())
+    }
+
+    async fn read_signers(
+        &self,
+        mut log: SignerLog,
+        first: BasaltHeight,
+        last: BasaltHeight,
+    ) -> anyhow::Result<Vec<Signed>> {
+        for height in (first.0..=last.0).map(BasaltHeight) {
+            self.progress.set_message(format!("reading the witnesses of {height}"));
+            log.connect(height, &self.basalt.whole_block(height).await?)?;
+        }
+        Ok(log.into_entries())
     }
 
     async fn seals(&self) -> anyhow::Result<Vec<Seal>> {
@@ -171,7 +193,13 @@ fn is_the_same(claim: &Committee, vault: &Vault) -> bool {
         && members.eq(claim.members.iter().map(|member| (member.key, member.weight)))
 }
 
-fn show(output: Output, genesis: &Genesis, vaults: &[Vault], report: &Report) -> anyhow::Result<()> {
+fn show(
+    output: Output,
+    genesis: &Genesis,
+    vaults: &[Vault],
+    report: &Report,
+    signed: Option<Vec<Signed>>,
+) -> anyhow::Result<()> {
     let address = |vault: &Vault| vault.address(api::NETWORK).to_string();
     let committee = |vault: &Vault| {
         let (members, fewest) =
@@ -197,6 +225,7 @@ fn show(output: Output, genesis: &Genesis, vaults: &[Vault], report: &Report) ->
         );
         rows.push(("warning", warning));
     }
+    rows.extend(signed.iter().flatten().map(|entry| ("signed", describe(entry))));
     rows.extend([
         ("deposits", report.deposits.to_string()),
         ("withdrawals", format!("{} paid, {} waiting", report.paid, report.waiting)),
@@ -212,8 +241,20 @@ fn show(output: Output, genesis: &Genesis, vaults: &[Vault], report: &Report) ->
     ]);
     let as_json = |vault: &Vault| json!({"epoch": vault.epoch(), "address": address(vault), "members": vault.signers().members()});
     let committees: Vec<_> = vaults.iter().map(as_json).collect();
-    output.show(
-        &json!({"passed": true, "genesis": genesis.hash(), "committees": committees, "figures": report}),
-        &rows,
+    let mut verdict =
+        json!({"passed": true, "genesis": genesis.hash(), "committees": committees, "figures": report});
+    if let Some(signed) = signed {
+        verdict["signed"] = json!(signed);
+    }
+    output.show(&verdict, &rows)
+}
+
+fn describe(Signed { height, txid, inputs, epoch, way, seats }: &Signed) -> String {
+    let seats: Vec<_> = seats.iter().map(ToString::to_string).collect();
+    format!(
+        "{txid} at {height}, {} inputs of {epoch}, by the {}: {}",
+        inputs.len(),
+        way.kind(),
+        seats.join(" ")
     )
 }

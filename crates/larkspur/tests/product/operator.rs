@@ -32,7 +32,7 @@ async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
     let vault = until("the first address is empty", moved_on).await;
 
     let audit = network
-        .run(&["audit", "--genesis", "genesis.json", "--node", &network.url("producer-2")])
+        .run(&["audit", "--signers", "--genesis", "genesis.json", "--node", &network.url("producer-2")])
         .await
         .unwrap();
 
@@ -45,6 +45,12 @@ async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
     assert_eq!((vault.owed.0, &figures["other_prices"]), (balance - 100_000_000 - fee, &json!([])));
     let elected = answer(async || node.committees().await).await.unwrap().remove(1);
     assert_eq!(audit["committees"][1]["members"], json!(elected.members));
+    let signed = audit["signed"].as_array().unwrap();
+    assert_eq!(signed[0]["epoch"], 0);
+    for entry in signed {
+        let has = |layer| entry["seats"].as_array().unwrap().iter().any(|seat| seat.get(layer).is_some());
+        assert!(has("device") && has("member"), "{entry}");
+    }
 }
 
 #[tokio::test]

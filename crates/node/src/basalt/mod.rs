@@ -11,11 +11,12 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use bitcoin::consensus::serialize;
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::consensus::encode::{deserialize_hex, serialize};
+use bitcoin::{Block, BlockHash, OutPoint, Transaction};
 use cosign::basalt::{BasaltTx, Fetched, Reply, Request, Survey};
 use serde_json::json;
 use tracing::{debug, info, warn};
+use vault::BasaltHeight;
 
 pub use link::Link;
 use peer::Peer;
@@ -67,6 +68,13 @@ impl Client {
                 Reply::Broadcast { txid: tx.compute_txid(), outcome }
             }
         }
+    }
+
+    /// A block with its witnesses, which only an audit needs.
+    pub async fn whole_block(&self, height: BasaltHeight) -> Result<Block, Error> {
+        let [hash] = self.rpc.calls([("getblockhash", json!([height]))]).await?;
+        let [block] = self.rpc.calls([("getblock", json!([hash.parse::<BlockHash>()?, 0]))]).await?;
+        deserialize_hex(&block.parse::<String>()?).map_err(Error::unexpected)
     }
 
     async fn survey(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<Survey, Error> {

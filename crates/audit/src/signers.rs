@@ -1,0 +1,143 @@
+//! Who signed each input that the vault ever spent.
+//!
+//! A signature by an aggregate key does not show its signers. But every such key is derived from the signer set, so
+//! rebuilding the address tells which devices and members stand behind it, and all of them had to take part.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
+use serde::Serialize;
+use vault::{BasaltHeight, Epoch, Seat, Vault, Way};
+
+use crate::Finding;
+
+/// Reads Basalt's blocks with their witnesses, in order, and keeps a record of every spend from the given addresses.
+pub struct SignerLog {
+    vaults: BTreeMap<ScriptBuf, Vault>,
+    unspent: BTreeMap<OutPoint, Vault>,
+    last_block: Option<BlockHash>,
+    entries: Vec<Signed>,
+}
+
+/// Inputs of one transaction that the same signers signed in the same way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Signed {
+    /// Where the transaction was mined.
+    pub height: BasaltHeight,
+    /// The transaction.
+    pub txid: Txid,
+    /// The positions of the inputs.
+    pub inputs: Vec<usize>,
+    /// The epoch whose address they spend from.
+    pub epoch: Epoch,
+    /// How they were signed.
+    pub way: Way,
+    /// Who signed, as seats of that epoch's signer set.
+    pub seats: Vec<Seat>,
+}
+
+impl SignerLog {
+    /// The vaults must not be pruned.
+    pub fn new(vaults: impl IntoIterator<Item = Vault>) -> Self {
+        let vaults = vaults.into_iter().map(|vault| (vault.script_pubkey().into(), vault)).collect();
+        Self { vaults, unspent: BTreeMap::new(), last_block: None, entries: Vec::new() }
+    }
+
+    /// Reads the next block.
+    pub fn connect(&mut self, height: BasaltHeight, block: &Block) -> Result<(), Finding> {
+        if self.last_block.replace(block.block_hash()).is_some_and(|last| last != block.header.prev_blockhash)
+        {
+            return Err(Finding::BasaltMoved);
+        }
+        block.txdata.iter().try_for_each(|transaction| self.read(height, transaction))
+    }
+
+    /// All spends so far, oldest first.
+    pub fn into_entries(self) -> Vec<Signed> {
+        self.entries
+    }
+
+    fn read(&mut self, height: BasaltHeight, transaction: &Transaction) -> Result<(), Finding> {
+        let txid = transaction.compute_txid();
+        for (index, input) in transaction.input.iter().enumerate() {
+            let Some(vault) = self.unspent.remove(&input.previous_output) else { continue };
+            let is_quorum = |(way, seats): &(Way, Vec<Seat>)| {
+                vault.leaf(way.path()).smallest_quorum(seats.clone()).is_some()
+            };
+            let (way, seats) =
+                vault.signers_of(&input.witness).filter(is_quorum).ok_or(Finding::Unsigned(txid, index))?;
+            let epoch = vault.epoch();
+            match self.entries.last_mut() {
+                Some(last)
+                    if (last.txid, last.epoch, last.way, &last.seats) == (txid, epoch, way, &seats) =>
+                {
+                    last.inputs.push(index);
+                }
+                _ => self.entries.push(Signed { height, txid, inputs: vec![index], epoch, way, seats }),
+            }
+        }
+        for (vout, output) in (0..).zip(&transaction.output) {
+            if let Some(vault) = self.vaults.get(&output.script_pubkey) {
+                self.unspent.insert(OutPoint { txid, vout }, vault.clone());
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Network, Witness};
+    use vault::testing::{Keyring, federation, producer, spend};
+    use vault::{Path, Sats, Weight};
+
+    use super::*;
+
+    fn keyring() -> Keyring {
+        let members = (0..).map(producer).zip([5, 3, 3].map(Weight));
+        Keyring::with(Epoch(1), federation(4, 3, 2), members, BasaltHeight(100))
+    }
+
+    /// The log of a block in which the vault gets two coins, and spends them by `way`.
+    fn log(way: Way, tamper: impl Fn(&mut Transaction)) -> Result<Vec<Signed>, Finding> {
+        let keyring = keyring();
+        let (vault, leaf) = (keyring.vault(), keyring.vault().leaf(Path::Normal));
+        let funding = spend(leaf, [OutPoint::null()], vec![vault.output(Sats(1000)); 2]);
+        let coins = [0, 1].map(|vout| OutPoint::new(funding.compute_txid(), vout));
+        let mut signed = keyring.sign_by(way, &spend(leaf, coins, vec![]), &funding.output);
+        tamper(&mut signed);
+        let header = bitcoin::constants::genesis_block(Network::Regtest).header;
+
+        let mut log = SignerLog::new([vault.clone()]);
+        log.connect(BasaltHeight(7), &Block { header, txdata: vec![funding, signed] })?;
+        Ok(log.into_entries())
+    }
+
+    #[test]
+    fn the_signers_are_named_whichever_way_they_took() {
+        use Seat::{Device, Member};
+        let usual = vec![Device(0), Device(1), Device(2), Member(0), Member(1)];
+        let others = vec![Device(1), Device(2), Device(3), Member(1), Member(2)];
+        let vault = keyring().vault().clone();
+        let is_theirs = |way: &Way| vault.seats_of(*way).as_ref() == Ok(&others);
+        let one_key = (0..11).map(Way::OneKey).find(is_theirs).unwrap();
+        let two_keys =
+            (0..12).map(|it| Way::TwoKeys { devices: it % 4, members: it / 4 }).find(is_theirs).unwrap();
+        let script = Way::Script { path: Path::Normal, members: 2 };
+
+        for (way, seats) in
+            [(Way::KeyPath, &usual), (one_key, &others), (two_keys, &others), (script, &usual)]
+        {
+            let [entry] = log(way, |_| {}).unwrap().try_into().unwrap();
+            assert_eq!((entry.way, &entry.seats, entry.inputs), (way, seats, vec![0, 1]));
+        }
+    }
+
+    #[test]
+    fn a_spend_by_a_leaf_that_the_tree_lacks_is_found() {
+        let backdoor =
+            |tx: &mut Transaction| tx.input[1].witness = Witness::from_slice(&[&[0x51][..], &[0xc0; 33]]);
+
+        assert!(matches!(log(Way::KeyPath, backdoor), Err(Finding::Unsigned(_, 1))));
+    }
+}
