@@ -56,7 +56,7 @@ impl Keyring {
         members: impl IntoIterator<Item = (SecretKey, Weight)>,
         deadline: BasaltHeight,
     ) -> Self {
-        Self::build(epoch, federation, members, deadline, Vault::new)
+        Self::build(epoch, federation, members, deadline, |signers| derived(&signers))
     }
 
     /// Like [`with`](Self::with), for tests that try the two scripts on hundreds of signer sets.
