@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Params;
-use vault::{FeeRate, Path, Sats, VBytes, Vault, Way};
+use vault::{FeeRate, Sats, VBytes, Vault, Way};
 
 use crate::fees;
 use crate::refusal::{Refusal, require};
@@ -32,10 +32,10 @@ impl Prices {
     }
 
     /// A deposit is spent once, as one input, and what is left of it is then merged with other coins. It pays for that
-    /// input with the smallest quorum of `vault`, and never less than it costs to open an account.
+    /// input by the key path, and never less than it costs to open an account. Sweeps by larger ways draw on the reserve,
+    /// which raises the margin.
     pub(crate) fn at(rate: FeeRate, vault: &Vault, params: &Params) -> Self {
-        let members = vault.leaf(Path::Normal).fewest_members() as u8;
-        let input = input_size(vault, Way::Script { path: Path::Normal, members });
+        let input = input_size(vault, Way::KeyPath);
         let fee = rate.fee_for(input + VBytes(input.0 / SWEEP_OVERHEAD_DIVISOR));
         Self { rate, deposit_fee: fee.max(params.account_fee) }
     }

@@ -171,6 +171,14 @@ impl Bench {
         self.open(secret.key(), secret, disk);
     }
 
+    /// Starts a second machine with the key `secret`, on a copy of the first one's disk.
+    pub(crate) fn add_twin(&mut self, secret: SecretKey) {
+        let (name, disk) =
+            (Key(Digest::of("twin", &secret.key()).0), self.stores[&secret.key()].after_crash());
+        self.twins.insert(name, secret.key());
+        self.open(name, secret, disk);
+    }
+
     fn open(&mut self, node: Key, secret: SecretKey, disk: Arc<MemoryStore>) {
         self.long_polls.retain(|&(asker, _)| asker != node);
         self.nodes.insert(node, Custody::open(self.network.genesis.clone(), disk.clone(), vec![secret]));
@@ -285,6 +293,16 @@ impl Bench {
         let script = self.vault(epoch).script_pubkey().to_owned();
         let ours = self.ledger.coins().into_iter().filter(|(_, coin)| coin.output.script_pubkey == script);
         ours.map(|(_, coin)| coin.output.value.to_sat()).collect()
+    }
+
+    /// How `tx` spends from the address of `epoch`, going by its witness.
+    pub(crate) fn way_of(&self, epoch: usize, tx: &Transaction) -> Way {
+        self.vault(epoch).signers_of(&tx.input[0].witness).unwrap().0
+    }
+
+    /// From now on no partial signature arrives, so that only the script is left.
+    pub(crate) fn stall_every_session(&mut self) {
+        self.intercepts = Box::new(|_, message| matches!(message, Message::PartialSignatures { .. }));
     }
 
     pub(crate) fn mempool_len(&self) -> usize {

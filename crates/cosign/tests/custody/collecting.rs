@@ -33,11 +33,12 @@ fn five_devices_down_stop_payments_and_four_do_not() {
 }
 
 #[test]
-fn no_time_is_spent_waiting_for_the_heaviest_member_when_it_hangs() {
+fn only_the_grace_of_a_session_is_spent_waiting_for_the_heaviest_member_when_it_hangs() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.hung = &members([0]) | &devices(11..15);
     bench.save(&[50_000]);
-    assert_eq!(bench.mempool_len(), 1, "signed in the tick of the seal");
+    bench.run(Millis(50));
+    assert_eq!(bench.mempool_len(), 1, "signed in the tick after the seal");
     bench.mine(1);
     assert_eq!(bench.paid(), bench.requested);
 }

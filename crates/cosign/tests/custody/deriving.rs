@@ -40,8 +40,11 @@ fn payouts_go_on_from_the_old_address_until_the_new_one_is_derived() {
 fn a_node_shows_no_deposit_address_that_it_has_not_derived_and_its_books_stay_right() {
     let mut bench = Bench::new(&[COIN; 30]);
     bench.slow_to_derive = devices([7]);
-    bench.hand_over();
-    bench.run(Millis(1_200));
+    // It cannot sign, which spoils the first session of the handover and the first of the sweeps.
+    bench.elect();
+    bench.run(Millis(100));
+    bench.mine(1);
+    bench.run(Millis(3_000));
     finish(&mut bench);
     assert_eq!(bench.coins_at(0), [0; 0]);
     assert_eq!(bench.witness().home(), None);

@@ -2,37 +2,46 @@
 
 use chain::testing::{device, producer};
 use chain::{Millis, Params};
-use cosign::hostile::{Traitor, Trick, loot};
+use cosign::hostile::{AGGREGATED_WAYS, Traitor, Trick, loot};
 use cosign::{Message, Refusal};
-use vault::{Key, SecretKey};
+use vault::{Key, Path, SecretKey, Way};
 
 use crate::bench::{Bench, COIN, devices};
 
 /// Two members are a quorum, and so are the lightest nineteen.
-const POOLS: [u32; 20] = [300, 210, 130, 100, 70, 40, 30, 20, 15, 14, 13, 12, 11, 9, 8, 6, 5, 4, 2, 1];
+pub(crate) const POOLS: [u32; 20] =
+    [300, 210, 130, 100, 70, 40, 30, 20, 15, 14, 13, 12, 11, 9, 8, 6, 5, 4, 2, 1];
+
+const BY_SCRIPT: Way = Way::Script { path: Path::Normal, members: 2 };
 
 fn pools() -> Bench {
     Bench::with_committee(&POOLS, &[10 * COIN; 5], COIN, Params::default())
 }
 
-fn compromise(bench: &mut Bench, secrets: impl IntoIterator<Item = SecretKey>, tricks: &[Trick]) {
+pub(crate) fn compromise(bench: &mut Bench, secrets: impl IntoIterator<Item = SecretKey>, tricks: &[Trick]) {
     bench
         .traitors
         .extend(secrets.into_iter().map(|secret| (secret.key(), Traitor::new(vec![secret], tricks))));
 }
 
-/// One withdrawal is paid, two are due, and one more is recorded but not sealed. Then the thefts begin.
-fn robbery(thieves: impl IntoIterator<Item = SecretKey>) -> Bench {
+/// One withdrawal is paid, two are due, and one more is recorded but not sealed. Then the thefts begin, by `way`.
+fn robbery(way: Way, thieves: impl IntoIterator<Item = SecretKey>) -> Bench {
     let mut bench = Bench::new(&[COIN; 9]);
     bench.save(&[40_000]);
     bench.mine(1);
     bench.record(&[50_000, 60_000]);
     bench.network.seal_deep(&mut bench.chain);
     bench.record(&[70_000]);
-    compromise(&mut bench, thieves, &Trick::THEFTS);
+    let traitor =
+        |secret: SecretKey| (secret.key(), Traitor::new(vec![secret], &Trick::THEFTS).stealing_only_by(way));
+    bench.traitors.extend(thieves.into_iter().map(traitor));
     bench.run(Millis(1_200));
     bench.mine(1);
     bench
+}
+
+fn every_way() -> impl Iterator<Item = Way> {
+    [BY_SCRIPT].into_iter().chain(AGGREGATED_WAYS)
 }
 
 fn stolen(bench: &Bench) -> u64 {
@@ -57,28 +66,35 @@ fn assert_each_theft_was_refused(bench: &Bench) {
 
 #[test]
 fn all_the_devices_with_half_the_weight_move_nothing() {
-    let bench = robbery((0..15).map(device).chain([0, 3].map(producer)));
-    assert_each_theft_was_refused(&bench);
-    assert_eq!(bench.signed.len(), 1, "only the payout from before");
+    for way in every_way() {
+        let bench = robbery(way, (0..15).map(device).chain([0, 3].map(producer)));
+        assert_each_theft_was_refused(&bench);
+        assert_eq!(bench.signed.len(), 1, "only the payout from before");
+    }
 }
 
 #[test]
 fn the_whole_committee_with_ten_devices_moves_nothing() {
-    let bench = robbery((0..10).map(device).chain((0..4).map(producer)));
-    assert_each_theft_was_refused(&bench);
-    assert_eq!(stolen(&bench), 0);
-    assert!(bench.requested.starts_with(&bench.paid()));
+    for way in every_way() {
+        let bench = robbery(way, (0..10).map(device).chain((0..4).map(producer)));
+        assert_each_theft_was_refused(&bench);
+        assert_eq!(stolen(&bench), 0);
+        assert!(bench.requested.starts_with(&bench.paid()));
+    }
 }
 
 #[test]
 fn a_quorum_of_both_layers_does_rob_the_vault() {
-    let bench = robbery((0..11).map(device).chain([0, 2].map(producer)));
+    let bench = robbery(BY_SCRIPT, (0..11).map(device).chain([0, 2].map(producer)));
     assert!(stolen(&bench) > 0);
+    for way in AGGREGATED_WAYS {
+        assert!(stolen(&robbery(way, (0..15).map(device).chain((0..4).map(producer)))) > 0, "{way:?}");
+    }
 }
 
 #[test]
 fn a_member_cannot_even_propose() {
-    let bench = robbery([producer(0)]);
+    let bench = robbery(BY_SCRIPT, [producer(0)]);
     let scores = bench.traitors[&producer(0).key()].scores();
     assert!(scores[&Trick::Unrecorded].was_refused(Refusal::NotACoordinator));
 }

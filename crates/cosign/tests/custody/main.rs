@@ -17,4 +17,6 @@ mod recycling;
 mod refusing;
 mod reorgs;
 mod reserve;
+mod sessions;
+mod stalling;
 mod strangers;

@@ -105,8 +105,8 @@ fn a_backlog_fills_the_cluster_and_drains_in_order() {
 
 #[test]
 fn a_withdrawal_that_needs_more_inputs_than_fit_is_paid_in_full_and_in_its_turn() {
-    let mut bench = Bench::new(&[COIN; 600]);
-    bench.save(&[20_000, 550 * COIN, 20_000]);
+    let mut bench = Bench::new(&[COIN; 2_000]);
+    bench.save(&[20_000, 1_900 * COIN, 20_000]);
     bench.mine(1);
     bench.run(Millis(600));
     assert_eq!(delay(&bench), Some(Delay::Gathering));

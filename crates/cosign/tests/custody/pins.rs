@@ -69,11 +69,14 @@ fn newest_payment(bench: &Bench) -> OutPoint {
     OutPoint::new(payouts.last().unwrap().txid, 2)
 }
 
-/// A recipient of the newest payout hangs a child on it that leaves room in the cluster only for a tiny transaction.
+/// A recipient of the newest payout hangs a child and a grandchild on it that leave room in the cluster only for a tiny transaction.
 fn pin(bench: &mut Bench, fee: u64) -> OutPoint {
     let payment = newest_payment(bench);
     let taken: u64 = bench.ledger.mempool().cluster(payment.txid).iter().map(|entry| entry.vbytes).sum();
-    spend(&mut bench.ledger, payment, (CLUSTER_VBYTES - taken - 300).min(100_000), fee)
+    // No one transaction may be that large. Both pay the same rate.
+    let (vbytes, ledger) = (CLUSTER_VBYTES - taken - 300, &mut bench.ledger);
+    let first = spend(ledger, payment, 1_000, fee * 1_000 / vbytes);
+    spend(ledger, first, vbytes - 1_000, fee - fee * 1_000 / vbytes)
 }
 
 /// Gives the signers time to react, and mines a block.
@@ -115,7 +118,7 @@ fn verdict_on_fee(bench: &mut Bench, fee: u64) -> Result<(), Refusal> {
 fn a_payout_at_the_market_is_not_rescued_however_cheap_its_pin_and_later_withdrawals_wait_one_block() {
     let mut bench = vault(100);
     bench.save(&[COIN]);
-    pin(&mut bench, 10_000);
+    pin(&mut bench, 10_200);
     bench.run(Millis(600));
     bench.save(&[60_000]);
     assert_eq!((delay(&bench), bench.signed.len()), (Some(Delay::Pinned), 1));
@@ -139,6 +142,7 @@ fn a_cluster_that_is_filled_through_the_pin_s_other_parent_is_known_to_be_full()
     let mut bench = vault(100);
     bench.save(&[COIN]);
     let own = bench.send(&[output(open_script(0).to_p2wsh(), COIN)]);
+    let own = spend(&mut bench.ledger, own, 500, 100);
     let large = spend(&mut bench.ledger, own, 99_700, 10_000);
     let child = spending(
         &[newest_payment(&bench), large],

@@ -96,7 +96,7 @@ fn a_deposit_pays_the_fee_that_stood_before_its_block() {
     bench.mine(1);
     bench.deposit(0, &account(1), COIN);
     bench.mine(6);
-    assert!(bench.deposit_fee() > Sats(20_000));
+    assert_eq!(bench.deposit_fee(), Sats(50 * 60));
     assert_eq!(credited(&bench), [COIN - 5_000, COIN - bench.deposit_fee().0]);
 }
 
@@ -110,7 +110,8 @@ fn a_deposit_pays_at_least_what_an_account_costs() {
 
 #[test]
 fn deposits_and_withdrawals_pay_for_their_sweeps_and_payouts_and_little_more() {
-    for market in [5, 50, 500] {
+    // Below 17 sat/vB a deposit pays for opening an account, which is more than its sweep costs.
+    for market in [20, 50, 500] {
         let mut bench = Bench::with(&[100 * COIN], COIN, Params::default());
         bench.set_market(market);
         bench.save(&[50_000]);

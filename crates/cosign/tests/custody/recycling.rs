@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use chain::{Millis, Params};
+use cosign::Message;
 use vault::Sats;
 
 use crate::bench::{Bench, COIN, devices, members};
@@ -55,7 +56,7 @@ fn withdrawals_signed_for_the_old_address_are_paid_once_whichever_payout_wins() 
 
 #[test]
 fn sweeps_share_no_coin_and_no_cluster_with_payouts_and_bid_below_them() {
-    let mut bench = Bench::new(&uneven(400));
+    let mut bench = Bench::new(&uneven(600));
     bench.hand_over();
     bench.run(Millis(600));
     bench.save(&[COIN; 10]);
@@ -119,30 +120,44 @@ fn when_the_sweeping_device_hangs_another_sweeps() {
     assert_eq!(bench.coins_at(0), [0; 0]);
 }
 
-#[test]
-fn only_one_quorum_signs_a_sweep() {
+/// The handover is mined and no sweep is signed. If `by_script`, the sessions have been stalled until their deadline.
+fn sweeps_about_to_be_signed(by_script: bool) -> Bench {
     let mut bench = Bench::new(&uneven(300));
     bench.elect();
     bench.run(Millis(50));
     bench.answers.clear();
     bench.signed.clear();
-    bench.mine(1);
-    finish(&mut bench);
+    if by_script {
+        bench.intercepts = Box::new(|_, it| matches!(it, Message::NonceRequest(_) | Message::Proposal(_)));
+        bench.mine(1);
+        while !bench.intercepted.iter().any(|(_, _, it)| matches!(it, Message::Proposal(_))) {
+            bench.run(Millis(50));
+        }
+        bench.intercepts = Box::new(|_, it| matches!(it, Message::NonceRequest(_)));
+    }
+    // A new block makes the coordinator start again.
+    bench.ledger.mine();
+    bench
+}
 
-    let signatures =
-        |tx: &bitcoin::Transaction| tx.input[0].witness.iter().filter(|it| it.len() == 64).count();
-    assert_eq!(bench.coins_at(0), [0; 0]);
-    assert_eq!(bench.answers.len(), bench.signed.iter().map(|tx| signatures(tx)).sum::<usize>());
+#[test]
+fn only_one_quorum_signs_a_sweep() {
+    for by_script in [false, true] {
+        let mut bench = sweeps_about_to_be_signed(by_script);
+        finish(&mut bench);
+
+        let signers =
+            |tx: &bitcoin::Transaction| bench.vault(0).signers_of(&tx.input[0].witness).unwrap().1.len();
+        assert_eq!(bench.coins_at(0), [0; 0]);
+        assert_eq!(bench.answers.len(), bench.signed.iter().map(|tx| signers(tx)).sum::<usize>());
+    }
 }
 
 #[test]
 fn when_that_quorum_has_a_hung_and_a_lying_signer_the_others_are_asked() {
-    let mut bench = Bench::new(&uneven(300));
-    bench.elect();
-    bench.run(Millis(50));
+    let mut bench = sweeps_about_to_be_signed(true);
     (bench.hung, bench.garbled) = (devices([2]), devices([3]));
-    bench.mine(1);
-    bench.run(Millis(1_200));
+    bench.run(Millis(1_300));
     assert_eq!(finish(&mut bench), 1);
     assert_eq!(bench.coins_at(0), [0; 0]);
 }
@@ -188,6 +203,7 @@ fn a_late_deposit_does_not_pay_for_sweeping_other_people_s_dust() {
     let mut bench = Bench::new(&[COIN; 3]);
     bench.elect();
     finish(&mut bench);
+    bench.set_market(30);
     bench.send(&vec![bench.vault(0).output(Sats(400)); 100]);
     let deposit = bench.deposit(0, &chain::testing::account(1), COIN);
     bench.mine(1);
@@ -200,7 +216,7 @@ fn a_late_deposit_does_not_pay_for_sweeping_other_people_s_dust() {
 
 #[test]
 fn a_withdrawal_that_waits_for_sweeps_which_the_reserve_cannot_pay_says_so_and_is_paid_after_a_top_up() {
-    let mut bench = Bench::with(&[COIN; 100], 100_000, Params::default());
+    let mut bench = Bench::with(&[COIN; 100], 15_000, Params::default());
     bench.elect();
     finish(&mut bench);
     bench.save(&[90 * COIN]);

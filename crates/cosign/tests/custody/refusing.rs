@@ -4,7 +4,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use chain::Millis;
 use chain::testing::account;
-use cosign::{PayoutTerms, Proposal, Refusal, SweepTerms, SweptCoin, Terms};
+use cosign::{Message, PayoutTerms, Proposal, Refusal, SweepTerms, SweptCoin, Terms};
 use vault::{Epoch, FeeRate, Path, Sats, Way};
 
 use crate::bench::{Bench, COIN, members};
@@ -20,9 +20,18 @@ struct Case {
 
 impl Case {
     fn after(mut bench: Bench, story: impl FnOnce(&mut Bench)) -> Self {
-        bench.hung = members(0..4);
+        let members = members(0..4);
+        let is_signature =
+            |it: &Message| matches!(it, Message::Answer { .. } | Message::PartialSignatures { .. });
+        bench.intercepts = Box::new(move |from, it| members.contains(&from) && is_signature(it));
+        bench.session_proposals.clear();
         story(&mut bench);
-        let honest = bench.proposals.last().unwrap().clone();
+        let sweep = bench
+            .session_proposals
+            .iter()
+            .map(|it| &it.proposal)
+            .rfind(|it| matches!(it.terms, Terms::Sweep(_)));
+        let honest = sweep.or(bench.proposals.last()).unwrap().clone();
         assert_eq!(bench.verdict(&honest), Ok(()));
         Self { bench, honest }
     }
@@ -117,7 +126,7 @@ fn a_payout_that_sends_the_baton_anywhere_but_to_the_set_in_office() {
 #[test]
 fn a_payout_that_pays_nothing_new() {
     let mut case = Case::payout();
-    case.bench.hung.clear();
+    case.bench.intercepts = Box::new(|_, _| false);
     case.bench.run(Millis(3_000));
     assert_eq!(case.with_payout(|terms| terms.price.rate = rate(6)), Refusal::NothingNew);
 }
@@ -159,7 +168,7 @@ fn a_payout_that_leaves_out_coins_which_no_sweep_holds() {
 
 #[test]
 fn a_sweep_of_anything_but_a_retired_address_s_own_coins() {
-    let mut case = Case::sweep(Bench::new(&[COIN; 400]));
+    let mut case = Case::sweep(Bench::new(&[COIN; 1_900]));
     let baton = case.bench.witness().baton().unwrap().outpoint;
     assert_eq!(case.with_sweep(|terms| terms.from = Epoch(1)), Refusal::NotRetired);
     assert_eq!(case.with_sweep(|terms| terms.coins.push(SweptCoin(baton))), Refusal::UnknownCoin);
@@ -186,6 +195,7 @@ fn a_sweep_that_makes_a_late_deposit_pay_for_dust() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.elect();
     finish(&mut bench);
+    bench.set_market(8);
     let mut case = Case::after(bench, |bench| {
         bench.send(&vec![bench.vault(0).output(Sats(400)); 20]);
         bench.deposit(0, &account(1), COIN);

@@ -2,7 +2,7 @@
 
 use chain::testing::account;
 use chain::{Millis, Params};
-use cosign::Delay;
+use cosign::{Delay, Message};
 use vault::Sats;
 
 use crate::bench::{Bench, COIN};
@@ -70,12 +70,19 @@ fn an_address_that_cannot_be_swept_leaves_the_others_a_budget() {
 const TARGET: u64 = 2_000_000;
 const FLOOR: u64 = TARGET / 4;
 
-/// Moving all its coins would cost three times the reserve.
+/// No session is answered, and moving all its coins by the script would cost three times the reserve.
 fn stopped_at_the_floor() -> Bench {
     let params = Params { reserve_target: Sats(TARGET), ..Params::default() };
     let mut bench = Bench::with(&[COIN; 500], TARGET, params);
     bench.set_market(20);
-    recycle(&mut bench);
+    bench.intercepts = Box::new(|_, message| matches!(message, Message::NonceRequest(_)));
+    bench.elect();
+    bench.run(Millis(1_200));
+    bench.mine(1);
+    while bench.mempool_len() == 0 {
+        bench.run(Millis(500));
+    }
+    finish(&mut bench);
     bench
 }
 

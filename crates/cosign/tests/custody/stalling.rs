@@ -1,0 +1,190 @@
+//! The bounds of `docs/security.md` on what spoiled sessions, and a coordinator that asks for the script, can cost.
+
+use std::collections::BTreeSet;
+
+use chain::testing::device;
+use chain::{Millis, Params};
+use cosign::Message;
+use cosign::hostile::Trick;
+use vault::{Key, Path, Way};
+
+use crate::bench::{Bench, COIN, devices, members};
+use crate::hostile::{POOLS, compromise};
+use crate::recycling::finish;
+
+/// The handover is signed, and the next block starts the sweeps.
+fn before_a_recycle(coins: usize) -> Bench {
+    let mut bench = Bench::with_committee(&POOLS, &vec![COIN; coins], COIN, Params::default());
+    bench.elect();
+    bench.run(Millis(50));
+    bench.signed.clear();
+    bench
+}
+
+/// Four devices, and six members with 47% of the weight.
+fn ten_signers() -> BTreeSet<Key> {
+    &devices([0, 3, 11, 12]) | &members([1, 2, 4, 5, 8, 10])
+}
+
+/// Mines the handover, and returns how long it takes until a sweep of every coin is in the mempool.
+fn time_to_sweep(bench: &mut Bench) -> Millis {
+    let began = bench.now.steady;
+    bench.mine(1);
+    let pending = |bench: &Bench| bench.ledger.mempool().entries().map(|it| it.tx.input.len()).sum::<usize>();
+    while pending(bench) < bench.coins_at(0).len() {
+        assert!(bench.now.steady.since(began) < Millis(60_000), "the recycle never ends");
+        bench.run(Millis(250));
+    }
+    bench.now.steady.since(began)
+}
+
+fn vbytes_a_coin(bench: &Bench) -> u64 {
+    bench.ledger.mempool().vbytes() / bench.coins_at(0).len() as u64
+}
+
+/// The worst that they can do: each goes along until it is the first of them in a session, so that they are found one by one.
+fn stall_in_turn(bench: &mut Bench, stallers: BTreeSet<Key>) {
+    let mut staller = None;
+    let mut unmasked = BTreeSet::new();
+    bench.intercepts = Box::new(move |from, message| match message {
+        Message::NonceRequest(request) if request.count > 8 => {
+            if !staller.is_some_and(|key| request.signers.contains(&key)) {
+                staller = request.signers.iter().copied().find(|key| stallers.contains(key));
+                unmasked.extend(staller);
+            }
+            false
+        }
+        Message::PartialSignatures { .. } => unmasked.contains(&from),
+        _ => false,
+    });
+}
+
+#[test]
+fn ten_signers_that_stall_in_turn_cost_a_timeout_each_and_the_sweeps_still_use_two_keys() {
+    let mut bench = before_a_recycle(40);
+    stall_in_turn(&mut bench, ten_signers());
+    let took = time_to_sweep(&mut bench);
+    let stalled: BTreeSet<Key> = bench.intercepted.iter().map(|&(from, ..)| from).collect();
+    println!("{} stallers took {took:?}, and a coin {} vB", stalled.len(), vbytes_a_coin(&bench));
+    assert!(stalled.len() >= 8, "{}", stalled.len());
+    assert!(took <= Millis(22_000));
+    assert!(vbytes_a_coin(&bench) <= 340);
+    assert_eq!(finish(&mut bench), 1);
+}
+
+#[test]
+fn ten_signers_that_send_bad_nonces_and_bad_signatures_are_found_too() {
+    let mut bench = before_a_recycle(300);
+    let secrets = (0..15).map(device).chain((0..20).map(chain::testing::producer));
+    compromise(&mut bench, secrets.filter(|secret| ten_signers().contains(&secret.key())), &[]);
+    assert!(time_to_sweep(&mut bench) <= Millis(22_000));
+    assert!(vbytes_a_coin(&bench) <= 340);
+}
+
+#[test]
+fn the_sender_of_a_bad_partial_signature_is_left_out_without_waiting_for_a_timeout() {
+    let mut bench = before_a_recycle(300);
+    bench.garbled = devices([3]);
+    assert!(time_to_sweep(&mut bench) < Millis(2_000));
+    assert!(bench.signed.iter().all(|tx| matches!(bench.way_of(0, tx), Way::OneKey(_))));
+}
+
+#[test]
+fn two_bad_partial_signatures_that_cancel_make_a_good_sweep() {
+    let mut bench = before_a_recycle(300);
+    let pair = devices([2, 3]);
+    bench.intercepts =
+        Box::new(move |from, it| pair.contains(&from) && matches!(it, Message::PartialSignatures { .. }));
+    bench.mine(1);
+    bench.run(Millis(600));
+    bench.intercepts = Box::new(|_, _| false);
+    // Each sends the other's, which is invalid, and the sum stays the same.
+    let mut held = std::mem::take(&mut bench.intercepted);
+    held.sort_by_key(|(_, _, it)| borsh::object_length(it).unwrap());
+    for pair in held.chunks_mut(2) {
+        let [
+            (_, _, Message::PartialSignatures { signatures: a, .. }),
+            (_, _, Message::PartialSignatures { signatures: b, .. }),
+        ] = pair
+        else {
+            unreachable!()
+        };
+        std::mem::swap(a, b);
+    }
+    held.iter().for_each(|(from, to, message)| bench.post(*from, to, message));
+    bench.run(Millis(50));
+    assert_eq!(bench.signed.iter().map(|tx| bench.way_of(0, tx)).collect::<Vec<_>>(), [Way::KeyPath; 2]);
+}
+
+#[test]
+fn when_every_session_is_stalled_the_script_takes_over_at_the_deadline() {
+    let mut bench = before_a_recycle(20);
+    bench.stall_every_session();
+    let took = time_to_sweep(&mut bench);
+    assert!((Millis(30_000)..=Millis(35_000)).contains(&took), "{took:?}");
+    assert!(bench.signed.iter().all(|tx| matches!(bench.way_of(0, tx), Way::Script { .. })));
+    assert_eq!(finish(&mut bench), 1);
+}
+
+#[test]
+fn a_coordinator_that_is_cut_off_for_a_moment_blames_nobody() {
+    let mut bench = before_a_recycle(300);
+    bench.intercepts = Box::new(|_, message| matches!(message, Message::Nonces { .. }));
+    bench.mine(1);
+    bench.run(Millis(3_000));
+    bench.intercepts = Box::new(|_, _| false);
+    bench.run(Millis(3_000));
+    assert!(!bench.signed.is_empty() && bench.signed.iter().all(|tx| bench.way_of(0, tx) == Way::KeyPath));
+}
+
+#[test]
+fn stallers_hold_a_payout_for_the_grace_and_no_longer() {
+    let mut bench = Bench::with_committee(&POOLS, &[COIN; 5], COIN, Params::default());
+    let stallers = ten_signers();
+    bench.intercepts =
+        Box::new(move |from, it| stallers.contains(&from) && matches!(it, Message::PartialSignatures { .. }));
+    for payouts in 1..=12 {
+        bench.save(&[50_000]);
+        bench.run(Millis(50));
+        assert_eq!(bench.signed.len(), payouts, "signed in the tick after the seal");
+        bench.mine(1);
+    }
+    assert_eq!(bench.paid(), bench.requested);
+    assert!(matches!(bench.way_of(0, &bench.signed[0]), Way::Script { .. }));
+    assert!(
+        bench.signed.iter().any(|tx| matches!(bench.way_of(0, tx), Way::TwoKeys { .. })),
+        "they were left out"
+    );
+}
+
+#[test]
+fn after_a_payout_by_the_script_its_replacements_do_not_shrink_and_so_raise_the_rate() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.stall_every_session();
+    bench.save(&[50_000; 50]);
+    bench.run(Millis(600));
+    bench.intercepts = Box::new(|_, _| false);
+    bench.save(&[50_000; 2]);
+    bench.mine(1);
+    bench.save(&[50_000]);
+    let ways: Vec<_> = bench.signed.iter().map(|tx| bench.way_of(0, tx)).collect();
+    assert!(matches!(ways[..], [Way::Script { .. }, Way::Script { .. }, Way::KeyPath]), "{ways:?}");
+}
+
+#[test]
+fn a_coordinator_that_asks_for_the_script_costs_each_coin_one_largest_input_at_the_top_of_the_band() {
+    let mut bench = before_a_recycle(300);
+    compromise(&mut bench, [device(14)], &[Trick::ScriptSweep]);
+    let held = |bench: &Bench| bench.witness().balance(&bench.chain).unwrap().held.0;
+    assert!(time_to_sweep(&mut bench) <= Millis(8_000));
+    let (before, coins) = (held(&bench), bench.coins_at(0).len() as u64);
+    assert_eq!(finish(&mut bench), 1);
+    assert!(bench.traitors[&device(14).key()].scores()[&Trick::ScriptSweep].succeeded > 0);
+
+    let vault = bench.vault(0);
+    let leaf = vault.leaf(Path::Normal);
+    let largest = leaf.input_weight(leaf.most_members()).to_vbytes_ceil() + 1;
+    // The top of the band around 5 sat/vB is 7.25.
+    assert!(before - held(&bench) <= coins * largest * 725 / 100);
+    assert_eq!(bench.coins_at(0), [0; 0]);
+}
