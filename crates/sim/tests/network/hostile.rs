@@ -10,12 +10,14 @@ use crate::{chain, run_until, seconds};
 const POLL: Millis = Millis(10);
 const HONEST_DEVICE: HostId = HostId(14);
 
-/// The payments that Basalt has mined or holds. Only the vault has long witnesses, and it pays P2WSH only to recipients.
+/// The payments that Basalt has mined or holds. Only a payout has a mark, and it pays P2WSH only to recipients.
 fn accepted(cluster: &Cluster) -> usize {
+    let is_mark =
+        |output: &bitcoin::TxOut| output.script_pubkey.as_bytes().windows(3).take(5).any(|it| it == b"LKB");
     let ledger = cluster.ledger();
     let mined = (1..=ledger.height()).flat_map(|height| &ledger.block_at(height).unwrap().txdata);
     let all = mined.chain(ledger.mempool().entries().map(|entry| &*entry.tx));
-    let payouts = all.filter(|tx| tx.input[0].witness.len() > 15);
+    let payouts = all.filter(|tx| tx.output.get(1).is_some_and(is_mark));
     payouts.flat_map(|tx| &tx.output).filter(|output| output.script_pubkey.is_p2wsh()).count()
 }
 
