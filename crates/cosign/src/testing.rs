@@ -78,6 +78,22 @@ impl ScriptedBasalt {
         })
     }
 
+    /// Puts `payout` in the mempool, in place of all that do not lead up to it. Nothing is checked.
+    pub fn accept(&mut self, payout: &Transaction) {
+        let spends = |tx: &BasaltTx| payout.input.iter().any(|input| input.previous_output.txid == tx.txid);
+        self.pending.truncate(self.pending.iter().rposition(|it| spends(&it.tx)).map_or(0, |at| at + 1));
+        let mined = self.blocks.iter().flat_map(|block| &block.transactions);
+        let known = mined.chain(self.pending.iter().map(|it| &*it.tx));
+        let value = |coin: OutPoint| {
+            Some(known.clone().find(|tx| tx.txid == coin.txid)?.outputs.get(coin.vout as usize)?.value)
+        };
+        let taken: Sats =
+            payout.input.iter().filter_map(|input| value(input.previous_output)).map(Sats::from).sum();
+        let fee = taken.saturating_sub(payout.output.iter().map(|output| Sats::from(output.value)).sum());
+        let load = Load { count: 1, size: payout.weight().into(), fee };
+        self.pending.push(PendingPayout::alone(payout, load, BasaltHeight(self.blocks.len() as u32 - 1)));
+    }
+
     /// Lets a newly opened `custody` read all of it.
     pub fn show(&self, custody: &mut Custody, chain: &Chain) {
         let mut events = vec![Event::Tick];

@@ -11,6 +11,7 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{Network, Setup, account, device, federation, producer};
 use chain::{Millis, Now, Request, SAVED_DEPTH};
+use cosign::basalt;
 use cosign::testing::ScriptedBasalt;
 use replica::{Action, Bytes, Config, Event, GossipId, PeerId, Replica};
 use store::{MemoryStore, Store};
@@ -48,6 +49,7 @@ struct Story {
 
 struct Host {
     replica: Replica,
+    basalt: ScriptedBasalt,
     now: Now,
     jobs: u64,
 }
@@ -121,7 +123,7 @@ impl Story {
             let mut actions = VecDeque::new();
             for (from, host) in (0..).zip(&mut *hosts) {
                 host.now = host.now + TICK;
-                actions.extend(host.flush(self).into_iter().map(|action| (from, action)));
+                actions.extend(host.flush().into_iter().map(|action| (from, action)));
             }
             while let Some((from, action)) = actions.pop_front() {
                 let (to, bytes, gossip) = match action {
@@ -152,8 +154,8 @@ impl Story {
         let genesis = self.network.genesis.clone();
         let config = Config { genesis, id: peer(number), keys: vec![key], rigs: Vec::new(), entropy: 1 };
         let replica = Replica::open(config, self.disk.after_crash(), self.start).expect("the disk is sound");
-        let mut host = Host { replica, now: self.start, jobs: 0 };
-        host.flush(self);
+        let mut host = Host { replica, basalt: self.basalt.clone(), now: self.start, jobs: 0 };
+        host.flush();
         host
     }
 }
@@ -173,7 +175,7 @@ impl Host {
     fn hear(&mut self, story: &Story, line: &Line) -> Vec<Action> {
         if line.after_ms > 0 {
             self.now = self.now + Millis(line.after_ms.into());
-            self.flush(story);
+            self.flush();
         }
         let from = peer(line.from % HOSTS);
         let bytes: Bytes =
@@ -185,20 +187,28 @@ impl Host {
             Event::Direct { from, bytes }
         };
         self.replica.handle(event, self.now);
-        let actions = self.flush(story);
+        let actions = self.flush();
         let verdicts = actions.iter().filter(|action| matches!(action, Action::Verdict(..))).count();
         assert_eq!(verdicts, usize::from(line.gossip));
         actions
     }
 
+    /// If a payout that Basalt accepted were gone from its mempool, the coordinator would sign it again at once.
+    fn ask_basalt(&mut self, request: &basalt::Request) -> Option<basalt::Reply> {
+        if let basalt::Request::Broadcast(payout) = request {
+            self.basalt.accept(payout);
+        }
+        self.basalt.serve(request)
+    }
+
     /// Steps the replica until it wants nothing more of Basalt or of other threads.
-    fn flush(&mut self, story: &Story) -> Vec<Action> {
+    fn flush(&mut self) -> Vec<Action> {
         let mut outward = Vec::new();
         loop {
             let mut events = Vec::new();
             for action in self.replica.flush(self.now).expect("no message can spoil the store") {
                 match action {
-                    Action::Basalt(request) => events.extend(story.basalt.serve(&request).map(Event::Basalt)),
+                    Action::Basalt(request) => events.extend(self.ask_basalt(&request).map(Event::Basalt)),
                     Action::Work(job) => events.push(Event::Done(cosign::testing::run(job, self.fresh()))),
                     action => outward.push(action),
                 }
