@@ -151,9 +151,9 @@ fn sweeps_that_a_reorg_has_left_in_a_handovers_way_are_not_taken_for_a_pin() {
 
 #[test]
 fn an_undone_handover_leaves_the_coins_of_many_stuck_sweeps_behind_instead_of_evicting_them() {
-    // The withdrawal needs a few coins of the first sweep, or all of them and a few of the second.
-    for coins in [55, 145] {
-        let mut bench = Bench::new(&[COIN; 500]);
+    // The withdrawal needs the coins of a few of the sweeps, or of nearly as many as one transaction can spend.
+    for coins in [600, 1_600] {
+        let mut bench = Bench::new(&[COIN; 4_000]);
         undo_a_handover(&mut bench, 100);
         assert!(bench.ledger.mempool().vbytes() > 2 * 101_000);
         bench.record(&[coins * COIN]);
