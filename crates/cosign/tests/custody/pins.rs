@@ -243,7 +243,7 @@ fn a_recipient_that_pays_for_its_pin_at_the_last_moment_cannot_hold_the_next_pay
 fn the_block_that_a_withdrawal_waits_behind_a_pinned_payout_counts_toward_its_own_rescue() {
     let mut bench = vault(100);
     bench.save(&[COIN]);
-    pin(&mut bench, 10_000);
+    pin(&mut bench, 10_200);
     bench.save(&[COIN]);
     next_block(&mut bench);
 
@@ -258,7 +258,7 @@ fn the_block_that_a_withdrawal_waits_behind_a_pinned_payout_counts_toward_its_ow
 fn an_allowance_that_was_spent_is_not_passed_on() {
     let (mut bench, _) = held_by_a_pin();
     bench.mine(4);
-    pin(&mut bench, 10_000);
+    pin(&mut bench, 10_200);
     bench.run(Millis(600));
     bench.save(&[60_000]);
     next_block(&mut bench);
