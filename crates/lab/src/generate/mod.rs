@@ -70,6 +70,9 @@ pub enum Preset {
     /// Peak load for many epochs, with a restart and an empty disk in each.
     #[display("long-run")]
     LongRun,
+    /// The usual load for many epochs, with each device and each pool down 3% of the time.
+    #[display("outages")]
+    Outages,
     /// The usual load and a burst across every boundary, for this many epochs.
     #[display("{_0} busy epochs")]
     Epochs(u32),
@@ -86,16 +89,26 @@ pub struct Scale {
     pub accounts: u64,
     /// Larkspur blocks in an epoch.
     pub epoch_blocks: u32,
-    /// Epochs in a long run.
+    /// Epochs in a long run, or one with outages.
     pub epochs: u32,
     /// Multiplies every rate of withdrawals and deposits.
     pub load: f64,
+    /// Whether the pools are all of one size, and not like Bitcoin's.
+    pub flat: bool,
 }
 
 impl Default for Scale {
     /// The full-size network, but for an epoch of four hours: the rest of a day would only be waited out.
     fn default() -> Self {
-        Self { outputs: 8_000, keys: 2_000, accounts: 50_000, epoch_blocks: 480, epochs: 12, load: 1.0 }
+        Self {
+            outputs: 8_000,
+            keys: 2_000,
+            accounts: 50_000,
+            epoch_blocks: 480,
+            epochs: 12,
+            load: 1.0,
+            flat: false,
+        }
     }
 }
 
@@ -110,7 +123,7 @@ pub struct Generated {
 
 /// Draws a scenario. The same arguments give the same file.
 pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
-    let producers = traffic::producers(scale.keys);
+    let producers = traffic::producers(scale.keys, scale.flat);
     let mut traffic = Traffic::new(seed, scale.accounts);
     let measured = match preset {
         Preset::TwoRecycles => busy_epochs(&mut traffic, scale, 2),
@@ -124,6 +137,7 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         Preset::Capacity => stress::capacity(&mut traffic, scale),
         Preset::Recycle => stress::recycle(&mut traffic, scale, &producers),
         Preset::LongRun => stress::long_run(&mut traffic, scale),
+        Preset::Outages => stress::outages(&mut traffic, scale, seed),
         Preset::Quiet => usual(&mut traffic, scale, 0.0..(2.0 * HOUR).min(epoch_seconds(scale) * 0.6)),
     };
     let mut scenario = Scenario {
@@ -206,7 +220,7 @@ mod tests {
 
     #[test]
     fn every_preset_is_a_valid_scenario_at_any_scale() {
-        let tiny = Scale { outputs: 1, keys: 1, accounts: 1, epoch_blocks: 5, epochs: 1, load: 1.0 };
+        let tiny = Scale { outputs: 1, keys: 1, accounts: 1, epoch_blocks: 5, epochs: 1, ..Scale::default() };
         for preset in [Preset::TwoRecycles, Preset::HardHour, Preset::Quiet, Preset::RandomFaults] {
             for scale in [tiny, Scale::default(), Scale { load: 10.0, ..Scale::default() }] {
                 generate(preset, scale, 1).scenario.validate().unwrap();
@@ -216,7 +230,14 @@ mod tests {
 
     #[test]
     fn the_presets_that_press_on_one_thing_are_valid_scenarios() {
-        for preset in [Preset::Failover, Preset::Flood, Preset::Capacity, Preset::Recycle, Preset::LongRun] {
+        for preset in [
+            Preset::Failover,
+            Preset::Flood,
+            Preset::Capacity,
+            Preset::Recycle,
+            Preset::LongRun,
+            Preset::Outages,
+        ] {
             for epoch_blocks in [5, 120] {
                 generate(preset, Scale { epoch_blocks, ..Scale::default() }, 1).scenario.validate().unwrap();
             }

@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::traffic::{HOUR, Traffic};
 use super::{DEPOSITS_PER_HOUR, LEAD_BLOCKS, PEAK_PER_HOUR, Scale, USUAL_PER_HOUR, epoch_seconds, usual};
 use crate::scenario::{Action, BLOCK_SECONDS, FederationSize, OPENING_MARKET_RATE, Who};
@@ -15,6 +18,9 @@ const FLOOD_PER_HOUR: f64 = 10.0 * PEAK_PER_HOUR;
 /// A little under what Basalt's blocks hold.
 const COINS_SWEPT_PER_HOUR: f64 = 7_500.0;
 const POOLS: usize = 20;
+/// Time is cut into spells of this many blocks, and each signer is down for a spell with this chance.
+const SPELL_BLOCKS: f64 = 20.0;
+const DOWN_CHANCE: f64 = 0.03;
 
 /// Kills and hangs take turns. Half come just as a block arrives, which is in the middle of a seal and a payout.
 pub(super) fn failover(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
@@ -69,6 +75,23 @@ pub(super) fn long_run(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
         }
     }
     peak(traffic, scale, 0.0..f64::from(scale.epochs) * epoch)
+}
+
+/// Each recycle meets one or two draws of the outages, so it takes many epochs to measure what they cost on average.
+pub(super) fn outages(traffic: &mut Traffic, scale: Scale, seed: u64) -> Range<f64> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(1);
+    let (end, spell) = ((f64::from(scale.epochs) + 0.5) * epoch_seconds(scale), SPELL_BLOCKS * BLOCK);
+    let devices = (0..FederationSize::default().n).map(Who::Device);
+    for who in devices.chain((0..scale.keys.min(POOLS)).map(Who::Producer)) {
+        for start in (1..(end / spell) as u32).map(|number| f64::from(number) * spell) {
+            if rng.random_bool(DOWN_CHANCE) {
+                traffic.event(start, Action::Kill { who });
+                traffic.event(start + spell - 1.0, Action::Restart { who });
+            }
+        }
+    }
+    usual(traffic, scale, 0.0..end)
 }
 
 fn peak(traffic: &mut Traffic, scale: Scale, span: Range<f64>) -> Range<f64> {

@@ -20,12 +20,13 @@ const ROUND_AMOUNTS: [u64; 6] = [100_000, 500_000, 1_000_000, 5_000_000, 10_000_
 const BUSY_ACCOUNTS: [f64; 3] = [0.30, 0.15, 0.08];
 
 /// The hashrates of `keys` producers: the pools, then a long tail that shares what they leave.
-pub(super) fn producers(keys: usize) -> Vec<f64> {
+pub(super) fn producers(keys: usize, flat: bool) -> Vec<f64> {
     let tail = BITCOIN_POOLS.len()..keys;
     let left = 1.0 - BITCOIN_POOLS.iter().sum::<f64>();
     let harmonic: f64 = tail.clone().map(|rank| 1.0 / rank as f64).sum();
     let tail = tail.map(|rank| ((left / harmonic / rank as f64).min(0.003) * 1e9).round() / 1e9);
-    BITCOIN_POOLS.into_iter().take(keys).chain(tail).collect()
+    let even = ((1.0 - left) / BITCOIN_POOLS.len() as f64 * 1e9).floor() / 1e9;
+    BITCOIN_POOLS.into_iter().map(|share| if flat { even } else { share }).take(keys).chain(tail).collect()
 }
 
 /// Draws events and coins from one seed.

@@ -7,7 +7,7 @@ use vault::{BasaltHeight, Sats};
 
 use super::roles::{Roles, usage_by_role};
 use super::{NetworkFigures, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs, ratio};
-use crate::check::{Audit, Comeback, Election, Evidence, Fate, Spend};
+use crate::check::{Audit, Comeback, Election, Evidence, Fate, Spend, Trail};
 
 /// The figures of one run.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -40,6 +40,8 @@ pub struct Figures {
     pub payout_fees_over_market: Option<f64>,
     /// The same for every vault spend of the run, sweeps included.
     pub fees_over_market: Option<f64>,
+    /// The size of all the sweeps of the run, for each coin that they moved.
+    pub vbytes_per_swept_coin: Option<f64>,
     /// All that the vault paid Basalt.
     pub fees_paid: Sats,
     /// How the fee reserve fared.
@@ -181,6 +183,7 @@ impl Figures {
                 payouts().map(|payout| payout.size.0 as f64).sum(),
                 payouts().map(|payout| payout.payments.len() as f64).sum(),
             ),
+            vbytes_per_swept_coin: vbytes_per_swept_coin(trail),
             payout_fees_over_market: over_market(audit, payouts()),
             fees_over_market: over_market(audit, trail.spends.iter()),
             fees_paid: trail.spends.iter().map(|spend| spend.fee).sum(),
@@ -204,6 +207,12 @@ fn of_busiest_account<'a>(evidence: &Evidence, fates: &[&'a Fate]) -> Vec<&'a Fa
         by_account.entry(evidence.asked.get(&fate.event).map(|asked| asked.account)).or_default().push(fate);
     }
     by_account.into_values().max_by_key(Vec::len).unwrap_or_default()
+}
+
+fn vbytes_per_swept_coin(trail: &Trail) -> Option<f64> {
+    let is_sweep = |spend: &&Spend| spend.baton_to.is_none();
+    let coins = trail.coins.values().filter_map(|coin| trail.spender(coin)).filter(is_sweep).count();
+    ratio(trail.spends.iter().filter(is_sweep).map(|sweep| sweep.size.0 as f64).sum(), coins as f64)
 }
 
 fn over_market<'a>(audit: &Audit, spends: impl Iterator<Item = &'a Spend>) -> Option<f64> {

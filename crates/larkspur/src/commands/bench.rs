@@ -82,6 +82,7 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
     line("withdrawals_per_hour", decimal(figures.withdrawals_per_hour));
     line("accepted_per_real_hour", figures.accepted_per_real_hour.map(f64::round));
     line("most_payments_in_a_block", Some(figures.most_payments_in_a_block));
+    line("vbytes_per_swept_coin", decimal(figures.vbytes_per_swept_coin));
     line("vbytes_per_withdrawal", decimal(figures.vbytes_per_withdrawal));
     line("payout_fees_over_market", decimal(figures.payout_fees_over_market));
     line("fees_over_market", decimal(figures.fees_over_market));

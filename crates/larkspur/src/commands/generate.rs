@@ -46,12 +46,15 @@ pub(super) struct Size {
     /// Larkspur blocks in an epoch. A real network has 2,880.
     #[arg(long, default_value_t = Scale::default().epoch_blocks, value_parser = value_parser!(u32).range(1..=100_000))]
     epoch_blocks: u32,
-    /// Epochs in `long-run`.
+    /// Epochs in `long-run` and `outages`.
     #[arg(long, default_value_t = Scale::default().epochs, value_parser = value_parser!(u32).range(1..=1_000))]
     epochs: u32,
     /// Multiplies every rate of withdrawals and deposits.
     #[arg(long, default_value_t = Scale::default().load, value_parser = load)]
     load: f64,
+    /// Gives the 20 pools equal hashrates, in place of shares like those of Bitcoin's.
+    #[arg(long)]
+    flat: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -78,6 +81,8 @@ pub(super) enum Kind {
     Recycle,
     /// 2,500 an hour for many epochs, with a restart and an empty disk in each.
     LongRun,
+    /// The usual load for many epochs, with each device and each pool down 3% of the time.
+    Outages,
 }
 
 impl Recipe {
@@ -100,10 +105,18 @@ impl Size {
             Kind::Capacity => Preset::Capacity,
             Kind::Recycle => Preset::Recycle,
             Kind::LongRun => Preset::LongRun,
+            Kind::Outages => Preset::Outages,
         };
-        let &Self { outputs, keys, accounts, epoch_blocks, epochs, load } = self;
-        let scale =
-            Scale { outputs: outputs as usize, keys: keys as usize, accounts, epoch_blocks, epochs, load };
+        let &Self { outputs, keys, accounts, epoch_blocks, epochs, load, flat } = self;
+        let scale = Scale {
+            outputs: outputs as usize,
+            keys: keys as usize,
+            accounts,
+            epoch_blocks,
+            epochs,
+            load,
+            flat,
+        };
         let generated = generate(preset, scale, seed);
         generated.scenario.validate().context("these settings make no scenario")?;
         Ok(generated)
