@@ -16,6 +16,7 @@ mod mempool;
 mod mend;
 mod policy;
 mod replica;
+mod sessions;
 
 /// One thing to fuzz.
 pub struct Target {
@@ -52,6 +53,7 @@ macro_rules! target {
 pub const TARGETS: &[Target] = &[
     target!(replica),
     target!(policy),
+    target!(sessions),
     target!(books),
     target!(mempool),
     target!(api),

@@ -18,6 +18,7 @@ use vault::{Epoch, Path, Sats, Way};
 
 use crate::{Outcome, encode};
 
+pub(crate) const SIGNER: usize = 1;
 const COIN: u64 = 100_000_000;
 const DEADLINE: u32 = 30;
 const EPOCH_BLOCKS: u64 = 40;
@@ -36,12 +37,12 @@ const PLOT: [fn(&mut Scene); 9] = [
 ];
 
 thread_local! {
-    static SCENES: Vec<(Scene, Custody)> = (1..=PLOT.len()).map(Scene::after).collect();
+    pub(crate) static SCENES: Vec<(Scene, Custody)> = (1..=PLOT.len()).map(Scene::after).collect();
 }
 
-struct Scene {
+pub(crate) struct Scene {
     network: Network,
-    chain: Chain,
+    pub(crate) chain: Chain,
     basalt: ScriptedBasalt,
     /// The queue, and how much of it is sealed.
     queue: Vec<TxOut>,
@@ -95,8 +96,9 @@ impl Scene {
         (scene, signer)
     }
 
-    fn signer(&self) -> Custody {
-        let mut custody = Custody::open(self.network.genesis.clone(), MemoryStore::shared(), vec![device(1)]);
+    pub(crate) fn signer(&self) -> Custody {
+        let mut custody =
+            Custody::open(self.network.genesis.clone(), MemoryStore::shared(), vec![device(SIGNER)]);
         self.basalt.show(&mut custody, &self.chain);
         custody
     }
@@ -136,11 +138,14 @@ impl Scene {
     }
 
     /// What a coordinator might ask for. Some of it comes too early.
-    fn honest_terms(&self) -> Vec<Terms> {
+    pub(crate) fn honest_terms(&self) -> Vec<Terms> {
         let (to, price) = (self.chain.office().epoch(), Price { rate: MARKET_RATE, evicts: Sats::ZERO });
         let coins: Vec<_> = self.coins.keys().rev().take(4).copied().map(SweptCoin).collect();
         let mut all = Vec::new();
-        for way in [Path::Normal, Path::Emergency].map(|path| Way::Script { path, members: 2 }) {
+        let scripts = [Path::Normal, Path::Emergency].map(|path| Way::Script { path, members: 2 });
+        for way in
+            scripts.into_iter().chain([Way::KeyPath, Way::OneKey(0), Way::TwoKeys { devices: 0, members: 0 }])
+        {
             for relies_on in [self.chain.sealed(), self.chain.deep(), self.chain.tip()] {
                 let terms = |&(parent, _): &_| {
                     Terms::Payout(PayoutTerms {
@@ -161,7 +166,7 @@ impl Scene {
     }
 
     /// No mutation can guess a hash, so a block is named by its height, and an unknown coin stands for a known one.
-    fn aim(&self, mut terms: Terms) -> Terms {
+    pub(crate) fn aim(&self, mut terms: Terms) -> Terms {
         let batons = self.batons.iter().map(|(baton, _)| baton);
         let known: Vec<_> = batons.chain(self.coins.keys()).chain(&self.spent).collect();
         let aim = |coin: &mut OutPoint| {
@@ -179,7 +184,7 @@ impl Scene {
         terms
     }
 
-    fn approved(&self, signer: &Custody, terms: Terms) -> Option<Draft> {
+    pub(crate) fn approved(&self, signer: &Custody, terms: Terms) -> Option<Draft> {
         let draft = testing::draft(signer, &self.chain, terms).ok()?;
         let tx = testing::judge(signer, &self.chain, None, &draft.proposal).ok()?;
         Some(Draft { tx, ..draft })

@@ -30,7 +30,7 @@ pub struct Cluster {
     blueprint: Blueprint,
     dice: Dice,
     /// Stands in for the operating systems' randomness. It is one stream, so no two jobs of any host or run get the same bytes.
-    entropy: Dice,
+    entropy: Option<Dice>,
     nonces: NonceWatch,
     now: Millis,
     /// By time, and then in the order of planning.
@@ -87,7 +87,7 @@ impl Cluster {
             genesis,
             blueprint,
             dice: Dice::seed_from_u64(seed),
-            entropy: Dice::seed_from_u64(!seed),
+            entropy: Some(Dice::seed_from_u64(!seed)),
             nonces: NonceWatch::default(),
             now: Millis::ZERO,
             agenda: BTreeMap::new(),
@@ -123,6 +123,16 @@ impl Cluster {
     /// A hash of every message that was sent, and when.
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint.finish()
+    }
+
+    /// How many times a key has signed in a session.
+    pub fn partial_signatures(&self) -> usize {
+        self.nonces.uses()
+    }
+
+    /// From now on every job gets the same random bytes.
+    pub fn break_randomness(&mut self) {
+        self.entropy = None;
     }
 
     pub(crate) fn signed(&self) -> &[Signed] {
@@ -208,7 +218,7 @@ impl Cluster {
                     cosign::Priority::Address => 700,
                     cosign::Priority::Idle => 3_000,
                 });
-                let done = cosign::testing::run(job, self.entropy.random());
+                let done = cosign::testing::run(job, self.entropy.as_mut().map_or([1; 32], Rng::random));
                 if !self.nonces.approves(&done) {
                     self.incidents.push(Incident::ReusedNonce(host));
                 }

@@ -6,6 +6,7 @@ mod catching_up;
 mod hostile;
 mod locks;
 mod mining;
+mod nonces;
 mod outages;
 mod prices;
 mod rigging;
