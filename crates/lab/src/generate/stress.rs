@@ -51,11 +51,12 @@ pub(super) fn capacity(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
 }
 
 /// Nothing else happens, so that an idle network's cost can be taken off. Seals are most of that cost, and would
-/// drown the recycle's, so the pools slow down tenfold just before the boundary. The last event keeps the run going.
+/// drown the recycle's, so the pools slow down tenfold at the boundary. Any sooner, and the election would be declined.
+/// The last event keeps the run going.
 pub(super) fn recycle(traffic: &mut Traffic, scale: Scale, producers: &[f64]) -> Range<f64> {
     let (boundary, lead) = (epoch_seconds(scale), f64::from(LEAD_BLOCKS) * BLOCK);
     for (producer, share) in producers.iter().enumerate().take(POOLS) {
-        traffic.event(boundary - lead, Action::Hashrate { producer, share: share / 10.0 });
+        traffic.event(boundary, Action::Hashrate { producer, share: share / 10.0 });
     }
     traffic.event(boundary + lead, Action::Feerate { sat_per_vb: OPENING_MARKET_RATE });
     0.0..boundary + lead
