@@ -19,7 +19,8 @@ use crate::pool::Pool;
 use crate::{Error, Handle, basalt, pace};
 
 const PAYOUT_THREADS: usize = 4;
-const SWEEP_THREADS: usize = 2;
+/// A coordinator of sweeps parses every signer's nonces, which takes it several times the CPU of any one signer.
+const SWEEP_THREADS: usize = 4;
 
 /// How often the network is told which of its peers are signers.
 const NAME_SIGNERS_EVERY: Duration = Duration::from_secs(2);
