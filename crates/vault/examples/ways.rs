@@ -24,29 +24,18 @@ fn main() {
         Vault::from_bytes(&stored).expect("it was just stored");
         let (loaded, pruned) = (started.elapsed(), vault.pruned().to_bytes().len());
         println!(
-            "{name}: derived in {derived:.2?}, loaded in {loaded:.1?}, {} bytes, {pruned} pruned",
+            "{name}: derived in {derived:.0?}, loaded in {loaded:.1?}, {} bytes, {pruned} pruned",
             stored.len()
         );
 
-        report_outages(vault);
-        for leaves in [64, 256, 1024] {
-            let started = Instant::now();
-            let small = Vault::small(vault.signers().clone(), leaves);
-            let (derived, stored) = (started.elapsed(), small.to_bytes().len());
-            println!(
-                "{name}, small tree of at most {leaves} leaves: derived in {derived:.2?}, {stored} bytes"
-            );
-            report_outages(&small);
-        }
+        let (signers, mut random) = (vault.signers(), ChaCha8Rng::seed_from_u64(1));
+        report("everyone up", vault, || signers.seats().collect());
+        report("each seat down 3%", vault, || {
+            signers.seats().filter(|_| !random.random_ratio(3, 100)).collect()
+        });
+        report("4 devices and any 6 members down", vault, || hard_hour(signers, 0, &mut random));
+        report("the same, with 35% or more of the weight", vault, || hard_hour(signers, 35, &mut random));
     }
-}
-
-fn report_outages(vault: &Vault) {
-    let (signers, mut random) = (vault.signers(), ChaCha8Rng::seed_from_u64(1));
-    report("everyone up", vault, || signers.seats().collect());
-    report("each seat down 3%", vault, || signers.seats().filter(|_| !random.random_ratio(3, 100)).collect());
-    report("4 devices and any 6 members down", vault, || hard_hour(signers, 0, &mut random));
-    report("the same, with 35% or more of the weight", vault, || hard_hour(signers, 35, &mut random));
 }
 
 /// Who is up when 4 devices and 6 members are down, those with at least `percent` of the weight if any six have that.

@@ -52,7 +52,7 @@ struct Roots {
     internal_key: Key,
     /// Absent if every seat is always needed.
     one_key: Option<Node>,
-    two_keys: Option<Node>,
+    two_keys: Node,
 }
 
 impl Output {
@@ -62,7 +62,7 @@ impl Output {
         let [normal_hash, emergency_hash] =
             [&normal, &emergency].map(|script| merkle::leaf(script.as_bytes()));
         let scripts = merkle::branch(&normal_hash, &emergency_hash);
-        let siblings: Vec<Node> = roots.two_keys.into_iter().chain(roots.one_key).collect();
+        let siblings: Vec<Node> = [roots.two_keys].into_iter().chain(roots.one_key).collect();
         let root = siblings.iter().fold(scripts, |node, sibling| merkle::branch(&node, sibling));
         let root = Some(TapNodeHash::from_byte_array(root));
 
@@ -89,15 +89,7 @@ impl Output {
 impl Vault {
     /// Derives the address. For 15 devices and 20 members this takes up to a second, so [store](Self::to_bytes) it.
     pub fn new(signers: SignerSet) -> Self {
-        Self::with(Tree::derive(&signers), signers)
-    }
-
-    /// Derives an address with the key path, up to `leaves` one-key leaves and the two scripts. It cannot be restored.
-    pub fn small(signers: SignerSet, leaves: usize) -> Self {
-        Self::with(Tree::derive_small(&signers, leaves), signers)
-    }
-
-    fn with(tree: Tree, signers: SignerSet) -> Self {
+        let tree = Tree::derive(&signers);
         let roots = Roots {
             internal_key: Group::new(&signers, key_path_seats(&signers)).key.key(),
             one_key: tree.one_key_root(),
@@ -111,7 +103,7 @@ impl Vault {
     #[cfg(feature = "testing")]
     pub(crate) fn with_made_up_leaves(signers: SignerSet) -> Self {
         let internal_key = Group::new(&signers, key_path_seats(&signers)).key.key();
-        let roots = Roots { internal_key, one_key: Some([1; 32]), two_keys: Some([2; 32]) };
+        let roots = Roots { internal_key, one_key: Some([1; 32]), two_keys: [2; 32] };
         Self {
             output: Arc::new(Output::new(signers, roots).expect("an aggregate key is a point")),
             tree: None,
@@ -198,7 +190,7 @@ impl Vault {
     pub(crate) fn siblings_above(&self, way: Way) -> Vec<Node> {
         let Output { roots, scripts, .. } = &*self.output;
         match way {
-            Way::OneKey(_) => vec![roots.two_keys.map_or(*scripts, |it| merkle::branch(&it, scripts))],
+            Way::OneKey(_) => vec![merkle::branch(&roots.two_keys, scripts)],
             _ => [*scripts].into_iter().chain(roots.one_key).collect(),
         }
     }

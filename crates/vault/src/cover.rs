@@ -9,7 +9,7 @@
 use crate::{Path, SignerSet};
 
 /// The most seats of one layer whose absence is planned for.
-pub(crate) const MAX_SEATS_DOWN: u32 = 6;
+const MAX_SEATS_DOWN: u32 = 6;
 /// Bounds the work for a large federation. Twenty seats have 60,460 sets of up to six.
 const MAX_OUTAGES: u64 = 1 << 16;
 /// Bounds the tree. It leaves room for all 1,365 sets of 11 devices among 15.
@@ -55,8 +55,8 @@ impl Threshold {
     }
 
     /// Coalitions that between them cover all planned outages, or the first [`MAX_COALITIONS`] of them.
-    pub(crate) fn cover(&self, most_down: u32) -> Vec<Coalition> {
-        let mut uncovered = self.outages(most_down);
+    pub(crate) fn cover(&self) -> Vec<Coalition> {
+        let mut uncovered = self.outages();
         let mut coalitions = Vec::new();
         while let Some(&first) = uncovered.first()
             && coalitions.len() < MAX_COALITIONS
@@ -101,10 +101,10 @@ impl Threshold {
     }
 
     /// The outages to plan for: the smallest first, and those of one size by descending mask.
-    fn outages(&self, most_down: u32) -> Vec<Mask> {
+    fn outages(&self) -> Vec<Mask> {
         let seats = self.weights.len() as u64;
         let (mut outages, mut of_size) = (vec![0], vec![0 as Mask]);
-        for size in 1..=u64::from(most_down).min(seats) {
+        for size in 1..=u64::from(MAX_SEATS_DOWN).min(seats) {
             let count = of_size.len() as u64 * (seats + 1 - size) / size;
             if outages.len() as u64 + count > MAX_OUTAGES {
                 break;

@@ -70,28 +70,11 @@ impl Tree {
         let key_of = |pair: Pair| {
             aggregate(select(&device_points, pair.devices).chain(select(&member_points, pair.members)))
         };
-        let one_key = likeliest_pairs(&devices, &members, MAX_ONE_KEY_LEAVES)
-            .map(|pair| (pair, key_of(pair)))
-            .collect();
+        let one_key = likeliest_pairs(&devices, &members).map(|pair| (pair, key_of(pair))).collect();
         let shape = shape_of(&devices);
         let subtrees =
             members.iter().filter_map(|(_, key)| shape.root(two_key_leaves(&devices, key))).collect();
         Self::new(Tables { devices, members, subtrees, one_key })
-    }
-
-    /// Up to `leaves` one-key leaves, chosen for outages of up to two seats in each layer, and no two-key leaves.
-    pub(crate) fn derive_small(signers: &SignerSet, leaves: usize) -> Self {
-        let device_points = points(signers.devices().iter());
-        let member_points = points(signers.members().iter().map(|member| &member.key));
-        let keyless =
-            |threshold: Threshold| threshold.cover(2).into_iter().map(|it| (it, Key([0; 32]))).collect();
-        let (devices, members) =
-            (keyless(Threshold::of_devices(signers)), keyless(Threshold::of_members(signers)));
-        let key_of = |pair: Pair| {
-            aggregate(select(&device_points, pair.devices).chain(select(&member_points, pair.members)))
-        };
-        let one_key = likeliest_pairs(&devices, &members, leaves).map(|pair| (pair, key_of(pair))).collect();
-        Self::new(Tables { devices: Arc::default(), members: Vec::new(), subtrees: Vec::new(), one_key })
     }
 
     /// `None` unless the tables are within their bounds, and every coalition in them is enough for its layer.
@@ -128,8 +111,8 @@ impl Tree {
         self.one_key_shape.root(self.one_key_leaves())
     }
 
-    pub(crate) fn two_key_root(&self) -> Option<Node> {
-        self.member_shape.root(self.tables.subtrees.iter().copied())
+    pub(crate) fn two_key_root(&self) -> Node {
+        self.member_shape.root(self.tables.subtrees.iter().copied()).expect("a layer has a coalition")
     }
 
     /// The seats behind each key of a leaf, if `way` is one of these leaves.
@@ -232,7 +215,7 @@ fn two_key_leaves(devices: &Layer, members: &Key) -> impl Iterator<Item = Node> 
 }
 
 /// The pairs that get a one-key leaf, the likeliest first.
-fn likeliest_pairs(devices: &Layer, members: &Layer, most: usize) -> impl Iterator<Item = Pair> + use<> {
+fn likeliest_pairs(devices: &Layer, members: &Layer) -> impl Iterator<Item = Pair> + use<> {
     let likely = |layer: &Layer| Vec::from_iter(layer.iter().map(|it| it.0).filter(|it| it.odds > 0));
     let (devices, members) = (likely(devices), likely(members));
     let pair = |devices: &Coalition, members: &Coalition| Pair {
@@ -244,7 +227,7 @@ fn likeliest_pairs(devices: &Layer, members: &Layer, most: usize) -> impl Iterat
     // The first pair is the lowest-numbered devices with the heaviest members, who have the key path.
     let mut pairs: Vec<Pair> = pairs.skip(1).collect();
     pairs.sort_by_key(|pair| Reverse(pair.odds));
-    pairs.into_iter().take(most)
+    pairs.into_iter().take(MAX_ONE_KEY_LEAVES)
 }
 
 fn device_layer(signers: &SignerSet, points: &[PublicKey]) -> Arc<Layer> {
@@ -260,11 +243,7 @@ fn device_layer(signers: &SignerSet, points: &[PublicKey]) -> Arc<Layer> {
 }
 
 fn layer(threshold: &Threshold, points: &[PublicKey]) -> Layer {
-    threshold
-        .cover(cover::MAX_SEATS_DOWN)
-        .into_iter()
-        .map(|it| (it, aggregate(select(points, it.seats))))
-        .collect()
+    threshold.cover().into_iter().map(|it| (it, aggregate(select(points, it.seats)))).collect()
 }
 
 fn shape_of(layer: &Layer) -> Huffman {
