@@ -175,6 +175,8 @@ impl AggregateKey {
 pub struct NonceSource {
     fresh: [u8; 32],
     made: u64,
+    /// Working out a keypair costs nearly as much as a nonce, and a sweep needs hundreds of nonces for one key.
+    last_signer: Option<(Key, Keypair)>,
 }
 
 impl NonceSource {
@@ -183,7 +185,7 @@ impl NonceSource {
     /// Two sources with the same bytes make the same nonces, and a coordinator who gets a signer to sign with both
     /// copies can work out its secret key. Restoring a snapshot of a signer's memory has the same effect.
     pub fn new(fresh: [u8; 32]) -> Self {
-        Self { fresh, made: 0 }
+        Self { fresh, made: 0, last_signer: None }
     }
 
     /// A nonce for one signature by `secret`. Pass the message if it is known, as a hedge against poor randomness.
@@ -191,7 +193,9 @@ impl NonceSource {
         // The library panics on 32 zero bytes, which nobody can make a hash yield.
         let random = Digest::of("musig-nonce", &(self.fresh, self.made));
         self.made += 1;
-        SecretNonce::generate(random.0, even_keypair(secret), message)
+        self.last_signer.take_if(|(key, _)| *key != secret.key());
+        let (_, keypair) = self.last_signer.get_or_insert_with(|| (secret.key(), even_keypair(secret)));
+        SecretNonce::generate(random.0, *keypair, message)
     }
 }
 
