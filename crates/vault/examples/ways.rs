@@ -13,6 +13,10 @@ use vault::{BasaltHeight, Epoch, Seat, SignerSet, Vault, Way};
 const SAMPLES: usize = 20_000;
 
 fn main() {
+    let started = Instant::now();
+    Keyring::new(Epoch(0), &[1], BasaltHeight(4032));
+    println!("the devices' keys, once in a process: {:.2?}", started.elapsed());
+
     // Weights that fall with the square root of the rank: the heaviest member has 13%.
     let flat: Vec<u32> = (1..=20).map(|rank| (379 * 379 / rank as u32).isqrt()).collect();
     for (name, weights) in [("pools", &POOL_WEIGHTS[..]), ("flat", &flat), ("equal", &EQUAL_WEIGHTS)] {
@@ -24,7 +28,7 @@ fn main() {
         Vault::from_bytes(&stored).expect("it was just stored");
         let (loaded, pruned) = (started.elapsed(), vault.pruned().to_bytes().len());
         println!(
-            "{name}: derived in {derived:.0?}, loaded in {loaded:.1?}, {} bytes, {pruned} pruned",
+            "{name}: derived in {derived:.2?}, loaded in {loaded:.1?}, {} bytes, {pruned} pruned",
             stored.len()
         );
 
