@@ -6,7 +6,7 @@
 //! A node that restarts counts from the present version, which can only make a rescue later.
 
 use bitcoin::{OutPoint, Txid};
-use chain::Chain;
+use chain::{Chain, Seq};
 use vault::{BasaltHeight, FeeRate};
 
 use crate::basalt::Survey;
@@ -14,29 +14,30 @@ use crate::books::Books;
 use crate::fees;
 use crate::mempool::pending_after;
 
-/// How the payout that spends the mined baton has fared.
+/// How the next payments have fared.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Missed {
-    /// How many blocks have left it out.
+    /// How many blocks have left out the payout that spends the mined baton.
     pub(crate) blocks: u32,
     /// What its chunk paid when the last of them did.
     pub(crate) rate: Option<FeeRate>,
-    /// How many blocks its payments had missed before that, behind pinned payouts, less those that were paid for.
+    /// How many blocks in a row have left a payout or a saved withdrawal waiting, since one last mined a rescue.
     ///
-    /// Without these a recipient could hold one payout for four blocks, let it be mined, and hold the next for four more.
-    pub(crate) earlier_blocks: u32,
+    /// It outlasts the payout, or a recipient could hold one for four blocks, let it be mined, and hold the next for four more.
+    pub(crate) waited: u32,
 }
 
 #[derive(Default)]
 pub(crate) struct MissCounter {
-    /// The mined baton and Basalt's height at the last look.
+    /// The mined baton, Basalt's height and the end of the saved withdrawals at the last look.
     baton: OutPoint,
     height: BasaltHeight,
+    saved: Option<Seq>,
     /// Basalt's height when the first spend of that baton entered the mempool.
     since: Option<BasaltHeight>,
     missed: Missed,
-    /// The newest such spend that was seen, and the [`Missed::earlier_blocks`] of the next payout if this one is mined.
-    passes_on: Option<(Txid, u32)>,
+    /// The payouts that were last seen pending, up to the first that uses the allowance.
+    in_band: Vec<Txid>,
 }
 
 impl MissCounter {
@@ -45,27 +46,30 @@ impl MissCounter {
     }
 
     pub(crate) fn look(&mut self, books: &Books, survey: &Survey, chain: &Chain) {
-        let (baton, height) = (books.baton().outpoint, books.height());
-        let pending = pending_after(survey, books.baton());
-        if baton != self.baton {
-            let earlier_blocks = self.passes_on.filter(|&(txid, _)| txid == baton.txid).map_or(0, |it| it.1);
-            *self = Self { baton, missed: Missed { earlier_blocks, ..Missed::default() }, ..Self::default() };
-        } else if height > self.height {
-            match pending.first() {
-                Some((first, _)) => self.missed.rate = Some(first.chunk_rate),
-                None => *self = Self { baton, ..Self::default() },
-            }
+        let (baton, height) = (books.baton(), books.height());
+        let pending = pending_after(survey, baton);
+        let (is_new_baton, is_new_block) = (baton.outpoint != self.baton, height > self.height);
+        if is_new_baton && !self.in_band.contains(&baton.outpoint.txid) {
+            self.missed.waited = 0;
         }
-        self.height = height;
-        let Some(((first, _), (_, newest))) = pending.first().zip(pending.last()) else { return };
+        if is_new_baton || (is_new_block && pending.is_empty()) {
+            (self.since, self.missed.blocks, self.missed.rate) = (None, 0, None);
+        } else if is_new_block {
+            self.missed.rate = pending.first().map(|(first, _)| first.chunk_rate);
+        }
+        if is_new_block {
+            let was_looking = self.saved.is_some();
+            let is_waiting = was_looking && (!pending.is_empty() || self.saved > Some(baton.paid));
+            self.missed.waited = if is_waiting { self.missed.waited.saturating_add(1) } else { 0 };
+        }
+        (self.baton, self.height, self.saved) = (baton.outpoint, height, chain.recorded_at(chain.sealed()));
+
+        let Some((first, _)) = pending.first() else { return };
         let since = self.since.map_or(first.entered, |since| since.min(first.entered));
         (self.since, self.missed.blocks) = (Some(since), height.0.saturating_sub(since.0));
-
-        let holds_others_up = first.with_descendants.count > pending.len() as u64
-            && chain.recorded_at(chain.sealed()) > Some(newest.paid);
-        let uses_allowance = first.own.rate() > fees::highest_fair(survey.urgent_rate);
-        let unspent =
-            if uses_allowance { 0 } else { self.missed.blocks.saturating_add(self.missed.earlier_blocks) };
-        self.passes_on = Some((first.tx.txid, if holds_others_up { unspent.saturating_add(1) } else { 0 }));
+        self.missed.waited = self.missed.waited.max(self.missed.blocks);
+        let top = fees::highest_fair(survey.urgent_rate);
+        let in_band = pending.iter().take_while(|(payout, _)| payout.own.rate() <= top);
+        self.in_band = in_band.map(|(payout, _)| payout.tx.txid).collect();
     }
 }

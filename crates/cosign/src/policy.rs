@@ -76,7 +76,7 @@ fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Resu
     let extends_parent = chain.on_best_chain(parent.relies_on) && parent.relies_on.height <= relies_on.height;
     require(extends_parent, Refusal::OffParentsChain)?;
     require(view.balance().shortfall == Sats::ZERO, Refusal::BooksDoNotBalance)?;
-    require(payout.adds_something(view) || is_bump(view, &payout), Refusal::NothingNew)?;
+    require(payout.adds_something(view) || spending::is_rescue(view, payout.kept), Refusal::NothingNew)?;
     let is_swept = |SweptCoin(coin)| view.sweeps().any(|sweep| sweep.coins.contains(&coin));
     require(terms.stop_at.is_none_or(is_swept), Refusal::CoinNotSwept)?;
     spending::judge_payout_fee(view, &payout)?;
@@ -88,12 +88,6 @@ fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Resu
         from: payout.spend.vault.epoch(),
     });
     Ok(Approved { spend: payout.spend, pledge })
-}
-
-/// Whether `payout` replaces one that Basalt is not mining.
-fn is_bump(view: &View, payout: &Payout) -> bool {
-    (payout.kept == 0 && view.missed.blocks > 0)
-        || view.pending.iter().skip(payout.kept).any(|(replaced, _)| view.is_stuck(replaced))
 }
 
 /// Once the deadline of the set in office has passed, depth 12 is enough and Basalt decides between histories.

@@ -11,7 +11,6 @@ use bitcoin::OutPoint;
 use vault::{FeeRate, Sats, VBytes};
 
 use crate::message::Terms;
-use crate::missed::Missed;
 use crate::payout::Payout;
 use crate::refusal::{Refusal, require};
 use crate::reserve::{self, Sweepable};
@@ -19,7 +18,7 @@ use crate::spend::Spend;
 use crate::view::View;
 use crate::{fees, replacement, sweep};
 
-/// The allowance is whole once a payout has missed this many blocks.
+/// The allowance is whole once the queue has waited for this many blocks.
 const BLOCKS_TO_FULL_ALLOWANCE: u64 = 4;
 
 /// The band: a fee is at least 3/4 of m, and at most 5/4 of m plus 1 sat/vB, or the cap if that is lower.
@@ -35,26 +34,32 @@ fn top_of_band(view: &View, estimate: FeeRate, size: VBytes) -> Sats {
 }
 
 pub(crate) fn judge_payout_fee(view: &View, payout: &Payout) -> Result<(), Refusal> {
-    let allowance = if payout.kept == 0 { payout_allowance(view) } else { Sats::ZERO };
-    judge_fee(view, &payout.spend, view.survey.urgent_rate, allowance)
+    judge_fee(view, &payout.spend, view.survey.urgent_rate, payout_allowance(view, payout.kept))
 }
 
-/// The replacement of a payout that is stuck or was passed over may pay m × C / 4 above the band for each block that its
-/// payments have missed, up to four. A payout at the market is never rescued.
+/// Whether a payout that keeps `kept` of the pending ones replaces one that Basalt is not mining.
+pub(crate) fn is_rescue(view: &View, kept: usize) -> bool {
+    (kept == 0 && view.missed.blocks > 0)
+        || view.pending.iter().skip(kept).any(|(replaced, _)| view.is_stuck(replaced))
+}
+
+/// A rescue may pay m × C / 4 above the band for each block that the queue has waited, up to four. It shares that with the
+/// `kept` pending payouts that it builds on.
 ///
-/// Bound on cost: Basalt mines one spend of a baton, so the reserve loses at most m × C / 4 for each block missed.
+/// Bound on cost: Basalt mines one chain of payouts, so the reserve loses at most m × C / 4 for each block waited.
 ///
-/// Bound on delay: what hangs on a payout either pays for both to be mined or has less than m × C in fees. So after four
-/// missed blocks the payout can be replaced, and the fifth block takes it.
-pub(crate) fn payout_allowance(view: &View) -> Sats {
-    let params = &view.genesis.params;
-    let Missed { blocks, earlier_blocks, .. } = view.missed;
-    if blocks == 0 && !view.pending.first().is_some_and(|(first, _)| view.is_stuck(first)) {
+/// Bound on delay: the part of a cluster that is not mined has less than m × C in fees. So after four blocks every pending
+/// payout is either mined by the fifth or can be replaced, however long their chain is.
+pub(crate) fn payout_allowance(view: &View, kept: usize) -> Sats {
+    if !is_rescue(view, kept) {
         return Sats::ZERO;
     }
-    let blocks = (u64::from(blocks) + u64::from(earlier_blocks)).min(BLOCKS_TO_FULL_ALLOWANCE);
+    let (params, market) = (&view.genesis.params, view.survey.urgent_rate);
+    let blocks = u64::from(view.missed.waited).min(BLOCKS_TO_FULL_ALLOWANCE);
     let size = VBytes(params.max_cluster_size.0.saturating_mul(blocks) / BLOCKS_TO_FULL_ALLOWANCE);
-    view.survey.urgent_rate.min(params.fee_cap).fee_for(size)
+    let kept = view.pending.iter().take(kept).map(|(payout, _)| payout.own);
+    let used = kept.map(|own| own.fee.saturating_sub(top_of_band(view, market, own.size))).sum();
+    market.min(params.fee_cap).fee_for(size).saturating_sub(used)
 }
 
 pub(crate) fn judge_sweep_fee(view: &View, spend: &Spend) -> Result<(), Refusal> {

@@ -19,12 +19,12 @@ pub(super) fn rate(view: &View, size: VBytes) -> FeeRate {
     let passed_over = view.missed.rate.filter(|_| view.missed.blocks >= MISSES_BEFORE_RAISING);
     let raised =
         FeeRate::from_sat_per_kvb(passed_over.map_or(0, |it| it.sat_per_kvb().saturating_mul(RAISE)));
-    raised.min(market + FeeRate::of(most_extra(view), size)).max(market)
+    raised.min(market + FeeRate::of(most_extra(view, 0), size)).max(market)
 }
 
 /// The most to offer above the market rate. The reserve must also cover the payout's ordinary fee.
-pub(super) fn most_extra(view: &View) -> Sats {
-    spending::payout_allowance(view).min(Sats(reserve::for_payouts(view).0 / 2))
+pub(super) fn most_extra(view: &View, kept: usize) -> Sats {
+    spending::payout_allowance(view, kept).min(Sats(reserve::for_payouts(view).0 / 2))
 }
 
 /// How many of the pending payouts can be left as they are. Nothing is built on the others, which will not be mined.

@@ -59,7 +59,9 @@ pub(crate) fn best(
     }
     let sound = bid::sound_payouts(view);
     let (mut plans, mut delay) = (Vec::new(), None);
-    for kept in BTreeSet::from([0, sound.saturating_sub(1), sound]) {
+    // If the first cannot be outbid, what is stuck behind it can still be replaced.
+    let first_stuck = view.pending.iter().position(|(payout, _)| view.is_stuck(payout));
+    for kept in BTreeSet::from([0, sound.saturating_sub(1), sound, first_stuck.unwrap_or(0)]) {
         let Some(way) = way_after(kept) else { continue };
         let is_rescue = sound < view.pending.len();
         for stop_at in BTreeSet::from([None, first_swept_coin(view, kept)]) {
@@ -98,8 +100,7 @@ struct Choice {
 }
 
 fn keeping(view: &View, task: Task, choice: Choice) -> Result<Plan, Refusal> {
-    // A payout that Basalt is going to mine is not worth paying for a stranger's transactions.
-    if !choice.is_rescue && is_pinned(view, choice.kept) {
+    if !choice.is_rescue && is_held_by_a_pin(view, choice.kept) {
         return Err(Refusal::Delayed(Delay::Pinned));
     }
     let plan = priced(view, task, choice)?;
@@ -117,9 +118,8 @@ fn priced(
     Choice { kept, way, stop_at, is_rescue }: Choice,
 ) -> Result<Plan, Refusal> {
     let mut least = Price::at(fees::payout_rate(view.survey, &view.genesis.params));
-    let may_use_allowance = is_rescue && kept == 0;
-    if may_use_allowance && task.is_outbid && is_pinned(view, 0) {
-        least.evicts = bid::most_extra(view);
+    if is_rescue && task.is_outbid && is_pinned(view, kept) {
+        least.evicts = bid::most_extra(view, kept);
     }
     let mut terms = PayoutTerms {
         parent: view.baton_after(kept).outpoint,
@@ -135,13 +135,22 @@ fn priced(
     loop {
         let payout = Payout::build(view, &terms)?;
         let mut needed = terms.price.max(replacement::of_payouts(view, kept, &payout.spend.tx.input));
-        if may_use_allowance {
+        if is_rescue && kept == 0 {
             needed = needed.max(Price::at(bid::rate(view, payout.spend.size)));
         }
         if std::mem::replace(&mut terms.price, needed) == needed {
             return Ok(Plan { terms, payout });
         }
     }
+}
+
+/// A payout that Basalt is going to mine is not worth paying for a stranger's transactions, so the next builds on it. But only
+/// a second payout does: a child that is never mined costs nothing, and could otherwise make the vault buy a payout at every seal.
+///
+/// Bound: recipients cause one more payout a block, and make later withdrawals wait for one block.
+fn is_held_by_a_pin(view: &View, kept: usize) -> bool {
+    let would_be_third = kept >= 2 && kept == view.pending.len();
+    is_pinned(view, if would_be_third { kept - 1 } else { kept })
 }
 
 /// Whether a recipient has spent from one of the pending payouts after the first `kept`.

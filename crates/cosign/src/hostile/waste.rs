@@ -44,7 +44,7 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
         posted: prices::fair(view),
     };
     if trick == Trick::Pad && kept == 0 {
-        terms.price.evicts = terms.price.evicts.max(spending::payout_allowance(view));
+        terms.price.evicts = terms.price.evicts.max(spending::payout_allowance(view, kept));
     }
     let mut payout = Payout::build(view, &terms).ok()?;
     // It knows the policy as well as anyone, so where padding a replacement would be refused it builds on instead.

@@ -272,6 +272,98 @@ fn an_allowance_that_was_spent_is_not_passed_on() {
 }
 
 #[test]
+fn a_block_that_came_before_a_withdrawal_could_be_signed_counts_toward_its_rescue() {
+    let mut bench = vault(100);
+    bench.mute = devices(0..15);
+    bench.save(&[COIN]);
+    bench.mine(1);
+    bench.mute.clear();
+    bench.run(Millis(3_000));
+
+    pin(&mut bench, 10_000_000);
+    bench.set_market(109);
+    assert_eq!(blocks_until_paid(&mut bench), 4);
+}
+
+/// Saves a withdrawal at each of `seals` seals. The recipient of each new payout spends its payment at 1 sat/vB, which
+/// is never mined. Returns the change of those children.
+fn hang_a_child_on_each_payout(bench: &mut Bench, seals: usize) -> Vec<OutPoint> {
+    let mut children = Vec::new();
+    for _ in 0..seals {
+        bench.save(&[COIN]);
+        bench.run(Millis(300));
+        let payment = newest_payment(bench);
+        if bench.ledger.mempool().spender(&payment).is_none() {
+            children.push(spend(&mut bench.ledger, payment, 125, 130));
+        }
+        bench.run(Millis(1_200));
+    }
+    children
+}
+
+#[test]
+fn tiny_children_make_the_vault_buy_one_more_payout_a_block_and_not_one_a_seal() {
+    let mut bench = vault(100);
+    hang_a_child_on_each_payout(&mut bench, 8);
+    assert_eq!((delay(&bench), bench.witness().pending().len()), (Some(Delay::Pinned), 2));
+    assert_eq!(blocks_until_paid(&mut bench), 2);
+}
+
+/// A hostile coordinator has chained ten payouts, each with a tiny child. The last is pinned, the market has risen, and a
+/// withdrawal waits behind them. Returns the change of the children and of the pin.
+fn held_by_a_pinned_chain() -> (Bench, Vec<OutPoint>) {
+    let mut bench = vault(100);
+    bench.traitors.insert(device(0).key(), Traitor::new(vec![device(0)], &[Trick::Chain]));
+    bench.mute = devices(1..15);
+    let mut children = hang_a_child_on_each_payout(&mut bench, 10);
+    assert_eq!(bench.witness().pending().len(), 10);
+    bench.traitors.clear();
+    bench.mute.clear();
+
+    let last = children.pop().unwrap();
+    let size = CLUSTER_VBYTES - cluster(&bench, last).0 - 1_500;
+    children.push(spend(&mut bench.ledger, last, size, size * 145));
+    bench.set_market(150);
+    bench.save(&[COIN]);
+    (bench, children)
+}
+
+/// The size and the fees of the cluster that `coin` is in.
+fn cluster(bench: &Bench, coin: OutPoint) -> (u64, u64) {
+    let entries = bench.ledger.mempool().cluster(coin.txid);
+    (entries.iter().map(|it| it.vbytes).sum(), entries.iter().map(|it| it.fee.to_sat()).sum())
+}
+
+#[test]
+fn a_pinned_chain_that_is_released_one_payout_a_block_is_over_in_five_blocks() {
+    let (mut bench, children) = held_by_a_pinned_chain();
+    for &child in &children[..5] {
+        assert_ne!(bench.paid(), bench.requested);
+        // This has the first payout mined, and makes the whole cluster cost more than any allowance.
+        let fee = (150 * (CLUSTER_VBYTES + 2_000)).saturating_sub(cluster(&bench, child).1).max(200_000);
+        spend(&mut bench.ledger, child, 125, fee);
+        bench.run(Millis(3_000));
+        bench.ledger.mine();
+    }
+    assert_eq!(bench.paid(), bench.requested);
+    assert!(fees(&bench) <= 150 * (4 * ALLOWANCE_VBYTES + 10_000));
+}
+
+#[test]
+fn the_blocks_behind_a_pinned_chain_still_count_when_it_is_mined_all_at_once() {
+    let (mut bench, children) = held_by_a_pinned_chain();
+    bench.mine(3);
+    spend(&mut bench.ledger, children[9], 150, 2_000_000);
+    bench.mine(1);
+    assert_eq!(bench.paid().len(), 10);
+
+    bench.run(Millis(1_200));
+    pin(&mut bench, 15_000_000);
+    bench.set_market(164);
+    assert_eq!(blocks_until_paid(&mut bench), 1);
+}
+
+#[test]
 fn a_pin_whose_fee_is_raised_during_every_signing_round_is_evicted_all_the_same() {
     let (mut bench, change) = held_by_a_pin();
     let mut fee = 0;
