@@ -177,9 +177,11 @@ proptest! {
         for vault in DEFAULTS.iter().filter(|vault| is_quorum(vault.signers(), &live)) {
             let way = vault.cheapest_way(live.clone()).unwrap();
 
-            prop_assert!(vault.input_weight(way).unwrap().to_vbytes_ceil() <= 340, "{}", way);
+            prop_assert!(!matches!(way, Way::Script { .. }), "{}", way);
             let witness = blank_witness(vault, way);
-            proven(vault, &witness);
+            if way != Way::KeyPath {
+                proven(vault, &witness);
+            }
             prop_assert_eq!(vault.signers_of(&witness).map(|(way, _)| way), Some(way));
         }
     }
@@ -213,6 +215,18 @@ proptest! {
 #[test]
 fn every_key_of_the_default_trees_belongs_to_a_quorum() {
     DEFAULTS.iter().for_each(assert_every_key_is_a_quorums);
+}
+
+#[test]
+fn the_deepest_leaf_of_the_default_trees_costs_about_half_of_the_script() {
+    let largest = |vault: &Vault| {
+        let weight = |way: &Way| vault.input_weight(*way).unwrap();
+        let devices = (0..1365).max_by_key(|&devices| weight(&Way::TwoKeys { devices, members: 0 })).unwrap();
+        let leaves = [all(vault, Way::OneKey), all(vault, |members| Way::TwoKeys { devices, members })];
+        leaves.concat().iter().map(weight).max().unwrap().to_vbytes_ceil()
+    };
+
+    assert_eq!(DEFAULTS.each_ref().map(largest), [324, 332]);
 }
 
 #[test]
