@@ -7,8 +7,8 @@ use bitcoin::script::PushBytesBuf;
 use bitcoin::{Amount, Block, OutPoint, ScriptBuf};
 use chain::{BlockHash, Genesis, Slot};
 use serde_json::json;
-use vault::testing::{forge_witness, spend};
-use vault::{Epoch, Path, Sats, Seat, Vault};
+use vault::testing::{forge_witness, sign_together, spend};
+use vault::{Epoch, Group, Path, Sats, Seat, SecretKey, Vault, Way};
 
 use super::*;
 use crate::cluster::founding::Founding;
@@ -90,10 +90,6 @@ impl Run {
             [self.vault.output(holdings), mark].into_iter().chain(payments.iter().map(output)).collect();
         let mut payout = spend(leaf, [genesis.basalt.baton], outputs);
         let sighash = leaf.sighashes(&payout, &[self.vault.output(Sats(VAULT))]).unwrap()[0];
-        let secret = |seat| match seat {
-            Seat::Device(number) => KEYRING.device(number.into()),
-            Seat::Member(_) => KEYRING.producer(0),
-        };
         payout.input[0].witness =
             forge_witness(leaf, |seat| signers.contains(&seat).then(|| secret(seat).sign(&sighash)));
         let header = self.evidence.basalt[0].header;
@@ -184,6 +180,13 @@ fn block(height: u8, branch: u8, parent_branch: u8) -> BlockSummary {
     }
 }
 
+fn secret(seat: Seat) -> SecretKey {
+    match seat {
+        Seat::Device(number) => KEYRING.device(number.into()),
+        Seat::Member(_) => KEYRING.producer(0),
+    }
+}
+
 #[test]
 fn an_honest_run_keeps_every_promise() {
     assert_eq!(Run::honest().with(Verdict::Held).len(), 7);
@@ -222,6 +225,29 @@ fn a_spend_that_lacks_either_layer_is_caught() {
     let devices_alone = [Seat::Device(0), Seat::Device(1), Seat::Device(2)];
     assert_eq!(Run::paying(&[0, 1, 2], &devices_alone).broken(), ["both_layers"]);
     assert_eq!(Run::paying(&[0, 1, 2], &[Seat::Device(0), Seat::Member(0)]).broken(), ["both_layers"]);
+}
+
+#[test]
+fn a_spend_by_aggregate_keys_passes_only_if_every_key_has_signed_it() {
+    for way in [Way::KeyPath, Way::OneKey(0), Way::TwoKeys { devices: 1, members: 0 }] {
+        let signed_by_first = |groups: usize| {
+            let mut run = Run::honest();
+            let (spend, payout) = (run.vault.expand(way).unwrap(), &mut run.evidence.basalt[1].txdata[0]);
+            let sighash = spend.sighashes(payout, &[run.vault.output(Sats(VAULT))]).unwrap()[0];
+            let sign = |group: &Group| {
+                let secrets: Vec<_> = group.seats.iter().copied().map(secret).collect();
+                sign_together(&group.key, &Vec::from_iter(&secrets), &sighash).unwrap()
+            };
+            let mut signatures: Vec<_> = spend.groups().iter().map(sign).collect();
+            signatures.iter_mut().skip(groups).for_each(|signature| signature.0[63] ^= 1);
+            payout.input[0].witness = spend.witness(&signatures).unwrap();
+            run
+        };
+        let groups = if let Way::TwoKeys { .. } = way { 2 } else { 1 };
+
+        assert!(signed_by_first(groups).broken().is_empty(), "{way}");
+        assert_eq!(signed_by_first(groups - 1).broken(), ["both_layers"], "{way}");
+    }
 }
 
 #[test]
