@@ -94,6 +94,11 @@ def judge_destination(run, tx, signers, spent):
     elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:
         if not posts_a_price(run, tx):
             yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers nor posts a new price"
+    if tx.txid in run.payouts and to is not None:
+        payments = run.payouts[tx.txid].payments
+        subsidies = sum(output.sats for vout, output in enumerate(tx.outputs) if vout > 1 and vout not in payments)
+        if subsidies > (0 if to is signers else run.genesis["params"]["dust_budget"]):
+            yield "beyond the dust budget", f"{tx.txid} sends {subsidies} sat to other addresses of the vault"
     fee = sum(coin.sats for coin in spent) - sum(output.sats for output in tx.outputs)
     # The cap is in sat/kvB. A fee is set before anyone signs, for a witness that may turn out smaller.
     priced_for = tx.vbytes + len(tx.inputs) * 16 * len(signers.members)

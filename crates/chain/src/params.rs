@@ -39,7 +39,7 @@ pub struct Params {
     pub reserve_target: Sats,
     /// The highest market rate that signers will follow, in satoshis per 1,000 vB.
     pub fee_cap: FeeRate,
-    /// The most that an epoch may spend on sweeping coins worth less than their sweep.
+    /// The most that a handover may send to old addresses to pay for sweeping coins worth less than their inputs.
     pub dust_budget: Sats,
     /// The largest transaction that Basalt relays.
     pub max_tx_size: VBytes,

@@ -51,8 +51,6 @@ struct Page {
     last_credit: Digest,
     /// What Larkspur started with, plus all credits, less the withdrawals that are paid and the baton's total of fees.
     owed: Sats,
-    /// What sweeping coins worth less than their inputs has cost since the last handover.
-    dust_loss: Sats,
 }
 
 /// How to take one block back.
@@ -91,7 +89,13 @@ impl Books {
         for (outpoint, output) in outputs() {
             if outpoint != baton.outpoint && Address::of(&output.script_pubkey) == Some(baton.address) {
                 let amount = output.value.into();
-                coins.insert(Coin { outpoint, address: baton.address, amount, claims: vec![] });
+                coins.insert(Coin {
+                    outpoint,
+                    address: baton.address,
+                    amount,
+                    claims: vec![],
+                    is_subsidy: false,
+                });
             }
         }
         let page = Page {
@@ -101,7 +105,6 @@ impl Books {
             credits: 0,
             last_credit: Credit::NO_PREVIOUS,
             owed: genesis.supply(),
-            dust_loss: Sats::ZERO,
         };
         let mut addresses = Addresses::default();
         addresses.extend([baton.address]);
@@ -241,10 +244,6 @@ impl Books {
         self.coins.addresses().any(|address| !self.addresses.contains(address))
     }
 
-    pub(crate) fn dust_loss(&self) -> Sats {
-        self.page.dust_loss
-    }
-
     pub(crate) fn coin(&self, outpoint: &OutPoint) -> Option<&Coin> {
         self.coins.get(outpoint)
     }
@@ -284,27 +283,32 @@ impl Clerk<'_> {
         let Books { coins, addresses, .. } = &mut *self.books;
         let spent: Vec<Coin> = tx.inputs.iter().filter_map(|input| coins.take(input, addresses)).collect();
         self.undo.changes.extend(spent.iter().cloned().map(Change::Spent));
-        if tx.inputs.contains(&self.books.page.baton.outpoint) {
-            self.enter_payout(tx)?;
-        } else if let [output] = tx.outputs.as_slice() {
-            self.count_dust_loss(&spent, output.value.into());
-        }
+        let is_payout = tx.inputs.contains(&self.books.page.baton.outpoint);
+        let first_subsidy = if is_payout { self.enter_payout(tx)? } else { usize::MAX };
         // The fee is the one that stood before this block, so that a miner cannot choose it by the order of transactions.
         let deposit_fee = self.undo.page.baton.prices.deposit_fee;
         for coin in flow::coins_made(tx, &spent, &self.books.addresses, deposit_fee) {
             if coin.outpoint != self.books.page.baton.outpoint {
-                self.make(coin);
+                self.make(Coin { is_subsidy: coin.outpoint.vout as usize >= first_subsidy, ..coin });
             }
         }
         Ok(())
     }
 
-    fn enter_payout(&mut self, tx: &BasaltTx) -> Result<(), Alarm> {
+    /// Returns the index after that of its last payment.
+    fn enter_payout(&mut self, tx: &BasaltTx) -> Result<usize, Alarm> {
         let page = &mut self.books.page;
         let parent = page.baton;
         page.baton = parent.pass(tx).ok_or(Alarm::BatonLost(tx.txid))?;
         let Baton { paid, address, .. } = page.baton;
-        let payments = tx.outputs.iter().skip(FIRST_PAYMENT as usize);
+        let first_subsidy = FIRST_PAYMENT as usize + paid.since(parent.paid) as usize;
+        let is_ours = |output: &bitcoin::TxOut| {
+            Address::of(&output.script_pubkey).is_some_and(|it| self.books.addresses.contains(it))
+        };
+        if !tx.outputs.iter().skip(first_subsidy).all(is_ours) {
+            return Err(Alarm::BatonLost(tx.txid));
+        }
+        let payments = tx.outputs.iter().take(first_subsidy).skip(FIRST_PAYMENT as usize);
         let debt = payments.map(|payment| Sats::from(payment.value)).sum::<Sats>()
             + page.baton.fees.saturating_sub(parent.fees);
         page.owed = page.owed.saturating_sub(debt);
@@ -320,21 +324,14 @@ impl Clerk<'_> {
         if address != parent.address {
             self.arrive(address);
         }
-        Ok(())
+        Ok(first_subsidy)
     }
 
     /// The baton has come to a new address, where a reorg may have let payments and sweeps get ahead of it.
     fn arrive(&mut self, address: Address) {
-        self.books.page.dust_loss = Sats::ZERO;
         for coin in self.spend_all_at(address) {
             self.make(coin);
         }
-    }
-
-    fn count_dust_loss(&mut self, spent: &[Coin], arrives: Sats) {
-        let fee = spent.iter().map(|coin| coin.amount).sum::<Sats>().saturating_sub(arrives);
-        let fee_each = Sats(fee.0 / spent.len().max(1) as u64);
-        self.books.page.dust_loss += spent.iter().map(|coin| fee_each.saturating_sub(coin.amount)).sum();
     }
 
     fn make(&mut self, mut coin: Coin) {

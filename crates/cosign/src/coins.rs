@@ -42,6 +42,8 @@ pub(crate) struct Coin {
     pub(crate) amount: Sats,
     /// The deposits in it that are not credited yet. They never add up to more than `amount`.
     pub(crate) claims: Vec<Claim>,
+    /// Whether a handover sent it here to pay for sweeping dust.
+    pub(crate) is_subsidy: bool,
 }
 
 /// A deposit that waits for its coin and the baton to meet.
@@ -65,11 +67,14 @@ pub(crate) struct Holding {
     by_size: BTreeSet<(Reverse<Sats>, OutPoint)>,
     pub(crate) value: Sats,
     pub(crate) claimed: Sats,
+    pub(crate) subsidies: usize,
 }
 
 impl Holding {
     /// Every node must pick the same coins, so equal amounts go by outpoint.
-    pub(crate) fn largest_first(&self) -> impl ExactSizeIterator<Item = (OutPoint, Sats)> + '_ {
+    pub(crate) fn largest_first(
+        &self,
+    ) -> impl ExactSizeIterator<Item = (OutPoint, Sats)> + DoubleEndedIterator + '_ {
         self.by_size.iter().map(|&(Reverse(amount), outpoint)| (outpoint, amount))
     }
 }
@@ -87,7 +92,8 @@ impl Coins {
     }
 
     pub(crate) fn at(&self, address: Address) -> &Holding {
-        static EMPTY: Holding = Holding { by_size: BTreeSet::new(), value: Sats::ZERO, claimed: Sats::ZERO };
+        static EMPTY: Holding =
+            Holding { by_size: BTreeSet::new(), value: Sats::ZERO, claimed: Sats::ZERO, subsidies: 0 };
         self.by_address.get(&address).unwrap_or(&EMPTY)
     }
 
@@ -110,6 +116,7 @@ impl Coins {
         holding.by_size.insert((Reverse(coin.amount), coin.outpoint));
         holding.value += coin.amount;
         holding.claimed += coin.claimed();
+        holding.subsidies += usize::from(coin.is_subsidy);
         self.by_outpoint.insert(coin.outpoint, coin);
     }
 
@@ -119,6 +126,7 @@ impl Coins {
         holding.by_size.remove(&(Reverse(coin.amount), coin.outpoint));
         holding.value = holding.value.saturating_sub(coin.amount);
         holding.claimed = holding.claimed.saturating_sub(coin.claimed());
+        holding.subsidies = holding.subsidies.saturating_sub(coin.is_subsidy.into());
         if holding.by_size.is_empty() {
             self.by_address.remove(&coin.address);
         }

@@ -88,7 +88,13 @@ fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
         let amount = claim.amount.min(Sats(u64::try_from(share).ok()?));
         (amount > Sats::ZERO).then_some(Claim { amount, ..claim })
     });
-    Some(Coin { outpoint: OutPoint::new(tx.txid, 0), address, amount, claims: claims.collect() })
+    Some(Coin {
+        outpoint: OutPoint::new(tx.txid, 0),
+        address,
+        amount,
+        claims: claims.collect(),
+        is_subsidy: false,
+    })
 }
 
 /// Deposits and plain payments to `addresses`. Outputs too small to be relayed are left out: only a miner can make
@@ -100,7 +106,7 @@ fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats) -> Vec<Coin> {
         let amount = Some(Sats::from(output.value)).filter(|&amount| amount >= SMALLEST_COIN)?;
         let credit = Some(amount.saturating_sub(deposit_fee)).filter(|&credit| credit > Sats::ZERO);
         let claim = account.zip(credit).map(|(account, amount)| Claim { deposit: outpoint, account, amount });
-        Some(Coin { outpoint, address, amount, claims: claim.into_iter().collect() })
+        Some(Coin { outpoint, address, amount, claims: claim.into_iter().collect(), is_subsidy: false })
     });
     coins.collect()
 }

@@ -42,6 +42,7 @@ mod signer;
 mod spend;
 mod spending;
 mod status;
+mod subsidy;
 mod surveyor;
 mod sweep;
 #[cfg(feature = "testing")]
@@ -66,4 +67,5 @@ pub use refusal::{Outlook, Refusal};
 pub use rescan::{Reorganized, Rescan};
 pub use spend::Price;
 pub use status::{AddressStatus, Alarm, Balance, Bump, BumpCause, Delay, PayoutRecord};
+pub use subsidy::Subsidies;
 pub use sweep::{SweepTerms, SweptCoin};

@@ -20,6 +20,7 @@ use crate::refusal::Refusal;
 use crate::reserve;
 use crate::spend::{Price, Spend, VAULT_OUTPUT_BYTES, input_size, spend_size};
 use crate::status::Delay;
+use crate::subsidy::Subsidies;
 use crate::sweep::SweptCoin;
 use crate::view::View;
 
@@ -50,6 +51,8 @@ pub struct PayoutTerms {
     pub price: Price,
     /// The price for users that its mark posts.
     pub posted: FeeRate,
+    /// What it sends to old addresses to pay for sweeping their dust, if it is a handover.
+    pub subsidies: Subsidies,
 }
 
 pub(crate) struct Payout {
@@ -78,7 +81,8 @@ impl Payout {
             prices: Prices::at(terms.posted, to, &view.genesis.params),
             handover: handover(view, from, to)?,
         };
-        let builder = Builder::new(view, terms, kept, from, &mark);
+        let subsidies = terms.subsidies.outputs(view, from, to)?;
+        let builder = Builder::new(view, terms, kept, from, &mark, &subsidies);
         let due = recorded.since(parent.paid).min(builder.room.0 / SMALLEST_PAYMENT_BYTES + 1);
         let queue = view.chain.withdrawals(parent.paid, due as usize);
         let is_handover = from.epoch() != to.epoch();
@@ -97,6 +101,7 @@ impl Payout {
         let mark = Mark { paid, fees, ..mark };
         let mut outputs = vec![to.output(builder.change(draft).unwrap_or_default()), mark.output()];
         outputs.extend(queue.iter().take(draft.payments).map(payment));
+        outputs.extend_from_slice(&subsidies);
         let coins: Vec<_> = builder.inputs.iter().take(draft.inputs).copied().collect();
         Ok(Self { spend: Spend::new(from, terms.way, &coins, outputs), kept, paid, to: to.into() })
     }
@@ -151,10 +156,18 @@ struct Builder<'a> {
     room: VBytes,
     reserve: Sats,
     mark_bytes: u64,
+    subsidies: &'a [TxOut],
 }
 
 impl<'a> Builder<'a> {
-    fn new(view: &'a View<'a>, terms: &'a PayoutTerms, kept: usize, from: &'a Vault, mark: &Mark) -> Self {
+    fn new(
+        view: &'a View<'a>,
+        terms: &'a PayoutTerms,
+        kept: usize,
+        from: &'a Vault,
+        mark: &Mark,
+        subsidies: &'a [TxOut],
+    ) -> Self {
         let params = &view.genesis.params;
         let parent = view.baton_after(kept);
         let ancestors = || view.pending.iter().take(kept).map(|(payout, _)| payout);
@@ -180,6 +193,7 @@ impl<'a> Builder<'a> {
             room,
             reserve: reserve::for_payouts(view),
             mark_bytes,
+            subsidies,
         }
     }
 
@@ -253,12 +267,12 @@ impl<'a> Builder<'a> {
     }
 
     fn bare(&self) -> Draft {
-        let output_bytes = VAULT_OUTPUT_BYTES + self.mark_bytes;
+        let output_bytes = VAULT_OUTPUT_BYTES * (1 + self.subsidies.len() as u64) + self.mark_bytes;
         Draft {
             inputs: 1,
             funds: self.parent.amount,
             payments: 0,
-            paying: Sats::ZERO,
+            paying: self.subsidies.iter().map(|output| Sats::from(output.value)).sum(),
             earning: Sats::ZERO,
             output_bytes,
         }
@@ -270,7 +284,7 @@ impl<'a> Builder<'a> {
     }
 
     fn size(&self, draft: Draft) -> VBytes {
-        let outputs = FIRST_PAYMENT as usize + draft.payments;
+        let outputs = FIRST_PAYMENT as usize + draft.payments + self.subsidies.len();
         spend_size(self.from, self.terms.way, draft.inputs, outputs, draft.output_bytes)
     }
 

@@ -168,7 +168,7 @@ fn diagnose(view: &View, relies_on: BlockId) -> Option<Delay> {
 }
 
 fn why_no_payout(view: &View, relies_on: BlockId) -> Option<Delay> {
-    let task = plan::Task { relies_on, is_outbid: false };
+    let task = plan::Task { relies_on, is_outbid: false, subsidies: Default::default() };
     let View { chain, books, .. } = view;
     let way_after = |kept| view.vault_at(view.baton_after(kept).address).map(smallest_script);
     let plan = plan::is_due(view, relies_on).then(|| plan::best(view, task, way_after))?;

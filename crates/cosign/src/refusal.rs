@@ -50,6 +50,10 @@ pub enum Refusal {
     NotRetired,
     #[error("it sweeps a coin twice, or one that is not at that address")]
     UnknownCoin,
+    #[error(
+        "it subsidizes an address that it does not leave behind, that is empty, or that still holds a subsidy"
+    )]
+    NeedlessSubsidy,
     #[error("it is larger than Basalt relays")]
     TooLarge,
     #[error("its fee leaves nothing to sweep")]
@@ -91,7 +95,9 @@ impl Refusal {
             | DustOnDeposit | UnfairPrice => Outlook::NotYetSurveyed,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | UnknownNonces | Delayed(_) | BooksDoNotBalance | NotRetired
-            | UnknownCoin | TooLarge | FeeEatsCoins | DifferentTransaction => Outlook::Never,
+            | NeedlessSubsidy | UnknownCoin | TooLarge | FeeEatsCoins | DifferentTransaction => {
+                Outlook::Never
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use std::cell::LazyCell;
 use std::cmp::Reverse;
 
 use bitcoin::OutPoint;
-use vault::{Sats, Vault};
+use vault::{Sats, Vault, Way};
 
 use crate::baton::SMALLEST_COIN;
 use crate::fees;
@@ -43,8 +43,6 @@ struct Budget {
     needed: Sats,
     /// On any coins.
     spare: Sats,
-    /// What they may lose on coins that are worth less than their inputs.
-    dust: Sats,
 }
 
 /// The coins of one retired address that may be swept now.
@@ -74,27 +72,26 @@ pub(crate) fn all_sweepable<'a>(view: &View<'a>) -> impl Iterator<Item = (&'a Va
     let mut left = Budget {
         needed: view.balance().reserve.saturating_sub(for_payouts(view)),
         spare: for_recycling(view),
-        dust: view.genesis.params.dust_budget.saturating_sub(view.books.dust_loss()),
     };
     retired.into_iter().map(move |from| {
         let share = |total| if Some(from.epoch()) == last { total } else { half(total) };
-        let budget = Budget { needed: share(left.needed), spare: share(left.spare), dust: share(left.dust) };
-        let (sweepable, fees, dust_loss) = afford(view, from, budget, || *missing);
-        left = Budget {
-            needed: left.needed.saturating_sub(fees),
-            spare: left.spare.saturating_sub(fees),
-            dust: left.dust.saturating_sub(dust_loss),
-        };
+        let budget = Budget { needed: share(left.needed), spare: share(left.spare) };
+        let (sweepable, fees) = afford(view, from, budget, || *missing);
+        left = Budget { needed: left.needed.saturating_sub(fees), spare: left.spare.saturating_sub(fees) };
         (from, sweepable)
     })
 }
 
-/// The longest run of the largest coins at `from` that `budget` pays for, with its fees and its loss on dust at worst.
-fn afford(view: &View, from: &Vault, budget: Budget, missing: impl Fn() -> Sats) -> (Sweepable, Sats, Sats) {
+/// The longest run of the largest coins at `from` that `budget` pays for, with its fees at worst.
+fn afford(view: &View, from: &Vault, budget: Budget, missing: impl Fn() -> Sats) -> (Sweepable, Sats) {
     let cost = set_aside_per_coin(view, from);
     let input_fee = fees::highest_sweep_rate(view.survey).fee_for(input_size(from, largest_script(from)));
-    let (mut coins, mut fees, mut dust_loss, mut brought) = (Vec::new(), Sats::ZERO, Sats::ZERO, Sats::ZERO);
+    let (mut coins, mut fees, mut brought) = (Vec::new(), Sats::ZERO, Sats::ZERO);
     let mut limit = budget.spare;
+    // Without a subsidy, nothing can sweep a coin that does not pay for the smallest input, so nothing is set aside for it.
+    let has_subsidy = view.books.at(from.into()).subsidies > 0;
+    let cheapest = fees::lowest_fair(view.survey.patient_rate).fee_for(input_size(from, Way::KeyPath));
+    let least = if has_subsidy { Sats::ZERO } else { cheapest };
     for (outpoint, amount) in view.books.at(from.into()).largest_first().take(COINS_IN_SIGHT) {
         if fees + cost > budget.spare {
             if amount <= input_fee || brought >= missing() {
@@ -102,14 +99,13 @@ fn afford(view: &View, from: &Vault, budget: Budget, missing: impl Fn() -> Sats)
             }
             limit = budget.needed;
         }
-        let loss = input_fee.saturating_sub(amount);
-        if fees + cost > limit || dust_loss + loss > budget.dust {
+        if fees + cost > limit || amount < least {
             break;
         }
-        (fees, dust_loss, brought) = (fees + cost, dust_loss + loss, brought + amount);
+        (fees, brought) = (fees + cost, brought + amount);
         coins.push((outpoint, amount));
     }
-    (Sweepable { coins, leftover: limit.saturating_sub(fees) }, fees, dust_loss)
+    (Sweepable { coins, leftover: limit.saturating_sub(fees) }, fees)
 }
 
 /// What the reserve must hold for each coin, since it may be swept alone, with every seat signed, at the top of the band.

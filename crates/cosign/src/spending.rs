@@ -14,9 +14,9 @@ use crate::message::Terms;
 use crate::payout::Payout;
 use crate::refusal::{Refusal, require};
 use crate::reserve::{self, Sweepable};
-use crate::spend::Spend;
+use crate::spend::{Spend, input_size};
 use crate::view::View;
-use crate::{fees, replacement, sweep};
+use crate::{fees, replacement, subsidy, sweep};
 
 /// The allowance is whole once the queue has waited for this many blocks.
 const BLOCKS_TO_FULL_ALLOWANCE: u64 = 4;
@@ -66,7 +66,7 @@ pub(crate) fn judge_sweep_fee(view: &View, spend: &Spend) -> Result<(), Refusal>
     let sweepable = reserve::sweepable(view, &spend.vault);
     judge_fee(view, spend, view.survey.patient_rate, sweep_allowance(view, spend, &sweepable))?;
     require(!charges_deposit_for_dust(view, spend), Refusal::DustOnDeposit)?;
-    require(is_within_budget(spend, &sweepable), Refusal::OverSweepBudget)
+    require(is_within_budget(spend, &sweepable) && is_dust_subsidized(view, spend), Refusal::OverSweepBudget)
 }
 
 /// A sweep may pay what it takes to replace the stuck sweep that holds its first coin, out of what is set aside for its coins.
@@ -95,6 +95,16 @@ fn charges_deposit_for_dust(view: &View, spend: &Spend) -> bool {
     let unclaimed: Sats = spend.coins().map(|(coin, _)| sweep::unclaimed(view, &coin)).sum();
     let carries_a_deposit = unclaimed < spend.coins().map(|(_, amount)| amount).sum();
     carries_a_deposit && unclaimed < spend.fee && spend.coins().any(|(_, amount)| amount <= dust)
+}
+
+/// What a sweep loses on coins that are worth less than their inputs comes out of the subsidies that it spends.
+///
+/// Bound: dust costs the reserve at most the dust budget for each handover. See [`subsidy`].
+fn is_dust_subsidized(view: &View, spend: &Spend) -> bool {
+    let rate = FeeRate::of(spend.fee, spend.size).min(fees::highest_fair(view.survey.patient_rate));
+    let input_fee = rate.fee_for(input_size(&spend.vault, spend.way));
+    let loss: Sats = spend.coins().map(|(_, amount)| input_fee.saturating_sub(amount)).sum();
+    loss <= spend.coins().filter(|(coin, _)| subsidy::is_one(view, coin)).map(|(_, amount)| amount).sum()
 }
 
 /// A sweep moves only coins that the address's share of the reserve pays for.

@@ -12,15 +12,13 @@ use chain::codec;
 use vault::{Epoch, FeeRate, Sats, VBytes, Vault, Way};
 
 use crate::baton::SMALLEST_COIN;
-use crate::fees;
 use crate::refusal::Refusal;
 use crate::spend::{Price, Spend, VAULT_OUTPUT_BYTES, input_size, spend_size};
 use crate::view::View;
+use crate::{fees, subsidy};
 
 /// More than fit a standard transaction, however small the signer set.
 const MAX_SWEEP_COINS: usize = 2_000;
-/// While there are coins that pay their way, dust takes at most this fraction of a sweep's inputs.
-const DUST_DIVISOR: usize = 8;
 
 /// What a coordinator chooses about a sweep. Its one output is not among the choices.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -87,29 +85,37 @@ pub(crate) fn worth_sweeping(from: &Vault, way: Way, rate: FeeRate) -> Sats {
     rate.fee_for(size(from, way, 1)) + SMALLEST_COIN
 }
 
-/// Cuts `coins`, which come largest first, into sweeps of at most `largest`.
-///
-/// Dust cannot pay for a transaction and no other address may chip in, so it rides with the coins that can, as long as
-/// the vault and not a late depositor pays for it.
+/// How many coins fit in a sweep of at most `largest`.
+pub(crate) fn capacity(view: &View, from: &Vault, way: Way, largest: VBytes) -> usize {
+    let room = largest.min(view.genesis.params.max_tx_size).saturating_sub(size(from, way, 0));
+    ((room.0 / input_size(from, way).0.max(1)) as usize).clamp(1, MAX_SWEEP_COINS)
+}
+
+/// Cuts `coins`, which come largest first, into sweeps of at most `largest`: the coins that pay their way, and then each
+/// subsidy with as much dust as it pays for. Subsidies that are left over go home too, unless `keeps_subsidies`.
 pub(crate) fn batches(
     view: &View,
     from: &Vault,
     way: Way,
     largest: VBytes,
     coins: Vec<(OutPoint, Sats)>,
+    keeps_subsidies: bool,
 ) -> impl Iterator<Item = Vec<(OutPoint, Sats)>> {
-    let rate = fees::highest_sweep_rate(view.survey);
-    let room = largest.min(view.genesis.params.max_tx_size).saturating_sub(size(from, way, 0));
-    let capacity = ((room.0 / input_size(from, way).0.max(1)) as usize).clamp(1, MAX_SWEEP_COINS);
+    let (rate, capacity) = (fees::highest_sweep_rate(view.survey), capacity(view, from, way, largest));
     let input_fee = rate.fee_for(input_size(from, way));
-    let (paying, dust): (Vec<_>, Vec<_>) = coins.into_iter().partition(|&(_, amount)| amount > input_fee);
-    let (mut paying, mut dust) = (paying.into_iter(), dust.into_iter().peekable());
-    let pays_for = move |funds: Sats, coins| funds >= rate.fee_for(size(from, way, coins)) + SMALLEST_COIN;
+    let pays_for = |funds: Sats, coins| funds >= rate.fee_for(size(from, way, coins)) + SMALLEST_COIN;
+    let is_whole =
+        |batch: &&[(OutPoint, Sats)]| pays_for(batch.iter().map(|&(_, amount)| amount).sum(), batch.len());
+    let (subsidies, coins): (Vec<_>, Vec<_>) =
+        coins.into_iter().partition(|(coin, _)| subsidy::is_one(view, coin));
 
-    std::iter::from_fn(move || {
-        let mut batch: Vec<_> =
-            paying.by_ref().take(capacity - dust.len().min(capacity / DUST_DIVISOR)).collect();
-        let mut spare: Sats = batch.iter().map(|(coin, _)| unclaimed(view, coin)).sum();
+    let (paying, _) = coins.split_at(coins.partition_point(|&(_, amount)| amount > input_fee));
+    let mut batches: Vec<_> = paying.chunks(capacity).take_while(is_whole).map(<[_]>::to_vec).collect();
+    let mut dust = coins.into_iter().skip(batches.iter().map(Vec::len).sum()).peekable();
+    let mut left_over = Vec::new();
+    for subsidy in subsidies {
+        // Only what no depositor is waiting for pays the fee.
+        let (mut batch, mut spare) = (vec![subsidy], subsidy.1);
         while batch.len() < capacity
             && let Some(rider) =
                 dust.next_if(|(coin, _)| pays_for(spare + unclaimed(view, coin), batch.len() + 1))
@@ -117,6 +123,21 @@ pub(crate) fn batches(
             spare += unclaimed(view, &rider.0);
             batch.push(rider);
         }
-        pays_for(batch.iter().map(|&(_, amount)| amount).sum(), batch.len()).then_some(batch)
-    })
+        if batch.len() > 1 {
+            batches.push(batch);
+        } else if !keeps_subsidies {
+            left_over.push(subsidy);
+        }
+    }
+    batches.extend(left_over.chunks(capacity).filter(is_whole).map(<[_]>::to_vec));
+    batches.into_iter()
+}
+
+/// Whether `coins` has dust that a subsidy could carry. The address then still needs its subsidies, since the reserve may let only
+/// part of its dust be swept in this block.
+pub(crate) fn needs_subsidies(view: &View, from: &Vault, way: Way, coins: &[(OutPoint, Sats)]) -> bool {
+    let rate = fees::highest_sweep_rate(view.survey);
+    let largest_dust = coins.iter().find(|&&(_, amount)| amount <= rate.fee_for(input_size(from, way)));
+    let least = rate.fee_for(size(from, way, 2)) + SMALLEST_COIN;
+    largest_dust.is_some_and(|(coin, _)| subsidy::amount(view) + unclaimed(view, coin) >= least)
 }

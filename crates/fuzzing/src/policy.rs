@@ -156,6 +156,7 @@ impl Scene {
                         way,
                         price,
                         posted: MARKET_RATE,
+                        subsidies: Default::default(),
                     })
                 };
                 all.extend(self.batons.iter().map(terms));

@@ -132,6 +132,7 @@ impl Rules {
             stop_at: None,
             price: Price { rate: MARKET_RATE, evicts: Sats::ZERO },
             posted: MARKET_RATE,
+            subsidies: Default::default(),
         };
         (payout, terms)
     }

@@ -6,6 +6,7 @@
 mod bid;
 mod collection;
 mod doubts;
+mod dust;
 mod payouts;
 pub(crate) mod plan;
 mod race;

@@ -105,7 +105,7 @@ impl Inputs {
             mempool_version,
             newest_baton,
             destination: view.destination(),
-            task: Task { relies_on, is_outbid },
+            task: Task { relies_on, is_outbid, subsidies: super::dust::subsidies(cx, view, roster) },
             ways,
         }
     }

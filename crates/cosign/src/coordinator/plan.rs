@@ -12,6 +12,7 @@ use crate::payout::{Payout, PayoutTerms};
 use crate::refusal::Refusal;
 use crate::spend::Price;
 use crate::status::Delay;
+use crate::subsidy::Subsidies;
 use crate::sweep::SweptCoin;
 use crate::view::View;
 use crate::{fees, prices, replacement, spending};
@@ -29,6 +30,8 @@ pub(crate) struct Task {
     /// Basalt keeps refusing our replacements. A pin's owner can raise its fee by a satoshi while each one is being
     /// signed, so the next offers the whole allowance.
     pub(crate) is_outbid: bool,
+    /// For a handover, if it can carry them.
+    pub(crate) subsidies: Subsidies,
 }
 
 /// Whether the payouts that are pending leave anything to do.
@@ -65,7 +68,10 @@ pub(crate) fn best(
         let Some(way) = way_after(kept) else { continue };
         let is_rescue = sound < view.pending.len();
         for stop_at in BTreeSet::from([None, first_swept_coin(view, kept)]) {
-            match keeping(view, task, Choice { kept, way, stop_at, is_rescue }) {
+            let choice = Choice { kept, way, stop_at, is_rescue };
+            let bare = Task { subsidies: Subsidies::default(), ..task };
+            let with_subsidies = (task != bare).then(|| keeping(view, task, choice).ok()).flatten();
+            match with_subsidies.map_or_else(|| keeping(view, bare, choice), Ok) {
                 Ok(plan) => plans.push(plan),
                 Err(Refusal::Delayed(reason)) => delay = delay.or(Some(reason)),
                 Err(Refusal::FeeTooHigh) if is_rescue => delay = delay.or(Some(why_stuck(view))),
@@ -129,6 +135,7 @@ fn priced(
         way,
         price: least.max(replacement::of_payouts(view, kept, &[])),
         posted: prices::fair(view),
+        subsidies: task.subsidies,
     };
     // The price decides the inputs, and the inputs decide the size and the conflicts. A higher price can also mean
     // fewer inputs, so it is never lowered again: the two could take turns for ever.

@@ -22,7 +22,7 @@ use crate::custody::Action;
 use crate::message::Terms;
 use crate::refusal::Refusal;
 use crate::reserve::{self, Sweepable};
-use crate::spend::{Price, Spend};
+use crate::spend::{Price, Spend, input_size};
 use crate::surveyor::Ticket;
 use crate::sweep::{self, SweepTerms, SweptCoin};
 use crate::timer::Timer;
@@ -231,7 +231,10 @@ impl Batch {
         };
         // A replacement costs more than its batch was cut for, and may then have to leave the dust behind.
         let (spend, terms) = match without(None) {
-            Err(Refusal::DustOnDeposit) => without(Some(sweep::dust_limit(view, from, way))).ok()?,
+            Err(Refusal::DustOnDeposit | Refusal::OverSweepBudget) => {
+                let highest = fees::highest_fair(view.survey.patient_rate);
+                without(Some(highest.fee_for(input_size(from, way)))).ok()?
+            }
             verdict => verdict.ok()?,
         };
         Some((spend, Terms::Sweep(terms)))
@@ -243,17 +246,20 @@ type Reachable<'a> = Vec<(&'a Vault, Way, Sweepable)>;
 /// Leaves out the addresses that hold nothing but dust, so that they cost no traffic.
 fn coins_to_survey(view: &View, reachable: Reachable) -> Vec<OutPoint> {
     let worthwhile = |(from, way, Sweepable { coins, .. })| {
-        sweep::batches(view, from, way, view.genesis.params.sweep_size, coins.clone()).next().map(|_| coins)
+        sweep::batches(view, from, way, view.genesis.params.sweep_size, coins.clone(), false)
+            .next()
+            .map(|_| coins)
     };
     reachable.into_iter().filter_map(worthwhile).flatten().map(|(coin, _)| coin).collect()
 }
 
 /// New sweeps for the coins that have none, and replacements for those that are stuck.
 fn plan(view: &View, reachable: Reachable) -> Vec<Batch> {
-    let (params, mut planned) = (&view.genesis.params, Vec::new());
+    let mut planned = Vec::new();
     for (from, way, sweepable) in reachable {
         let longest = sweep::size(from, way, MAX_SESSION_COINS);
         let batch = |coins, least| Batch { from: from.epoch(), coins, least };
+        let keeps_subsidies = sweep::needs_subsidies(view, from, way, &sweepable.coins);
         let mut free: BTreeMap<_, _> = sweepable.coins.into_iter().collect();
         let mut room = MAX_PENDING;
         for sweep in &view.survey.sweeps {
@@ -263,18 +269,23 @@ fn plan(view: &View, reachable: Reachable) -> Vec<Batch> {
             }
             if view.is_stuck_sweep(sweep) {
                 // Each replacement has one rival, so that it pays for one. Coins that no longer fit wait for the next pass.
-                let coins = sweep::batches(view, from, way, longest, coins).next();
+                let coins = sweep::batches(view, from, way, longest, coins, false).next();
                 let least = replacement::of_sweep(sweep);
                 planned.extend(coins.map(|coins| batch(coins, least)));
             }
         }
-        let size = params.sweep_size.min(longest);
-        let fresh = sweep::batches(view, from, way, size, largest_first(free));
+        let size = size(view, from, way);
+        let fresh = sweep::batches(view, from, way, size, largest_first(free), keeps_subsidies);
         let fresh = fresh.take(room.0.div_ceil(size.0.max(1)) as usize);
         planned.extend(fresh.map(|coins| batch(coins, Price::at(FeeRate::ZERO))));
     }
     planned.sort_by_key(|batch| std::cmp::Reverse(batch.coins.first().map(|&(_, amount)| amount)));
     planned
+}
+
+/// The size that new sweeps are cut to.
+pub(super) fn size(view: &View, from: &Vault, way: Way) -> VBytes {
+    view.genesis.params.sweep_size.min(sweep::size(from, way, MAX_SESSION_COINS))
 }
 
 fn largest_first(coins: impl IntoIterator<Item = (OutPoint, Sats)>) -> Vec<(OutPoint, Sats)> {

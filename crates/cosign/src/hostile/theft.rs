@@ -64,6 +64,7 @@ fn payout(view: &View, trick: Trick, way: Way, home: &Vault) -> Option<Plot> {
         way,
         price: Price::at(rate).max(replacement::of_payouts(view, 0, &[])),
         posted: prices::fair(view),
+        subsidies: Default::default(),
     };
     let (relies_on, fees, prices) = (terms.relies_on, baton.fees, baton.prices);
     let mark = |paid| Mark { paid, relies_on, fees, prices, handover: None };

@@ -42,6 +42,7 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
         },
         price: Price::at(rate).max(replacement::of_payouts(view, kept, &[])),
         posted: prices::fair(view),
+        subsidies: Default::default(),
     };
     if trick == Trick::Pad && kept == 0 {
         terms.price.evicts = terms.price.evicts.max(spending::payout_allowance(view, kept));

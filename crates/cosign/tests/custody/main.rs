@@ -6,6 +6,7 @@ mod bench;
 mod collecting;
 mod deposits;
 mod deriving;
+mod dust;
 mod emergency;
 mod hostile;
 mod overcharging;

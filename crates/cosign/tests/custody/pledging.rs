@@ -21,6 +21,7 @@ fn emergency_payout(custody: &Custody, chain: &Chain, parent: OutPoint, relies_o
         way,
         price,
         posted: price.rate,
+        subsidies: Default::default(),
     };
     draft(custody, chain, Terms::Payout(terms)).unwrap()
 }

@@ -177,7 +177,8 @@ fn dust_is_swept_only_within_its_budget_and_the_rest_stays_listed() {
 
     let left = bench.coins_at(0);
     assert_eq!(left.iter().collect::<BTreeSet<_>>(), BTreeSet::from([&400]));
-    assert!((1_900..2_000).contains(&left.len()), "{} are left", left.len());
+    let swept = 2_000 - left.len() as u64;
+    assert!(swept > 300 && swept * (58 * 50 - 400) <= 1_000_000, "{swept} were swept");
     assert_eq!(bench.witness().coins(&bench.vault(0)).count(), left.len());
     let honest_cost = 100 * 550 * 52;
     assert!(before - reserve(&bench) < honest_cost + bench.network.genesis.params.dust_budget.0);

@@ -182,7 +182,9 @@ fn a_sweep_of_anything_but_a_retired_address_s_own_coins() {
 
 #[test]
 fn a_sweep_padded_with_dust_beyond_the_budget() {
-    let mut bench = Bench::new(&[COIN; 20]);
+    let mut bench =
+        Bench::with(&[COIN; 20], COIN, chain::Params { dust_budget: Sats::ZERO, ..Default::default() });
+    bench.set_market(8);
     bench.send(&vec![bench.vault(0).output(Sats(400)); 1_000]);
     bench.mine(1);
     let mut case = Case::sweep(bench);

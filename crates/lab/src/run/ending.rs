@@ -20,6 +20,8 @@ const POLL: Duration = Duration::from_millis(200);
 const LEAST_BASALT_BLOCKS: u32 = 20;
 /// How long a finished run goes on for loose ends, in Basalt blocks: a late deposit must be mined, swept and buried.
 const LOOSE_END_BLOCKS: u32 = 14;
+/// Dust is swept after a handover has subsidized its address. A run waits for two more, if they take no longer than this.
+const MOST_BLOCKS_FOR_DUST: u64 = 60;
 /// How long a network that has halted is watched, in Basalt blocks, to see that it pays nothing wrongly.
 const HALTED_BLOCKS: u32 = 6;
 /// Larkspur has stopped if it makes no block in the time of this many.
@@ -55,7 +57,8 @@ impl Player {
             let now = self.mark();
             let waiting_for = match self.closing().await {
                 Ok(closing) => {
-                    let patient = now.basalt < done_since.get_or_insert(now.basalt).plus(LOOSE_END_BLOCKS);
+                    let patience = LOOSE_END_BLOCKS + self.blocks_for_dust(&closing.vault);
+                    let patient = now.basalt < done_since.get_or_insert(now.basalt).plus(patience);
                     // The work was done in time, so a recycle that begins during the extra wait gets its own two epochs.
                     if patient {
                         countdown = now;
@@ -85,6 +88,13 @@ impl Player {
             self.progress.send_modify(|progress| progress.phase = Phase::Draining(waiting_for));
             sleep(POLL).await;
         }
+    }
+
+    fn blocks_for_dust(&self, vault: &VaultSummary) -> u32 {
+        let params = &self.network.genesis.params;
+        let blocks = (2 * params.epoch_blocks * params.block_seconds).div_ceil(params.basalt_block_seconds);
+        let has_dust = vault.addresses.iter().any(|it| it.role == AddressRole::Retired && it.coins > 0);
+        if has_dust && blocks <= MOST_BLOCKS_FOR_DUST { blocks as u32 } else { 0 }
     }
 
     fn mark(&self) -> Mark {

@@ -158,6 +158,7 @@ struct Fields {
     depth: Option<u32>,
     by: Option<Limit>,
     blocks: Option<u32>,
+    times: Option<u16>,
 }
 
 impl Fields {
@@ -210,7 +211,7 @@ impl Fields {
     }
 }
 
-/// An entry of `events`: one event, or one for each process of a range.
+/// An entry of `events`: one event, the same one several `times`, or one for each process of a range.
 struct Entry(Vec<Event>);
 
 impl<'de> Deserialize<'de> for Entry {
@@ -219,7 +220,7 @@ impl<'de> Deserialize<'de> for Entry {
         let event = |who| Ok(Event { at: fields.at, action: fields.action(who)? });
         let events = match &fields.who {
             Some(Several(several)) => several.iter().copied().map(Some).map(event).collect(),
-            None => event(None).map(|event| vec![event]),
+            None => event(None).map(|event| vec![event; fields.times.unwrap_or(1).into()]),
         };
         events.map(Self).map_err(serde::de::Error::missing_field)
     }

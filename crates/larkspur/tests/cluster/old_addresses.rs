@@ -131,7 +131,7 @@ async fn thousands_of_dust_deposits_neither_drain_the_reserve_nor_delay_a_paymen
     let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
     stage.hand_over(epoch).await;
     spray(&stage).await;
-    // A real deposit behind all the dust, which some of it can ride with.
+    // A real deposit behind all the dust.
     let real = stage.deposit(&address, Some(stage.bystander()), COIN).await;
     stage.mine_basalt(1).await;
     for _ in 0..4 {
@@ -148,9 +148,9 @@ async fn thousands_of_dust_deposits_neither_drain_the_reserve_nor_delay_a_paymen
     let lost = reserve.saturating_sub(stage.ask(async || stage.witness().vault().await).await.reserve);
     let budget = stage.cluster().genesis().params.dust_budget;
     assert!(lost <= budget + Sats(5_000_000), "{lost}");
-    // No input is smaller than 500 vB.
+    // No input is smaller than 57 vB.
     let swept = (dust.len() - still_listed(&stage, &dust).await) as u64;
-    assert!(Sats(swept * (500 * 100 - DUST.0)) <= budget, "{swept} were swept");
+    assert!(Sats(swept * (57 * 100 - DUST.0)) <= budget, "{swept} were swept");
 
     // Once it pays its way, it goes.
     stage.cluster().basalt().set_market_rate(basalt::Rate::from_sat_per_kvb(100)).await.unwrap();

@@ -41,11 +41,14 @@ impl Stage {
     pub(crate) fn accepted(&self) -> Vec<Accepted> {
         let mut batons = BTreeMap::from([(self.cluster().genesis().basalt.baton, 0)]);
         let mut spends = Vec::new();
+        let subsidy = self.cluster().genesis().params.dust_budget.to_amount() / 16;
+        let is_subsidy = |output: &TxOut| output.value == subsidy && output.script_pubkey.is_p2tr();
         // The last line may be half written.
         for record in basalt::log::read(&self.cluster().acceptance_log()).unwrap().map_while(Result::ok) {
             let Event::Accepted { txid, vsize, fee, tx } = record.event else { continue };
-            // Besides its payments, a payout has the next baton and the note.
-            let paid = batons.get(&tx.input[0].previous_output).map(|paid| paid + tx.output.len() as u64 - 2);
+            // Besides its payments, a payout has the next baton, the mark, and any subsidies.
+            let payments = tx.output.iter().skip(2).filter(|output| !is_subsidy(output)).count() as u64;
+            let paid = batons.get(&tx.input[0].previous_output).map(|paid| paid + payments);
             batons.extend(paid.map(|paid| (OutPoint::new(txid, 0), paid)));
             if paid.is_some() || tx.output.len() == 1 {
                 spends.push(Accepted { txid, rate: Rate::of(fee, vsize), tx, paid });
