@@ -185,7 +185,7 @@ impl Custody {
 
     fn finish(&mut self, cx: &mut Context, outcome: Outcome) {
         match (outcome, &mut self.coordinator) {
-            (Outcome::Derived(vault), _) => self.vaults.derived(vault),
+            (Outcome::Derived(vault), _) => self.vaults.derived(cx.now, vault),
             (Outcome::Signed { coordinator, answers }, _) => self.signer.signed(coordinator, answers),
             (Outcome::NoncesMade { coordinator, session, nonces }, _) => {
                 self.signer.nonces_made(cx, coordinator, session, nonces)
@@ -207,7 +207,7 @@ impl Custody {
         }
         if self.follower.current(cx.now).is_some() {
             let signs = || is_seated(&self.signer, cx.chain, Some(books));
-            cx.actions.extend(self.vaults.next_job(signs).map(Action::Work));
+            cx.actions.extend(self.vaults.next_job(cx.now, signs).map(Action::Work));
         }
     }
 

@@ -9,7 +9,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use chain::{Chain, Office};
+use chain::{Chain, Millis, Office};
 use store::{SharedStore, Table};
 use vault::{Epoch, Key, SignerSet, Vault};
 
@@ -34,8 +34,8 @@ pub(crate) struct Vaults {
     /// What `loaded` and `missing` were chosen from: the books' block, and the epoch in office.
     chosen_from: Option<(bitcoin::BlockHash, Epoch)>,
     ahead: Option<Ahead>,
-    /// The jobs that are out: at most one of each priority.
-    running: BTreeMap<Priority, SignerSet>,
+    /// The jobs that are out, and since when: at most one of each priority.
+    running: BTreeMap<Priority, (SignerSet, Millis)>,
     /// Whether a client is waiting for what is missing.
     is_awaited: Cell<bool>,
 }
@@ -109,7 +109,7 @@ impl Vaults {
     }
 
     /// The next derivation to start, if any. `signs` is whether this node signs for an address in use.
-    pub(crate) fn next_job(&mut self, signs: impl FnOnce() -> bool) -> Option<Job> {
+    pub(crate) fn next_job(&mut self, now: Millis, signs: impl FnOnce() -> bool) -> Option<Job> {
         if self.missing.is_empty() {
             self.is_awaited.set(false);
         }
@@ -121,14 +121,16 @@ impl Vaults {
         if self.running.contains_key(&priority) || self.running.contains_key(&Priority::Address) {
             return None;
         }
-        self.running.insert(priority, signers.clone());
+        self.running.insert(priority, (signers.clone(), now));
         Some(Job { priority, task: Task::Derive(signers.clone()) })
     }
 
     /// Takes the result of a job. Only those who sign for an address need its tables of leaves.
-    pub(crate) fn derived(&mut self, vault: Vault) {
+    pub(crate) fn derived(&mut self, now: Millis, vault: Vault) {
         let vault = if self.has_seat(vault.signers()) { vault } else { vault.pruned() };
-        self.running.retain(|_, signers| signers != vault.signers());
+        for (priority, (_, since)) in self.running.extract_if(.., |_, (signers, _)| signers == vault.signers()) {
+            tracing::info!(epoch = vault.epoch().0, ?priority, took_ms = now.since(since).0, "derived an address");
+        }
         if let Some(ahead) = self.ahead.as_mut().filter(|ahead| ahead.signers == *vault.signers()) {
             ahead.vault = Some(vault.clone());
         }
