@@ -128,8 +128,15 @@ impl Vaults {
     /// Takes the result of a job. Only those who sign for an address need its tables of leaves.
     pub(crate) fn derived(&mut self, now: Millis, vault: Vault) {
         let vault = if self.has_seat(vault.signers()) { vault } else { vault.pruned() };
-        for (priority, (_, since)) in self.running.extract_if(.., |_, (signers, _)| signers == vault.signers()) {
-            tracing::info!(epoch = vault.epoch().0, ?priority, took_ms = now.since(since).0, "derived an address");
+        for (priority, (_, since)) in
+            self.running.extract_if(.., |_, (signers, _)| signers == vault.signers())
+        {
+            tracing::info!(
+                epoch = vault.epoch().0,
+                ?priority,
+                took_ms = now.since(since).0,
+                "derived an address"
+            );
         }
         if let Some(ahead) = self.ahead.as_mut().filter(|ahead| ahead.signers == *vault.signers()) {
             ahead.vault = Some(vault.clone());
