@@ -23,7 +23,8 @@ allowance pays the stale price for as long as it lasts. Counting the unpaid with
 from the bound. That costs eight bytes in each header.
 
 The thresholds trade the loss against honest bursts. The design's peak leaves about 3,300 withdrawals unpaid as the buried baton sees it,
-and twice that when Basalt is slow, so it does not reach 8,000. The other cost is that a long outage of the signers raises fees too. New
+and twice that when Basalt is slow, so it does not reach 8,000. But the count includes six blocks of payments that are mined and not yet buried, so a load that
+lasts starts to raise the price at about 1,200 a Basalt block, which is three times the peak and under half of what Basalt can carry. The other cost is that a long outage of the signers raises fees too. New
 withdrawals then wait in the pool, where they can still be cancelled, and not in a queue that the reserve insures.
 
 ## The maximum fee is not in the id
@@ -37,14 +38,19 @@ It is a limit and not a bid. Bidding would let an exchange's requests overtake e
 ## Replacement
 
 Bitcoin makes a replacement pay for its own relay. That cannot work here, since a higher maximum costs nothing. Asking for a quarter
-more each time allows two hundred free replacements. The rule is that a request gives way only if it cannot be recorded and its replacement
-can, so each replacement is about to pay. A cancellation replaces anything, once.
+more each time allows two hundred free replacements. The rule is that a replacement is relayed only if it can be recorded and the request that it
+replaces cannot, so each is about to pay. A cancellation replaces anything, once. At first any other reprice was acknowledged and dropped,
+which lost it if an earlier nonce was still waiting. A node now keeps it without relaying it.
 
 ## The pool did not get much simpler
 
 We expected fees to make eviction needless. They do not: a request that is never recorded never pays, and the pool must keep some of
 those, because gossip reorders and prices move. What fees did remove is the ranking of kinds against each other. Withdrawals and other
 requests have separate room, and within each a newcomer evicts whichever is furthest from a block, if that is further than itself.
+
+A review then filled the pool for 1,000 sat a block, with requests that each looked ready: 5,000 successors of one key, with withdrawals
+behind them. The pool now holds one successor for a key. Two siblings of that attack were withdrawals behind a flood of transfers, and
+withdrawals that offer exactly the present fee while each one recorded raises it. Both now rank behind the rest.
 
 Following a flood along its path found two more things. Gossip forwarded a whole batch if one request in it was new, so 100 sat could make
 every node check a thousand useless signatures, and charge its honest neighbours for them. Such a batch now stops, and its new requests go on

@@ -68,6 +68,9 @@ pub enum Refusal {
     /// There is nothing to replace.
     #[error("key {0} was never advertised, or has already been replaced")]
     NothingToReplace(Key),
+    /// Only one of the two could be recorded, so the pool holds only the first.
+    #[error("another successor of key {0} is waiting: cancel that request first")]
+    SuccessorPending(Key),
     /// A balance or a nonce would not fit in 64 bits.
     #[error("the request would overflow an account")]
     Overflow,

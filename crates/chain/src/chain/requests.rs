@@ -15,7 +15,7 @@ use crate::{
 pub enum Submitted {
     /// It has joined the pool. Pass it on.
     New,
-    /// It is already waiting, perhaps with another maximum fee, or it is recorded.
+    /// It is already waiting, or recorded. Of two maximum fees, the pool has kept the higher.
     Known,
 }
 

@@ -14,6 +14,8 @@ use crate::draft::Context;
 pub(super) struct Distance {
     /// It waits behind a gap, or it or an earlier request would now be refused.
     pub(super) is_stuck: bool,
+    /// An earlier request of its account is not a withdrawal, and so may be held up by a flood.
+    pub(super) follows_others: bool,
     /// How many of its account's nonces must be used before it.
     pub(super) behind: u64,
 }
@@ -37,13 +39,14 @@ impl Candidates {
         let mut candidates = Self { lanes: Default::default() };
         for queue in entries.chunk_by(|a, b| a.request().account == b.request().account) {
             let account = context.state.account(&queue[0].request().account);
-            let mut balance = Some(account.balance);
+            let (mut balance, mut follows_others) = (Some(account.balance), false);
             for (earlier, entry) in (0..).zip(queue) {
                 let request = entry.request();
                 let behind = request.nonce.saturating_sub(account.nonce);
                 balance =
                     balance.filter(|_| behind == earlier).and_then(|it| context.admit(request, it).ok());
-                candidates.add(entry, Distance { is_stuck: balance.is_none(), behind });
+                candidates.add(entry, Distance { is_stuck: balance.is_none(), follows_others, behind });
+                follows_others |= !request.is_withdrawal();
             }
         }
         candidates

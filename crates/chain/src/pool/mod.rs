@@ -13,7 +13,7 @@ use vault::{Key, Sats};
 use self::eviction::{Candidate, Candidates, Distance};
 use crate::draft::{Context, Draft};
 use crate::state::State;
-use crate::{Action, CheckedRequest, Height, Refusal, Request, RequestId, Submitted};
+use crate::{Action, CheckedRequest, Height, Refusal, Request, RequestId, Submitted, Tariff};
 
 /// How many withdrawals the pool takes from users: eight hours of the heaviest load.
 pub const MAX_PENDING_WITHDRAWALS: usize = 20_000;
@@ -69,6 +69,8 @@ struct Entry {
 pub(crate) struct Pool {
     entries: BTreeMap<Place, Entry>,
     places: BTreeMap<RequestId, Place>,
+    /// The advertisements that replace a key, by that key.
+    successors: BTreeMap<Key, Place>,
     /// By lane.
     counts: [usize; 2],
     arrivals: u64,
@@ -146,19 +148,37 @@ impl Pool {
     ) -> Result<Submitted, Refusal> {
         let request = checked.request();
         let (distance, available) = self.assess(request, tip)?;
-        let rival = self.entries.get(&(request.account, request.nonce));
-        // A replacement is relayed like a new request, so it must not be free to repeat. A nonce can be cancelled once,
-        // and otherwise only a request that is about to pay replaces one that cannot.
-        let rival_stays = |rival: &&Entry| match (&rival.request().action, &request.action) {
-            (Action::Cancel, _) => true,
-            (_, Action::Cancel) => false,
-            _ => distance.is_stuck || tip.admit(rival.request(), available).is_ok(),
+        let place = (request.account, request.nonce);
+        let rival = self.entries.get(&place);
+        let outcome = match rival {
+            None => Submitted::New,
+            Some(rival) => {
+                let frees_the_account = !distance.is_stuck && tip.admit(rival.request(), available).is_err();
+                let is_same = rival.checked.id() == checked.id();
+                // Relaying a replacement must not be free to repeat. So a nonce can be cancelled once, and otherwise
+                // only a request that is about to pay is relayed in place of one that cannot.
+                match (&rival.request().action, &request.action) {
+                    (Action::Cancel, Action::Cancel) => return Ok(Submitted::Known),
+                    (Action::Cancel, _) => return Err(Refusal::NonceContested),
+                    (_, Action::Cancel) => Submitted::New,
+                    _ if frees_the_account => Submitted::New,
+                    // A higher maximum is always kept. Until it matters, it spreads only as lingering requests do.
+                    (held, offered) if is_same && offered.max_fee() > held.max_fee() => Submitted::Known,
+                    _ if is_same => return Ok(Submitted::Known),
+                    _ => return Err(Refusal::NonceContested),
+                }
+            }
         };
-        match (rival.filter(rival_stays), tip.admit(request, available)) {
-            (Some(rival), _) if rival.checked.id() == checked.id() => return Ok(Submitted::Known),
-            (Some(_), _) => return Err(Refusal::NonceContested),
-            (None, Ok(_) | Err(Refusal::FeeTooLow { .. })) => {}
-            (None, Err(refusal)) => return Err(refusal),
+        if let Err(refusal) = tip.admit(request, available)
+            && !matches!(refusal, Refusal::FeeTooLow { .. })
+        {
+            return Err(refusal);
+        }
+        // Each successor of one key could be recorded by itself, so a flood of them would look ready and never pay.
+        if let Some(old) =
+            replaced_key(request).filter(|old| self.successors.get(old).is_some_and(|&it| it != place))
+        {
+            return Err(Refusal::SuccessorPending(old));
         }
 
         let lane = Lane::of(request);
@@ -167,11 +187,11 @@ impl Pool {
             self.remove(evicted);
         }
         let fee = tip.fee(request).min(request.action.max_fee().unwrap_or(Sats::MAX));
-        let place = self.insert(checked, fee, height);
+        self.insert(checked, fee, height);
         if let Some((candidates, entry)) = self.candidates.as_mut().zip(self.entries.get(&place)) {
             candidates.add(entry, distance);
         }
-        Ok(Submitted::New)
+        Ok(outcome)
     }
 
     pub(crate) fn keep_for_own_block(&mut self, producer: Key, advertisement: CheckedRequest) {
@@ -196,6 +216,11 @@ impl Pool {
     pub(crate) fn remove(&mut self, place: Place) {
         if let Some(entry) = self.entries.remove(&place) {
             self.places.remove(&entry.checked.id());
+            if let Some(old) =
+                replaced_key(entry.request()).filter(|old| self.successors.get(old) == Some(&place))
+            {
+                self.successors.remove(&old);
+            }
             self.counts[Lane::of(entry.request()) as usize] -= 1;
         }
     }
@@ -272,13 +297,16 @@ impl Pool {
             return Err(Refusal::NonceAhead { next: account.nonce });
         }
         let earlier = self.entries.range((request.account, account.nonce)..(request.account, request.nonce));
-        let (count, committed) =
-            earlier.fold((0, Sats::ZERO), |(count, cost), (_, entry)| (count + 1, cost + entry.cost));
-        let available = account.balance.saturating_sub(committed);
+        let (mut count, mut committed, mut follows_others) = (0, Sats::ZERO, false);
+        for (_, entry) in earlier {
+            (count, committed) = (count + 1, committed + entry.cost);
+            follows_others |= !entry.request().is_withdrawal();
+        }
+        let (available, soon) = (account.balance.saturating_sub(committed), after_a_full_block(tip));
         let is_stuck = count < behind
-            || tip.admit(request, available).is_err()
-            || behind > 0 && self.holds_up(request.account, tip).is_some();
-        Ok((Distance { is_stuck, behind }, available))
+            || soon.admit(request, available).is_err()
+            || behind > 0 && self.holds_up(request.account, soon).is_some();
+        Ok((Distance { is_stuck, follows_others, behind }, available))
     }
 
     fn is_full(&self, lane: Lane) -> bool {
@@ -287,14 +315,14 @@ impl Pool {
 
     /// The request that is furthest from a block, if it is further than `newcomer`.
     fn victim(&mut self, lane: Lane, newcomer: Distance, tip: Context<'_>) -> Option<Place> {
-        let rank = || Candidates::rank(&Vec::from_iter(self.entries.values()), tip);
+        let rank = || Candidates::rank(&Vec::from_iter(self.entries.values()), after_a_full_block(tip));
         let is_held =
             |it: &Candidate| self.entries.get(&it.place).is_some_and(|entry| entry.arrival == it.arrival);
         let furthest = self.candidates.get_or_insert_with(rank).furthest(lane, is_held)?;
         (furthest.distance > newcomer).then_some(furthest.place)
     }
 
-    fn insert(&mut self, checked: CheckedRequest, fee: Sats, arrived_at: Height) -> Place {
+    fn insert(&mut self, checked: CheckedRequest, fee: Sats, arrived_at: Height) {
         self.arrivals = self.arrivals.saturating_add(1);
         let cost = checked.request().action.amount() + fee;
         let entry = Entry { checked, cost, arrival: self.arrivals, arrived_at };
@@ -302,8 +330,8 @@ impl Pool {
         self.remove(place);
         self.counts[Lane::of(entry.request()) as usize] += 1;
         self.places.insert(entry.checked.id(), place);
+        self.successors.extend(replaced_key(entry.request()).map(|old| (old, place)));
         self.entries.insert(place, entry);
-        place
     }
 
     /// One account's requests, by nonce.
@@ -316,4 +344,15 @@ impl Pool {
         let mut previous = None;
         self.entries.values().filter(move |entry| previous.replace(entry.place().0) != Some(entry.place().0))
     }
+}
+
+fn replaced_key(request: &Request) -> Option<Key> {
+    if let Action::Advertise { replaces } = request.action { replaces.map(|old| old.key) } else { None }
+}
+
+/// Requests are ranked at this price. Under a backlog, thousands that offer just the present fee would otherwise look
+/// ready, although recording the first prices out the rest.
+fn after_a_full_block(tip: Context<'_>) -> Context<'_> {
+    let backlog = tip.tariff.backlog.saturating_add(tip.genesis.params.max_block_requests as u64);
+    Context { tariff: Tariff { backlog, ..tip.tariff }, ..tip }
 }

@@ -100,7 +100,7 @@ fn a_block_cannot_charge_more_than_was_offered_or_misstate_its_fees() {
 
 #[test]
 fn a_withdrawal_that_offers_too_little_waits_says_why_and_is_recorded_once_when_repriced() {
-    let net = congested();
+    let net = Network::default();
     let mut chain = net.chain();
     let (mean, later) = (offering(&net, 0, 0, Sats(100)), offering(&net, 0, 1, FEE));
     chain.submit(mean.clone()).unwrap();
@@ -121,8 +121,19 @@ fn a_withdrawal_that_offers_too_little_waits_says_why_and_is_recorded_once_when_
 }
 
 #[test]
+fn withdrawals_can_be_repriced_in_any_order() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    for (nonce, max_fee) in [(0, Sats(1)), (1, Sats(1)), (1, FEE), (1, Sats(2)), (0, FEE)] {
+        chain.submit(offering(&net, 0, nonce, max_fee)).unwrap();
+    }
+
+    assert_eq!(record(&net, &mut chain), [0, 1].map(|nonce| offering(&net, 0, nonce, FEE)));
+}
+
+#[test]
 fn signing_a_nonce_again_and_again_gets_nothing_relayed_for_free() {
-    let net = congested();
+    let net = Network::default();
     let mut chain = net.chain();
     let mut relayed = |requests: Vec<Request>| {
         requests.into_iter().filter(|request| chain.submit(request.clone()) == Ok(Submitted::New)).count()

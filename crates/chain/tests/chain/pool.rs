@@ -2,8 +2,8 @@
 
 use chain::testing::{Network, Setup, account, producer};
 use chain::{
-    Chain, MAX_PENDING_OTHERS, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle, Refusal, Request,
-    Submitted,
+    Action, Chain, MAX_PENDING_OTHERS, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle, Params,
+    Refusal, Request, Submitted,
 };
 use vault::Sats;
 
@@ -183,4 +183,52 @@ fn accounts_take_turns_so_a_few_flooders_do_not_delay_anyone_elses_transfer() {
 
     assert_eq!(chain.submit(transfer(&net, 1, 0)), Ok(Submitted::New));
     assert_eq!(last(&net.grow(&mut chain, [0])).body.requests[2], transfer(&net, 1, 0));
+}
+
+#[test]
+fn the_pool_holds_one_successor_for_a_key_since_the_others_would_never_pay() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    let successor = |index| Request::advertise(net.id(), &account(index), 0, Some(&producer(3)));
+    chain.submit(successor(0)).unwrap();
+    assert_eq!(chain.submit(successor(1)), Err(Refusal::SuccessorPending(producer(3).key())));
+
+    chain.submit(Request::sign(net.id(), &account(0), 0, Action::Cancel)).unwrap();
+    assert_eq!(chain.submit(successor(1)), Ok(Submitted::New));
+}
+
+/// Requires that account 0, which has used its first nonce, gets a burst into a full pool.
+fn assert_takes_a_burst(net: &Network, chain: &mut Chain) {
+    assert!(chain.pending().filter(|request| request.is_withdrawal()).count() >= MAX_PENDING_WITHDRAWALS);
+    for nonce in 1..50 {
+        assert_eq!(chain.submit(net.withdrawal(0, nonce, Sats(1_000))), Ok(Submitted::New));
+    }
+}
+
+#[test]
+fn withdrawals_that_wait_behind_a_flood_of_transfers_give_way_to_those_that_need_not() {
+    let net = Network::new(&Setup { accounts: 2_001, ..Setup::default() });
+    let mut chain = net.chain();
+    chain.submit(net.withdrawal(0, 0, Sats(1_000))).unwrap();
+    net.grow(&mut chain, [0]);
+    for flooder in 1..=2_000 {
+        chain.submit(transfer(&net, flooder, 0)).unwrap();
+        (1..=10).for_each(|nonce| _ = chain.submit(net.withdrawal(flooder, nonce, Sats(1_000))).unwrap());
+    }
+
+    assert_takes_a_burst(&net, &mut chain);
+}
+
+#[test]
+fn withdrawals_that_the_first_of_them_would_price_out_give_way() {
+    let params = Params { free_backlog: 0, ..Params::default() };
+    let net = Network::new(&Setup { accounts: 2_001, params, ..Setup::default() });
+    let mut chain = net.chain();
+    chain.submit(net.withdrawal(0, 0, Sats(1_000))).unwrap();
+    net.grow(&mut chain, [0]);
+    for (flooder, nonce) in (1..=2_000).flat_map(|flooder| (0..10).map(move |nonce| (flooder, nonce))) {
+        chain.submit(crate::fees::offering(&net, flooder, nonce, fee(&chain))).unwrap();
+    }
+
+    assert_takes_a_burst(&net, &mut chain);
 }

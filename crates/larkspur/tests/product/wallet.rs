@@ -33,7 +33,11 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
     assert_eq!((&output["value"], &output["scriptPubKey"]["hex"]), (&json!(0.25), &quote["script"]));
     let balance = wallet(&["balance"]).await.unwrap()["latest"]["balance"].as_u64().unwrap();
     assert_eq!(balance + 25_000_000 + fee.0, credited);
-    assert!(fee.0 <= quote["max_fee"].as_u64().unwrap());
+    // Only a new price, buried between the quote and the block, can set the two apart.
+    let block = answer(async || network.client("device-1").block(paid.height.unwrap()).await).await.unwrap();
+    let quote: api::Quote = from_value(quote).unwrap();
+    let fee_at = |price: vault::FeeRate| price.fee_for(vault::VBytes(39)).max(quote.prices.transfer_fee);
+    assert_eq!((quote.fee, fee), (fee_at(quote.prices.rate), fee_at(block.unwrap().price)));
     assert_eq!(wallet(&["status", "0"]).await.unwrap()["id"], json!(paid.id));
 }
 

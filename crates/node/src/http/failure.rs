@@ -66,6 +66,7 @@ impl From<Refusal> for Failure {
             | Refusal::DeviceKey
             | Refusal::NothingToReplace(_)
             | Refusal::FeeTooLow { .. }
+            | Refusal::SuccessorPending(_)
             | Refusal::Overflow => ErrorCode::InvalidRequest,
         };
         Self::new(code, refusal)
