@@ -2,13 +2,15 @@
 
 use chain::Request;
 use lab::scenario::{
-    AccountId, Action, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, Event, FederationSize, Kind, Recipient,
+    AccountId, Action, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, Event, FederationSize, Kind,
+    OPENING_MARKET_RATE, Recipient,
 };
 use lab::{Cluster, Scenario};
 use vault::Sats;
 
 pub(crate) const COIN: Sats = Sats(100_000_000);
 
+const HIGHEST_MARKET: f64 = 1_200.0;
 const ACCOUNTS: u64 = 40;
 const KINDS: [Kind; 5] = [Kind::P2wpkh, Kind::P2tr, Kind::P2pkh, Kind::P2sh, Kind::P2wsh];
 
@@ -59,7 +61,10 @@ impl Play {
 
         // These never fire. They raise each rig's ceiling, so that any one of them can carry the chain.
         let ceilings = keys.into_iter().map(|producer| Action::Hashrate { producer, share: 1.0 });
-        let actions = (0..self.withdrawals).map(|number| self.withdrawal(number)).chain(ceilings);
+        // Nor do these. They make clients offer enough for any market fee rate that a story sets by hand.
+        let markets = [HIGHEST_MARKET, OPENING_MARKET_RATE].map(|sat_per_vb| Action::Feerate { sat_per_vb });
+        let actions =
+            (0..self.withdrawals).map(|number| self.withdrawal(number)).chain(ceilings).chain(markets);
         Scenario {
             name: "test".into(),
             vault_outputs: self.coins.clone(),
