@@ -57,6 +57,9 @@ every node check a thousand useless signatures, and charge its honest neighbours
 by themselves. And a node checked a signature before it looked for room, which the first run on real processes did 2.3 million times for
 175,000 requests.
 
+The first run that opened a million accounts never finished, and the fault was the lab's. Once a backlog had formed, its clients retried
+in any order, so the pools filled with requests behind gaps and blocks went empty. A client with a long backlog must resend in the order of its nonces.
+
 ## The free advertisement
 
 One free advertisement a block, for anyone, needs a free part of the pool, which a flood fills for nothing. It also opens 2,880 free
