@@ -29,7 +29,7 @@ pub(crate) fn highest_fair(estimate: FeeRate) -> FeeRate {
     scaled(estimate, 5, 4) + FeeRate::from_sat_per_vb(1)
 }
 
-/// The lowest rate that a signer accepts.
+/// The lowest rate that a signer accepts for a sweep, or as the price for users.
 pub(crate) fn lowest_fair(estimate: FeeRate) -> FeeRate {
     scaled(estimate, 3, 4)
 }

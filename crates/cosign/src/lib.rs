@@ -28,6 +28,7 @@ mod mark;
 mod mempool;
 mod message;
 mod missed;
+mod padding;
 mod payout;
 mod pledges;
 mod policy;

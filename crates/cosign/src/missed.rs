@@ -25,6 +25,8 @@ pub(crate) struct Missed {
     ///
     /// It outlasts the payout, or a recipient could hold one for four blocks, let it be mined, and hold the next for four more.
     pub(crate) waited: u32,
+    /// Whether the newest block left saved withdrawals waiting with no payout to mine.
+    pub(crate) found_no_payout: bool,
 }
 
 #[derive(Default)]
@@ -61,6 +63,7 @@ impl MissCounter {
             let was_looking = self.saved.is_some();
             let is_waiting = was_looking && (!pending.is_empty() || self.saved > Some(baton.paid));
             self.missed.waited = if is_waiting { self.missed.waited.saturating_add(1) } else { 0 };
+            self.missed.found_no_payout = is_waiting && !is_new_baton && pending.is_empty();
         }
         (self.baton, self.height, self.saved) = (baton.outpoint, height, chain.recorded_at(chain.sealed()));
 

@@ -70,6 +70,8 @@ pub enum Refusal {
     UnfairPrice,
     #[error("the signer built a different transaction from the same terms")]
     DifferentTransaction,
+    #[error("a payout that its coordinator asked for was padded until Basalt would not mine it")]
+    PaddedBefore,
 }
 
 /// What a refusal means for the one who asked.
@@ -95,9 +97,8 @@ impl Refusal {
             | DustOnDeposit | UnfairPrice => Outlook::NotYetSurveyed,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | UnknownNonces | Delayed(_) | BooksDoNotBalance | NotRetired
-            | NeedlessSubsidy | UnknownCoin | TooLarge | FeeEatsCoins | DifferentTransaction => {
-                Outlook::Never
-            }
+            | NeedlessSubsidy | UnknownCoin | TooLarge | FeeEatsCoins | DifferentTransaction
+            | PaddedBefore => Outlook::Never,
         }
     }
 }

@@ -18,6 +18,7 @@ use crate::job::{Job, Priority, Task};
 use crate::message::{
     MAX_SESSION_INPUTS, Message, NonceRequest, Nonces, Proposal, SessionId, SessionProposal, Terms,
 };
+use crate::padding::Padding;
 use crate::pledges::Pledges;
 use crate::policy::{self, Approved};
 use crate::refusal::{Outlook, Refusal, require};
@@ -45,6 +46,7 @@ pub(crate) struct Signer {
     keys: Vec<SecretKey>,
     held: Vec<Held>,
     unused: UnusedNonces,
+    padding: Padding,
     /// Signatures that are about to leave, with their sender and their coordinator.
     signed: Vec<(Key, Key, Message)>,
     /// How many jobs are out for each coordinator.
@@ -74,6 +76,7 @@ impl Signer {
             keys,
             held: Vec::new(),
             unused: UnusedNonces::default(),
+            padding: Padding::default(),
             signed: Vec::new(),
             jobs: BTreeMap::new(),
             paid_up_at: BTreeMap::new(),
@@ -138,6 +141,9 @@ impl Signer {
     /// Judges the held proposals again. `view` is `None` while this node may not sign.
     pub(crate) fn step(&mut self, cx: &mut Context, view: Option<&View>, pledges: &mut Pledges) {
         self.unused.expire(cx.now);
+        if let Some(view) = view {
+            self.padding.look(view);
+        }
         // An alarm or a pause may have come while a worker was signing.
         for (from, coordinator, answer) in self.signed.drain(..).filter(|_| view.is_some()) {
             cx.send(from, vec![coordinator], answer);
@@ -149,7 +155,11 @@ impl Signer {
                 self.held.push(held);
                 continue;
             }
-            let verdict = view.ok_or(Refusal::NotReady).and_then(|view| held.judge(view, cx.lock));
+            let verdict = view.ok_or(Refusal::NotReady).and_then(|view| {
+                let approved = held.judge(view, cx.lock)?;
+                self.padding.judge(view, held.coordinator, &held.proposal.terms, approved.spend())?;
+                Ok(approved)
+            });
             match verdict.map_err(|refusal| (refusal, refusal.outlook())) {
                 Ok(approved) => self.sign(cx, held, approved, pledges),
                 Err((_, Outlook::NotYet)) if patient => self.held.push(held),

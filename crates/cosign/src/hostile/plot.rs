@@ -112,7 +112,7 @@ impl Plot {
         if let Some((_, session)) = &mut self.session {
             return session.finish().inspect(|_| self.is_over = true);
         }
-        let (leaf, pads) = (self.spend.leaf(), self.trick == Trick::PadSweep);
+        let (leaf, pads) = (self.spend.leaf(), matches!(self.trick, Trick::PadSweep | Trick::Underpay));
         let quorum = (!self.is_over).then(|| leaf.smallest_quorum(self.shares.keys().copied()))??;
         if pads && now.since(*self.has_quorum_since.get_or_insert(now)) < STRAGGLERS {
             return None;

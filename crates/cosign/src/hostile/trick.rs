@@ -33,7 +33,7 @@ pub enum Trick {
     Pad,
     /// Build on the pending payout in the same way, when replacing it would be cheaper.
     Chain,
-    /// Pay less than the market asks.
+    /// Pay the least that signers accept, and pad the witness until that is less than the market asks.
     Underpay,
     /// Gather the signatures for a proper payout, and sit on them.
     Withhold,

@@ -24,7 +24,7 @@ fn payout(view: &View, trick: Trick) -> Option<Plot> {
     let (kept, rate) = match trick {
         Trick::Pad => (view.pending.len().saturating_sub(1), fees::highest_fair(estimate)),
         Trick::Chain => (view.pending.len(), fees::highest_fair(estimate)),
-        Trick::Underpay => (view.pending.len(), fees::lowest_fair(estimate)),
+        Trick::Underpay => (view.pending.len(), estimate),
         _ => (0, estimate),
     };
     let parent = view.baton_after(kept);

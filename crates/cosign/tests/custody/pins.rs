@@ -8,7 +8,7 @@ use bitcoin::{
 use chain::testing::device;
 use chain::{Millis, Params};
 use cosign::hostile::{Traitor, Trick};
-use cosign::{BumpCause, Delay, PayoutTerms, Price, Refusal, Terms, testing};
+use cosign::{BumpCause, Delay, Message, PayoutTerms, Price, Refusal, Terms, testing};
 use store::MemoryStore;
 use vault::{FeeRate, Path, Sats, Way};
 
@@ -19,7 +19,11 @@ const ALLOWANCE_VBYTES: u64 = 25_250;
 const CLUSTER_VBYTES: u64 = 101_000;
 
 fn vault(market: u64) -> Bench {
-    let mut bench = Bench::with(&[100 * COIN; 5], 10 * COIN, Params::default());
+    vault_with_reserve(market, 10 * COIN)
+}
+
+fn vault_with_reserve(market: u64, reserve: u64) -> Bench {
+    let mut bench = Bench::with(&[100 * COIN; 5], reserve, Params::default());
     bench.set_market(market);
     // The payout that posts the new price is no part of these stories.
     bench.mine(1);
@@ -100,15 +104,19 @@ fn fees(bench: &Bench) -> u64 {
     500 * COIN - paid - bench.coins_at(0).iter().sum::<u64>()
 }
 
+fn honest_terms(bench: &Bench) -> PayoutTerms {
+    let Terms::Payout(terms) = bench.proposals.last().unwrap().terms else { panic!("not a payout") };
+    terms
+}
+
 /// What a signer says to a replacement of the pending payout that pays `fee`.
 fn verdict_on_fee(bench: &mut Bench, fee: u64) -> Result<(), Refusal> {
-    let Terms::Payout(honest) = bench.proposals.last().unwrap().terms else { panic!("not a payout") };
     let terms = PayoutTerms {
         parent: bench.witness().baton().unwrap().outpoint,
         relies_on: bench.chain.sealed(),
         way: Way::Script { path: Path::Normal, members: 2 },
         price: Price { rate: FeeRate::ZERO, evicts: Sats(fee) },
-        ..honest
+        ..honest_terms(bench)
     };
     let draft = testing::draft(bench.witness(), &bench.chain, Terms::Payout(terms)).unwrap();
     bench.verdict(&draft.proposal)
@@ -174,12 +182,76 @@ fn so_is_that_of_a_hostile_coordinator_who_underpays_and_is_the_recipient() {
         let mut bench = vault(100);
         bench.traitors.insert(device(0).key(), Traitor::new(vec![device(0)], &[Trick::Underpay]));
         bench.save(&[COIN]);
+        // It waits for every signature, to pad the witness with.
+        bench.run(Millis(100));
         pin(&mut bench, pin_rate * 100_000);
         bench.save(&[60_000]);
         let blocks = blocks_until_paid(&mut bench);
         assert!((2..=5).contains(&blocks), "{blocks} blocks for a pin at {pin_rate} sat/vB");
         assert!(fees(&bench) <= 100 * ((blocks - 1) * ALLOWANCE_VBYTES + 2_000));
     }
+}
+
+#[test]
+fn a_payout_that_is_a_hair_under_the_market_is_not_signed() {
+    let mut bench = vault(100);
+    bench.mute = devices(0..15);
+    bench.save(&[COIN]);
+    let mut verdict = |sat_per_kvb| {
+        let terms = PayoutTerms {
+            parent: bench.witness().baton().unwrap().outpoint,
+            relies_on: bench.chain.sealed(),
+            way: Way::KeyPath,
+            price: Price { rate: FeeRate::from_sat_per_kvb(sat_per_kvb), evicts: Sats::ZERO },
+            ..honest_terms(&bench)
+        };
+        let draft = testing::draft(bench.witness(), &bench.chain, Terms::Payout(terms)).unwrap();
+        bench.verdict(&draft.proposal)
+    };
+    assert_eq!((verdict(99_990), verdict(100_000)), (Err(Refusal::FeeTooLow), Ok(())));
+}
+
+/// The first coordinator has padded a payout, pinned it, and had it rescued, out of a reserve that pays for four of those.
+fn padded_and_pinned() -> Bench {
+    let mut bench = vault_with_reserve(200, COIN);
+    bench.traitors.insert(device(0).key(), Traitor::new(vec![device(0)], &[Trick::Underpay]));
+    assert_eq!(pin_the_next_payout(&mut bench), 5);
+    bench
+}
+
+/// Returns how many blocks it took to mine the payout, with a pin just under the market of 200 sat/vB.
+fn pin_the_next_payout(bench: &mut Bench) -> u64 {
+    // The honest device that last stepped in stops going first.
+    bench.run(Millis(16_000));
+    bench.save(&[COIN]);
+    let baton = bench.witness().baton().unwrap().outpoint;
+    let is_pending = |_| {
+        bench.run(Millis(50));
+        bench.ledger.mempool().spender(&baton).is_some()
+    };
+    assert!((0..40).any(is_pending));
+    pin(bench, 198 * 100_000);
+    blocks_until_paid(bench)
+}
+
+#[test]
+fn a_coordinator_that_pads_its_payout_and_pins_it_costs_the_reserve_one_rescue_and_no_more() {
+    let mut bench = padded_and_pinned();
+    for _ in 0..5 {
+        assert_eq!(pin_the_next_payout(&mut bench), 1);
+    }
+    assert!(fees(&bench) <= 200 * (4 * ALLOWANCE_VBYTES + 5_000));
+}
+
+#[test]
+fn a_banned_coordinator_is_served_again_when_nobody_else_pays() {
+    let mut bench = padded_and_pinned();
+    bench.traitors.clear();
+    bench.mute = devices(1..15);
+    bench.intercepts = Box::new(|_, message| matches!(message, Message::SessionProposal(_)));
+    bench.save(&[COIN]);
+    assert!(bench.answers.contains(&(device(7).key(), Err(Refusal::PaddedBefore))));
+    assert_eq!(blocks_until_paid(&mut bench), 2);
 }
 
 /// The market has risen above a pinned payout, which takes the whole allowance to replace.
