@@ -66,6 +66,7 @@ pub use payout::PayoutTerms;
 pub use prices::Prices;
 pub use refusal::{Outlook, Refusal};
 pub use rescan::{Reorganized, Rescan};
+pub use reserve::highest_rescue_rate;
 pub use spend::Price;
 pub use status::{AddressStatus, Alarm, Balance, Bump, BumpCause, Delay, PayoutRecord};
 pub use subsidy::Subsidies;

@@ -146,6 +146,12 @@ impl Custody {
         diagnosis.delay
     }
 
+    /// The highest market fee rate at which the reserve could evict any pin, if the market is above that.
+    pub fn outgrown_rescue_rate(&self, chain: &Chain) -> Option<FeeRate> {
+        let covered = reserve::highest_rescue_rate(self.balance(chain)?.reserve, &self.genesis.params);
+        (self.market_rate()? > covered).then_some(covered)
+    }
+
     /// Whether coins that are worth sweeping stay at an old address because the reserve is at its floor.
     pub fn is_at_floor(&self, chain: &Chain) -> bool {
         let view = |books| View::new(&self.genesis, chain, books, &self.vaults, &self.mempool);

@@ -8,7 +8,8 @@ use std::cell::LazyCell;
 use std::cmp::Reverse;
 
 use bitcoin::OutPoint;
-use vault::{Sats, Vault, Way};
+use chain::Params;
+use vault::{FeeRate, Sats, Vault, Way};
 
 use crate::baton::SMALLEST_COIN;
 use crate::fees;
@@ -26,6 +27,11 @@ const WITHDRAWALS_IN_SIGHT: usize = 4_096;
 /// What pending payouts may spend: half the reserve.
 pub(crate) fn for_payouts(view: &View) -> Sats {
     half(view.balance().reserve)
+}
+
+/// The highest market fee rate at which `reserve` pays for evicting any pin. Above it, a pin can hold the queue until the market falls.
+pub fn highest_rescue_rate(reserve: Sats, params: &Params) -> FeeRate {
+    FeeRate::of(half(reserve), params.max_cluster_size)
 }
 
 /// What may be spent on moving coins that no withdrawal needs yet: half of what the reserve holds above its floor.

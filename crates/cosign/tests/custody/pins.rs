@@ -264,6 +264,24 @@ fn held_by_a_pin() -> (Bench, OutPoint) {
 }
 
 #[test]
+fn a_reserve_that_cannot_evict_a_pin_is_reported_before_any_pin_and_a_top_up_ends_the_hold() {
+    let mut bench = vault_with_reserve(490, COIN);
+    assert_eq!(bench.witness().outgrown_rescue_rate(&bench.chain), None);
+    bench.set_market(500);
+    assert!(bench.witness().outgrown_rescue_rate(&bench.chain).is_some());
+
+    bench.save(&[COIN]);
+    pin(&mut bench, 510 * 100_000);
+    bench.set_market(545);
+    (0..8).for_each(|_| next_block(&mut bench));
+    assert_eq!((bench.paid(), delay(&bench)), (vec![], Some(Delay::ReserveEmpty)));
+
+    bench.send(&[bench.vault(0).output(Sats(COIN / 5))]);
+    assert_eq!(blocks_until_paid(&mut bench), 2);
+    assert!(bench.witness().outgrown_rescue_rate(&bench.chain).is_some(), "the rescue took half");
+}
+
+#[test]
 fn the_allowance_grows_with_each_missed_block_up_to_four() {
     let (mut bench, _) = held_by_a_pin();
     bench.mute = devices(0..15);

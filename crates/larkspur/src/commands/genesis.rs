@@ -84,6 +84,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
     let build = || toml::from_str::<Plan>(&fs::read_to_string(plan)?)?.build();
     let (genesis, genesis_outputs) = build().with_context(|| format!("plan {}", plan.display()))?;
+    let reserve = describe_reserve(&genesis, &genesis_outputs);
     let basalt = basalt::server::Config {
         listen: ([127, 0, 0, 1], 8332).into(),
         p2p_listen: Some(([127, 0, 0, 1], 8333).into()),
@@ -102,9 +103,22 @@ fn found(Args { plan, out, output }: &Args) -> anyhow::Result<ExitCode> {
         ("wrote", format!("{} and {}", genesis_file.display(), basalt_file.display())),
         ("genesis hash", format!("{hash}  (every party must get the same)")),
         ("first vault", address.clone()),
+        ("reserve", reserve.clone()),
     ];
-    output.show(&json!({"genesis": hash, "address": address}), &rows)?;
+    output.show(&json!({"genesis": hash, "address": address, "reserve": reserve}), &rows)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Says how high a market the opening reserve is good for.
+fn describe_reserve(genesis: &Genesis, outputs: &[TxOut]) -> String {
+    let held = outputs.first().map_or(Sats::ZERO, |baton| baton.value.into());
+    let reserve = held.saturating_sub(genesis.accounts.iter().map(|(_, balance)| balance).sum());
+    let (covered, cap) = (cosign::highest_rescue_rate(reserve, &genesis.params), genesis.params.fee_cap);
+    if covered >= cap {
+        format!("pays for evicting a pin at any fee rate up to the cap of {cap}")
+    } else {
+        format!("too small: above {covered}, a pin can hold all payments until the market falls")
+    }
 }
 
 impl Plan {

@@ -94,6 +94,11 @@ async fn a_market_above_the_cap_delays_payments_until_it_falls() {
 
     stage.set_market(450).await;
     stage.pays_in_the_next_block().await;
+
+    // The reserve of 0.2 BTC could not evict a pin in this market.
+    let only_warns = |status: &Status| status.delay.is_none() && alarms(status) == ["reserve_low"];
+    stage.until_status("only the reserve is amiss", only_warns).await;
+    stage.set_market(50).await;
     stage.until_all_is_well().await;
     stage.close().await;
 }
@@ -204,7 +209,7 @@ async fn an_empty_reserve_delays_payments_until_anyone_tops_it_up() {
     stage.mine_basalt(2).await;
     stage.holds(10, DelayCause::ReserveEmpty).await;
 
-    stage.deposit(&stage.committees().await[0].script, None, Sats(5_000_000)).await;
+    stage.deposit(&stage.committees().await[0].script, None, Sats(25_000_000)).await;
     stage.mine_basalt(1).await;
     stage.pays_in_the_next_block().await;
     stage.until_all_is_well().await;

@@ -23,6 +23,18 @@ async fn anyone_with_the_plan_builds_the_same_genesis_and_neither_it_nor_a_key_i
 }
 
 #[tokio::test]
+async fn genesis_says_when_the_reserve_could_not_evict_a_pin() {
+    let network = Network::founded().await;
+    let shipped = network.run(&["genesis", "network.toml", "--out", "shipped"]).await.unwrap();
+    assert!(shipped["reserve"].as_str().unwrap().starts_with("pays for evicting a pin"), "{shipped}");
+
+    let plan = network.read("network.toml").replace(r#"reserve = "10btc""#, r#"reserve = "1.01btc""#);
+    network.write("small.toml", &plan);
+    let small = network.run(&["genesis", "small.toml", "--out", "small"]).await.unwrap();
+    assert!(small["reserve"].as_str().unwrap().starts_with("too small: above 500"), "{small}");
+}
+
+#[tokio::test]
 async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
     let network = Network::running().await;
     let node = network.client("device-1");
