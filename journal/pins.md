@@ -26,7 +26,8 @@ needless replacements, a separate refusal for the cap, the slack on a replacemen
 | The pending payout's time in the mempool | Each replacement resets it, so a hostile coordinator keeps it at zero. |
 | The age of the oldest unpaid withdrawal | During a backlog every payout gets the whole allowance. |
 | From the first version that the signer saw, carried over if a payout that was passed over is then mined in the band | We built this first. With four hostile coordinators and every payout pinned, the longest wait on real processes was 7 blocks. |
-| **The same, and a block that mines a pinned payout while others wait behind it counts too** | A hostile coordinator can now draw a quarter of the allowance in every block, where it could draw a fifth. That is still the stated bound. |
+| The same, and a block that mines a pinned payout while others wait behind it counts too | The count was lost when a block mined two payouts. A block that came before a withdrawal could be signed did not count, so a stale seal could make its wait seven. |
+| **Every block that leaves a payout or a saved withdrawal waiting, since the last rescue** | During a backlog a stuck payout has the whole allowance at once. But spending it starts the count again, so the stated bound holds. |
 
 The seven blocks were one in which the withdrawal was saved too late, one behind a payout that was pinned at the market, and five in an
 underpaid one.
@@ -38,6 +39,31 @@ handover that needs their coins must evict them. Honest sweeps hold runs of coin
 is in another sweep, m × C is not enough. We considered letting the allowance grow without limit,
 and keeping the old exception. Instead a payout may stop short of the first coin that a sweep holds. The handover is then mined with the
 coins that it had before, and the sweeps are replaced one by one under their own rule.
+
+## What a second attack found
+
+A review broke the bound of six blocks, and the bound on cost, in three ways.
+
+**Chains.** Coordinators built on a payout rather than evict a recipient's child. So a child of 130 sat on each payout, which is never mined, bought a new
+payout at every seal: 1,152,140 sat in one block against 44,173. The recipient then pinned the last of 20, and after a rise in the market paid for one to be mined in each
+block. Only a replacement of the whole chain had an allowance, and a withdrawal waited for 20 blocks. Now any rescue has the allowance, less what its
+parents have used, and a coordinator builds around a child only if there is one pending payout. In the tests, eight seals with children make two
+payouts where they made eight, and a chain of ten is over in five blocks.
+
+We did not have signers refuse a third pending payout. Honest coordinators chain by choice, once a replacement's 0.1 sat/vB on the whole payout is more than a new
+payout's own bytes, and at a low market they must, because those increments reach the top of the band. The coordinator's rule changes nothing unless a recipient has spent.
+
+**Underpaying.** Signers accepted three quarters of the market rate. One hostile device could underpay and pin every five blocks, and at 200 sat/vB four
+rounds took a reserve of 1 BTC to 0.2 and the fifth stopped the queue. Our test had a reserve of 10 BTC and one round. Any tolerance allows this, since a payout that
+is one satoshi short is as stuck as any. So the floor is now the signer's own estimate, and the tolerance is the 2% that honest coordinators add.
+
+That left padding: a coordinator that puts every signature in the script's witness lowers the rate after the fee is signed. We rejected, on paper, pricing each such payout
+for its fullest witness. A small one would pay about half as much again, each replacement must beat that rate, and so it would leave the band and bring back a payout at every seal.
+Instead signers ban whoever asked for a payout that turned up padded and stuck. Six rounds now cost one rescue. Signers cannot tell which of two askers padded it, so the
+ban covers only the script, and gives way when nothing else is being paid.
+
+**A small reserve.** The shipped 1 BTC could not evict a pin above 495 sat/vB, and nothing said so until payments had stopped. The plan now has 10 BTC, so that even its
+floor covers one eviction at the cap. Genesis and the status both say when a reserve falls short.
 
 ## Wrong guesses
 
@@ -52,6 +78,10 @@ coins that it had before, and the sweeps are replaced one by one under their own
   and is 34 long, so there is nothing to add. A test holds that in place.
 
 ## What is left
+
+A recipient that fills the cluster through a payout which is about to be mined leaves no room to replace the stuck ones behind it. If it wins the race with the
+coordinator after every block, a chain still comes out one payout a block; a test holds that in view. A rescue that adds no withdrawals would fit, but it would use up the allowance
+of the withdrawals that it leaves out. Never chaining would close this, at the price of a block's wait after any child.
 
 Sweeps follow the estimate for 25 blocks and have no count of missed blocks. Using the next block's estimate would make them bid against each
 other without end. So strangers who fill every block at the market rate can delay a withdrawal that needs coins from an old address.

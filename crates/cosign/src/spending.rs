@@ -60,7 +60,7 @@ pub(crate) fn is_rescue(view: &View, kept: usize) -> bool {
 /// Bound on cost: Basalt mines one chain of payouts, so the reserve loses at most m × C / 4 for each block waited.
 ///
 /// Bound on delay: the part of a cluster that is not mined has less than m × C in fees. So after four blocks every pending
-/// payout is either mined by the fifth or can be replaced, however long their chain is.
+/// payout is either mined by the fifth or can be replaced, as long as the cluster has room for the replacement.
 pub(crate) fn payout_allowance(view: &View, kept: usize) -> Sats {
     if !is_rescue(view, kept) {
         return Sats::ZERO;

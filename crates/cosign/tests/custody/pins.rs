@@ -399,17 +399,21 @@ fn tiny_children_make_the_vault_buy_one_more_payout_a_block_and_not_one_a_seal()
     assert_eq!(blocks_until_paid(&mut bench), 2);
 }
 
-/// A hostile coordinator has chained ten payouts, each with a tiny child. The last is pinned, the market has risen, and a
-/// withdrawal waits behind them. Returns the change of the children and of the pin.
-fn held_by_a_pinned_chain() -> (Bench, Vec<OutPoint>) {
-    let mut bench = vault(100);
+/// A hostile coordinator chains ten payouts, each with a tiny child. Returns the change of the children.
+fn chain_ten_payouts(bench: &mut Bench) -> Vec<OutPoint> {
     bench.traitors.insert(device(0).key(), Traitor::new(vec![device(0)], &[Trick::Chain]));
     bench.mute = devices(1..15);
-    let mut children = hang_a_child_on_each_payout(&mut bench, 10);
+    let children = hang_a_child_on_each_payout(bench, 10);
     assert_eq!(bench.witness().pending().len(), 10);
     bench.traitors.clear();
     bench.mute.clear();
+    children
+}
 
+/// The last of those is pinned, the market has risen, and a withdrawal waits behind them.
+fn held_by_a_pinned_chain() -> (Bench, Vec<OutPoint>) {
+    let mut bench = vault(100);
+    let mut children = chain_ten_payouts(&mut bench);
     let last = children.pop().unwrap();
     let size = CLUSTER_VBYTES - cluster(&bench, last).0 - 1_500;
     children.push(spend(&mut bench.ledger, last, size, size * 145));
@@ -437,6 +441,25 @@ fn a_pinned_chain_that_is_released_one_payout_a_block_is_over_in_five_blocks() {
     }
     assert_eq!(bench.paid(), bench.requested);
     assert!(fees(&bench) <= 150 * (4 * ALLOWANCE_VBYTES + 10_000));
+}
+
+/// This is a known limit. See "Delay and cost" in `docs/security.md`.
+#[test]
+fn a_chain_whose_cluster_is_kept_full_through_its_first_payout_takes_a_block_for_each_payout() {
+    let mut bench = vault(100);
+    let children = chain_ten_payouts(&mut bench);
+    bench.mute = devices(0..15);
+    bench.save(&[60_000; 200]);
+    bench.set_market(150);
+    for child in children {
+        let change = spend(&mut bench.ledger, child, 125, 3_000_000);
+        let size = (CLUSTER_VBYTES - cluster(&bench, change).0 - 100).min(99_900);
+        spend(&mut bench.ledger, change, size, size * 148);
+        bench.mute.clear();
+        bench.run(Millis(3_000));
+        bench.ledger.mine();
+    }
+    assert_eq!((bench.paid().len(), blocks_until_paid(&mut bench)), (10, 1));
 }
 
 #[test]
