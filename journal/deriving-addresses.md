@@ -32,7 +32,7 @@ share one budget.
 
 ## At what priority
 
-Signers derive on a thread of their own. Other nodes use one with the lowest priority, so that a thousand on one machine leave the processor to
+A member attests only once it has derived the baton's address, so signers, newly elected ones included, derive on a thread of their own. Other nodes use one with the lowest priority, so that a thousand on one machine leave the processor to
 the signers. On a machine that is always busy such a thread may hardly run, so a node starts the job again at normal priority once it has had
 to tell a client "not yet". The lab's census would have made every node do that at once, and now waits for the handover.
 

@@ -116,7 +116,9 @@ impl Vaults {
         let ahead = self.ahead.as_ref().filter(|ahead| ahead.vault.is_none()).map(|ahead| &ahead.signers);
         let signers = self.missing.first().or(ahead)?;
         // A node that only follows delays no payment, so it takes only the processor time that nothing else wants.
-        let is_pressing = self.is_awaited.get() || self.has_seat(signers) || signs();
+        // One that is newly elected attests only once it has the baton's address, and takes office only by attesting.
+        let is_elected = self.ahead.as_ref().is_some_and(|ahead| self.has_seat(&ahead.signers));
+        let is_pressing = self.is_awaited.get() || is_elected || signs();
         let priority = if is_pressing { Priority::Address } else { Priority::Idle };
         if self.running.contains_key(&priority) || self.running.contains_key(&Priority::Address) {
             return None;

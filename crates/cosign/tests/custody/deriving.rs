@@ -1,6 +1,6 @@
 //! Deriving an address is slow, so nodes do it seldom, and nothing goes wrong while they do.
 
-use chain::testing::account;
+use chain::testing::{account, producer};
 use chain::{Millis, SAVED_DEPTH};
 use cosign::{Custody, Priority};
 use store::MemoryStore;
@@ -124,4 +124,22 @@ fn a_node_with_no_seat_derives_when_idle_unless_a_client_waits_and_keeps_no_tabl
     bench.slow_to_derive.clear();
     bench.run(Millis(50));
     assert!(bench.nodes[&follower].home().unwrap().is_pruned());
+}
+
+#[test]
+fn a_newly_elected_member_does_not_wait_for_idle_time_to_derive_the_baton_s_address() {
+    // The fifth producer makes no block in the first epoch, and some in the second.
+    let mut bench = Bench::with_committee(&[1; 5], &[COIN; 3], COIN, chain::Params::default());
+    let newcomer = producer(4);
+    bench.elect();
+    finish(&mut bench);
+    bench.network.grow(&mut bench.chain, [4; 5]);
+    bench.grow(2 * EPOCH_BLOCKS + SAVED_DEPTH / 2 - bench.chain.tip().height.0);
+    bench.derivations.clear();
+
+    let custody = Custody::open(bench.network.genesis.clone(), MemoryStore::shared(), vec![newcomer.clone()]);
+    bench.nodes.insert(newcomer.key(), custody);
+    bench.run(Millis(200));
+    bench.derivations.retain(|&(node, _)| node == newcomer.key());
+    assert_eq!(bench.derivations, [(newcomer.key(), Priority::Address); 2]);
 }
