@@ -59,6 +59,7 @@ impl Rigging {
 
         let mut trial = Trial::new(blueprint, seed);
         let accomplice = HostId(federation.devices as u8);
+        trial.cluster.connect_to_all(accomplice);
         trial.checker.beware_of(Accomplice { keys: trial.cluster.keys(accomplice), percent });
         trial.cluster.devices().chain([accomplice]).for_each(|host| trial.cluster.compromise(host));
         Self { trial, accomplice, dice: crate::run::stream(seed, 3) }

@@ -54,6 +54,8 @@ pub(super) struct Network {
     cuts: BTreeSet<(HostId, HostId)>,
     joined: BTreeSet<HostId>,
     hostile: BTreeSet<HostId>,
+    /// The hosts that dial every other.
+    hubs: BTreeSet<HostId>,
     /// Who has had a message from whom, while that one was hostile, and has not taken a step since.
     provoked: BTreeSet<(HostId, HostId)>,
     /// Each connection is here twice, as each end sees it.
@@ -120,6 +122,11 @@ impl Cluster {
             self.network.cuts.extend(side.iter().map(|&host| (host, other)));
             self.network.cuts.extend(side.iter().filter(|_| both_ways).map(|&host| (other, host)));
         }
+    }
+
+    /// From now on `host` dials every other, so that it stays in touch when its neighbours are silenced.
+    pub fn connect_to_all(&mut self, host: HostId) {
+        self.network.hubs.insert(host);
     }
 
     /// Leaves `host` with no peers but the devices.
@@ -199,6 +206,7 @@ impl Cluster {
         let is_device = usize::from(a.0) < self.blueprint.federation.devices;
         apart.min(self.hosts.len() - apart) <= NEIGHBOURS_EACH_SIDE
             || (is_device && self.network.joined.contains(&b))
+            || [a, b].iter().any(|host| self.network.hubs.contains(host))
     }
 
     fn hang_up(&mut self, a: HostId, b: HostId) {

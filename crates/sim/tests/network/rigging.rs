@@ -75,7 +75,7 @@ fn a_late_seal_on_old_attestations_cuts_off_honest_blocks_and_gains_nothing() {
 }
 
 #[test]
-#[ignore = "ten minutes on 32 cores: run it with --release, --ignored and --nocapture"]
+#[ignore = "it takes many minutes: run it with --release, --ignored and --nocapture"]
 fn in_epochs_of_the_real_length_no_tactic_takes_an_accomplice_over_the_bound() {
     let reaches = [0.25, 0.33, 0.4, 0.6];
     let cases = Tactic::ALL.into_iter().flat_map(|tactic| {
