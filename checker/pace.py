@@ -28,7 +28,7 @@ def limit(genesis, election, earlier, stated, during):
     shown = [each.pace / certainty for each in earlier if each.epoch > during and each.pace > 0 and certainty > 0]
     expected = genesis["params"]["winners_percent"] / 100
     usual_share = max([expected, *(each.winners_share for each in earlier)])
-    slowdown = max(4 / 3 * min(election.winners_share / usual_share, 1), 7 / 6)
+    slowdown = max(4 / 3 * min(election.winners_share / usual_share, 1), 1.05)
     return min([stated, *shown]) * (slowdown + 4 * max(1 / sqrt(length) - 1 / sqrt(2880), 0))
 
 

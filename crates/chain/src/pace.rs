@@ -18,11 +18,12 @@ use crate::Genesis;
 
 /// How many times longer than usual an election's blocks may take. Whoever silences other producers can multiply
 /// its share by no more than this, so 20% of the hashrate stays under a third of the weight, and 33% under half.
+/// Ordinary faults stay well within it: losing 40% of the hashrate for five hours of a day is a slowdown of 1.09.
 const MAX_SLOWDOWN: f64 = 4.0 / 3.0;
 
-/// The slowdown that is always allowed, even if the winners made few of the blocks. Ordinary faults stay within it:
-/// losing 40% of the hashrate for five hours of a day slows that day by a factor of 1.09.
-const ORDINARY_SLOWDOWN: f64 = 7.0 / 6.0;
+/// The slowdown that is always allowed, even if the winners made few of the blocks. Pools that have really broken up
+/// then still get an election, since nobody was silenced.
+const ALWAYS_ALLOWED_SLOWDOWN: f64 = 1.05;
 
 /// An epoch of this many blocks varies by 2% in length, which the limits above absorb.
 const LONG_EPOCH_BLOCKS: f64 = 2_880.0;
@@ -122,7 +123,7 @@ impl Pace {
     /// just as silencing them does. So the limit is lower when the winners made less of the blocks than they used to.
     pub fn limit(&self, election: &Turnout) -> f64 {
         let thinning = (election.winners_share() / self.winners_share).min(1.0);
-        self.block_seconds * ((MAX_SLOWDOWN * thinning).max(ORDINARY_SLOWDOWN) + self.noise)
+        self.block_seconds * ((MAX_SLOWDOWN * thinning).max(ALWAYS_ALLOWED_SLOWDOWN) + self.noise)
     }
 
     /// Whether members decline to seat the winners of `election`.

@@ -54,6 +54,15 @@ pub(crate) fn judge(view: &View, lock: Option<BlockId>, proposal: &Proposal) -> 
     Ok(approved)
 }
 
+/// A member hands the baton only to the winners of an election that it would seat itself. Funds are lost if it takes a
+/// seal's word for that, because retired keys can make a seal for a member that has missed a change of office.
+///
+/// Devices do not judge the pace, so that their operators have no say in who is elected.
+pub(crate) fn judge_as_member(view: &View, terms: &Terms, approved: &Approved) -> Result<(), Refusal> {
+    let Terms::Payout(PayoutTerms { to, .. }) = terms else { return Ok(()) };
+    require(*to == approved.spend.vault.epoch() || !view.chain.declines(*to), Refusal::SlowElection)
+}
+
 fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Result<Approved, Refusal> {
     let (chain, relies_on) = (view.chain, terms.relies_on);
     let is_sealed = relies_on.height <= chain.sealed().height;

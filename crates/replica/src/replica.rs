@@ -271,8 +271,9 @@ impl Replica {
     fn judge(&mut self, now: Now) {
         self.position = self.readiness.judge(self.peers.values().map(Peer::witness), now.steady);
         self.has_read_basalt |= self.custody.follows_basalt(now);
-        self.is_behind_the_baton =
-            self.missing_payout_block().is_some() || self.custody.has_missed_an_office(&self.chain);
+        // If every node lost that seal in a power cut, the devices must still vote, to decide it again from their locks.
+        let has_missed_an_office = !self.is_device() && self.custody.has_missed_an_office(&self.chain);
+        self.is_behind_the_baton = self.missing_payout_block().is_some() || has_missed_an_office;
         self.note_comeback(now);
     }
 

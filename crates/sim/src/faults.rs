@@ -170,6 +170,10 @@ impl Faults {
     /// Ends every fault.
     pub(crate) fn relent(&mut self, cluster: &mut Cluster) {
         self.remedy(cluster, Millis::MAX);
+        // A member that was not told, or has lost its disk since, would refuse the handover to a set that the others seated.
+        for host in cluster.producers().filter(|_| self.slowest_accepted > 0) {
+            cluster.call(host, |replica, _| replica.accept_pace(self.slowest_accepted));
+        }
     }
 
     /// Ends the faults that were to last no longer than `until`.

@@ -80,5 +80,5 @@ fn limit(
     let expected = f64::from(genesis.params.winners_percent) / 100.0;
     let usual_share = earlier.iter().map(|it| it.winners_share).fold(expected, f64::max);
     let luck = 4.0 * (1.0 / length.sqrt() - 1.0 / 2880_f64.sqrt()).max(0.0);
-    usual_pace * ((4.0 / 3.0 * (winners_share / usual_share).min(1.0)).max(7.0 / 6.0) + luck)
+    usual_pace * ((4.0 / 3.0 * (winners_share / usual_share).min(1.0)).max(1.05) + luck)
 }

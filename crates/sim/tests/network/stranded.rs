@@ -49,3 +49,29 @@ fn a_member_that_the_devices_keep_in_an_old_epoch_falls_silent_once_the_baton_ha
     assert_eq!(chain(cluster, victim).office().epoch(), Epoch::ZERO);
     run_while(cluster, seconds(15), |cluster| !cluster.is_ready(victim));
 }
+
+#[test]
+fn a_change_of_office_that_every_node_lost_after_the_handover_was_signed_is_decided_again() {
+    let mut cluster = Cluster::new(Blueprint::default(), 0);
+    let has_seated = |cluster: &Cluster, host| chain(cluster, host).office().epoch() > Epoch::ZERO;
+    // Each disk as it was when its host learned of the seal, with the votes and without their result.
+    let mut disks = std::collections::BTreeMap::new();
+    run_until(&mut cluster, |cluster| {
+        cluster.hosts().any(|host| chain(cluster, host).tip().height >= Height(48))
+    });
+    while !cluster.hosts().all(|host| has_seated(&cluster, host)) {
+        let unaware = cluster.hosts().filter(|&host| !has_seated(&cluster, host));
+        disks.extend(unaware.map(|host| (host, cluster.backup(host))));
+        cluster.run_for(chain::Millis(1));
+    }
+    run_until(&mut cluster, |cluster| cluster.ledger().mempool().entries().len() > 0);
+    disks.iter().for_each(|(&host, disk)| cluster.swap_disk(host, disk));
+    run_until(&mut cluster, |cluster| cluster.ledger().mempool().entries().len() == 0);
+
+    cluster.hosts().for_each(|host| cluster.start(host));
+
+    assert!(!cluster.hosts().any(|host| has_seated(&cluster, host)));
+    run_until(&mut cluster, |cluster| {
+        cluster.hosts().all(|host| has_seated(cluster, host) && cluster.is_ready(host))
+    });
+}
