@@ -38,14 +38,14 @@ top 20, and an accomplice can deal its blocks over many keys and push small pool
 searches over the number of keys and the hashrate silenced, with pools like Bitcoin's and epochs of 2,880 blocks. The table gives the
 accomplice's share of the weight with the best tactic that is seated at least one time in ten, as the mean and the largest of 100 epochs.
 
-| Accomplice's hashrate | Limit of 4/3 | Limit that falls when the winners thin out |
-|---|---|---|
-| 20% | 31.3%, at most **36.1%** | 27.8%, at most 30.1% |
-| 30% | 49.0%, at most **50.9%** | 42.8%, at most 44.2% |
-| 33% | **53.8%**, at most 57.2% | 46.2%, at most 48.0% |
+| Accomplice's hashrate | Limit of 4/3 | Falling to 7/6 when the winners thin out | Falling to 1.05 (chosen) |
+|---|---|---|---|
+| 20% | **34.1%**, at most 37.9% | 28.5%, at most 31.0% | 27.7%, at most 29.1% |
+| 30% | **54.7%**, at most 57.5% | 44.8%, at most 47.5% | 41.6%, at most 43.1% |
+| 33% | **61.0%**, at most 65.3% | 49.7%, at most **52.5%** | 45.7%, at most 48.5% |
 
-So the limit is multiplied by the winners' share of the blocks, relative to the largest that share has been. It never falls below 7/6,
-which is above the 1.09 that losing 40% of the hashrate for five hours causes. We considered two simpler rules and built neither.
+So the limit is multiplied by the winners' share of the blocks, relative to the largest that share has been. It never falls below 1.05.
+Losing 40% of the hashrate for five hours slows an epoch by 1.09, but leaves the winners' share alone and so keeps the wide limit. We considered two simpler rules and built neither.
 Measuring only the winners' blocks would decline an election in which large pools had honestly broken up and nobody was silenced.
 A fixed demand on the winners' share would leave a network of many small producers with no room for ordinary faults.
 
@@ -115,6 +115,25 @@ The same review found three smaller faults. The devices could end all seals by j
 the block's height plus the epoch. The winners' usual share began at the sum of genesis's weights, which in percent made it 3.5% and switched the
 rule on many keys off: a 32% miner was seated with 50.9%. It is now a setting. And an accepted pace ignored the whole election in which it was given,
 so it outlived its outage by an epoch and seated a 19% miner with 36.6%. The blocks after the acceptance now count.
+
+## What a second attack found
+
+The two rules above were not enough. A second reviewer stole 139.99 of 140 BTC in two ways. In the first, the keys of a set that had
+taken office but never held the baton sealed a private, slow election for a stranded member. In the second, a member whose Basalt node was
+down believed the Basalt height in a seal. Both ended alike: an honest member signed a handover to a set whose election it would have declined,
+because the pace was checked only when attesting, and a seal said that this had been done.
+
+We had made the same mistake twice, so this time we moved the check to where the money moves. A member signs a handover only to a set
+whose election it would seat itself, whatever any seal says. The price is that a member which loses its accepted pace with its disk
+refuses that handover until its operator states the pace again.
+
+The reviewer also beat our search. Our first model silenced the smallest pools, and so we chose a floor of 7/6, believing that it held a 33% miner to 46%.
+It is cheaper to stop each middling pool one block short of a seat, which seated a 32% miner with 50.1%. The table above includes that
+tactic, and the floor is now 1.05. The bound is therefore the best attack that we know, and not a proof.
+
+One of our fixes caused a stall. We made a node unready while the baton is at no office that it knows. Simulation seed 18 then mined a handover
+and cut the power before any node had stored the seal that seated its set, and the devices, all unready, could never decide that seal again. The rule
+now leaves out devices, whose word protects nobody against the devices anyway.
 
 ## What is left
 
