@@ -4,14 +4,14 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use serde::Serialize;
-use vault::{Digest, Epoch, SecretKey};
+use vault::musig::{AggregateKey, AggregateNonce, NonceSource};
+use vault::{Digest, Epoch, SecretKey, Way};
 
 use super::roles::Roles;
 use super::{Recycle, Spread};
 use crate::check::{Audit, Evidence, Fate, Reading};
 use crate::cluster::Usage;
 
-const SIGNATURE_BYTES: usize = 64;
 /// How many readings before a recycle show what the network costs without one.
 const IDLE_READINGS: usize = 20;
 
@@ -35,13 +35,13 @@ pub struct Term {
 /// The CPU time of a recycle, beyond what the same processes used while there was none.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct RecycleCpu {
-    /// That of the devices and the members together.
+    /// That of the devices and the members together. It includes deriving the new address.
     pub signers_seconds: f64,
     /// What as many plain producers used, to read the full Basalt blocks. It is a part of the above.
     pub following_seconds: f64,
-    /// The signatures in the vault's transactions that were mined meanwhile.
+    /// The signatures and partial signatures behind the vault's transactions that were mined meanwhile.
     pub signatures: usize,
-    /// Making and checking each of them once, timed on this machine after the run.
+    /// Making and taking in each of them once, timed on this machine after the run.
     pub bare_seconds: f64,
 }
 
@@ -87,7 +87,7 @@ impl RecycleCpu {
             let steps: Vec<Step> = idle.iter().zip(idle.iter().skip(1)).map(|(a, b)| step(a, b)).collect();
             Some((step(first, last).beyond(&steps)?, usages(last, roles, of).count() as f64))
         };
-        let ((signers_seconds, signers), (others, plain)) =
+        let ((signers_seconds, signers), (others, producers)) =
             (excess(&["device", "member"])?, excess(&["producer"])?);
 
         let from = recycle.in_office_basalt_height;
@@ -95,13 +95,20 @@ impl RecycleCpu {
         let spends = audit.trail.spends.iter().filter(|spend| heights.contains(&spend.height));
         let txs =
             spends.filter_map(|spend| evidence.basalt.get(spend.height.0 as usize)?.txdata.get(spend.index));
-        let items = txs.flat_map(|tx| &tx.input).flat_map(|input| input.witness.iter());
-        let signatures = items.filter(|item| item.len() == SIGNATURE_BYTES).count();
+        let (mut plain, mut partial) = (0, 0);
+        for tx in txs {
+            let first = tx.input.first()?;
+            let from = audit.trail.vaults.get(&audit.trail.coins.get(&first.previous_output)?.epoch)?;
+            let (way, seats) = from.signers_of(&first.witness)?;
+            let count = if matches!(way, Way::Script { .. }) { &mut plain } else { &mut partial };
+            *count += seats.len() * tx.input.len();
+        }
         Some(Self {
             signers_seconds,
-            following_seconds: others / plain.max(1.0) * signers,
-            signatures,
-            bare_seconds: signatures as f64 * seconds_to_sign_and_check(),
+            following_seconds: others / producers.max(1.0) * signers,
+            signatures: plain + partial,
+            bare_seconds: plain as f64 * seconds_for(sign_and_check)
+                + partial as f64 * seconds_for(sign_partially),
         })
     }
 }
@@ -136,17 +143,31 @@ fn cpu(reading: &Reading, roles: &Roles, of: &[&str]) -> f64 {
 }
 
 /// The best of several tries, since anything else on the machine can only slow one down.
-fn seconds_to_sign_and_check() -> f64 {
+fn seconds_for(work: fn(&SecretKey, &[Digest])) -> f64 {
     const ROUNDS: u32 = 100;
     let secret = SecretKey::from_seed(b"timing");
     let digests: Vec<_> = (0..ROUNDS).map(|round| Digest::of("timing", &round)).collect();
     let once = |_| {
-        let (began, key) = (Instant::now(), secret.key());
-        let signatures: Vec<_> = digests.iter().map(|digest| secret.sign(digest)).collect();
-        black_box(key.verify_all(digests.iter().zip(&signatures)));
+        let began = Instant::now();
+        work(&secret, &digests);
         began.elapsed().as_secs_f64() / f64::from(ROUNDS)
     };
     (0..10).map(once).fold(f64::INFINITY, f64::min)
+}
+
+fn sign_and_check(secret: &SecretKey, digests: &[Digest]) {
+    let signatures: Vec<_> = digests.iter().map(|digest| secret.sign(digest)).collect();
+    black_box(secret.key().verify_all(digests.iter().zip(&signatures)));
+}
+
+/// One signer's part of a session, and the coordinator's reading of its nonces.
+fn sign_partially(secret: &SecretKey, digests: &[Digest]) {
+    let Ok(key) = AggregateKey::new(&[secret.key()]) else { return };
+    let mut source = NonceSource::new([0; 32]);
+    for digest in digests {
+        let (nonce, public) = source.nonce(secret, None);
+        _ = black_box(AggregateNonce::new(&[public]).and_then(|sum| nonce.sign(&key, digest, &sum)));
+    }
 }
 
 #[cfg(test)]
