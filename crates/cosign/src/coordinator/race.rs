@@ -96,6 +96,8 @@ impl Races {
         let pays_more = payout.paid > script.paid;
         let fits_a_session = payout.spend.tx.input.len() <= MAX_SESSION_INPUTS;
         (fits_a_session && (pays_more || is_cheaper(view, &payout, script))).then(|| {
+            // The next payout may start the moment that this one is signed, so its nonces must be on their way by now.
+            self.restocked.stop();
             let session =
                 Session::start(cx, view, own_key, payout.spend, Terms::Payout(terms), &mut self.ahead);
             Race { session, pays_more, grace: None }
@@ -109,10 +111,7 @@ impl Races {
             race.grace = Some(Timer::started(cx.now, if race.pays_more { GRACE_TO_PAY_MORE } else { usual }));
         }
         let culprits = match race.session.advance(cx) {
-            Some(Ok(tx)) => {
-                self.restocked.stop();
-                return Standing::Won(tx);
-            }
+            Some(Ok(tx)) => return Standing::Won(tx),
             Some(Err(culprits)) => culprits,
             None if race.grace.is_some_and(|grace| !grace.is_running(cx.now)) => race.session.absent(),
             None => return Standing::Open,

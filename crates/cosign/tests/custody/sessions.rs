@@ -78,6 +78,18 @@ fn a_payout_takes_one_round_trip_because_its_nonces_were_sent_ahead() {
 }
 
 #[test]
+fn the_next_nonces_are_asked_for_before_the_payout_is_signed() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.run(Millis(200));
+    bench.intercepts = Box::new(|_, it| matches!(it, Message::NonceRequest(_) | Message::SessionProposal(_)));
+    bench.save(&[50_000]);
+    assert!(matches!(
+        bench.intercepted[..],
+        [(_, _, Message::NonceRequest(_)), (_, _, Message::SessionProposal(_))]
+    ));
+}
+
+#[test]
 fn a_withdrawal_that_needs_more_inputs_than_the_script_has_room_for_is_paid_in_one_block() {
     let mut bench = Bench::new(&[COIN; 600]);
     bench.save(&[500 * COIN]);
