@@ -20,9 +20,9 @@ use crate::view::View;
 /// Nearly every payout has fewer inputs than this. One with more takes a second round trip.
 const NONCES_AHEAD: usize = 8;
 const RESTOCK_EVERY: Millis = Millis(100);
-/// Once the script is signed, the session gets twice as long again as that took, within these limits.
-const LEAST_GRACE: Millis = Millis(25);
-const MOST_GRACE: Millis = Millis(200);
+/// How much longer the session gets once the script is signed. One lost race keeps a whole Basalt block's payouts on the script,
+/// so an honest signer's hiccup is worth waiting for. It is less than the next coordinator waits before it steps in.
+const GRACE: Millis = Millis(200);
 /// The grace of a session that pays withdrawals for which the script has no room. Those would wait for a whole block.
 const GRACE_TO_PAY_MORE: Millis = Millis(1_000);
 /// The session's fee rate may exceed the script's by this fraction.
@@ -107,8 +107,7 @@ impl Races {
     /// `script_is_signed` says whether the other payout is waiting to be broadcast.
     pub(super) fn advance(&mut self, cx: &mut Context, race: &mut Race, script_is_signed: bool) -> Standing {
         if script_is_signed && race.grace.is_none() {
-            let usual = cx.now.since(race.session.started).times(2).clamp(LEAST_GRACE, MOST_GRACE);
-            race.grace = Some(Timer::started(cx.now, if race.pays_more { GRACE_TO_PAY_MORE } else { usual }));
+            race.grace = Some(Timer::started(cx.now, if race.pays_more { GRACE_TO_PAY_MORE } else { GRACE }));
         }
         let culprits = match race.session.advance(cx) {
             Some(Ok(tx)) => return Standing::Won(tx),

@@ -24,6 +24,8 @@ pub(crate) const COIN: u64 = 100_000_000;
 pub(crate) const EPOCH_BLOCKS: u64 = 200;
 /// Who produces the blocks, over and over. It gives the members 40, 30, 20 and 10% of the weight.
 const PRODUCERS: [usize; 10] = [0, 1, 2, 0, 1, 3, 0, 1, 2, 0];
+/// How long a payout that is signed by the script waits for its session.
+pub(crate) const GRACE: Millis = Millis(200);
 const TICK: Millis = Millis(50);
 
 type Meddler = Box<dyn FnMut(&mut Ledger)>;

@@ -2,7 +2,7 @@
 
 use chain::Millis;
 
-use crate::bench::{Bench, COIN, devices, members};
+use crate::bench::{Bench, COIN, GRACE, devices, members};
 
 #[test]
 fn weight_counts_and_heads_do_not() {
@@ -37,8 +37,8 @@ fn only_the_grace_of_a_session_is_spent_waiting_for_the_heaviest_member_when_it_
     let mut bench = Bench::new(&[COIN; 5]);
     bench.hung = &members([0]) | &devices(11..15);
     bench.save(&[50_000]);
-    bench.run(Millis(50));
-    assert_eq!(bench.mempool_len(), 1, "signed in the tick after the seal");
+    bench.run(GRACE);
+    assert_eq!(bench.mempool_len(), 1);
     bench.mine(1);
     assert_eq!(bench.paid(), bench.requested);
 }

@@ -42,7 +42,7 @@ fn a_node_shows_no_deposit_address_that_it_has_not_derived_and_its_books_stay_ri
     bench.slow_to_derive = devices([7]);
     // It cannot sign, which spoils the first session of the handover and the first of the sweeps.
     bench.elect();
-    bench.run(Millis(100));
+    bench.run(Millis(300));
     bench.mine(1);
     bench.run(Millis(3_000));
     finish(&mut bench);

@@ -8,7 +8,7 @@ use cosign::Message;
 use cosign::hostile::Trick;
 use vault::{Key, Path, Way};
 
-use crate::bench::{Bench, COIN, devices, members};
+use crate::bench::{Bench, COIN, GRACE, devices, members};
 use crate::hostile::{POOLS, compromise};
 use crate::recycling::finish;
 
@@ -145,8 +145,8 @@ fn stallers_hold_a_payout_for_the_grace_and_no_longer() {
         Box::new(move |from, it| stallers.contains(&from) && matches!(it, Message::PartialSignatures { .. }));
     for payouts in 1..=12 {
         bench.save(&[50_000]);
-        bench.run(Millis(50));
-        assert_eq!(bench.signed.len(), payouts, "signed in the tick after the seal");
+        bench.run(GRACE);
+        assert_eq!(bench.signed.len(), payouts);
         bench.mine(1);
     }
     assert_eq!(bench.paid(), bench.requested);
