@@ -9,7 +9,10 @@ use lab::scenario::Limit;
 use serde_json::json;
 use vault::Sats;
 
-use crate::stage::{Accepted, COIN, Play, Stage, is_well};
+use crate::stage::{Accepted, COIN, Play, Stage, devices, is_well};
+
+/// Without these, a coin is swept by a leaf with two keys, which takes four times the space of the key path.
+const DOWN: [usize; 4] = [1, 4, 6, 9];
 
 async fn is_pending(stage: &Stage, txid: Txid) -> bool {
     stage.cluster().basalt().rpc::<Vec<Txid>>("getrawmempool", json!([])).await.unwrap().contains(&txid)
@@ -46,16 +49,19 @@ fn alarms(status: &Status) -> Vec<&str> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_are_bumped() {
-    // More than one Basalt block can sweep.
-    let play = Play { coins: vec![COIN; 2_000], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() };
+    // More than one Basalt block can sweep, with four devices down.
+    let play = Play { coins: vec![COIN; 5_500], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() };
     let mut stage = Stage::open(play).await;
     let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
+    stage.kill(devices(DOWN));
     stage.hand_over(epoch).await;
     let coins = coins_left_behind(&stage).await;
     let swept = |stage: &Stage| stage.sweeps().iter().map(|sweep| sweep.tx.input.len()).sum::<usize>();
     stage.until("every coin is in a sweep", async || (swept(&stage) >= coins).then_some(())).await;
     stage.pays(10).await;
     assert!((1..coins).contains(&coins_left_behind(&stage).await));
+    stage.revive(devices(DOWN));
+    stage.until_all_is_well().await;
 
     stage.withdraw(20);
     let cheap = stage.until_accepted().await;
@@ -170,9 +176,9 @@ async fn a_payout_is_bumped_past_strangers_who_fill_blocks_and_also_when_no_esti
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recycle_that_the_reserve_cannot_pay_for_stops_at_the_floor_and_payouts_go_on() {
-    // The reserve is 0.01 BTC, and sweeping these coins costs about 0.03.
+    // The reserve is 0.01 BTC, and with four devices down sweeping these coins costs about 0.018.
     let play = Play {
-        coins: vec![Sats(400_000); 250],
+        coins: vec![Sats(200_000); 500],
         epoch_blocks: Play::SHORT_EPOCH,
         withdrawals: 20,
         ..Play::default()
@@ -180,6 +186,7 @@ async fn a_recycle_that_the_reserve_cannot_pay_for_stops_at_the_floor_and_payout
     let mut stage = Stage::open(play).await;
     stage.set_market(15).await;
     let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
+    stage.kill(devices(DOWN));
     stage.hand_over(epoch).await;
     let at_the_floor = async || {
         stage.mine_basalt(1).await;
@@ -189,6 +196,7 @@ async fn a_recycle_that_the_reserve_cannot_pay_for_stops_at_the_floor_and_payout
     let floor = stage.cluster().genesis().params.reserve_target.0 / 4;
     let reserve = stage.ask(async || stage.witness().vault().await).await.reserve;
     assert!(reserve.0 >= floor && coins_left_behind(&stage).await > 100, "{reserve}");
+    stage.revive(devices(DOWN));
     stage.pays(10).await;
 
     stage.deposit(&stage.committees().await[1].script, None, COIN).await;
