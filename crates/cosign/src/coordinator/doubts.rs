@@ -8,12 +8,14 @@ use vault::{Key, Seat, Vault, Way};
 use crate::context::Context;
 use crate::timer::Timer;
 
+/// How long a signer is not counted on after it first withholds a share. It doubles each time, so one that keeps it up soon costs
+/// next to nothing.
+const FIRST_DOUBT: Millis = Millis(250);
+const MOST_DOUBLINGS: u32 = 8;
 const FORGIVEN_AFTER: Millis = Millis(120_000);
 
+#[derive(Default)]
 pub(super) struct Doubts {
-    /// How long the first doubt of a signer lasts. It doubles each time, so one that keeps it up soon costs next to nothing.
-    first: Millis,
-    most_doublings: u32,
     doubts: BTreeMap<Key, Doubt>,
 }
 
@@ -24,36 +26,27 @@ struct Doubt {
     remembered: Timer,
 }
 
-/// From a quarter of a second to about a minute.
-impl Default for Doubts {
-    fn default() -> Self {
-        Self { first: Millis(250), most_doublings: 8, doubts: BTreeMap::new() }
-    }
-}
-
 impl Doubts {
-    /// Each lasts for `length`, even the first.
-    pub(super) fn lasting(length: Millis) -> Self {
-        Self { first: length, most_doublings: 0, doubts: BTreeMap::new() }
-    }
-
     pub(super) fn add(&mut self, cx: &Context, absent: impl IntoIterator<Item = Key>) {
         self.doubts.retain(|_, doubt| doubt.remembered.is_running(cx.now));
         for key in absent.into_iter().filter(|key| cx.live.contains(key)) {
             let doubt = self.doubts.entry(key).or_default();
             if !doubt.lasts.is_running(cx.now) {
-                doubt.lasts.start(cx.now, self.first.times(1 << doubt.doublings));
+                doubt.lasts.start(cx.now, FIRST_DOUBT.times(1 << doubt.doublings));
                 doubt.remembered.start(cx.now, FORGIVEN_AFTER);
-                doubt.doublings = self.most_doublings.min(doubt.doublings + 1);
+                doubt.doublings = MOST_DOUBLINGS.min(doubt.doublings + 1);
             }
         }
     }
 
-    /// Doubts those who spoiled a session, unless there is no quorum without them. The fault is then more likely ours: we were
+    /// Doubts for `length` those who spoiled a session, unless there is no quorum without them. The fault is then more likely ours: we were
     /// paused or cut off, or our proposal was refused with good reason.
-    pub(super) fn blame(&mut self, cx: &Context, vault: &Vault, culprits: Vec<Key>) {
+    pub(super) fn blame(&mut self, cx: &Context, vault: &Vault, culprits: Vec<Key>, length: Millis) {
         if vault.cheapest_way(live_seats(cx, vault, |key| !culprits.contains(key))).is_some() {
-            self.add(cx, culprits);
+            self.doubts.retain(|_, doubt| doubt.lasts.is_running(cx.now));
+            for key in culprits.into_iter().filter(|key| cx.live.contains(key)) {
+                self.doubts.entry(key).or_default().lasts.start(cx.now, length);
+            }
         }
     }
 

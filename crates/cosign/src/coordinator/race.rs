@@ -25,6 +25,8 @@ const RESTOCK_EVERY: Millis = Millis(100);
 const GRACE: Millis = Millis(200);
 /// The grace of a session that pays withdrawals for which the script has no room. Those would wait for a whole block.
 const GRACE_TO_PAY_MORE: Millis = Millis(1_000);
+/// A payout follows each Larkspur block, so ten signers that take turns to stall spoil one race in twelve.
+const LEFT_OUT_FOR_BLOCKS: u64 = 120;
 /// The session's fee rate may exceed the script's by this fraction.
 const RATE_SLACK_DIVISOR: u64 = 16;
 
@@ -116,7 +118,9 @@ impl Races {
             None => return Standing::Open,
         };
         tracing::info!(txid = %race.session.spend.txid, ?culprits, "a payout's session lost to the script");
-        self.losers.blame(cx, &race.session.spend.vault, culprits);
+        let genesis = cx.chain.genesis();
+        let left_out_for = genesis.real_time(genesis.params.block_seconds).times(LEFT_OUT_FOR_BLOCKS);
+        self.losers.blame(cx, &race.session.spend.vault, culprits, left_out_for);
         Standing::Lost
     }
 }

@@ -18,6 +18,7 @@ const DEADLINE: Millis = Millis(30_000);
 /// Planning again takes up to this long, however soon a session was spoiled.
 const TIME_TO_PLAN: Millis = Millis(500);
 
+#[derive(Default)]
 pub(super) struct Stalls {
     culprits: Doubts,
     /// Starts with the first spoiled session.
@@ -25,13 +26,6 @@ pub(super) struct Stalls {
     lost: Millis,
     /// Sessions run side by side, so the time up to here is not counted again.
     counted_until: Millis,
-}
-
-impl Default for Stalls {
-    fn default() -> Self {
-        let (lost, counted_until) = (Millis::ZERO, Millis::ZERO);
-        Self { culprits: Doubts::lasting(PERIOD), period: Timer::default(), lost, counted_until }
-    }
 }
 
 impl Stalls {
@@ -43,7 +37,7 @@ impl Stalls {
 
     pub(super) fn spoiled(&mut self, cx: &Context, session: &Session, culprits: Culprits) {
         tracing::info!(txid = %session.spend.txid, ?culprits, "a sweep's session was spoiled");
-        self.culprits.blame(cx, &session.spend.vault, culprits);
+        self.culprits.blame(cx, &session.spend.vault, culprits, PERIOD);
         if !self.period.is_running(cx.now) {
             (self.period, self.lost) = (Timer::started(cx.now, PERIOD), Millis::ZERO);
         }
