@@ -8,6 +8,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [exactly-once](exactly-once.md): the baton, and proposals that are recipes. Start here.
 - [vault-script](vault-script.md): the weighted script and its timelock.
 - [aggregate-keys](aggregate-keys.md): which quorums get a MuSig2 key, and a small tree against the full one.
+- [sessions](sessions.md): signing with those keys in two rounds, and payouts by them against payouts by the script.
 - [batching](batching.md): replacing the pending payout, against chaining a new one.
 - [coordination](coordination.md): one device goes first, and the others step in.
 - [signing-wait](signing-wait.md): each step from a block to its payout, timed.
