@@ -101,18 +101,25 @@ impl Pace {
         let epoch_blocks = genesis.params.epoch_blocks as f64;
         let deviation = epoch_blocks.sqrt().recip();
         let mut pace = Self {
-            block_seconds: accepted.map_or(genesis.params.block_seconds as f64, |it| it.block_seconds.into()),
+            block_seconds: genesis.params.block_seconds as f64,
             winners_share: f64::from(genesis.params.winners_percent) / 100.0,
             noise: NOISE_DEVIATIONS * (deviation - LONG_EPOCH_BLOCKS.sqrt().recip()).max(0.0),
         };
+        let without_luck = |shown: &Turnout| {
+            let luck = LUCK_DEVIATIONS / epoch_blocks.min(shown.blocks as f64).sqrt();
+            Some(shown.block_seconds() / (1.0 - luck)).filter(|&it| it > 0.0).unwrap_or(f64::INFINITY)
+        };
+        let mut since_accepted = f64::INFINITY;
         for election in elections {
             pace.winners_share = pace.winners_share.max(election.winners_share());
-            let shown = accepted.map_or(*election, |accepted| election.since(&accepted.during));
-            let luck = LUCK_DEVIATIONS / epoch_blocks.min(shown.blocks as f64).sqrt();
-            let without_luck = shown.block_seconds() / (1.0 - luck);
-            if without_luck > 0.0 {
-                pace.block_seconds = pace.block_seconds.min(without_luck);
+            pace.block_seconds = pace.block_seconds.min(without_luck(election));
+            if let Some(accepted) = accepted {
+                since_accepted = since_accepted.min(without_luck(&election.since(&accepted.during)));
             }
+        }
+        if let Some(accepted) = accepted {
+            // Older orphans that are named late make a part of an election look faster than any whole one can.
+            pace.block_seconds = pace.block_seconds.max(since_accepted).min(accepted.block_seconds.into());
         }
         pace
     }

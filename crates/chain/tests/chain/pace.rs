@@ -151,3 +151,30 @@ fn an_accepted_pace_ends_with_the_election_in_which_the_hashrate_came_back() {
 
     assert_eq!([1.0, 0.6].map(|hashrate| mine.declines_an_epoch_at(hashrate)), [false, true]);
 }
+
+#[test]
+fn older_orphans_that_are_named_after_an_acceptance_do_not_raise_the_pace() {
+    let mut mine = Mine::new();
+    let (lottery, genesis) = (mine.chain.lottery().clone(), mine.net.genesis.header());
+    let mut withheld = Vec::new();
+    while mine.chain.open_election() == Epoch(1) {
+        mine.slot = mine.slot.next();
+        let [honest, hostile] = [0, 1].map(|rig| Ticket { slot: mine.slot, rig: RigId(rig) });
+        if lottery.wins(hostile, Hashrate::from_share(0.3)) {
+            withheld.push(lottery.mine(&genesis, hostile, mine.secrets[1].key(), &mine.secrets[1]));
+        }
+        if lottery.wins(honest, Hashrate::from_share(0.7)) {
+            if mine.chain.tip().height.0 == 2_400 {
+                mine.chain.accept_pace(30);
+            }
+            if mine.chain.tip().height.0 >= 2_400 {
+                mine.net.feed(&mut mine.chain, &std::mem::take(&mut withheld));
+            }
+            let pool = &mine.secrets[0];
+            let block = mine.chain.build_block(honest, pool.key(), pool, &mine.net.peg).unwrap();
+            mine.net.feed(&mut mine.chain, [&block]);
+        }
+    }
+
+    assert!(!mine.declines_an_epoch_at(1.0));
+}
