@@ -81,13 +81,16 @@ impl Rigging {
     /// In so short an epoch a large accomplice can win a majority by luck, and then robs the vault. All that is promised
     /// of such a run is that its elections kept the pace and stayed within the allowance.
     fn allow_for_luck(&mut self, outcome: Result<(), Violation>) -> Result<(), Violation> {
-        let (host, Trial { cluster, checker, .. }) = (self.accomplice, &mut self.trial);
-        let (keys, chain) = (cluster.keys(host), cluster.replica(host).expect("the accomplice runs").chain());
+        let Trial { cluster, checker, .. } = &mut self.trial;
+        let keys = cluster.keys(self.accomplice);
         let is_theirs = |office: &chain::Office| {
             let set = &office.signers;
             set.weight_of(keys.iter().filter_map(|key| set.seat_of(key))) >= set.weight_needed(Path::Normal)
         };
-        if chain.offices().iter().any(is_theirs) { checker.hear(host, chain) } else { outcome }
+        // The accomplice itself may have lost the seal when it was restarted.
+        let mut chains = cluster.producers().filter_map(|host| Some((host, cluster.replica(host)?.chain())));
+        let witness = chains.find(|(_, chain)| chain.offices().iter().any(is_theirs));
+        witness.map_or(outcome, |(host, chain)| checker.hear(host, chain))
     }
 
     /// Plays `tactic` until the open election has closed, and returns its epoch. The victims are the largest pools that
