@@ -19,13 +19,21 @@ pub(super) struct Ballots {
     /// The last number and round in which the honest voter wanted to propose.
     proposed: Option<(SealNumber, u32)>,
     held: Option<(Millis, Proposal)>,
+    /// The last two votes that it kept back before it knew whether its accomplices were the whole federation.
+    kept_back: [Option<Vote>; 2],
 }
 
 impl Ballots {
     pub(super) fn censor(&mut self, scene: &Scene, message: Message) -> Option<Message> {
         match &message {
             Message::Attestation(it) => (it.block.height.0 % ATTEST_EVERY == 0).then_some(message),
-            Message::Vote(vote) => vote.statement.is_none().then_some(message),
+            Message::Vote(vote) if vote.statement.is_none() => Some(message),
+            Message::Vote(vote) => {
+                if !scene.holds_the_federation() {
+                    self.kept_back = [self.kept_back[1].take(), Some(*vote)];
+                }
+                None
+            }
             Message::Lock(_) => None,
             Message::Proposal(proposal) => {
                 let place = Some((proposal.candidate.statement.number, proposal.round));
@@ -38,6 +46,11 @@ impl Ballots {
     }
 
     pub(super) fn step(&mut self, scene: &mut Scene) {
+        // A federation that was compromised in the middle of a round could otherwise never finish it.
+        if scene.holds_the_federation() {
+            let votes = std::mem::take(&mut self.kept_back).into_iter().flatten();
+            votes.for_each(|vote| scene.tell_devices(Message::Vote(vote)));
+        }
         if let Some((_, proposal)) = self.held.take_if(|(until, _)| *until <= scene.now.steady) {
             scene.tell_devices(Message::Proposal(proposal.clone().into()));
             second(scene, &proposal);
