@@ -99,13 +99,21 @@ async fn the_devices_cannot_seal_a_private_fork_that_elects_their_own_miner() {
     // While seals are still made, their miner is too small to be elected in public.
     stage.set_hashrates(&[(0, 0.45), (1, 0.45), (2, 0.1)]).await;
     let has_stopped = |status: &api::Status| status.tip.height.since(status.sealed.height) > 60;
-    let before = stage.until_status("the devices stop sealing", has_stopped).await;
+    stage.until_status("the devices stop sealing", has_stopped).await;
     stage.set_hashrates(&[(0, 0.5), (1, 0.5), (2, 1.0)]).await;
 
     let has_refused = async || stage.log_of(NodeId::Producer(0)).contains("refused a seal").then_some(());
     stage.until("an honest member is shown the seal", has_refused).await;
     assert!(stage.log_of(NodeId::Producer(0)).contains("attest with weight"));
-    assert_eq!(stage.status().await.office, before.office);
+    // The devices may have seated a public election meanwhile. The fork's would give their miner a majority.
+    let miner = stage.keys_of(2);
+    for api::Committee { members, .. } in stage.committees().await {
+        let weight = |theirs| {
+            members.iter().filter(|it| miner.contains(&it.key) == theirs).map(|it| it.weight.0).sum()
+        };
+        let (theirs, others): (u32, u32) = (weight(true), weight(false));
+        assert!(theirs <= others);
+    }
     assert_eq!(thefts(&stage), []);
 }
 
