@@ -135,6 +135,23 @@ One of our fixes caused a stall. We made a node unready while the baton is at no
 and cut the power before any node had stored the seal that seated its set, and the devices, all unready, could never decide that seal again. The rule
 now leaves out devices, whose word protects nobody against the devices anyway.
 
+## What a third attack found
+
+It found no forgery that still worked, but showed that two of our assumptions were stated too weakly.
+
+**When a key is retired.** With the keys of a set that was honestly elected, never held a coin and had since been replaced, the devices could still
+have the vault handed to it: by an old seal shown late, by a handover kept back, or through one stranded member. We considered refusing a handover
+once a newer election is 12 deep, and sweeping only to the set in office. Neither stops the stranded member, and the first lets an incoming set that never attests
+stop all payments. We added neither. A set is retired when Basalt shows the baton beyond it, and the documents now say so.
+
+**Whose hashrate.** We had listed unseen growth as a small gap, without working it out. A new miner with 29% of the total was seated with 53%, and one with 30% that
+left until its absence was accepted got 56%. No limit on the pace can prevent the first, since such an election is no slower than usual. Accepting one closed
+election at a time would prevent the second, but after a real loss of hashrate every operator would have to act in every epoch, and would learn to do so unread.
+The bounds are now stated against the hashrate that the pace stands for.
+
+It also found that a miner could name old orphans just after an acceptance, which made the rest of that election look fast, set the pace to 12 s and had
+honest elections declined. A part of an election now raises the pace no further than whole ones have.
+
 ## What is left
 
 - The pace knows only the hashrate that it has seen. If the hashrate grows while an attacker silences all of the growth, nothing is slow.
