@@ -159,10 +159,11 @@ impl Vaults {
         vault
     }
 
-    /// A stored vault that does not fit is derived again.
+    /// A stored vault that does not fit is derived again. So is one that was pruned before this node was given a seat's key.
     fn load(&self, signers: &SignerSet) -> Option<Vault> {
         let vault = Vault::from_bytes(&STORED.get(&*self.store, &signers.epoch().0.into())?).ok()?;
-        (vault.signers() == signers).then_some(vault)
+        let lacks_tables = vault.is_pruned() && self.has_seat(signers);
+        (vault.signers() == signers && !lacks_tables).then_some(vault)
     }
 
     fn has_seat(&self, signers: &SignerSet) -> bool {

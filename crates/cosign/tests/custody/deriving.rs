@@ -143,3 +143,17 @@ fn a_newly_elected_member_does_not_wait_for_idle_time_to_derive_the_baton_s_addr
     bench.derivations.retain(|&(node, _)| node == newcomer.key());
     assert_eq!(bench.derivations, [(newcomer.key(), Priority::Address); 2]);
 }
+
+#[test]
+fn a_follower_that_is_given_a_seat_s_key_derives_the_tables_that_it_did_not_keep() {
+    let mut bench = Bench::new(&[COIN; 3]);
+    let (disk, stranger) = (MemoryStore::shared(), account(9));
+    bench.restart(stranger.clone(), disk.clone());
+    bench.run(Millis(200));
+    assert!(bench.nodes[&stranger.key()].home().unwrap().is_pruned());
+    bench.restart(stranger, MemoryStore::shared());
+
+    bench.restart(chain::testing::device(7), disk);
+    bench.run(Millis(200));
+    assert!(!bench.witness().home().unwrap().is_pruned());
+}
