@@ -41,10 +41,12 @@ impl Doubts {
 
     /// Doubts for `length` those who spoiled a session, unless there is no quorum without them. The fault is then more likely ours: we were
     /// paused or cut off, or our proposal was refused with good reason.
+    ///
+    /// Being away by now is no excuse: a signer says for itself whether it is ready, and could be back for the next session.
     pub(super) fn blame(&mut self, cx: &Context, vault: &Vault, culprits: Vec<Key>, length: Millis) {
         if vault.cheapest_way(live_seats(cx, vault, |key| !culprits.contains(key))).is_some() {
             self.doubts.retain(|_, doubt| doubt.lasts.is_running(cx.now));
-            for key in culprits.into_iter().filter(|key| cx.live.contains(key)) {
+            for key in culprits {
                 self.doubts.entry(key).or_default().lasts.start(cx.now, length);
             }
         }

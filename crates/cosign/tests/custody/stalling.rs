@@ -188,3 +188,26 @@ fn a_coordinator_that_asks_for_the_script_costs_each_coin_one_largest_input_at_t
     assert!(before - held(&bench) <= coins * largest * 725 / 100);
     assert_eq!(bench.coins_at(0), [0; 0]);
 }
+
+#[test]
+fn a_signer_that_says_it_is_away_as_it_spoils_a_session_is_left_out_all_the_same() {
+    let mut bench = before_a_recycle(40);
+    let spoiler = device(3).key();
+    bench.intercepts =
+        Box::new(move |from, it| from == spoiler && matches!(it, Message::PartialSignatures { .. }));
+    bench.mine(1);
+    let mut spoiled = 0;
+    while bench.signed.is_empty() {
+        // It is away for one tick, and back before the next session is planned.
+        for (from, to, mut message) in std::mem::take(&mut bench.intercepted) {
+            let Message::PartialSignatures { signatures, .. } = &mut message else { unreachable!() };
+            signatures.0[0].0[20] ^= 1;
+            spoiled += 1;
+            bench.down.insert(spoiler);
+            bench.post(from, &to, &message);
+        }
+        bench.run(Millis(50));
+        bench.down.clear();
+    }
+    assert_eq!(spoiled, 1);
+}
