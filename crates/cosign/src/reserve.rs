@@ -98,9 +98,16 @@ fn afford(view: &View, from: &Vault, budget: Budget, missing: impl Fn() -> Sats)
     let has_subsidy = view.books.at(from.into()).subsidies > 0;
     let cheapest = fees::lowest_fair(view.survey.patient_rate).fee_for(input_size(from, Way::KeyPath));
     let least = if has_subsidy { Sats::ZERO } else { cheapest };
+    // Small coins cost a stranger little, and may never be swept. If they could use up the budget, a stuck sweep that holds the
+    // largest coin could never be replaced.
+    let any_sweep = fees::highest_fair(view.survey.patient_rate).fee_for(view.genesis.params.max_tx_size);
+    let for_small_coins = budget.spare.saturating_sub(any_sweep.min(half(budget.spare)));
     for (outpoint, amount) in view.books.at(from.into()).largest_first().take(COINS_IN_SIGHT) {
+        if amount <= input_fee && fees + cost > for_small_coins {
+            break;
+        }
         if fees + cost > budget.spare {
-            if amount <= input_fee || brought >= missing() {
+            if brought >= missing() {
                 break;
             }
             limit = budget.needed;

@@ -30,7 +30,8 @@ use crate::view::View;
 use crate::{fees, policy, replacement};
 
 /// Over three blocks' worth. More would not be mined sooner, and would all have to be signed again if fees rose. It is
-/// not a count, which a hostile coordinator could fill with sweeps of one coin.
+/// not a count, which a hostile coordinator could fill with sweeps of one coin. Stuck sweeps take none of it, since one whose
+/// coins cannot pay for a replacement stays for as long as the market does.
 const MAX_PENDING: VBytes = VBytes(3_200_000);
 /// How many sweeps are being signed or broadcast at once.
 const MAX_UNDER_WAY: usize = 6;
@@ -264,14 +265,13 @@ fn plan(view: &View, reachable: Reachable) -> Vec<Batch> {
         let mut room = MAX_PENDING;
         for sweep in &view.survey.sweeps {
             let coins = largest_first(sweep.coins.iter().filter_map(|coin| free.remove_entry(coin)));
-            if !coins.is_empty() {
-                room = room.saturating_sub(sweep.own.size);
-            }
             if view.is_stuck_sweep(sweep) {
                 // Each replacement has one rival, so that it pays for one. Coins that no longer fit wait for the next pass.
                 let coins = sweep::batches(view, from, way, longest, coins, false).next();
                 let least = replacement::of_sweep(sweep);
                 planned.extend(coins.map(|coins| batch(coins, least)));
+            } else if !coins.is_empty() {
+                room = room.saturating_sub(sweep.own.size);
             }
         }
         let size = size(view, from, way);

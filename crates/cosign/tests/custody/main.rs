@@ -21,3 +21,4 @@ mod reserve;
 mod sessions;
 mod stalling;
 mod strangers;
+mod stuck_sweeps;
