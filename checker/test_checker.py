@@ -88,12 +88,13 @@ class PlantedFaults(unittest.TestCase):
         witness = (*signatures, leaf.script, signers.control_block(leaf))
         return replace(tx, inputs=(tx.inputs[0]._replace(witness=witness),))
 
-    def payout(self, *payments, fee=1_000, **signing):
+    def payout(self, *payments, fee=1_000, price=None, **signing):
         left = self.real.coin(self.real.baton).sats - sum(each.sats for each in payments) - fee
         block = self.saved_in
         earned = block["fees"] - sum(line["fee"] for line in self.waiting[len(payments) :])
         paid = len(self.real.queue) + len(payments)
         mark = self.real.marks[-1]._replace(paid=paid, height=block["height"], hash=block["hash"], fees=earned, handover=b"")
+        mark = mark._replace(price=price or mark.price)
         outputs = [Output(left, self.signers.script), Output(0, mark.script()), *payments]
         return self.signed(self.real.baton, outputs, **signing)
 
@@ -367,6 +368,10 @@ class PlantedFaults(unittest.TestCase):
 
     def test_a_payout_that_only_burns_a_fee(self):
         self.accept(self.payout(), self.later_ms + 100)
+        self.assert_reasons_once_paid("a payout for nothing")
+
+    def test_a_payout_that_only_nudges_the_price(self):
+        self.accept(self.payout(price=self.real.marks[-1].price * 5 // 4), self.later_ms + 100)
         self.assert_reasons_once_paid("a payout for nothing")
 
     def test_an_answer_without_the_header(self):

@@ -38,6 +38,8 @@ They need the blocks anyway to tell a user where a payment is.
   Every node now follows the 16,384 newest Taproot outputs that are not known to be the vault's. Our first fix kept them apart and looked through
   them when the baton arrived. Three seeds in 10,000 then had the baton skip that address. They are now coins like any other, until they age out.
   Asking Basalt to scan its coins instead would have no such limit, but takes Bitcoin Core minutes and answers for its tip, not for our block.
+- Claims shrank in proportion when their sweep delivered too little. After a jump in the market fee rate, a deposit of 10 BTC then paid
+  2,947,845 sat for sweeping a stranger's 70 small ones. Each now loses the same amount, which in that case is 44,027 sat, its own share of the fee.
 - A late deposit could pay for a hundred dust inputs that rode in its sweep. Dust now rides only at the vault's expense.
 
 Following strangers' outputs turned out to be a mistake too. [rescan.md](rescan.md) says what replaced it.

@@ -1,7 +1,7 @@
 """Each depositor is credited in full, and only for money that is buried at the baton's address. The baton goes there first."""
 
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -41,8 +41,10 @@ def follow_deposits(run):
             home = tx.outputs[0].script
         elif carried := [credit for each in tx.inputs for credit in waiting.pop(each.spends, (None, []))[1]]:
             before = sum(credit.sats for credit in carried)
+            left = lambda cut: sum(max(0, credit.sats - cut) for credit in carried)
+            cut = bisect_left(range(before + 1), True, key=lambda cut: left(cut) <= tx.outputs[0].sats)
             for credit in carried:
-                credit.sats = min(credit.sats, credit.sats * tx.outputs[0].sats // max(before, 1))
+                credit.sats = max(0, credit.sats - cut)
             claimed[tx.txid] = sum(credit.sats for credit in carried) - before
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
         for vout, output in enumerate(tx.outputs):

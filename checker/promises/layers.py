@@ -77,11 +77,15 @@ def judge_input(tx, index, signers, signed):
 
 
 def posts_a_price(run, tx):
-    """Whether it changes its parent's price, or replaces a payout that did."""
+    """Whether it cures a price that was off by a factor of two, or replaces a payout that did.
+
+    The new price may lie anywhere from 3/4 of the fair one to 5/4 of it plus 2 sat/vB.
+    """
     baton = tx.inputs[0].spends
     standing = Mark.of(run.transactions[baton.txid]) if baton.txid in run.payouts else run.marks[0]
     marks = (Mark.of(payout.tx) for payout in run.payouts.values() if payout.tx.inputs[0].spends == baton and not payout.payments)
-    return any(mark and standing and mark.price != standing.price for mark in marks)
+    old = standing.price if standing else 0
+    return any(mark.price >= old * 2 * 3 // 4 or mark.price <= min(old - 1, old * 5 // 8 + 2_000) for mark in marks if mark)
 
 
 def judge_destination(run, tx, signers, spent):

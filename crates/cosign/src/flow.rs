@@ -74,20 +74,17 @@ pub(crate) fn coins_made(
 /// named, since a reorg can put a sweep ahead of its handover. Only the vault's signers can make one.
 ///
 /// Claims follow their coins into it, but never for more than arrives there. Otherwise a Basalt miner could be credited
-/// for a deposit that came back to it as the fee. All claims shrink alike, so that the smallest deposit does not pay
-/// for the whole sweep. They move only to later addresses, so that not even the thieves of a retired address can make
-/// every node copy them again and again.
+/// for a deposit that came back to it as the fee. A sweep's fee depends on the number of its inputs and not on their
+/// value, so each claim bears the same part of a shortfall. Claims move only to later addresses, so that not even the
+/// thieves of a retired address can make every node copy them again and again.
 fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
     let ([output], [_, ..]) = (tx.outputs.as_slice(), spent) else { return None };
     let (address, amount) = (Address::of(&output.script_pubkey)?, Sats::from(output.value));
     let moving_on = spent.iter().filter(|coin| addresses.place(coin.address) < addresses.place(address));
     let carried = moving_on.flat_map(|coin| &coin.claims);
-    let claimed: Sats = carried.clone().map(|claim| claim.amount).sum();
-    let claims = carried.filter_map(|&claim| {
-        let share = (u128::from(claim.amount.0) * u128::from(amount.0)).checked_div(claimed.0.into())?;
-        let amount = claim.amount.min(Sats(u64::try_from(share).ok()?));
-        (amount > Sats::ZERO).then_some(Claim { amount, ..claim })
-    });
+    let cut = equal_cut(carried.clone().map(|claim| claim.amount).collect(), amount);
+    let claims = carried.filter(|claim| claim.amount > cut);
+    let claims = claims.map(|&claim| Claim { amount: claim.amount.saturating_sub(cut), ..claim });
     Some(Coin {
         outpoint: OutPoint::new(tx.txid, 0),
         address,
@@ -95,6 +92,20 @@ fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
         claims: claims.collect(),
         is_subsidy: false,
     })
+}
+
+/// The least amount to take from each of `claims`, or all of a smaller one, so that no more than `arrives` is left.
+fn equal_cut(mut claims: Vec<Sats>, arrives: Sats) -> Sats {
+    claims.sort_unstable();
+    let mut shortfall = claims.iter().sum::<Sats>().saturating_sub(arrives);
+    for (&smallest, sharing) in claims.iter().zip((1..=claims.len() as u64).rev()) {
+        let cut = Sats(shortfall.0.div_ceil(sharing));
+        if cut <= smallest {
+            return cut;
+        }
+        shortfall = shortfall.saturating_sub(smallest);
+    }
+    Sats::ZERO
 }
 
 /// Deposits and plain payments to `addresses`. Outputs too small to be relayed are left out: only a miner can make

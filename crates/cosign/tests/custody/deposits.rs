@@ -23,18 +23,20 @@ fn recycled() -> Bench {
     bench
 }
 
-/// The whole first signer set turns thief, and spends `coin` as it likes.
-fn spend_as_old_signers(bench: &mut Bench, coin: bitcoin::OutPoint, output: TxOut) {
+/// The whole first signer set turns thief, and spends `coins` as it likes.
+fn spend_as_old_signers(bench: &mut Bench, coins: &[bitcoin::OutPoint], output: TxOut) {
     let vault = bench.vault(0);
     let leaf = vault.leaf(Path::Normal);
-    let mut tx = vault::testing::spend(leaf, [coin], vec![output]);
-    let sighash = leaf.sighashes(&tx, &[bench.ledger.coin(&coin).unwrap().output.clone()]).unwrap()[0];
-    let sign = |seat| match seat {
-        Seat::Device(number) => Some(device(number.into()).sign(&sighash)),
-        Seat::Member(rank) => Some(producer(rank.into()).sign(&sighash)),
-    };
-    tx.input[0].witness =
-        leaf.witness(&leaf.smallest_quorum(vault.signers().seats()).unwrap(), sign).unwrap();
+    let mut tx = vault::testing::spend(leaf, coins.iter().copied(), vec![output]);
+    let spent: Vec<_> = coins.iter().map(|coin| bench.ledger.coin(coin).unwrap().output.clone()).collect();
+    let sighashes = leaf.sighashes(&tx, &spent).unwrap();
+    for (input, sighash) in tx.input.iter_mut().zip(sighashes) {
+        let sign = |seat| match seat {
+            Seat::Device(number) => Some(device(number.into()).sign(&sighash)),
+            Seat::Member(rank) => Some(producer(rank.into()).sign(&sighash)),
+        };
+        input.witness = leaf.witness(&leaf.smallest_quorum(vault.signers().seats()).unwrap(), sign).unwrap();
+    }
     bench.ledger.submit(tx).unwrap();
 }
 
@@ -97,7 +99,7 @@ fn a_late_deposit_that_the_old_signers_take_back_is_never_credited() {
     let coin = bench.deposit(0, &account(1), COIN);
     bench.mine(1);
     let own = vault::testing::Keyring::new(vault::Epoch(9), &[1], vault::BasaltHeight(9));
-    spend_as_old_signers(&mut bench, coin, own.vault().output(Sats(COIN - 10_000)));
+    spend_as_old_signers(&mut bench, &[coin], own.vault().output(Sats(COIN - 10_000)));
     bench.mine(10);
 
     assert_eq!(credited(&bench), [0; 0]);
@@ -111,9 +113,41 @@ fn a_late_deposit_that_is_burnt_as_a_fee_is_credited_only_for_what_arrives() {
     let coin = bench.deposit(0, &account(1), COIN);
     bench.mine(1);
     let arrives = bench.vault(1).output(Sats(1_000));
-    spend_as_old_signers(&mut bench, coin, arrives);
+    spend_as_old_signers(&mut bench, &[coin], arrives);
     bench.mine(6);
     assert_eq!(credited(&bench), [1_000]);
+}
+
+#[test]
+fn a_large_late_deposit_does_not_pay_for_sweeping_a_strangers_small_ones() {
+    let mut bench = Bench::with(&[100 * COIN; 2], 10 * COIN, chain::Params::default());
+    bench.elect();
+    finish(&mut bench);
+    // All of them pay the old deposit fee, which does not cover their sweep.
+    bench.set_market(100);
+    bench.deposit(0, &account(1), 10 * COIN);
+    bench.send(&[vec![bench.vault(0).output(Sats(80_000)); 70], vec![memo(9)]].concat());
+    bench.mine(1);
+    bench.run(Millis(4_000));
+    let sweep = bench.ledger.mempool().entries().find(|entry| entry.tx.input.len() == 71).unwrap();
+    let share = sweep.fee.to_sat().div_ceil(71);
+    bench.mine(7);
+
+    let credits = credited(&bench);
+    let paid = [10 * COIN - credits.iter().max().unwrap(), 80_000 - credits.iter().min().unwrap()];
+    assert_eq!(paid, [share; 2]);
+}
+
+#[test]
+fn a_late_deposit_that_cannot_pay_its_share_of_a_sweep_gives_all_that_it_has() {
+    let mut bench = recycled();
+    bench.down = members(0..4);
+    let coins = [COIN, 30_000].map(|sats| bench.deposit(0, &account(1), sats));
+    bench.mine(1);
+    let arrives = bench.vault(1).output(Sats(COIN - 70_000));
+    spend_as_old_signers(&mut bench, &coins, arrives);
+    bench.mine(6);
+    assert_eq!(credited(&bench), [COIN - 70_000]);
 }
 
 #[test]

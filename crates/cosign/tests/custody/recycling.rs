@@ -213,6 +213,7 @@ fn a_late_deposit_does_not_pay_for_sweeping_other_people_s_dust() {
     finish(&mut bench);
     let sweep = bench.signed.iter().find(|sweep| sweep.input[0].previous_output == deposit).unwrap();
     assert_eq!((sweep.input.len(), owed(&bench)), (1, before + sweep.output[0].value.into()));
+    assert!(owed(&bench) >= before + Sats(COIN - 5_000), "it pays for at most 1,000 vB");
 }
 
 #[test]

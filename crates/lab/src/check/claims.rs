@@ -65,13 +65,15 @@ fn meets_the_baton(trail: &Trail, coin: &Coin) -> bool {
         || coin.epoch > coin.baton_then && while_unspent.any(|spend| spend.baton_to == Some(coin.epoch))
 }
 
-/// If a sweep delivers less than its claims are worth together, they all shrink alike, rounded down.
-fn shrink(mut claims: Vec<Claim>, delivered: Sats) -> Vec<Claim> {
-    let claimed = total(&claims);
-    for (_, claim) in claims.iter_mut().filter(|_| delivered < claimed) {
-        *claim = Sats((u128::from(claim.0) * u128::from(delivered.0) / u128::from(claimed.0)) as u64);
-    }
-    claims
+/// If a sweep delivers less than its claims are worth together, each loses the same amount: the least that is enough.
+fn shrink(claims: Vec<Claim>, delivered: Sats) -> Vec<Claim> {
+    let less =
+        |cut| Vec::from_iter(claims.iter().map(|&(key, claim)| (key, claim.saturating_sub(Sats(cut)))));
+    // The highest bit first, find the largest cut that is too small.
+    let is_too_small = |cut| total(&less(cut)) > delivered;
+    let too_small =
+        (0..63).rev().fold(0, |cut, bit| if is_too_small(cut | 1 << bit) { cut | 1 << bit } else { cut });
+    less(too_small + u64::from(is_too_small(too_small)))
 }
 
 fn total(claims: &[Claim]) -> Sats {

@@ -316,8 +316,8 @@ fn late_deposits_that_are_swept_twice_are_credited_to_the_satoshi() {
         run.evidence.books = Some(Books { vault, balances: balances.collect() });
         run.with(Verdict::Held).contains(&"books")
     };
-    assert!(books_pass_with([26_250, 8_750]));
-    for wrong in [[26_249, 8_750], [26_250, 8_751], [26_251, 8_749]] {
+    assert!(books_pass_with([27_500, 7_500]));
+    for wrong in [[27_499, 7_500], [27_500, 7_501], [27_501, 7_499], [26_250, 8_750]] {
         assert!(!books_pass_with(wrong), "{wrong:?}");
     }
 }

@@ -49,6 +49,7 @@ async fn is_credited_only_once_its_sweep_is_buried(stage: &Stage, deposit: OutPo
 
     // A deposit is never credited with more than its sweep brings home.
     let credit = COIN.saturating_sub(fee).min(sweep.tx.output[0].value.into());
+    assert!(credit + Sats(5_000) >= COIN, "it pays for at most 1,000 vB");
     stage.mine_basalt(1).await;
     assert_eq!(balance(stage).await, before + credit);
 }

@@ -50,7 +50,7 @@ impl Checker {
     }
 
     /// What each deposit is worth by the time it and the baton stand at one address: its amount less the deposit fee,
-    /// unless a sweep on the way delivered less than its deposits were worth together. Then they all shrink alike.
+    /// unless a sweep on the way delivered less than its deposits were worth together. Then each loses the same amount.
     fn credits_due(&self, cluster: &Cluster, users: &Users) -> BTreeMap<OutPoint, Sats> {
         let marks = self.marks(cluster);
         let worth = |it: &Deposit| (it.coin, it.amount.saturating_sub(self.deposit_fee(cluster, &marks, it)));
@@ -62,10 +62,14 @@ impl Checker {
             let Some((coin, output, epoch)) = self.vault_output(tx) else { continue };
             let spent = tx.input.iter().filter_map(|input| away.remove(&input.previous_output));
             let mut deposits: Vec<_> = spent.flat_map(|(_, deposits)| deposits).collect();
-            let worth: u128 = deposits.iter().map(|deposit| u128::from(due[deposit].0)).sum();
-            let delivered = u128::from(output.value.to_sat());
-            for &deposit in deposits.iter().filter(|_| delivered < worth) {
-                due.insert(deposit, Sats((u128::from(due[&deposit].0) * delivered / worth) as u64));
+            while let Some(shortfall) =
+                deposits.iter().map(|deposit| due[deposit]).sum::<Sats>().checked_sub(output.value.into())
+                && shortfall > Sats::ZERO
+            {
+                let paying = deposits.iter().filter(|&deposit| due[deposit] > Sats::ZERO).count() as u64;
+                for deposit in &deposits {
+                    due.insert(*deposit, due[deposit].saturating_sub(Sats((shortfall.0 / paying).max(1))));
+                }
             }
             deposits.extend(due.contains_key(&coin).then_some(coin));
             away.insert(coin, (epoch, deposits));
