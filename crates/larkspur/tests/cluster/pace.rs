@@ -21,7 +21,8 @@ const EPOCH_BLOCKS: u32 = 60;
 /// Takes away three quarters of the hashrate, and returns once a declined election is sealed.
 async fn decline() -> (Stage, Status) {
     let federation = FederationSize { n: 4, m: 3 };
-    let play = Play { federation, coins: vec![COIN], epoch_blocks: EPOCH_BLOCKS, ..Play::default() };
+    // A smaller vault would have an alarm for its reserve as well.
+    let play = Play { federation, coins: vec![COIN; 5], epoch_blocks: EPOCH_BLOCKS, ..Play::default() };
     let mut stage = Stage::open(play).await;
     stage.set_hashrates(&[(0, 0.125), (1, 0.125)]).await;
     let is_sealed =
