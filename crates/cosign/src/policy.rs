@@ -72,8 +72,9 @@ fn judge_payout(view: &View, lock: Option<BlockId>, terms: &PayoutTerms) -> Resu
     }
     let newest = if is_sealed { chain.sealed() } else { chain.deep() };
     require(newest.height.since(relies_on.height) <= recent_blocks(view), Refusal::StaleSeal)?;
+    let may_stay = || view.staying().is_some_and(|staying| terms.to == staying.destination());
     // An epoch that we do not know yet is caught in the building.
-    require(terms.to >= view.destination(), Refusal::OutOfOffice)?;
+    require(terms.to >= view.destination() || may_stay(), Refusal::OutOfOffice)?;
 
     let parent =
         (0..=view.pending.len()).map(|kept| view.baton_after(kept)).find(|it| it.outpoint == terms.parent);

@@ -22,13 +22,17 @@ impl Chain {
 
     /// The pace against which this node measures the election of `epoch`.
     pub fn pace_for(&self, epoch: Epoch) -> Pace {
-        let earlier = self.tip_state.turnouts.iter().take_while(|turnout| turnout.epoch < epoch);
-        Pace::after(&self.genesis, earlier, self.accepted_pace)
+        self.pace_with(epoch, self.accepted_pace)
     }
 
     /// Whether a member at this node declines to seat the winners of that election on the best chain.
     pub fn declines(&self, epoch: Epoch) -> bool {
         self.turnout(epoch).is_none_or(|turnout| self.pace_for(epoch).is_slow(&turnout))
+    }
+
+    /// Whether that election was slow by the pace that the blocks alone show. No operator has a say, so all nodes agree.
+    pub fn was_slow(&self, epoch: Epoch) -> bool {
+        self.turnout(epoch).is_some_and(|turnout| self.pace_with(epoch, None).is_slow(&turnout))
     }
 
     /// Takes the operator's word that the network now produces a block in this many seconds of chain time. If
@@ -57,6 +61,11 @@ impl Chain {
         let mut uncounted = std::mem::take(&mut self.uncounted);
         uncounted.retain(|_, block| self.may_yet_count(block));
         self.uncounted = uncounted;
+    }
+
+    fn pace_with(&self, epoch: Epoch, accepted: Option<AcceptedPace>) -> Pace {
+        let earlier = self.tip_state.turnouts.iter().take_while(|turnout| turnout.epoch < epoch);
+        Pace::after(&self.genesis, earlier, accepted)
     }
 
     fn turnout_so_far(&self) -> Turnout {

@@ -21,7 +21,7 @@ impl Checker {
     }
 
     /// Some operator has accepted a block in this many seconds.
-    pub(crate) fn note_accepted_pace(&mut self, block_seconds: u64) {
+    pub fn note_accepted_pace(&mut self, block_seconds: u64) {
         self.slowest_accepted = self.slowest_accepted.max(block_seconds);
     }
 

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod catching_up;
+mod declined;
 mod hostile;
 mod locks;
 mod mining;
