@@ -152,6 +152,10 @@ The bounds are now stated against the hashrate that the pace stands for.
 It also found that a miner could name old orphans just after an acceptance, which made the rest of that election look fast, set the pace to 12 s and had
 honest elections declined. A part of an election now raises the pace no further than whole ones have.
 
+And our fix after the second attack had broken a promise. If a slow election was seated and one member that had accepted it then crashed, the handover had no quorum, and
+signers refused every payout that was not the handover. Payouts may now leave the baton where it is, but only after an election that the blocks alone show to be slow, so that
+no coordinator can put off an ordinary recycle.
+
 ## What is left
 
 - The pace knows only the hashrate that it has seen. If the hashrate grows while an attacker silences all of the growth, nothing is slow.
