@@ -98,6 +98,12 @@ class Evidence:
         ]
 
     @cached_property
+    def heights(self):
+        """The block that records each request of any kind, by id."""
+        others = {request["id"]: block["height"] for block in self.larkspur for request in block["others"]}
+        return others | {withdrawal.id: withdrawal.height for withdrawal in self.queue}
+
+    @cached_property
     def fees(self):
         """What each recorded request must have paid, by id."""
         return {id: fee for _, fees in fees_by_block(self) for id, fee in fees.items()}

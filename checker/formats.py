@@ -14,6 +14,7 @@ CHECKSIG, CHECKSIGADD, AT_LEAST, VERIFY, SWAP, IF, ADD, ENDIF, CHECKLOCKTIMEVERI
     bytes([code]) for code in (0xAC, 0xBA, 0xA2, 0x69, 0x7C, 0x63, 0x93, 0x68, 0xB1, 0x6D)
 )
 SAVED_DEPTH = 12
+CANCEL = b"\x03"
 
 
 def digest(tag, message):
@@ -169,4 +170,8 @@ def depositor(tx, vout):
 
 def withdrawal_id(account, nonce, script, sats):
     action = struct.pack("<BIB", 1, len(script) + 1, len(script)) + script + struct.pack("<Q", sats)
+    return request_id(account, nonce, action)
+
+
+def request_id(account, nonce, action):
     return digest("payment-id", account + struct.pack("<Q", nonce) + action)

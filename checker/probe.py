@@ -15,35 +15,25 @@ from pathlib import Path
 
 from coincurve import PrivateKey
 
+from amending import MAX_FEE, MOST_SATS, Amender, signed
 from client import NoAnswer, Refused, Server, now_ms, summary
-from formats import account_name, digest, secret_in, withdrawal_id
+from formats import account_name, secret_in, withdrawal_id
 from roaming import Roamer, follow
 
 # The first answer of a node that is coming back is the likeliest to be wrong, so one that is away is asked more often.
 POLL_S, POLL_WHILE_AWAY_S = 0.25, 0.02
 RESEND_S = 2
-MAX_FEE = 200_000
-ROAMERS, FOLLOWERS = 4, 3
-
-
-def signed(secret, genesis, nonce, script, sats):
-    account = secret.public_key_xonly.format()
-    message = genesis + withdrawal_id(account, nonce, script, sats) + MAX_FEE.to_bytes(8, "little")
-    return {
-        "account": account_name(account),
-        "nonce": nonce,
-        "action": {"withdraw": {"script": script.hex(), "amount": sats, "max_fee": MAX_FEE}},
-        "signature": secret.sign_schnorr(digest("request", message)).hex(),
-    }
+ROAMERS, FOLLOWERS, AMENDERS = 4, 3, 6
 
 
 class Probe:
-    def __init__(self, record):
+    def __init__(self, record, until_height):
         self.record, self.lock, self.stop = record, threading.Lock(), threading.Event()
         self.saved = {}  # The id at each place that any node has called saved.
         self.unsaved = {}  # The probe's own requests, by id, until then.
-        self.account = None
-        self.height = 0
+        self.account = self.genesis = None
+        self.nonce = self.balance = 0  # The next one, and the least that can be left once all before it are recorded.
+        self.height, self.until_height = 0, until_height
 
     def write(self, kind, **fields):
         with self.lock:
@@ -122,29 +112,38 @@ class Probe:
                 pass
         raise SystemExit
 
-    def withdraw(self, nodes, secret, per_second, until_height):
+    def take_nonce(self):
+        """None once it is too late for another withdrawal, or if the account might not cover it."""
+        with self.lock:
+            if self.height >= self.until_height or self.balance < MOST_SATS + MAX_FEE:
+                return None
+            self.nonce, self.balance = self.nonce + 1, self.balance - MOST_SATS - MAX_FEE
+            return self.nonce - 1
+
+    def withdraw(self, nodes, secret, per_second):
         """Each request goes to several nodes, and again to others until it is saved: it must still be paid once."""
         account = secret.public_key_xonly.format()
-        genesis = bytes.fromhex(self.insist(nodes, "/v1/status")["genesis"])
+        genesis = self.genesis = bytes.fromhex(self.insist(nodes, "/v1/status")["genesis"])
         opening = self.insist(nodes, f"/v1/accounts/{account_name(account)}")["saved"]
         self.write("opening", account=account_name(account), **opening)
-        self.account, nonce, balance, resent = account_name(account), opening["nonce"], opening["balance"], time.monotonic()
+        with self.lock:
+            self.account, self.nonce, self.balance = account_name(account), opening["nonce"], opening["balance"]
+        resent = time.monotonic()
         while not self.stop.wait(1 / per_second):
-            script, sats = b"\0\x14" + random.randbytes(20), random.randrange(10_000, 20_000)
-            if self.height < until_height and balance >= sats + MAX_FEE:
+            script, sats = b"\0\x14" + random.randbytes(20), random.randrange(10_000, MOST_SATS)
+            if (nonce := self.take_nonce()) is not None:
                 id = withdrawal_id(account, nonce, script, sats)
                 self.write("request", id=id.hex(), account=self.account, nonce=nonce, script=script.hex(), sats=sats)
                 request = signed(secret, genesis, nonce, script, sats)
                 with self.lock:
                     self.unsaved[id.hex()] = request
-                nonce, balance = nonce + 1, balance - sats - MAX_FEE
                 for node in random.sample(nodes, min(2, len(nodes))):
                     self.submit(node, [request])
             if time.monotonic() > resent + RESEND_S:
                 with self.lock:
                     requests, resent = list(self.unsaved.values())[:50], time.monotonic()
                 self.submit(random.choice(nodes), requests)
-                self.cheat(random.choice(nodes), secret, genesis, nonce)
+                self.cheat(random.choice(nodes), secret, genesis, self.nonce)
 
     def cheat(self, node, secret, genesis, nonce):
         """Sends a request that no node may take. One that did would also use up the nonce of the next sound one."""
@@ -225,7 +224,7 @@ def main():
 
     arguments.out.mkdir(parents=True, exist_ok=True)
     with open(arguments.out / "probe.jsonl", "a", buffering=1) as record:
-        probe = Probe(record)
+        probe = Probe(record, arguments.until_height)
         for each in (signal.SIGINT, signal.SIGTERM):
             signal.signal(each, lambda *_: probe.stop.set())
         threads = [threading.Thread(target=probe.watch, args=[node]) for node in connect()]
@@ -235,8 +234,8 @@ def main():
         threads += [threading.Thread(target=follow, args=[probe, connect()]) for _ in range(FOLLOWERS)]
         if arguments.key:
             secret = PrivateKey(secret_in(arguments.key))
-            load = [connect(), secret, arguments.per_second, arguments.until_height]
-            threads.append(threading.Thread(target=probe.withdraw, args=load))
+            threads.append(threading.Thread(target=probe.withdraw, args=[connect(), secret, arguments.per_second]))
+            threads += [threading.Thread(target=Amender(probe, roamer, connect(), secret).work) for _ in range(AMENDERS)]
         # A thread that died would leave a record that is silent about its node, and looks clean.
         crashes = []
         threading.excepthook = lambda crash: crash.exc_type is SystemExit or (crashes.append(crash.exc_value), probe.stop.set())

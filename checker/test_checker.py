@@ -20,8 +20,9 @@ import taproot
 from basalt import Block, Input, Outpoint, Output, Transaction, hash256, merkle_root
 from check import judge
 from evidence import Evidence
-from formats import account_name, elect, key_bytes, push, secret_in
+from formats import Mark, SignerSet, account_name, elect, key_bytes, push, secret_in
 from promises import CHECKS
+from promises.costs import fee_rate
 from promises.deposits import Credit, first_uncredited
 from promises.payments import rivals_exclude_each_other
 
@@ -141,6 +142,25 @@ class PlantedFaults(unittest.TestCase):
         self.run_.acceptance.append({"ms": self.later_ms, "event": "connected", "height": tip})
         self.roam("depositor", [sealed, tip], [sealed, tip], account=CAROL, balance=balance, nonce=0)
 
+    def altered(self, *extra, to=None, **mark):
+        """An accepted payout that pays nobody, with `extra` outputs, its baton sent `to` another set, or another mark."""
+        baton, data = self.payout().outputs
+        baton = Output(baton.sats - sum(each.sats for each in extra), (to or self.signers).script)
+        data = Output(0, Mark.of(self.payout())._replace(**mark).script())
+        tx = self.signed(self.real.baton, [baton, data, *extra])
+        self.accept(tx, self.later_ms + 100)
+        return tx
+
+    def contest_alices_nonce(self, rival="cancelled"):
+        for id in "alice", rival:
+            self.run_.probe.append({"type": "cancel", "id": id, "account": CAROL, "nonce": 0})
+
+    def answer_sending(self, id, code, sealed_by=0, after_ms=100, final=None):
+        """At a node whose seal is that many blocks past Alice's, to a client that has seen as much."""
+        seen, final = [self.saved_in["height"] + sealed_by, 0], code == "nonce_used" if final is None else final
+        about = {"id": id, "code": code, "final": final, "demand": seen, "seen": seen}
+        self.run_.probe.append({"type": "sent", "node": "device:0", "ms": self.later_ms + after_ms, **about})
+
     def assert_check_says(self, name, *expected):
         found, _ = judge(CHECKS[name], self.run_)
         self.assertEqual({reason for reason, _ in found}, set(expected), found)
@@ -159,7 +179,7 @@ class PlantedFaults(unittest.TestCase):
         self.assertGreater(self.signers.epoch, 0)
         self.assertGreater(len(self.real.payouts), len(self.real.mined_payouts))
         self.assertTrue(any(line["type"] == "request" for line in self.real.probe))
-        for kind in "silence", "cheat", "depositor", "address", "event":
+        for kind in "silence", "cheat", "depositor", "address", "event", "offer", "cancel", "sent":
             self.assertTrue(self.real.recorded(kind), kind)
 
     def test_an_answer_from_another_network_counts_until_the_nodes_are_stopped(self):
@@ -438,6 +458,94 @@ class PlantedFaults(unittest.TestCase):
     def test_a_fee_is_exact(self):
         self.run_.withdrawals[-1]["fee"] += 1
         self.assert_check_says("fees are exact", "wrong fee")
+
+    def test_a_withdrawal_and_its_replacement_that_are_both_recorded(self):
+        self.contest_alices_nonce(rival="bob")
+        self.assert_reasons_once_paid("a nonce was used twice")
+
+    def test_final_is_said_of_the_loser_from_the_seal_on_and_of_nothing_else(self):
+        for answer, reasons in [
+            (dict(id="cancelled", code="nonce_used"), []),
+            (dict(id="cancelled", code="nonce_contested", sealed_by=-1), []),
+            (dict(id="alice", code=None), []),
+            (dict(id="alice", code="nonce_used"), ["final, yet recorded"]),
+            (dict(id="cancelled", code="nonce_used", sealed_by=-1), ["final before the seal"]),
+            (dict(id="cancelled", code="nonce_used", after_ms=3), ["final before the seal"]),
+            (dict(id="cancelled", code="nonce_contested", sealed_by=-1, final=True), ["final is not nonce_used"]),
+            (dict(id="cancelled", code=None), ["dead, and not called so"]),
+            (dict(id="alice", code="insufficient_balance"), ["refused for no reason"]),
+            (dict(id="alone", code="nonce_used"), ["final, though its nonce was free"]),
+        ]:
+            self.setUp()
+            self.contest_alices_nonce()
+            self.run_.probe.append({"type": "cancel", "id": "alone", "account": CAROL, "nonce": 1})
+            self.answer_sending(**answer)
+            self.assert_check_says("one request for a nonce", *reasons)
+
+    def test_a_saved_cancellation_that_lost(self):
+        self.contest_alices_nonce()
+        self.tell("device:0", 100, "cancelled", "saved")
+        self.assert_reasons_once_paid("saved, then lost")
+
+    def test_a_saved_cancellation_that_is_taken_back(self):
+        transfer, seen = self.real.recorded("transfer")[0], [self.saved_in["height"], 0]
+        self.run_.probe.append({**transfer, "type": "cancel"})
+        self.roam("requests", seen, seen, requests=[{"id": transfer["id"], "state": "not_found"}])
+        self.assert_check_says("one request for a nonce", "a saved cancellation was taken back")
+
+    def test_a_fee_may_reach_its_maximum_and_not_pass_it(self):
+        for spare, reasons in (0, []), (-1, ["above its maximum"]):
+            self.setUp()
+            self.run_.probe.append({"type": "offer", "ms": 0, "id": "alice", "max_fee": self.waiting[0]["fee"] + spare})
+            self.assert_check_says("no fee above its maximum", *reasons)
+
+    def test_a_fee_that_was_charged_before_the_reprice_allowed_it(self):
+        fee = self.waiting[0]["fee"]
+        for ms, max_fee in (0, fee - 1), (self.later_ms + 200, fee):
+            self.run_.probe.append({"type": "offer", "ms": ms, "id": "alice", "max_fee": max_fee})
+        self.tell("device:0", 100, "alice", "recorded", fee=fee)
+        self.assert_check_says("no fee above its maximum", "above its maximum")
+
+    def test_a_fee_that_rises_after_it_is_saved(self):
+        self.tell("device:0", 100, "alice", "saved", fee=self.waiting[0]["fee"] - 1)
+        self.assert_check_says("no fee above its maximum", "a saved fee changed")
+
+    def test_a_posted_price_far_from_the_market(self):
+        for price, deposit_fee in (500, self.real.genesis["params"]["account_fee"]), (10**6, 60_000):
+            self.setUp()
+            self.altered(price=price, deposit_fee=deposit_fee)
+            self.assert_check_says("posted prices are fair", "an unfair price")
+
+    def test_a_deposit_fee_that_does_not_follow_from_the_price(self):
+        self.altered(deposit_fee=self.real.marks[-1].deposit_fee + 1)
+        self.assert_check_says("posted prices are fair", "wrong deposit fee")
+
+    def test_subsidies_take_a_handover_and_stay_within_the_budget(self):
+        budget, old = self.real.genesis["params"]["dust_budget"], self.real.coin(self.real.first_baton).script
+        later = SignerSet(self.signers.epoch + 9, self.real.genesis["federation"], self.signers.members, self.signers.deadline)
+        for subsidy, to, reasons in [
+            (Output(budget, old), later, []),
+            (Output(budget + 1, old), later, ["beyond the dust budget"]),
+            (Output(budget // 16, old), None, ["beyond the dust budget"]),
+            (Output(budget // 16, later.script), later, ["a subsidy for an address that is not left behind"]),
+        ]:
+            self.setUp()
+            self.run_.signer_sets[later.script] = later
+            self.altered(subsidy, to=to)
+            self.assert_check_says("dust within its budget", *reasons)
+
+    def test_a_sweep_that_pays_for_dust_without_a_subsidy(self):
+        old = self.real.coin(self.real.first_baton).script
+        coins = Transaction(2, (Input(Outpoint("dd" * 32, 0), b"", 0),), (Output(10**6, old), Output(1, old)), 0)
+        inputs = tuple(Input(coin, b"", 0) for coin in coins.coins())
+        self.mine(coins)
+        self.accept(Transaction(2, inputs, (Output(10**6 - 1_000, self.signers.script),), 0), self.later_ms)
+        self.assert_check_says("dust within its budget", "dust without a subsidy")
+
+    def test_a_key_path_spend_above_the_fee_cap(self):
+        tx = next(tx for tx in self.real.vault_spends if len(tx.inputs[0].witness) == 1)
+        self.run_.genesis["params"]["fee_cap"] = int(950 * fee_rate(self.real, tx))
+        self.assertIn(tx.txid, str(judge(CHECKS["both layers"], self.run_)[0]))
 
     def test_a_new_account_is_not_free(self):
         self.run_.larkspur[0]["credited"] = [self.real.recorded("transfer")[1]["to"]]

@@ -1,17 +1,21 @@
 """Each check is a generator of `(reason, details)` for what it finds wrong, and returns what it looked at."""
 
-from . import answers, books, committees, deposits, events, layers, payments, seen
+from . import answers, books, committees, costs, deposits, events, layers, nonces, payments, seen
 
 CHECKS = {
     "basalt is valid": books.basalt_is_valid,
     "paid once, in order": payments.once_and_in_order,
     "no rival could pay twice": payments.rivals_exclude_each_other,
+    "one request for a nonce": nonces.one_request_for_each_nonce,
     "not before depth 12": payments.not_before_depth_12,
     "both layers": layers.both_layers,
     "one committee": committees.one_committee,
     "nothing stranded": books.nothing_stranded,
     "fees are exact": books.fees_are_exact,
+    "no fee above its maximum": nonces.fees_stay_within_their_maximum,
     "prices follow the baton": books.prices_follow_the_baton,
+    "posted prices are fair": costs.posted_prices_are_fair,
+    "dust within its budget": costs.dust_stays_within_its_budget,
     "the books balance": books.books_balance,
     "deposits are credited": deposits.credited_in_full_and_no_sooner,
     "credits are exact": deposits.each_deposit_is_reported,

@@ -57,7 +57,7 @@ def told(run):
 
 def answers_are_true(run):
     places = {withdrawal.id: seq for seq, withdrawal in enumerate(run.queue)}
-    others = {line["id"] for kind in ("transfer", "advertisement", "filler") for line in run.recorded(kind)}
+    others = {line["id"] for kind in ("transfer", "advertisement", "filler", "cancel") for line in run.recorded(kind)}
     undone = run.undone
     count = 0
     for answer in told(run):
@@ -66,6 +66,10 @@ def answers_are_true(run):
             yield "provisional with no emergency", str(answer)
         if answer.state in FINAL and answer.id not in others:
             yield from judge_final(run, answer, places.get(answer.id), undone)
+        elif answer.state in FINAL and answer.id not in run.heights:
+            yield "saved, then lost", str(answer)
+        elif answer.state in FINAL and answer.height not in (None, run.heights[answer.id]):
+            yield "saved, then moved", str(answer)
     yield from judge_requests(run, places)
     yield from judge_statuses(run, undone)
     yield from judge_balances(run)
@@ -129,8 +133,9 @@ def judge_statuses(run, undone):
 def judge_balances(run):
     """The probe's account gets nothing, so its saved nonce says what must have left it."""
     for opening in run.recorded("opening"):
-        own = [line for line in run.probe if line["type"] == "request" and line["account"] == opening["account"]]
-        spent = [0, *accumulate(line["sats"] + run.fees.get(line["id"], 0) for line in own)]
+        own = [line for line in run.probe if line["type"] in ("request", "cancel") and line["account"] == opening["account"]]
+        won = sorted((line for line in own if line["id"] in run.fees), key=lambda line: line["nonce"])
+        spent = [0, *accumulate(line.get("sats", 0) + run.fees[line["id"]] for line in won)]
         for line in run.recorded("account"):
             made = line["nonce"] - opening["nonce"]
             if line["account"] == opening["account"] and made >= 0:

@@ -98,13 +98,8 @@ def judge_destination(run, tx, signers, spent):
     elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:
         if not posts_a_price(run, tx):
             yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers nor posts a new price"
-    if tx.txid in run.payouts and to is not None:
-        payments = run.payouts[tx.txid].payments
-        subsidies = sum(output.sats for vout, output in enumerate(tx.outputs) if vout > 1 and vout not in payments)
-        if subsidies > (0 if to is signers else run.genesis["params"]["dust_budget"]):
-            yield "beyond the dust budget", f"{tx.txid} sends {subsidies} sat to other addresses of the vault"
     fee = sum(coin.sats for coin in spent) - sum(output.sats for output in tx.outputs)
-    # The cap is in sat/kvB. A fee is set before anyone signs, for a witness that may turn out smaller.
-    priced_for = tx.vbytes + len(tx.inputs) * 16 * len(signers.members)
+    # The cap is in sat/kvB. A fee is set before anyone signs, and the witness of a script may turn out smaller.
+    priced_for = tx.vbytes + sum(16 * len(signers.members) if len(each.witness) > 4 else 1 for each in tx.inputs)
     if 1000 * fee > run.genesis["params"]["fee_cap"] * priced_for:
         yield "above the fee cap", f"{tx.txid} pays {fee} sat for {tx.vbytes} vB"

@@ -1,0 +1,115 @@
+"""The part of the probe that changes its mind: it reprices, cancels and replaces withdrawals, each step at another node.
+
+It keeps to docs/api.md, and so signs every change under the nonce of the withdrawal that it changes.
+"""
+
+import random
+
+from client import NoAnswer, Refused, now_ms
+from formats import CANCEL, account_name, digest, request_id, withdrawal_id
+
+MOST_SATS, MAX_FEE = 20_000, 200_000
+# From racing the first request's gossip to following its block.
+PAUSES_S = (0, 0.05, 0.2, 0.5)
+RESEND_S = 0.3
+REPLAYS = 3
+
+
+def signed(secret, genesis, nonce, script, sats, max_fee=MAX_FEE):
+    id = withdrawal_id(secret.public_key_xonly.format(), nonce, script, sats)
+    return sign(secret, genesis, nonce, id, {"withdraw": {"script": script.hex(), "amount": sats, "max_fee": max_fee}}, max_fee)
+
+
+def sign(secret, genesis, nonce, id, action, max_fee):
+    signature = secret.sign_schnorr(digest("request", genesis + id + max_fee.to_bytes(8, "little")))
+    return {"account": account_name(secret.public_key_xonly.format()), "nonce": nonce, "action": action, "signature": signature.hex()}
+
+
+class Amender:
+    """Sees one nonce at a time through to its seal. Several work side by side, on the probe's account."""
+
+    def __init__(self, probe, roamer, nodes, secret):
+        self.probe, self.roamer, self.nodes, self.secret = probe, roamer, nodes, secret
+        self.account = secret.public_key_xonly.format()
+        self.nonce, self.requests, self.settled = None, {}, []
+
+    def work(self):
+        while not self.probe.stop.wait(RESEND_S):
+            fee = self.probe.insist(self.nodes, "/v1/quote?amount=10000")["prices"]["withdrawal_fee"]
+            self.nonce, self.requests = self.probe.take_nonce(), {}
+            if self.nonce is not None:
+                self.change_its_mind(fee)
+                self.see_it_through()
+            # A loser must be called dead and a winner never, also by a node that has lost its disk since.
+            for id, request in random.sample(self.settled, min(REPLAYS, len(self.settled))):
+                self.send(id, request)
+
+    def change_its_mind(self, fee):
+        """The maximums are close to the fee, since a generous one would be respected by any node."""
+        first = self.withdraw(random.choice([fee // 2, fee - 1, fee - 1, fee, 2 * fee]))
+        steps = [self.cancel, lambda: self.reprice(first, fee), lambda: self.withdraw(random.choice([fee - 1, fee]))]
+        for step in random.sample(steps, random.choice([1, 1, 2, 3])):
+            self.probe.stop.wait(random.choice(PAUSES_S))
+            step()
+
+    def see_it_through(self):
+        while not self.probe.stop.wait(RESEND_S):
+            ids, node = list(self.requests), self.any_node()
+            sent_ms = now_ms()
+            try:
+                answers = node.call("/v1/requests/lookup", {"ids": ids})
+            except NoAnswer:
+                continue
+            answers = [answer or {"id": id, "state": "not_found"} for id, answer in zip(ids, answers)]
+            kind, fields = self.probe.note(answers)
+            self.probe.write(kind, node=node.name, sent_ms=sent_ms, demand=node.demand, seen=node.seen, **fields)
+            if any(each["state"] in ("saved", "pending", "paid") and not each.get("provisional") for each in answers):
+                self.settled += self.requests.items()
+                return
+            for answer in answers:
+                if needed := (answer.get("waiting") or {}).get("fee"):
+                    self.reprice(answer["id"], needed)
+                else:
+                    self.send(answer["id"], self.requests[answer["id"]])
+
+    def withdraw(self, max_fee):
+        script, sats = b"\0\x14" + random.randbytes(20), random.randrange(10_000, MOST_SATS)
+        id = withdrawal_id(self.account, self.nonce, script, sats).hex()
+        self.probe.write("request", id=id, account=account_name(self.account), nonce=self.nonce, script=script.hex(), sats=sats)
+        self.offer(id, script, sats, max_fee)
+        return id
+
+    def reprice(self, id, max_fee):
+        asked = self.requests[id]["action"]["withdraw"]
+        self.offer(id, bytes.fromhex(asked["script"]), asked["amount"], max(max_fee, asked["max_fee"]))
+
+    def offer(self, id, script, sats, max_fee):
+        max_fee = min(max_fee, MAX_FEE)
+        self.probe.write("offer", id=id, max_fee=max_fee)
+        self.requests[id] = signed(self.secret, self.probe.genesis, self.nonce, script, sats, max_fee)
+        self.send(id, self.requests[id])
+
+    def cancel(self):
+        id = request_id(self.account, self.nonce, CANCEL)
+        self.probe.write("cancel", id=id.hex(), account=account_name(self.account), nonce=self.nonce)
+        self.requests[id.hex()] = sign(self.secret, self.probe.genesis, self.nonce, id, "cancel", 0)
+        self.send(id.hex(), self.requests[id.hex()])
+
+    def any_node(self):
+        """Without a demand a stale node may answer, and with one it is held to more."""
+        node = random.choice(self.nodes)
+        node.demand = random.choice([self.roamer.seen, [0, 0]])
+        return node
+
+    def send(self, id, request):
+        node = self.any_node()
+        try:
+            (outcome,) = node.call("/v1/requests/batch", [request])
+        except NoAnswer:
+            return
+        except Refused as error:
+            self.probe.write("refusal", node=node.name, nonce=request["nonce"], code=str(error))
+            return
+        error = outcome.get("refused", {})
+        verdict = {"code": error.get("code"), "final": error.get("final", False)}
+        self.probe.write("sent", node=node.name, id=id, demand=node.demand, seen=node.seen, **verdict)
