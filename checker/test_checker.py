@@ -11,6 +11,7 @@ import tempfile
 import unittest
 from collections import Counter
 from dataclasses import replace
+from itertools import pairwise
 from pathlib import Path
 
 from coincurve import PrivateKey
@@ -432,7 +433,9 @@ class PlantedFaults(unittest.TestCase):
             self.assert_reasons_once_paid(*reasons)
 
     def test_a_stream_that_skips_an_event(self):
-        self.run_.probe.remove([line for line in self.longest_stream() if line["event"] == "paid"][-2])
+        """One that another payment follows directly, since a status in between would show the gap first."""
+        pairs = pairwise(self.longest_stream())
+        self.run_.probe.remove([line for line, after in pairs if line["event"] == after["event"] == "paid"][-1])
         self.assert_check_says("event streams", "an event was skipped")
 
     def test_a_stream_that_repeats_a_payment_with_no_reorg(self):
