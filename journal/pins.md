@@ -65,6 +65,16 @@ ban covers only the script, and gives way when nothing else is being paid.
 **A small reserve.** The shipped 1 BTC could not evict a pin above 495 sat/vB, and nothing said so until payments had stopped. The plan now has 10 BTC, so that even its
 floor covers one eviction at the cap. Genesis and the status both say when a reserve falls short.
 
+## The same floor for sweeps
+
+Sweeps kept the floor of three quarters, because a stuck sweep seemed to cost only its replacement. A third review showed two stalls. A coordinator
+put each of 30 large coins into an underpaid sweep with 30 small ones. Only an address's largest coin may use the rest of its budget, so they were freed one
+a block, and 22 were left after eight. And 200 coins of 3,540 sat, underpaid by the script, could not pay for any replacement, and stayed even across a handover.
+
+We rejected, on paper, a larger allowance and letting a replacement bring in other coins. Both make the reserve pay for the attack, and each is one more
+rule. Instead sweeps now have the payouts' floor and the payouts' ban on padding, and all those coins move in the first block. The price is that honest
+sweeps also bid 2% over the estimate. A rise in the market can still cause both stalls; [security.md](../docs/security.md) says so.
+
 ## Wrong guesses
 
 - We took the evicted fees for the whole price of a replacement. Basalt also wanted a higher rate than each conflict's own, and a small, expensive

@@ -165,6 +165,8 @@ impl PendingPayout {
 /// A sweep in the mempool.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PendingSweep {
+    /// Its id.
+    pub txid: Txid,
     /// Those of the coins that were asked about that it spends.
     pub coins: Vec<OutPoint>,
     /// Its size and fee.

@@ -5,23 +5,27 @@ use vault::{FeeRate, Sats};
 
 use crate::basalt::Survey;
 
-/// The most that [`sweep_rate`] adds to the estimate.
+/// The most that [`sweep_rate`] adds for the size of the coins.
 const SWEEP_PREMIUM: FeeRate = FeeRate::from_sat_per_kvb(2 * u64::BITS as u64);
 
 /// A little over the estimate, and always over the sweeps, so that a payout is first into the next block.
 pub(crate) fn payout_rate(survey: &Survey, params: &Params) -> FeeRate {
-    let premium = scaled(survey.urgent_rate, 1, 50) + SWEEP_PREMIUM;
-    (survey.urgent_rate + premium).min(params.fee_cap)
+    (bid(survey.urgent_rate) + SWEEP_PREMIUM).min(params.fee_cap)
 }
 
-/// The estimate, plus a hair for each doubling of the coins' size so that Basalt mines the largest first.
+/// A little over the estimate, plus a hair for each doubling of the coins' size so that Basalt mines the largest first.
 pub(crate) fn sweep_rate(survey: &Survey, typical_coin: Sats) -> FeeRate {
-    survey.patient_rate + FeeRate::from_sat_per_kvb(2 * u64::from(typical_coin.0.max(1).ilog2()))
+    bid(survey.patient_rate) + FeeRate::from_sat_per_kvb(2 * u64::from(typical_coin.0.max(1).ilog2()))
 }
 
 /// The most that [`sweep_rate`] can be.
 pub(crate) fn highest_sweep_rate(survey: &Survey) -> FeeRate {
-    survey.patient_rate + SWEEP_PREMIUM
+    bid(survey.patient_rate) + SWEEP_PREMIUM
+}
+
+/// Signers refuse anything under their own estimate, which may be a little higher than ours.
+fn bid(estimate: FeeRate) -> FeeRate {
+    estimate + scaled(estimate, 1, 50)
 }
 
 /// The highest rate that a signer accepts without an allowance.
@@ -29,7 +33,7 @@ pub(crate) fn highest_fair(estimate: FeeRate) -> FeeRate {
     scaled(estimate, 5, 4) + FeeRate::from_sat_per_vb(1)
 }
 
-/// The lowest rate that a signer accepts for a sweep, or as the price for users.
+/// The lowest rate that a signer accepts as the price for users.
 pub(crate) fn lowest_fair(estimate: FeeRate) -> FeeRate {
     scaled(estimate, 3, 4)
 }

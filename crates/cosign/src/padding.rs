@@ -1,14 +1,15 @@
-//! Catches a coordinator that pads a payout's witness until Basalt will not mine it.
+//! Catches a coordinator that pads the witness of a payout or a sweep until Basalt will not mine it.
 //!
 //! A spend by the script is priced for a smallest quorum, but whoever gathers the signatures can put in all of them. The
 //! fee is signed and the witness is not, so the fee rate falls. A signer cannot prevent that, but it knows who asked for
-//! its signature, and signs no more payouts by the script for them. Spends by aggregated keys cannot be padded.
+//! its signature, and signs nothing more by the script for them. Spends by aggregated keys cannot be padded.
 //!
-//! Bound: each hostile device makes one payout stuck in [`BAN_BLOCKS`], unless signers restart or its ban is suspended.
+//! Bound: each hostile device makes one payout or one round of sweeps stuck in [`BAN_BLOCKS`], unless signers restart or its
+//! ban is suspended.
 
 use std::collections::BTreeMap;
 
-use bitcoin::Txid;
+use bitcoin::{BlockHash, OutPoint, Txid};
 use vault::{BasaltHeight, Key, VBytes, Way};
 
 use crate::message::Terms;
@@ -18,27 +19,42 @@ use crate::view::View;
 
 /// Two weeks.
 const BAN_BLOCKS: u32 = 2_016;
-/// How many payouts that could still be mined are remembered for each coordinator. An honest one asks for about 60 a block.
+/// How many transactions that could still be mined are remembered for each coordinator. An honest one asks for about 60 a block.
 const MOST_REMEMBERED: usize = 4_096;
 
 #[derive(Default)]
 pub(crate) struct Padding {
     signed: BTreeMap<Key, BTreeMap<Txid, Signed>>,
     banned_until: BTreeMap<Key, BasaltHeight>,
-    /// The number of the mined baton at the last look.
-    baton: u64,
+    /// The Basalt block of the last look.
+    block: Option<BlockHash>,
 }
 
 struct Signed {
     priced_for: VBytes,
-    /// It spends this baton or an earlier one.
-    baton: u64,
+    spends: Spends,
+}
+
+/// Once this is spent, the transaction can no longer be mined.
+enum Spends {
+    /// The baton of this number, or an earlier one.
+    Baton(u64),
+    Coin(OutPoint),
+}
+
+impl Spends {
+    fn is_unspent(&self, view: &View) -> bool {
+        match self {
+            Self::Baton(number) => *number >= view.books.baton().number,
+            Self::Coin(coin) => view.books.coin(coin).is_some(),
+        }
+    }
 }
 
 impl Padding {
-    /// Refuses a payout by the script if `coordinator` is banned, and otherwise remembers that it was given a signature.
+    /// Refuses a spend by the script if `coordinator` is banned, and otherwise remembers that it was given a signature.
     ///
-    /// A hostile device can get an honest one banned along with itself, by asking for the same payout. So that this can never
+    /// A hostile device can get an honest one banned along with itself, by asking for the same spend. So that this can never
     /// stop payments, a ban does not hold while nobody else is making them.
     pub(crate) fn judge(
         &mut self,
@@ -47,7 +63,7 @@ impl Padding {
         terms: &Terms,
         spend: &Spend,
     ) -> Result<(), Refusal> {
-        if !matches!((terms, spend.way), (Terms::Payout(_), Way::Script { .. })) {
+        if !matches!(spend.way, Way::Script { .. }) {
             return Ok(());
         }
         let signed = self.signed.entry(coordinator).or_default();
@@ -56,25 +72,29 @@ impl Padding {
         let is_needed = view.missed.blocks > 0 || view.missed.found_no_payout;
         require((has_room && !is_banned) || is_needed, Refusal::PaddedBefore)?;
         if has_room {
-            let new = Signed { priced_for: spend.size, baton: view.newest_baton().number };
+            let spends = match (terms, spend.coins().next()) {
+                (Terms::Sweep(_), Some((coin, _))) => Spends::Coin(coin),
+                _ => Spends::Baton(view.newest_baton().number),
+            };
+            let new = Signed { priced_for: spend.size, spends };
             let known = signed.entry(spend.txid).or_insert(new);
             known.priced_for = known.priced_for.min(spend.size);
         }
         Ok(())
     }
 
-    /// Bans those who asked for a pending payout that is stuck and larger than they said.
+    /// Bans those who asked for a pending transaction that is stuck and larger than they said.
     pub(crate) fn look(&mut self, view: &View) {
-        let mined = view.books.baton().number;
-        if std::mem::replace(&mut self.baton, mined) != mined {
-            self.signed.values_mut().for_each(|signed| signed.retain(|_, it| it.baton >= mined));
+        if self.block.replace(view.books.block()) != Some(view.books.block()) {
+            self.signed.values_mut().for_each(|signed| signed.retain(|_, it| it.spends.is_unspent(view)));
         }
-        let underpaid = view.pending.iter().filter(|(it, _)| it.own.rate() < view.survey.urgent_rate);
-        for (payout, _) in underpaid {
+        let payouts = view.pending.iter().map(|(it, _)| (it.tx.txid, it.own, view.survey.urgent_rate));
+        let sweeps = view.survey.sweeps.iter().map(|it| (it.txid, it.own, view.survey.patient_rate));
+        for (txid, own, _) in payouts.chain(sweeps).filter(|(_, own, market)| own.rate() < *market) {
             for (&coordinator, signed) in &mut self.signed {
-                if signed.get(&payout.tx.txid).is_some_and(|it| it.priced_for < payout.own.size) {
-                    tracing::warn!(%coordinator, txid = %payout.tx.txid, "a payout that it asked for was padded");
-                    signed.remove(&payout.tx.txid);
+                if signed.get(&txid).is_some_and(|it| it.priced_for < own.size) {
+                    tracing::warn!(%coordinator, %txid, "a transaction that it asked for was padded");
+                    signed.remove(&txid);
                     let until = BasaltHeight(view.books.height().0.saturating_add(BAN_BLOCKS));
                     self.banned_until.insert(coordinator, until);
                 }

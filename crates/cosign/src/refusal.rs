@@ -72,7 +72,7 @@ pub enum Refusal {
     UnfairPrice,
     #[error("the signer built a different transaction from the same terms")]
     DifferentTransaction,
-    #[error("a payout that its coordinator asked for was padded until Basalt would not mine it")]
+    #[error("a transaction that its coordinator asked for was padded until Basalt would not mine it")]
     PaddedBefore,
 }
 

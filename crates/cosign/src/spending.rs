@@ -21,17 +21,17 @@ use crate::{fees, replacement, subsidy, sweep};
 /// The allowance is whole once the queue has waited for this many blocks.
 const BLOCKS_TO_FULL_ALLOWANCE: u64 = 4;
 
-/// The band: a fee is at least the rate `lowest`, and at most 5/4 of m plus 1 sat/vB, or the cap if that is lower.
+/// The band: a fee rate is at least m, and at most 5/4 of m plus 1 sat/vB, or the cap if that is lower.
 ///
-/// Bound: without `allowance`, a hostile coordinator overpays by a quarter of m and 1 sat/vB on the size that it prices for.
-fn judge_fee(
-    view: &View,
-    spend: &Spend,
-    lowest: FeeRate,
-    estimate: FeeRate,
-    allowance: Sats,
-) -> Result<(), Refusal> {
-    require(spend.fee >= lowest.fee_for(spend.size), Refusal::FeeTooLow)?;
+/// There is no tolerance below m, since a transaction that pays any less is stuck, and whoever asked for it can make it
+/// expensive to replace. Honest coordinators bid a little more, which covers a difference between estimates.
+///
+/// Bound on delay: a transaction is stuck only if the market has risen since it was signed, or if its witness was
+/// [padded](crate::padding).
+///
+/// Bound on cost: without `allowance`, a hostile coordinator overpays by a quarter of m and 1 sat/vB on the size that it prices for.
+fn judge_fee(view: &View, spend: &Spend, estimate: FeeRate, allowance: Sats) -> Result<(), Refusal> {
+    require(spend.fee >= estimate.fee_for(spend.size), Refusal::FeeTooLow)?;
     require(spend.fee <= top_of_band(view, estimate, spend.size) + allowance, Refusal::FeeTooHigh)
 }
 
@@ -39,13 +39,8 @@ fn top_of_band(view: &View, estimate: FeeRate, size: VBytes) -> Sats {
     fees::highest_fair(estimate).min(view.genesis.params.fee_cap).fee_for(size)
 }
 
-/// A payout pays at least m. There is no tolerance, since a payout that is any lower is stuck, and a free pin on it then costs
-/// the reserve a rescue. Honest coordinators bid a little more, which covers a difference between estimates.
-///
-/// Bound: a payout is stuck only if the market has risen since it was signed, or if its witness was [padded](crate::padding).
 pub(crate) fn judge_payout_fee(view: &View, payout: &Payout) -> Result<(), Refusal> {
-    let market = view.survey.urgent_rate;
-    judge_fee(view, &payout.spend, market, market, payout_allowance(view, payout.kept))
+    judge_fee(view, &payout.spend, view.survey.urgent_rate, payout_allowance(view, payout.kept))
 }
 
 /// Whether a payout that keeps `kept` of the pending ones replaces one that Basalt is not mining.
@@ -75,8 +70,7 @@ pub(crate) fn payout_allowance(view: &View, kept: usize) -> Sats {
 
 pub(crate) fn judge_sweep_fee(view: &View, spend: &Spend) -> Result<(), Refusal> {
     let sweepable = reserve::sweepable(view, &spend.vault);
-    let market = view.survey.patient_rate;
-    judge_fee(view, spend, fees::lowest_fair(market), market, sweep_allowance(view, spend, &sweepable))?;
+    judge_fee(view, spend, view.survey.patient_rate, sweep_allowance(view, spend, &sweepable))?;
     require(!charges_deposit_for_dust(view, spend), Refusal::DustOnDeposit)?;
     require(is_within_budget(spend, &sweepable) && is_dust_subsidized(view, spend), Refusal::OverSweepBudget)
 }

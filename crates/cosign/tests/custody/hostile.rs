@@ -192,3 +192,14 @@ fn sweeps_that_were_padded_until_basalt_would_not_mine_them_are_all_replaced_at_
     bench.mine(1);
     assert_eq!(bench.coins_at(0).len(), 0);
 }
+
+#[test]
+fn a_coordinator_that_has_padded_a_sweep_gets_no_more_signed_by_the_script() {
+    let mut bench = spoilt_recycle(300, Trick::PadSweep, Millis(1_000));
+    bench.down.clear();
+    bench.answers.clear();
+    compromise(&mut bench, [device(14)], &[Trick::PadSweep]);
+    bench.run(Millis(3_000));
+    let has_banned = |&key: &Key| bench.answers.contains(&(key, Err(Refusal::PaddedBefore)));
+    assert!(devices(0..14).into_iter().filter(has_banned).count() >= 5, "too few to deny it a quorum");
+}

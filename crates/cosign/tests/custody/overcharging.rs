@@ -57,7 +57,7 @@ fn stuck_deposit_beside_dust() -> Bench {
 #[test]
 fn replacing_a_stuck_sweep_is_no_licence_to_make_a_late_deposit_pay_for_dust() {
     let mut bench = stuck_deposit_beside_dust();
-    let loaded = sweep(&bench, &old_coins(&bench), 2, 5_300);
+    let loaded = sweep(&bench, &old_coins(&bench), 2, 6_000);
     // The signer has a reason to look at the mempool, and so knows the stuck sweep.
     let greedy = sweep(&bench, &old_coins(&bench)[..1], 2, 50_000);
     assert_eq!(bench.verdict(&greedy.proposal), Err(Refusal::FeeTooHigh));

@@ -152,16 +152,17 @@ async fn sweeps(rpc: &Rpc, swept: BTreeMap<Txid, Vec<OutPoint>>) -> Result<Vec<P
         return Ok(Vec::new());
     }
     let entries = rpc.batch(swept.keys().map(|txid| ("getmempoolentry", json!([txid]))).collect()).await?;
-    let sweep = |(coins, entry): (_, Answer)| {
+    let sweep = |((txid, coins), entry): (_, Answer)| {
         let entry: Entry = entry.parse()?;
         Ok(PendingSweep {
+            txid,
             coins,
             own: entry.own(),
             with_descendants: entry.with_descendants(),
             chunk_rate: entry.chunk_rate(),
         })
     };
-    swept.into_values().zip(entries).map(sweep).collect()
+    swept.into_iter().zip(entries).map(sweep).collect()
 }
 
 fn spenders_of<'a>(coins: impl IntoIterator<Item = &'a OutPoint>) -> Call<[Param; 1]> {

@@ -224,6 +224,7 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
         sweeps
             .entry(entry.txid)
             .or_insert_with(|| PendingSweep {
+                txid: entry.txid,
                 coins: Vec::new(),
                 own: load(entry),
                 with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
