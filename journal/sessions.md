@@ -66,3 +66,11 @@ times the work, and a recycle would use fewer threads.
 - Signers cannot tell that a coordinator who asks for the script had a cheaper way, so the reserve's budget still counts every coin at the script's size.
 - A payout is planned by the script first. If only an aggregated one would fit the cluster or the reserve, none is made, as before.
 - A new Basalt block ends the sweeps' sessions without blaming anyone. With blocks less than 2 s apart, which only tests have, a staller is not found.
+
+## A session with no script beside it
+
+A session started only beside a payout by the script. So with 1,000 coins of 3,000 sat at 5 sat/vB, which pay for inputs by the key path and not by the
+script, a withdrawal was never proposed. Now the session runs alone if the script's plan fails for lack of coins or of reserve.
+
+We first let it run alone whenever there was no plan by the script. That changed five of the tests on pins: a small payout fits into a pinned cluster where
+the script's does not, so coordinators chained where they used to wait. The bounds on pins were worked out without that, so we kept the narrower rule.

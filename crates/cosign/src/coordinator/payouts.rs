@@ -18,6 +18,7 @@ use crate::custody::Action;
 use crate::message::Terms;
 use crate::spend::Spend;
 use crate::spending;
+use crate::status::Delay;
 use crate::surveyor::Ticket;
 use crate::timer::Timer;
 use crate::view::View;
@@ -64,6 +65,7 @@ enum Stage {
 }
 
 /// The same payments, priced for one or more witnesses of the script. The first to be signed wins, unless the `race` is open.
+/// If no payout by the script can be funded, there is only the `race`.
 struct Round {
     inputs: Inputs,
     collections: Vec<Collection>,
@@ -113,9 +115,12 @@ impl Inputs {
         }
     }
 
-    fn plan(&self, view: &View) -> Option<Plan> {
-        let way_after = |kept| self.ways.get(kept).copied().flatten();
-        plan::is_due(view, self.task.relies_on).then(|| plan::best(view, self.task, way_after).ok())?
+    /// The payout by the script, or why there is none.
+    fn plan(&self, view: &View) -> Result<Plan, Option<Delay>> {
+        if !plan::is_due(view, self.task.relies_on) {
+            return Err(None);
+        }
+        plan::best(view, self.task, |kept| self.ways.get(kept).copied().flatten())
     }
 }
 
@@ -189,13 +194,19 @@ impl Payouts {
         if self.judging_first.is_running(cx.now) && !self.turn.goes_first(cx, rank) {
             return;
         }
-        let (_, plan) = self.planned.get_or_insert_with(|| (inputs.clone(), inputs.plan(view)));
+        let best = || match inputs.plan(view) {
+            // Smaller inputs can make more coins worth spending, and the fee affordable.
+            Err(Some(Delay::AwaitingSweeps | Delay::ReserveEmpty)) => self.races.plan(cx, view, inputs.task),
+            by_script => by_script.ok(),
+        };
+        let (_, plan) = self.planned.get_or_insert_with(|| (inputs.clone(), best()));
         let Some(Plan { terms, payout }) = plan else { return self.turn.rest() };
         if self.turn.is_ours(cx, view, rank, Goal { paid: payout.paid, to: terms.to }) {
-            let collection =
-                Collection::start(cx, view, own_key, payout.spend.clone(), Terms::Payout(*terms));
-            let race = self.races.start(cx, view, own_key, inputs.task, payout);
-            let round = Round { inputs, collections: vec![collection], race, signed: None };
+            let script = matches!(terms.way, Way::Script { .. }).then_some(&*payout);
+            let collection = script
+                .map(|it| Collection::start(cx, view, own_key, it.spend.clone(), Terms::Payout(*terms)));
+            let race = self.races.start(cx, view, own_key, inputs.task, script);
+            let round = Round { inputs, collections: Vec::from_iter(collection), race, signed: None };
             self.stage = Stage::Collecting(Box::new(round));
         }
     }
@@ -238,12 +249,17 @@ impl Round {
                     sent.push(broadcast(cx, view, &race.session.spend, race.session.started, tx));
                     return Stage::Idle;
                 }
-                Standing::Open if self.signed.is_some() => return Stage::Collecting(self),
+                Standing::Open if self.signed.is_some() || self.collections.is_empty() => {
+                    return Stage::Collecting(self);
+                }
                 Standing::Open => {}
+                Standing::Lost if self.collections.is_empty() => {
+                    return recover(cx, race.session.spend.beside_baton());
+                }
                 Standing::Lost => self.race = None,
             }
         }
-        let Some(first) = self.collections.first() else { return Stage::Idle };
+        let Some(first) = self.collections.first() else { return recover(cx, Vec::new()) };
         if let Some((index, tx)) = self.signed.take()
             && let Some(winner) = self.collections.get(index)
         {
@@ -304,7 +320,7 @@ impl Round {
                 *members = wanted.min(leaf.most_members()).max(leaf.fewest_members()) as u8;
             }
         }
-        if let Some(Plan { terms, payout }) = inputs.plan(view)
+        if let Ok(Plan { terms, payout }) = inputs.plan(view)
             && self.collections.iter().all(|collection| collection.spend.txid != payout.spend.txid)
         {
             self.collections.push(Collection::start(cx, view, own_key, payout.spend, Terms::Payout(terms)));

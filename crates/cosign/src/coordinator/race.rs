@@ -1,7 +1,8 @@
 //! Each payout is proposed twice: by the script, which nobody in particular can hold up, and with aggregated keys, which is
 //! several hundred vB smaller. Both spend the same baton, so it is harmless that both get signed.
 //!
-//! The session has its nonces sent ahead, so both take one round trip. It wins unless it is much the slower.
+//! The session has its nonces sent ahead, so both take one round trip. It wins unless it is much the slower. It runs alone if
+//! the coins or the reserve cannot pay for inputs by the script.
 
 use bitcoin::Transaction;
 use chain::Millis;
@@ -38,7 +39,7 @@ pub(super) struct Races {
     losers: Doubts,
 }
 
-/// The session that runs beside a payout by the script.
+/// The session for a payout, which usually runs beside one by the script.
 pub(super) struct Race {
     pub(super) session: Session,
     pays_more: bool,
@@ -78,15 +79,8 @@ impl Races {
         self.ahead.order(cx, own_key, SessionId(Digest::of("nonces ahead", &cx.now)), signers, NONCES_AHEAD);
     }
 
-    /// Starts a session for the payments of `script`, if there is a way and it would be the better payout.
-    pub(super) fn start(
-        &mut self,
-        cx: &mut Context,
-        view: &View,
-        own_key: Key,
-        task: Task,
-        script: &Payout,
-    ) -> Option<Race> {
+    /// The best payout that a session could sign.
+    pub(super) fn plan(&self, cx: &Context, view: &View, task: Task) -> Option<Plan> {
         // Only the emergency leaf may rely on an unsealed block.
         if task.relies_on.height > view.chain.sealed().height {
             return None;
@@ -94,10 +88,22 @@ impl Races {
         let way_after = |kept| -> Option<Way> {
             self.losers.aggregated_way(cx, view.vault_at(view.baton_after(kept).address)?)
         };
-        let Plan { terms, payout } = plan::best(view, task, way_after).ok()?;
-        let pays_more = payout.paid > script.paid;
-        let fits_a_session = payout.spend.tx.input.len() <= MAX_SESSION_INPUTS;
-        (fits_a_session && (pays_more || is_cheaper(view, &payout, script))).then(|| {
+        let plan = plan::best(view, task, way_after).ok()?;
+        (plan.payout.spend.tx.input.len() <= MAX_SESSION_INPUTS).then_some(plan)
+    }
+
+    /// Starts a session, if there is a way and it would be a better payout than `script`.
+    pub(super) fn start(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        own_key: Key,
+        task: Task,
+        script: Option<&Payout>,
+    ) -> Option<Race> {
+        let Plan { terms, payout } = self.plan(cx, view, task)?;
+        let pays_more = script.is_some_and(|script| payout.paid > script.paid);
+        (pays_more || script.is_none_or(|script| is_cheaper(view, &payout, script))).then(|| {
             // The next payout may start the moment that this one is signed, so its nonces must be on their way by now.
             self.restocked.stop();
             let session =

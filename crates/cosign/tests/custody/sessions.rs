@@ -1,7 +1,7 @@
 //! Signing with aggregated keys uses no nonce twice, whatever happens between the two rounds. The bench watches every nonce.
 
-use chain::Millis;
 use chain::testing::{device, producer};
+use chain::{Millis, Params};
 use cosign::hostile::Trick;
 use cosign::{Message, Proposal, Refusal, SessionProposal, Terms};
 use store::MemoryStore;
@@ -9,7 +9,7 @@ use vault::musig::AggregateNonce;
 use vault::{Key, Path, Way};
 
 use crate::bench::{Bench, COIN, devices, members};
-use crate::hostile::compromise;
+use crate::hostile::{POOLS, compromise};
 use crate::recycling::finish;
 
 fn is_second_round(_: Key, message: &Message) -> bool {
@@ -300,4 +300,28 @@ fn a_signer_that_stops_being_ready_while_a_worker_signs_sends_nothing() {
     case.bench.unready_after_work = Some(case.signer);
     assert_eq!(case.send(case.coordinator, &message), []);
     assert_eq!(case.bench.nonces.uses(), used + 1);
+}
+
+/// A withdrawal is saved, and the vault's coins pay for inputs by the key path but not by the script.
+fn with_coins_too_small_for_the_script(prepare: impl FnOnce(&mut Bench)) -> Bench {
+    let mut bench = Bench::with_committee(&POOLS, &[3_000; 1_000], 1_000_000, Params::default());
+    prepare(&mut bench);
+    bench.save(&[20_000]);
+    bench
+}
+
+#[test]
+fn a_withdrawal_that_only_aggregated_keys_can_fund_is_paid_in_the_next_block() {
+    let mut bench = with_coins_too_small_for_the_script(|_| {});
+    bench.run(Millis(500));
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_session_that_runs_alone_is_tried_again_without_the_signer_that_spoiled_it() {
+    let mut bench = with_coins_too_small_for_the_script(|bench| bench.hung = members([19]));
+    bench.run(Millis(6_000));
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
 }
