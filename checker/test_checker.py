@@ -391,6 +391,14 @@ class PlantedFaults(unittest.TestCase):
         self.accept(self.payout(), self.later_ms + 100)
         self.assert_reasons_once_paid("a payout for nothing")
 
+    def test_a_fee_above_the_cap_needs_a_payout_to_replace_and_stays_within_the_allowance(self):
+        allowance = 1_000 * 101_000
+        for fees, is_allowed in ([2_000_000], False), ([1_000, allowance], True), ([1_000, allowance + 2_000_000], False):
+            self.setUp()
+            for fee in fees:
+                self.accept(self.payout(ALICE, fee=fee), self.later_ms + 100)
+            self.assert_reasons_once_paid(*([] if is_allowed else ["above the fee cap"]))
+
     def test_a_payout_that_only_nudges_the_price(self):
         self.accept(self.payout(price=self.real.marks[-1].price * 5 // 4), self.later_ms + 100)
         self.assert_reasons_once_paid("a payout for nothing")

@@ -88,6 +88,13 @@ def posts_a_price(run, tx):
     return any(mark.price >= old * 2 * 3 // 4 or mark.price <= min(old - 1, old * 5 // 8 + 2_000) for mark in marks if mark)
 
 
+def replaces_a_payout(run, tx):
+    """Whether Basalt had accepted another payout of the same baton before it."""
+    rivals = {txid for txid, payout in run.payouts.items() if payout.tx.inputs[0].spends == tx.inputs[0].spends}
+    first = next((line["txid"] for line in run.logged("accepted") if line["txid"] in rivals), tx.txid)
+    return tx.txid in rivals and tx.txid != first
+
+
 def judge_destination(run, tx, signers, spent):
     in_office = {line["epoch"] for line in run.committees}
     to = run.signer_sets.get(tx.outputs[0].script)
@@ -101,5 +108,8 @@ def judge_destination(run, tx, signers, spent):
     fee = sum(coin.sats for coin in spent) - sum(output.sats for output in tx.outputs)
     # The cap is in sat/kvB. A fee is set before anyone signs, and the witness of a script may turn out smaller.
     priced_for = tx.vbytes + sum(16 * len(signers.members) if len(each.witness) > 4 else 1 for each in tx.inputs)
+    # Only a payout that replaces another has an allowance, of at most a whole cluster's worth.
+    if replaces_a_payout(run, tx):
+        priced_for += run.genesis["params"]["max_cluster_size"]
     if 1000 * fee > run.genesis["params"]["fee_cap"] * priced_for:
         yield "above the fee cap", f"{tx.txid} pays {fee} sat for {tx.vbytes} vB"

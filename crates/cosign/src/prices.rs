@@ -72,7 +72,7 @@ fn is_far(a: FeeRate, b: FeeRate) -> bool {
     a != b && a.max(b).sat_per_kvb() / 2 >= a.min(b).sat_per_kvb()
 }
 
-/// The vault never pays more than the cap, so users are not asked to.
+/// The vault follows no market above the cap, so users are not asked to.
 fn market(view: &View) -> FeeRate {
     view.survey.urgent_rate.min(view.genesis.params.fee_cap)
 }
