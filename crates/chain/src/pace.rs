@@ -56,6 +56,16 @@ pub struct AcceptedPace {
     pub during: Turnout,
 }
 
+/// The pace as it stood when a reorg undid a closed election.
+///
+/// The devices can undo any number of elections with a seal that they kept back, and must not lower the pace that way.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaceBeforeReorg {
+    /// The first election that had to be held again.
+    pub(crate) reopened: Epoch,
+    pub(crate) block_seconds: f64,
+}
+
 /// What the network has shown that it can do.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Pace {

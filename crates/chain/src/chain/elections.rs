@@ -3,8 +3,9 @@
 use vault::Epoch;
 
 use super::Chain;
-use crate::tables::ACCEPTED_PACE;
-use crate::{AcceptedPace, Pace, SignedHeader, Turnout, election};
+use crate::pace::PaceBeforeReorg;
+use crate::tables::{ACCEPTED_PACE, PACE_BEFORE_REORG};
+use crate::{AcceptedPace, Height, Pace, SignedHeader, Turnout, election};
 
 impl Chain {
     /// How the election of `epoch` went on the best chain, or how it has gone so far if it is the open one.
@@ -22,7 +23,11 @@ impl Chain {
 
     /// The pace against which this node measures the election of `epoch`.
     pub fn pace_for(&self, epoch: Epoch) -> Pace {
-        self.pace_with(epoch, self.accepted_pace)
+        let mut pace = self.pace_with(epoch, self.accepted_pace);
+        if let Some(before) = self.pace_before_reorg.filter(|before| before.reopened <= epoch) {
+            pace.block_seconds = pace.block_seconds.min(before.block_seconds);
+        }
+        pace
     }
 
     /// Whether a member at this node declines to seat the winners of that election on the best chain.
@@ -41,6 +46,7 @@ impl Chain {
         let accepted = AcceptedPace { block_seconds, during: self.turnout_so_far() };
         ACCEPTED_PACE.put(&*self.store, &(), &accepted);
         self.accepted_pace = Some(accepted);
+        self.set_pace_before_reorg(None);
     }
 
     /// What the operator last accepted.
@@ -61,6 +67,21 @@ impl Chain {
         let mut uncounted = std::mem::take(&mut self.uncounted);
         uncounted.retain(|_, block| self.may_yet_count(block));
         self.uncounted = uncounted;
+    }
+
+    /// Call it before the best chain is cut back to `fork`.
+    pub(super) fn keep_pace_through_reorg(&mut self, fork: Height) {
+        let (reopened, open) = (self.genesis.params.epoch_closed_by(fork).next(), self.open_election());
+        if reopened < open {
+            let reopened = self.pace_before_reorg.map_or(reopened, |before| before.reopened.min(reopened));
+            let block_seconds = self.pace_for(open).block_seconds;
+            self.set_pace_before_reorg(Some(PaceBeforeReorg { reopened, block_seconds }));
+        }
+    }
+
+    fn set_pace_before_reorg(&mut self, pace: Option<PaceBeforeReorg>) {
+        PACE_BEFORE_REORG.put(&*self.store, &(), &pace);
+        self.pace_before_reorg = pace;
     }
 
     fn pace_with(&self, epoch: Epoch, accepted: Option<AcceptedPace>) -> Pace {

@@ -8,7 +8,7 @@ use super::Chain;
 use crate::draft::Context;
 use crate::state::State;
 use crate::tables::{self, BLOCKS, DELTAS};
-use crate::{BlockId, CheckedRequest, Request};
+use crate::{BlockId, CheckedRequest, Height, Request};
 
 /// How many outcasts are remembered. Forgetting one only turns "conflicting" back into "unknown".
 const MAX_OUTCASTS: usize = 4_096;
@@ -149,6 +149,7 @@ impl Chain {
             return Update::default();
         }
         let (disconnected, connected) = self.tree.route_from_tip(to);
+        self.keep_pace_through_reorg(Height(from.height.0.saturating_sub(disconnected.len() as u64)));
         let state = self.state_at(to);
         self.side_state = Some((from, std::mem::replace(&mut self.tip_state, state)));
         self.tree.reroute(disconnected.len(), &connected);

@@ -25,9 +25,12 @@ pub use queries::Relation;
 pub use requests::{RequestStatus, Submitted};
 pub use sync::MAX_LOCATOR;
 
+use crate::pace::PaceBeforeReorg;
 use crate::pool::Pool;
 use crate::state::State;
-use crate::tables::{self, ACCEPTED_PACE, BEST, CONFLICT, DELTAS, HEAD, Head, OFFICES, SEALS};
+use crate::tables::{
+    self, ACCEPTED_PACE, BEST, CONFLICT, DELTAS, HEAD, Head, OFFICES, PACE_BEFORE_REORG, SEALS,
+};
 use crate::tree::{Node, Tree};
 use crate::{
     AcceptedPace, BlockId, Conflict, Genesis, GenesisError, Height, Lottery, Office, Seal, SealNumber,
@@ -50,6 +53,7 @@ pub struct Chain {
     /// A header for each winning ticket that the sealed chain has not counted and a later block still could.
     uncounted: BTreeMap<Ticket, SignedHeader>,
     accepted_pace: Option<AcceptedPace>,
+    pace_before_reorg: Option<PaceBeforeReorg>,
     /// How far Basalt was buried when the unsealed blocks' prices were last held against it.
     prices_checked_at: Option<BasaltHeight>,
     pool: Pool,
@@ -114,6 +118,7 @@ impl Chain {
             outcasts: BTreeSet::new(),
             uncounted: BTreeMap::new(),
             accepted_pace: ACCEPTED_PACE.get(&*store, &()),
+            pace_before_reorg: PACE_BEFORE_REORG.get(&*store, &()).flatten(),
             prices_checked_at: None,
             pool: Pool::default(),
             genesis,

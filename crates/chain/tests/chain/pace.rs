@@ -1,7 +1,7 @@
 //! Which elections a member declines, in epochs of the real length with pools like Bitcoin's.
 
 use chain::testing::{BITCOIN_POOLS, Network, Setup, producer};
-use chain::{Chain, Hashrate, Params, RigId, Slot, Ticket};
+use chain::{Chain, Hashrate, Header, Params, RigId, Seal, Slot, Ticket};
 use store::{MemoryStore, Store};
 use vault::{Epoch, SecretKey};
 
@@ -15,6 +15,8 @@ struct Mine {
     chain: Chain,
     slot: Slot,
     secrets: Vec<SecretKey>,
+    /// Whether the devices seal blocks as they come.
+    seals: bool,
 }
 
 impl Mine {
@@ -24,7 +26,7 @@ impl Mine {
         let secrets = (0..weights.len()).map(producer).collect();
         let net = Network::new(&Setup { weights, params: Params::default(), ..Setup::default() });
         let store = MemoryStore::shared();
-        Self { chain: net.open(store.clone()), net, store, slot: Slot::ZERO, secrets }
+        Self { chain: net.open(store.clone()), net, store, slot: Slot::ZERO, secrets, seals: true }
     }
 
     /// Mines until the open election closes, and returns it. Each rig has the share that `shares` gives it at the
@@ -49,14 +51,31 @@ impl Mine {
                     self.net.feed(&mut self.chain, [&block]);
                 }
             }
-            if self.chain.unsealed_blocks() > 60 {
-                let statement = self.net.statement(&self.chain, self.chain.deep());
-                let statement = chain::Statement { office: statement.sitting, ..statement };
-                let attestations = self.net.attest(&statement, 0..3);
-                self.chain.add_seal(self.net.commit(statement, attestations)).unwrap();
+            if self.seals && self.chain.unsealed_blocks() > 60 {
+                self.chain.add_seal(self.seal()).unwrap();
             }
         }
         epoch
+    }
+
+    /// A seal of the block at depth 12 that changes no office.
+    fn seal(&self) -> Seal {
+        let statement = self.net.statement(&self.chain, self.chain.deep());
+        let statement = chain::Statement { office: statement.sitting, ..statement };
+        let attestations = self.net.attest(&statement, 0..3);
+        self.net.commit(statement, attestations)
+    }
+
+    /// Mines a branch of `blocks` on `parent` with one rig.
+    fn branch(&mut self, mut parent: Header, rig: usize, blocks: u64) {
+        for _ in 0..blocks {
+            let (lottery, owner) = (self.chain.lottery(), &self.secrets[rig]);
+            let slots = parent.slot.next()..=Slot::MAX;
+            let ticket = lottery.next_win(RigId(rig as u32), Hashrate::from_share(1.0), slots).unwrap();
+            let block = lottery.mine(&parent, ticket, owner.key(), owner);
+            self.net.feed(&mut self.chain, [&block]);
+            (parent, self.slot) = (block.header, self.slot.max(ticket.slot));
+        }
     }
 
     fn declines_an_epoch_at(&mut self, hashrate: f64) -> bool {
@@ -177,4 +196,38 @@ fn older_orphans_that_are_named_after_an_acceptance_do_not_raise_the_pace() {
     }
 
     assert!(!mine.declines_an_epoch_at(1.0));
+}
+
+/// The devices keep back a seal of a branch that then loses, and show it once an election has closed at `hashrate`.
+fn undo_an_election(mine: &mut Mine, hashrate: f64) {
+    let parent = mine.chain.tip_header();
+    mine.branch(parent, 0, 14);
+    let late = mine.seal();
+    mine.branch(parent, 1, 15);
+    mine.seals = false;
+    let undone = mine.epoch(|_| pools(hashrate));
+
+    mine.chain.add_seal(late).unwrap();
+    assert_eq!(mine.chain.open_election(), undone);
+    mine.store.sync().unwrap();
+    mine.chain = mine.net.open(mine.store.after_crash());
+    (mine.seals, mine.slot) = (true, mine.chain.tip_header().slot);
+}
+
+#[test]
+fn a_late_seal_that_undoes_a_fast_election_does_not_lower_the_pace() {
+    let mut mine = Mine::new();
+    undo_an_election(&mut mine, 2.0);
+    assert!(mine.declines_an_epoch_at(1.0));
+
+    mine.chain.accept_pace(30);
+    assert!(!mine.declines_an_epoch_at(1.0));
+}
+
+#[test]
+fn a_late_seal_does_not_revive_an_acceptance_that_had_ended() {
+    let mut mine = Mine::new();
+    mine.chain.accept_pace(55);
+    undo_an_election(&mut mine, 1.0);
+    assert!(mine.declines_an_epoch_at(0.55));
 }
