@@ -156,6 +156,18 @@ And our fix after the second attack had broken a promise. If a slow election was
 signers refused every payout that was not the handover. Payouts may now leave the baton where it is, but only after an election that the blocks alone show to be slow, so that
 no coordinator can put off an ordinary recycle.
 
+## What a fourth attack found
+
+**The pace could fall with no operator's word.** We computed it from the elections on the best chain, and had not noticed that a seal which the devices keep
+back can undo any number of those. The hashrate doubled, the pace became 16 s, a late seal set it back to 30 s, and a 24% miner was seated with 58%. The same
+seal revived an acceptance that had ended. A node now stores the pace that it had before such a reorg. A node that never saw the undone elections cannot know it.
+
+**An acceptance reaches back.** A 24% miner rigged an election, was declined and left. Operators rightly accepted the loss of its hashrate, and so seated the rigged election, with 56%.
+Applying an acceptance only to elections that open later would stop that, but makes every real loss of hashrate cost two more slow epochs before a recycle. For now
+it is the operator who must look, and the runbook says at what. We are not content with that.
+
+Each of four attacks has found something that the one before had missed, and the last two found it in the acceptance or in what the pace remembers.
+
 ## What is left
 
 - The pace knows only the hashrate that it has seen. If the hashrate grows while an attacker silences all of the growth, nothing is slow.
