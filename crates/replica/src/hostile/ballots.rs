@@ -27,11 +27,10 @@ impl Ballots {
     pub(super) fn censor(&mut self, scene: &Scene, message: Message) -> Option<Message> {
         match &message {
             Message::Attestation(it) => (it.block.height.0 % ATTEST_EVERY == 0).then_some(message),
-            Message::Vote(vote) if vote.statement.is_none() => Some(message),
+            // With the whole federation, every proposal is an accomplice's.
+            Message::Vote(vote) if vote.statement.is_none() || scene.holds_the_federation() => Some(message),
             Message::Vote(vote) => {
-                if !scene.holds_the_federation() {
-                    self.kept_back = [self.kept_back[1].take(), Some(*vote)];
-                }
+                self.kept_back = [self.kept_back[1].take(), Some(*vote)];
                 None
             }
             Message::Lock(_) => None,
