@@ -1,8 +1,11 @@
 //! A Basalt reorg can put a cheap transaction back in the mempool, and what descends from it may then not be mined.
 
+use std::collections::BTreeSet;
+
+use bitcoin::Txid;
 use chain::testing::account;
 use chain::{Millis, Params};
-use cosign::{Books, Reorganized};
+use cosign::{Books, Message, Reorganized};
 use vault::Sats;
 
 use crate::bench::{Bench, COIN, members};
@@ -149,23 +152,39 @@ fn sweeps_that_a_reorg_has_left_in_a_handovers_way_are_not_taken_for_a_pin() {
     assert_eq!(mined_coins_at(&bench, 0), 0);
 }
 
+fn pending_sweeps(bench: &Bench) -> BTreeSet<Txid> {
+    let sweeps = bench.ledger.mempool().entries().filter(|entry| entry.tx.output.len() == 1);
+    sweeps.map(|entry| entry.txid).collect()
+}
+
 #[test]
 fn an_undone_handover_leaves_the_coins_of_many_stuck_sweeps_behind_instead_of_evicting_them() {
-    // The withdrawal needs the coins of a few of the sweeps, or of nearly as many as one transaction can spend.
-    for coins in [600, 1_600] {
-        let mut bench = Bench::new(&[COIN; 4_000]);
-        undo_a_handover(&mut bench, 100);
-        assert!(bench.ledger.mempool().vbytes() > 2 * 101_000);
-        bench.record(&[coins * COIN]);
-        bench.network.seal_deep(&mut bench.chain);
-        bench.set_market(110);
-        bench.run(Millis(2_000));
-        bench.mine(1);
-        assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
-        wait(&mut bench);
-        assert_eq!(bench.paid(), bench.requested);
-        assert_eq!(mined_coins_at(&bench, 0), 0);
+    // No session is answered, so everything is signed by the script, and a few hundred coins fill several transactions.
+    let mut bench = Bench::new(&[COIN; 500]);
+    bench.intercepts = Box::new(|_, message| matches!(message, Message::NonceRequest(_)));
+    bench.set_market(100);
+    bench.elect();
+    bench.run(Millis(1_200));
+    bench.mine(1);
+    while pending_sweeps(&bench).is_empty() {
+        bench.run(Millis(500));
     }
+    bench.run(Millis(600));
+    let sweeps = pending_sweeps(&bench);
+    assert!(bench.ledger.mempool().vbytes() > 2 * 101_000);
+    bench.ledger.reorg(1).unwrap();
+
+    // The withdrawal needs more coins than one transaction can spend, so evicting sweeps would not pay it any sooner.
+    bench.record(&[400 * COIN]);
+    bench.network.seal_deep(&mut bench.chain);
+    bench.set_market(110);
+    bench.run(Millis(2_000));
+    assert_eq!(pending_sweeps(&bench), sweeps);
+    bench.mine(1);
+    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
+    wait(&mut bench);
+    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!(mined_coins_at(&bench, 0), 0);
 }
 
 #[test]
