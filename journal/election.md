@@ -161,6 +161,8 @@ no coordinator can put off an ordinary recycle.
 **The pace could fall with no operator's word.** We computed it from the elections on the best chain, and had not noticed that a seal which the devices keep
 back can undo any number of those. The hashrate doubled, the pace became 16 s, a late seal set it back to 30 s, and a 24% miner was seated with 58%. The same
 seal revived an acceptance that had ended. A node now stores the pace that it had before such a reorg. A node that never saw the undone elections cannot know it.
+A review of that fix found three faults in it: the same seal could still prolong an acceptance (56% again), the kept pace reached back to honest elections before the reorg, and
+payouts did not know of it when deciding whether to stay in place. All three are mended, and the mending has not been attacked.
 
 **An acceptance reaches back.** A 24% miner rigged an election, was declined and left. Operators rightly accepted the loss of its hashrate, and so seated the rigged election, with 56%.
 Applying an acceptance only to elections that open later would stop that, but makes every real loss of hashrate cost two more slow epochs before a recycle. For now

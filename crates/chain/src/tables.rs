@@ -48,8 +48,7 @@ pub(crate) const CONFLICT: Table<(), Conflict> = Table::new("chain/conflict");
 
 /// The slower pace that this node's operator has accepted, if any.
 pub(crate) const ACCEPTED_PACE: Table<(), AcceptedPace> = Table::new("chain/accepted-pace");
-pub(crate) const PACE_BEFORE_REORG: Table<(), Option<PaceBeforeReorg>> =
-    Table::new("chain/pace-before-reorg");
+pub(crate) const PACE_BEFORE_REORG: Table<(), Vec<PaceBeforeReorg>> = Table::new("chain/pace-before-reorg");
 
 /// One of a state's maps. A scan returns only values, so each repeats its key.
 type Rows<K, V> = Table<RowKey<K>, (K, V)>;

@@ -23,11 +23,7 @@ impl Chain {
 
     /// The pace against which this node measures the election of `epoch`.
     pub fn pace_for(&self, epoch: Epoch) -> Pace {
-        let mut pace = self.pace_with(epoch, self.accepted_pace);
-        if let Some(before) = self.pace_before_reorg.filter(|before| before.reopened <= epoch) {
-            pace.block_seconds = pace.block_seconds.min(before.block_seconds);
-        }
-        pace
+        self.pace_with(epoch, self.accepted_pace)
     }
 
     /// Whether a member at this node declines to seat the winners of that election on the best chain.
@@ -35,7 +31,7 @@ impl Chain {
         self.turnout(epoch).is_none_or(|turnout| self.pace_for(epoch).is_slow(&turnout))
     }
 
-    /// Whether that election was slow by the pace that the blocks alone show. No operator has a say, so all nodes agree.
+    /// Whether that election was slow by the pace that the blocks show, whatever slower one the operator has accepted.
     pub fn was_slow(&self, epoch: Epoch) -> bool {
         self.turnout(epoch).is_some_and(|turnout| self.pace_with(epoch, None).is_slow(&turnout))
     }
@@ -43,10 +39,9 @@ impl Chain {
     /// Takes the operator's word that the network now produces a block in this many seconds of chain time. If
     /// later blocks come faster, the pace rises again when their election closes.
     pub fn accept_pace(&mut self, block_seconds: u32) {
-        let accepted = AcceptedPace { block_seconds, during: self.turnout_so_far() };
-        ACCEPTED_PACE.put(&*self.store, &(), &accepted);
-        self.accepted_pace = Some(accepted);
-        self.set_pace_before_reorg(None);
+        self.set_accepted_pace(AcceptedPace { block_seconds, during: self.turnout_so_far() });
+        self.paces_before_reorgs.clear();
+        PACE_BEFORE_REORG.put(&*self.store, &(), &self.paces_before_reorgs);
     }
 
     /// What the operator last accepted.
@@ -72,21 +67,34 @@ impl Chain {
     /// Call it before the best chain is cut back to `fork`.
     pub(super) fn keep_pace_through_reorg(&mut self, fork: Height) {
         let (reopened, open) = (self.genesis.params.epoch_closed_by(fork).next(), self.open_election());
-        if reopened < open {
-            let reopened = self.pace_before_reorg.map_or(reopened, |before| before.reopened.min(reopened));
-            let block_seconds = self.pace_for(open).block_seconds;
-            self.set_pace_before_reorg(Some(PaceBeforeReorg { reopened, block_seconds }));
+        if reopened >= open {
+            return;
+        }
+        let block_seconds = self.pace_for(open).block_seconds;
+        let is_covered = |it: &PaceBeforeReorg| it.reopened <= reopened && it.block_seconds <= block_seconds;
+        if !self.paces_before_reorgs.iter().any(is_covered) {
+            self.paces_before_reorgs.push(PaceBeforeReorg { reopened, block_seconds });
+            PACE_BEFORE_REORG.put(&*self.store, &(), &self.paces_before_reorgs);
+        }
+        // An election that is held again comes after the acceptance, and so must be able to end it.
+        if let Some(accepted) = self.accepted_pace.filter(|accepted| accepted.during.epoch > reopened) {
+            let during = Turnout { epoch: reopened, slots: 0, blocks: 0, ..accepted.during };
+            self.set_accepted_pace(AcceptedPace { during, ..accepted });
         }
     }
 
-    fn set_pace_before_reorg(&mut self, pace: Option<PaceBeforeReorg>) {
-        PACE_BEFORE_REORG.put(&*self.store, &(), &pace);
-        self.pace_before_reorg = pace;
+    fn set_accepted_pace(&mut self, accepted: AcceptedPace) {
+        ACCEPTED_PACE.put(&*self.store, &(), &accepted);
+        self.accepted_pace = Some(accepted);
     }
 
     fn pace_with(&self, epoch: Epoch, accepted: Option<AcceptedPace>) -> Pace {
         let earlier = self.tip_state.turnouts.iter().take_while(|turnout| turnout.epoch < epoch);
-        Pace::after(&self.genesis, earlier, accepted)
+        let mut pace = Pace::after(&self.genesis, earlier, accepted);
+        for before in self.paces_before_reorgs.iter().filter(|before| before.reopened <= epoch) {
+            pace.block_seconds = pace.block_seconds.min(before.block_seconds);
+        }
+        pace
     }
 
     fn turnout_so_far(&self) -> Turnout {

@@ -53,7 +53,7 @@ pub struct Chain {
     /// A header for each winning ticket that the sealed chain has not counted and a later block still could.
     uncounted: BTreeMap<Ticket, SignedHeader>,
     accepted_pace: Option<AcceptedPace>,
-    pace_before_reorg: Option<PaceBeforeReorg>,
+    paces_before_reorgs: Vec<PaceBeforeReorg>,
     /// How far Basalt was buried when the unsealed blocks' prices were last held against it.
     prices_checked_at: Option<BasaltHeight>,
     pool: Pool,
@@ -118,7 +118,7 @@ impl Chain {
             outcasts: BTreeSet::new(),
             uncounted: BTreeMap::new(),
             accepted_pace: ACCEPTED_PACE.get(&*store, &()),
-            pace_before_reorg: PACE_BEFORE_REORG.get(&*store, &()).flatten(),
+            paces_before_reorgs: PACE_BEFORE_REORG.get(&*store, &()).unwrap_or_default(),
             prices_checked_at: None,
             pool: Pool::default(),
             genesis,

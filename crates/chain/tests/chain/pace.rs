@@ -219,6 +219,7 @@ fn a_late_seal_that_undoes_a_fast_election_does_not_lower_the_pace() {
     let mut mine = Mine::new();
     undo_an_election(&mut mine, 2.0);
     assert!(mine.declines_an_epoch_at(1.0));
+    assert!(mine.chain.was_slow(Epoch(1)), "payouts could not stay in place if others seated it");
 
     mine.chain.accept_pace(30);
     assert!(!mine.declines_an_epoch_at(1.0));
@@ -230,4 +231,32 @@ fn a_late_seal_does_not_revive_an_acceptance_that_had_ended() {
     mine.chain.accept_pace(55);
     undo_an_election(&mut mine, 1.0);
     assert!(mine.declines_an_epoch_at(0.55));
+}
+
+#[test]
+fn an_election_that_a_late_seal_reopens_can_end_an_acceptance_that_was_given_after_it() {
+    let mut mine = Mine::new();
+    let parent = mine.chain.tip_header();
+    mine.branch(parent, 0, 14);
+    let late = mine.seal();
+    mine.branch(parent, 1, 15);
+    mine.seals = false;
+    mine.epoch(|_| pools(0.55));
+    mine.chain.accept_pace(55);
+
+    mine.chain.add_seal(late).unwrap();
+    (mine.seals, mine.slot) = (true, mine.chain.tip_header().slot);
+    assert_eq!([1.0, 0.55].map(|hashrate| mine.declines_an_epoch_at(hashrate)), [false, true]);
+}
+
+#[test]
+fn a_pace_that_is_kept_through_a_reorg_does_not_apply_to_earlier_elections() {
+    let mut mine = Mine::new();
+    for hashrate in [1.0, 2.0] {
+        mine.epoch(|_| pools(hashrate));
+        let closing = mine.chain.tip_header();
+        let parent = mine.chain.block_at(chain::Height(closing.height.0 - 1)).unwrap().header;
+        mine.branch(parent, 29, 2);
+    }
+    assert!(!mine.chain.declines(Epoch(1)));
 }
