@@ -97,6 +97,9 @@ def books_balance(run):
         payout = run.payouts.get(Outpoint.parse(line["baton"]).txid)
         if payout and payout.end == len(run.queue) and line["deposits"] == deposits and not run.halted:
             compared += 1
-            if line["owed"] != owed:
-                yield "a node's books differ", f"{line['node']} owes {line['owed']} sat, and the chains say {owed}"
+            # A later payout that pays nobody, such as a handover, can still collect the fees of other requests.
+            mark = payout.tx.txid in run.mined_at and Mark.of(payout.tx)
+            owed_then = owed + earned - (mark.fees if mark else earned)
+            if line["owed"] != owed_then:
+                yield "a node's books differ", f"{line['node']} owes {line['owed']} sat, and the chains say {owed_then}"
     return f"{held} sat held for {owed} owed, after {deposits} deposits; {compared} final statements of nodes agree"
