@@ -25,6 +25,7 @@ from formats import Mark, SignerSet, account_name, elect, key_bytes, push, secre
 from promises import CHECKS
 from promises.costs import fee_rate
 from promises.deposits import Credit, first_uncredited
+from promises.layers import replaces_a_payout
 from promises.payments import rivals_exclude_each_other
 
 SCENARIO = {
@@ -554,7 +555,8 @@ class PlantedFaults(unittest.TestCase):
         self.assert_check_says("dust within its budget", "dust without a subsidy")
 
     def test_a_key_path_spend_above_the_fee_cap(self):
-        tx = next(tx for tx in self.real.vault_spends if len(tx.inputs[0].witness) == 1)
+        by_key_path = (tx for tx in self.real.vault_spends if len(tx.inputs[0].witness) == 1)
+        tx = next(tx for tx in by_key_path if not replaces_a_payout(self.real, tx))
         self.run_.genesis["params"]["fee_cap"] = int(950 * fee_rate(self.real, tx))
         self.assertIn(tx.txid, str(judge(CHECKS["both layers"], self.run_)[0]))
 
