@@ -1,7 +1,7 @@
 # The baseline
 
-Commit **82c7562**, tagged `baseline`, is the first on which we saw the whole job done. Later versions are measured against it
-with `scripts/compare PRESET`, which runs its nodes under the newer lab.
+Commit **82c7562**, tagged `baseline`, is the first on which we saw the whole job done. Later versions were measured against it
+with `scripts/compare PRESET`, which ran its nodes under the newer lab until the formats changed.
 
 ## The run that earned it the name
 
