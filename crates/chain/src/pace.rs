@@ -7,7 +7,7 @@
 //! Funds are lost if the pace can be talked down. The devices could then slow the network a little in each epoch, until
 //! a small accomplice made most of the blocks. So the pace rises by itself, and falls only on an operator's word.
 //!
-//! None of this is a rule of consensus. It only decides what this node's own members attest.
+//! None of this is a rule of consensus. It only decides what this node attests and which payouts it signs.
 
 use std::cmp::Ordering;
 
@@ -17,7 +17,7 @@ use vault::{Epoch, Weight};
 use crate::Genesis;
 
 /// How many times longer than usual an election's blocks may take. Whoever silences other producers can multiply
-/// its share by no more than this, so 20% of the hashrate stays under a third of the weight, and 33% under half.
+/// its share of the blocks by no more than this. Bounding its share of the weight also takes [`Pace::limit`]'s thinning.
 /// Ordinary faults stay well within it: losing 40% of the hashrate for five hours of a day is a slowdown of 1.09.
 const MAX_SLOWDOWN: f64 = 4.0 / 3.0;
 
