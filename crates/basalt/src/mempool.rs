@@ -143,8 +143,33 @@ impl Mempool {
         let vbytes = new.vbytes + others.iter().map(|entry| entry.vbytes).sum::<u64>();
         require(others.len() < rules.max_cluster_transactions, Reject::ClusterTooLarge)?;
         require(vbytes <= rules.max_cluster_vbytes, Reject::ClusterTooLarge)?;
-        require(self.vbytes - freed + new.vbytes <= rules.max_mempool_vbytes, Reject::MempoolFull)?;
-        Ok(evicted)
+        if self.vbytes - freed + new.vbytes <= rules.max_mempool_vbytes {
+            return Ok(evicted);
+        }
+
+        let mut overfull = self.clone();
+        evicted.iter().for_each(|txid| overfull.remove(txid));
+        overfull.insert(new.clone());
+        let cheapest = overfull.chunks_beyond(rules.max_mempool_vbytes);
+        let trimmed: BTreeSet<Txid> = cheapest.iter().flat_map(|it| &it.entries).map(|it| it.txid).collect();
+        require(!trimmed.contains(&new.txid), Reject::MempoolFull)?;
+        Ok(&evicted | &trimmed)
+    }
+
+    /// The cheapest chunks, which must go if only `vbytes` may stay. The best of them comes first. A chunk's descendants
+    /// are never mined before it, so they go with it.
+    fn chunks_beyond(&self, mut vbytes: u64) -> Vec<Chunk<'_>> {
+        let chunks = self.best_chunks(Rate::from_sat_per_kvb(0)).into_iter().map(|(_, chunk)| chunk);
+        chunks
+            .skip_while(|chunk| vbytes.checked_sub(chunk.vbytes).map(|left| vbytes = left).is_some())
+            .collect()
+    }
+
+    /// The rate at which a transaction of any size gets in: the relay minimum, or just above all that it might have to evict.
+    pub fn entry_rate(&self, rules: &Rules) -> Rate {
+        let may_stay = rules.max_mempool_vbytes.saturating_sub(rules.max_tx_vbytes);
+        let beyond = if self.vbytes > may_stay { self.chunks_beyond(may_stay) } else { Vec::new() };
+        beyond.first().map_or(rules.min_relay_rate, |chunk| chunk.rate().just_above())
     }
 
     /// Adds an entry that conflicts with none.

@@ -27,7 +27,7 @@ pub enum Reject {
     InsufficientFee(String),
     /// Its cluster would break a limit.
     ClusterTooLarge,
-    /// The mempool has no room.
+    /// The mempool is full of chunks that pay at least as much.
     MempoolFull,
     /// The interpreter refused this input, the first of any that fail.
     Script {

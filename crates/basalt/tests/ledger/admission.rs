@@ -147,11 +147,52 @@ fn a_cluster_holds_101_000_vbytes() {
     world.ledger.submit(fits).unwrap();
 }
 
+/// A world whose mempool has room for three of the smallest transactions.
+fn cramped() -> World {
+    let vbytes = World::new().paying(World::new().coin(0), 1, 0).vsize() as u64;
+    let rules =
+        basalt::Rules { max_mempool_vbytes: 3 * vbytes, max_tx_vbytes: 2 * vbytes, ..Default::default() };
+    World::with(rules, vec![output(COIN); 5])
+}
+
 #[test]
-fn a_full_mempool_takes_replacements_only() {
-    let rules = basalt::Rules { max_mempool_vbytes: 100, ..Default::default() };
-    let mut world = World::with(rules, vec![output(COIN); 2]);
-    world.send(world.coin(0), 1, 1);
-    assert_eq!(world.refusal(world.at_rate(world.coin(1), 1, 2)), "mempool full");
-    world.send(world.coin(0), 1, 2);
+fn a_full_mempool_evicts_its_cheapest_transaction_for_one_that_pays_more() {
+    let mut world = cramped();
+    let [rich, cheap, fair] =
+        [(0, 9), (1, 2), (2, 5)].map(|(vout, rate)| world.send(world.coin(vout), 1, rate));
+    assert_eq!(world.refusal(world.at_rate(world.coin(3), 1, 2)), "mempool full");
+
+    let newcomer = world.send(world.coin(3), 1, 3);
+
+    let is_pending = |txid| world.pending().contains(&txid);
+    assert_eq!([rich, cheap, fair, newcomer].map(is_pending), [true, false, true, true]);
+}
+
+#[test]
+fn a_full_mempool_evicts_whole_chunks_so_a_rich_child_protects_its_parent() {
+    let mut world = cramped();
+    let parent = world.send(world.coin(0), 1, 1);
+    let child = world.send(first_output(parent), 1, 9);
+    world.send(world.coin(1), 1, 3);
+
+    let first = world.send(world.coin(2), 1, 6);
+    assert!([parent, child, first].iter().all(|txid| world.pending().contains(txid)));
+
+    let second = world.send(world.coin(3), 1, 6);
+    assert_eq!(world.pending(), [first.min(second), first.max(second)]);
+}
+
+#[test]
+fn a_transaction_that_pays_the_estimate_gets_into_a_full_mempool() {
+    let mut world = cramped();
+    world.ledger.set_market_rate(basalt::Rate::from_sat_per_vb(1));
+    for (vout, rate) in [(0, 9), (1, 2), (2, 5)] {
+        world.send(world.coin(vout), 1, rate);
+    }
+
+    let vbytes = world.paying(world.coin(3), 3, 0).vsize() as u64;
+    let estimate = world.ledger.estimate_rate(25);
+
+    assert_eq!(estimate, basalt::Rate::from_sat_per_vb(5).just_above());
+    world.ledger.submit(world.paying(world.coin(3), 3, estimate.fee(vbytes).to_sat())).unwrap();
 }

@@ -71,7 +71,7 @@ pub(super) fn info(ledger: &Ledger) -> Value {
         "bytes": mempool.vbytes(),
         "total_fee": mempool.entries().map(|entry| entry.fee).sum::<Amount>().to_btc(),
         "maxmempool": rules.max_mempool_vbytes,
-        "mempoolminfee": btc_per_kvb(rules.min_relay_rate),
+        "mempoolminfee": btc_per_kvb(mempool.entry_rate(rules)),
         "minrelaytxfee": btc_per_kvb(rules.min_relay_rate),
         "incrementalrelayfee": btc_per_kvb(rules.incremental_rate),
         "fullrbf": true,
