@@ -19,6 +19,7 @@ mod reject;
 mod rules;
 mod scripts;
 mod standard;
+mod viewpoints;
 
 pub use block::genesis_block;
 pub use chunks::Chunk;
@@ -27,3 +28,4 @@ pub use mempool::{Entry, Mempool};
 pub use reject::Reject;
 pub use rules::{Rate, Rules};
 pub use scripts::verify_input;
+pub use viewpoints::{ClientId, Divergence, Viewpoints};

@@ -47,7 +47,8 @@ impl Ledger {
     /// Checks a transaction in full and puts it in the mempool. A refusal changes nothing.
     pub fn submit(&mut self, tx: Transaction) -> Result<Txid, Reject> {
         let verified = self.prepare(tx)?.verify_scripts()?;
-        self.accept(verified)
+        let txid = verified.0.txid;
+        self.accept(verified).map(|_| txid)
     }
 
     /// Checks everything but the scripts.
@@ -77,21 +78,23 @@ impl Ledger {
         Ok(Candidate { entry, spent, scripts: self.scripts.clone() })
     }
 
-    /// Puts a verified transaction in the mempool, unless the ledger has moved on so as to exclude it.
-    pub fn accept(&mut self, Verified(entry): Verified) -> Result<Txid, Reject> {
-        let txid = entry.txid;
-        self.spent_outputs(&entry.tx, txid, entry.wtxid)?;
-        for evicted in self.mempool.make_room(&entry, &self.rules)? {
-            self.mempool.remove(&evicted);
-        }
+    /// Puts a verified transaction in the mempool, unless the ledger has moved on so as to exclude it. Returns what it
+    /// evicted, parents first.
+    pub fn accept(&mut self, Verified(entry): Verified) -> Result<Vec<Entry>, Reject> {
+        self.spent_outputs(&entry.tx, entry.txid, entry.wtxid)?;
+        let evicted = self.mempool.make_room(&entry, &self.rules)?;
+        let mut evicted: Vec<Entry> =
+            evicted.iter().filter_map(|txid| self.mempool.get(txid).cloned()).collect();
+        evicted.sort_by_key(|entry| entry.arrival);
+        evicted.iter().for_each(|entry| self.mempool.remove(&entry.txid));
         self.mempool.insert(Entry { height: self.height(), ..entry });
-        Ok(txid)
+        Ok(evicted)
     }
 
     /// Puts back a transaction that was once accepted, and whose scripts therefore hold.
-    pub(super) fn readmit(&mut self, tx: Arc<Transaction>) -> Result<Txid, Reject> {
+    pub(super) fn readmit(&mut self, tx: Arc<Transaction>) -> Result<(), Reject> {
         let candidate = self.prepare(tx)?;
-        self.accept(Verified(candidate.entry))
+        self.accept(Verified(candidate.entry)).map(drop)
     }
 
     /// The outputs that `tx` spends, provided that it is new and that the next block could hold it.

@@ -24,7 +24,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::Instant;
 
 use self::service::Service;
-use crate::{ChainError, Rate, Reject, Rules, faucet};
+use crate::{ChainError, Divergence, Rate, Reject, Rules, faucet};
 
 /// The file in the data directory that holds the bound address, once the server is ready.
 pub const ADDRESS_FILE: &str = "address";
@@ -49,7 +49,7 @@ pub struct Config {
     pub block_interval_ms: Option<u64>,
     /// Whether automatic mining waits to be resumed. This applies at every start.
     pub start_paused: bool,
-    /// Seeds the times between blocks.
+    /// Seeds the times between blocks, and the clients' views.
     pub seed: u64,
     /// The market rate in sat/vB, until a control changes it.
     pub market_rate: Rate,
@@ -57,6 +57,8 @@ pub struct Config {
     pub acceptance_log: Option<PathBuf>,
     /// The limits.
     pub rules: Rules,
+    /// How far the views differ of those who call the RPC with `?client=NUMBER`.
+    pub divergence: Divergence,
     /// The outputs of block 0.
     pub genesis_outputs: Vec<TxOut>,
 }
@@ -74,6 +76,7 @@ impl Default for Config {
             market_rate: Rate::from_sat_per_vb(1),
             acceptance_log: None,
             rules: Rules::default(),
+            divergence: Divergence::default(),
             genesis_outputs: Vec::new(),
         }
     }

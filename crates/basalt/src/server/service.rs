@@ -3,7 +3,8 @@
 //! Whatever changes the ledger is a blocking method, run by [`Service::blocking`]. It therefore runs to its end
 //! even if the caller hangs up, and a block is never left saved but not adopted.
 
-use std::sync::Arc;
+use std::borrow::Cow;
+use std::sync::{Arc, PoisonError};
 
 use arc_swap::ArcSwap;
 use axum::body::Bytes;
@@ -17,7 +18,7 @@ use super::{Config, Error, p2p};
 use crate::faucet::{self, Faucet};
 use crate::log::{self, Event};
 use crate::scripts::MAX_INLINE_INPUTS;
-use crate::{Branch, Ledger, Rate, Reject, genesis_block, standard};
+use crate::{Branch, ClientId, Ledger, Mempool, Rate, Reject, Viewpoints, genesis_block, standard};
 
 /// The ledger keeps this many blocks in memory, to undo them.
 const MAX_REORG_DEPTH: u32 = 100;
@@ -40,6 +41,8 @@ struct Miner {
 
 pub(super) struct Service {
     ledger: RwLock<Ledger>,
+    /// Never locked before `ledger`.
+    viewpoints: std::sync::RwLock<Viewpoints>,
     miner: Mutex<Miner>,
     faucet: Mutex<Faucet>,
     store: Store,
@@ -69,6 +72,7 @@ impl Service {
         let grant = needs_grant.then(|| ledger.plan_grant(faucet::endowment()));
         let service = Self {
             ledger: RwLock::new(ledger),
+            viewpoints: Viewpoints::new(config.divergence, config.seed).into(),
             miner: Mutex::new(Miner { paused: config.start_paused }),
             faucet: Mutex::default(),
             store,
@@ -112,6 +116,20 @@ impl Service {
         self.ledger.read().await
     }
 
+    /// The mempool as `client` sees it. A caller that names no client sees the truth.
+    pub(super) fn mempool<'a>(&self, ledger: &'a Ledger, client: Option<ClientId>) -> Cow<'a, Mempool> {
+        let seen_by = |client| self.viewpoints().mempool(ledger, client, log::now_ms());
+        client.map_or(Cow::Borrowed(ledger.mempool()), seen_by)
+    }
+
+    pub(super) fn viewpoints(&self) -> std::sync::RwLockReadGuard<'_, Viewpoints> {
+        self.viewpoints.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn viewpoints_mut(&self) -> std::sync::RwLockWriteGuard<'_, Viewpoints> {
+        self.viewpoints.write().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub(super) fn tip(&self) -> Tip {
         *self.tip.borrow()
     }
@@ -151,10 +169,11 @@ impl Service {
     }
 
     pub(super) fn admit(&self, candidate: crate::Candidate) -> Result<Txid, Reject> {
-        let event = Event::accepted(candidate.entry());
+        let (txid, event) = (candidate.entry().txid, Event::accepted(candidate.entry()));
         let verified = candidate.verify_scripts()?;
         let mut ledger = self.ledger.blocking_write();
-        let txid = ledger.accept(verified)?;
+        let evicted = ledger.accept(verified)?;
+        self.viewpoints_mut().note_accepted(txid, evicted, log::now_ms());
         self.log.note(event);
         drop(ledger);
         self.log.flush();

@@ -86,7 +86,10 @@ fn a_coin_that_is_mined_away_while_the_scripts_run_is_not_spent_again() {
     let slow = world.ledger.prepare(world.at_rate(world.coin(0), 1, 50)).unwrap();
     world.send(world.coin(0), 1, 1);
     world.ledger.mine();
-    assert_eq!(world.ledger.accept(slow.verify_scripts().unwrap()), Err(basalt::Reject::MissingInputs));
+    assert_eq!(
+        world.ledger.accept(slow.verify_scripts().unwrap()).err(),
+        Some(basalt::Reject::MissingInputs)
+    );
 }
 
 #[test]

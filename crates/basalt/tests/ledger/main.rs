@@ -9,3 +9,4 @@ mod pins;
 mod reorgs;
 mod replacement;
 mod scripts;
+mod viewpoints;

@@ -20,7 +20,7 @@ use super::managed::{self, ManagedNode, Wiring};
 use super::process::Group;
 use super::service::{DATA_DIR, Program, Service};
 use super::{ACCEPTANCE_LOG, Cluster, GENESIS_FILE, Keyring, NodeBinary, NodeId, Options, Ports};
-use crate::scenario::{OPENING_MARKET_RATE, Scenario};
+use crate::scenario::{FeeMarket, OPENING_MARKET_RATE, Scenario};
 
 const BASALT_DIR: &str = "basalt";
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -83,7 +83,10 @@ impl Cluster {
             None => [ports.take()?, ports.take()?].map(Site::loopback),
         };
         let mut basalt = service(subcommand(&options.binary, "basalt"), BASALT_DIR, site)?;
-        let settings = basalt_settings(&basalt.dir, doors, basalt_outputs, &genesis, options.seed)?;
+        let settings = basalt::server::Config {
+            divergence: divergence(scenario, options.speed),
+            ..basalt_settings(&basalt.dir, doors, basalt_outputs, &genesis, options.seed)?
+        };
         let control = basalt::control::Client::new(site.address, &settings.credential)?;
         start_basalt(&mut basalt, settings, &control).await?;
 
@@ -191,7 +194,13 @@ fn basalt_settings(
         acceptance_log: Some(dir.join(ACCEPTANCE_LOG)),
         rules,
         genesis_outputs,
+        ..Default::default()
     })
+}
+
+fn divergence(scenario: &Scenario, speed: u32) -> basalt::Divergence {
+    let FeeMarket { estimate_spread, mempool_lag, .. } = scenario.fee_market;
+    basalt::Divergence { estimate_spread, mempool_lag_ms: (mempool_lag.0 * 1000.0 / f64::from(speed)) as u64 }
 }
 
 /// Each node, with the sites of its API and of its socket for peers.
@@ -227,7 +236,8 @@ fn wire(
     let wiring = |(place, &(id, [api, p2p])): (usize, &(NodeId, [Site; 2]))| {
         let bootstrap = managed::bootstrap(place, &federation, &producers);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
-        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt: basalt.clone(), testing })
+        let basalt = Basalt { url: format!("{}/?client={place}", basalt.url), ..basalt.clone() };
+        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt, testing })
     };
     sites.iter().enumerate().map(wiring).collect()
 }

@@ -4,6 +4,7 @@ mod clients;
 mod clock;
 mod comeback;
 mod depositors;
+mod eager;
 mod ending;
 mod errands;
 mod faults;

@@ -61,6 +61,7 @@ impl Player {
         let mut tasks = JoinSet::new();
         watcher::spawn(&network, &mut tasks);
         super::lead::spawn(&network, &scenario, &mut tasks);
+        super::eager::spawn(&network, &scenario, seed, &mut tasks);
         let clients = Clients::spawn(&network, scenario.funding().max_fee, &mut tasks);
         tasks.spawn(queue::follow(network.clone(), clients.clone()));
         let last_rate = scenario.events.iter().rev().find_map(|event| match event.action {

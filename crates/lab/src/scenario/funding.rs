@@ -66,12 +66,13 @@ impl Scenario {
         Funding { accounts, reserve, bystander: left.saturating_sub(reserve), max_fee }
     }
 
-    /// The usual settings, but that the backlog may be as much longer as Basalt's limits are higher.
+    /// The usual settings, but for the file's fee limit, and that the backlog may be as much longer as Basalt's limits are higher.
     pub(crate) fn fee_params(&self) -> Params {
         let usual = Params::default();
         Params {
             free_backlog: usual.free_backlog.saturating_mul(self.basalt_limits),
             backlog_per_doubling: usual.backlog_per_doubling.saturating_mul(self.basalt_limits),
+            daily_fee_limit: self.fee_market.daily_fee_limit.unwrap_or(usual.daily_fee_limit),
             ..usual
         }
     }
@@ -81,7 +82,9 @@ impl Scenario {
             Action::Feerate { sat_per_vb } | Action::Fill { sat_per_vb, .. } => Some(sat_per_vb),
             _ => None,
         });
-        let price = markets.fold(OPENING_MARKET_RATE, f64::max) * PRICE_OVER_MARKET;
+        let price = markets.fold(OPENING_MARKET_RATE, f64::max)
+            * PRICE_OVER_MARKET
+            * (1.0 + self.fee_market.estimate_spread);
         let params = self.fee_params();
         let longest =
             params.free_backlog.saturating_add(params.backlog_per_doubling.saturating_mul(DOUBLINGS));

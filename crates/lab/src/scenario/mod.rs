@@ -47,9 +47,26 @@ pub struct Scenario {
     pub emergency_delay_blocks: u32,
     /// Multiplies the largest block, transaction and cluster that Basalt takes. With 1 they are Bitcoin's.
     pub basalt_limits: u64,
+    /// What makes fees harder to get right.
+    #[serde(flatten)]
+    pub fee_market: FeeMarket,
     /// In the order in which they fire.
     #[serde(skip)]
     pub events: Vec<Event>,
+}
+
+/// The conditions under which the vault pays its fees. By default all nodes see the same, and recipients wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct FeeMarket {
+    /// Each node's fee estimates are off by a factor of its own, within 1 ± this.
+    pub estimate_spread: f64,
+    /// Each node sees transactions that it did not broadcast up to this late.
+    pub mempool_lag: ChainTime,
+    /// The share of payments that their recipients spend as soon as they see them in the mempool.
+    pub eager_recipients: f64,
+    /// Genesis's limit, if it is not the usual one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub daily_fee_limit: Option<Sats>,
 }
 
 /// `m` of `n` devices.

@@ -8,7 +8,7 @@ use vault::Sats;
 use super::who::Several;
 use super::{
     AccountId, Action, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
-    FederationSize, Kind, Ledger, Limit, Recipient, Scenario, Who,
+    FederationSize, FeeMarket, Kind, Ledger, Limit, Recipient, Scenario, Who,
 };
 use crate::generate::Background;
 
@@ -75,6 +75,12 @@ impl Scenario {
             epoch_blocks: file.epoch_blocks.unwrap_or(DEFAULT_EPOCH_BLOCKS),
             emergency_delay_blocks: file.emergency_delay_blocks.unwrap_or(DEFAULT_EMERGENCY_DELAY_BLOCKS),
             basalt_limits: file.basalt_limits.unwrap_or(1),
+            fee_market: FeeMarket {
+                estimate_spread: file.estimate_spread.unwrap_or_default(),
+                mempool_lag: file.mempool_lag.unwrap_or_default(),
+                eager_recipients: file.eager_recipients.unwrap_or_default(),
+                daily_fee_limit: file.daily_fee_limit,
+            },
             events: file.events.into_iter().flat_map(|entry| entry.0).collect(),
         };
         // The file's own events are judged before the traffic comes between them, so that an error names its entry.
@@ -101,6 +107,10 @@ struct File {
     epoch_blocks: Option<u32>,
     emergency_delay_blocks: Option<u32>,
     basalt_limits: Option<u64>,
+    estimate_spread: Option<f64>,
+    mempool_lag: Option<ChainTime>,
+    eager_recipients: Option<f64>,
+    daily_fee_limit: Option<Sats>,
     traffic: Option<Background>,
     events: Vec<Entry>,
 }

@@ -149,3 +149,24 @@ fn the_scenarios_that_we_ship_are_valid_and_bring_their_peak_load() {
         assert!(scenario.orders().count() > 2_500, "{}", scenario.name);
     }
 }
+
+#[test]
+fn the_fee_market_survives_being_written_and_its_limit_reaches_genesis() {
+    let mut file = file(json!([]));
+    let market =
+        json!({"estimate_spread": 0.1, "mempool_lag": 10, "eager_recipients": 0.3, "daily_fee_limit": 7});
+    file.as_object_mut().unwrap().extend(market.as_object().unwrap().clone());
+    let Parsed { scenario, ignored } = parse(&file).unwrap();
+    assert!(ignored.is_empty());
+    assert_eq!(scenario.fee_params().daily_fee_limit, Sats(7));
+
+    let mut written = Vec::new();
+    scenario.write(&mut written).unwrap();
+    assert_eq!(Scenario::parse(&written).unwrap().scenario, scenario);
+
+    for field in ["estimate_spread", "mempool_lag", "eager_recipients", "daily_fee_limit"] {
+        let mut bad = file.clone();
+        bad[field] = json!(-1);
+        assert_eq!(parse(&bad).unwrap_err().place, field);
+    }
+}

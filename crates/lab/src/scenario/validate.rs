@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vault::{MAX_DEVICES, MAX_MEMBERS, Sats};
 
-use super::{AccountId, Action, BadScenario, ChainTime, Event, LEAST_MAX_FEE, Scenario, Who};
+use super::{AccountId, Action, BadScenario, ChainTime, Event, FeeMarket, LEAST_MAX_FEE, Scenario, Who};
 
 /// Basalt's mempool holds 75 blocks' worth.
 const MAX_FILLED_BLOCKS: u32 = 50;
@@ -65,6 +65,7 @@ impl Scenario {
             format!("must be 2 to {n}, since no single device may move anything")
         })?;
         require((1..=10).contains(&self.basalt_limits), "basalt_limits", || "must be 1 to 10".into())?;
+        self.fee_market.validate()?;
         let blocks = || format!("must be 1 to {MAX_BLOCKS}");
         require((1..=MAX_BLOCKS).contains(&self.epoch_blocks), "epoch_blocks", blocks)?;
         require((1..=MAX_BLOCKS).contains(&self.emergency_delay_blocks), "emergency_delay_blocks", blocks)
@@ -156,6 +157,22 @@ impl Scenario {
             Who::Leader | Who::Basalt => return Ok(()),
         };
         require(number < count, field, || format!("there is no {who}: there are {count}, numbered from 0"))
+    }
+}
+
+impl FeeMarket {
+    fn validate(&self) -> Result<(), Flaw> {
+        let share = || "must be 0 to 1".into();
+        require((0.0..=1.0).contains(&self.estimate_spread), "estimate_spread", share)?;
+        require((0.0..=1.0).contains(&self.eager_recipients), "eager_recipients", share)?;
+        require((0.0..=MAX_TIME.0).contains(&self.mempool_lag.0), "mempool_lag", || {
+            format!("must be 0 to {} seconds", MAX_TIME.0)
+        })?;
+        require(
+            self.daily_fee_limit.is_none_or(|it| Sats::ZERO < it && it <= MAX_MONEY),
+            "daily_fee_limit",
+            || "must be from one satoshi to 21 million coins".into(),
+        )
     }
 }
 

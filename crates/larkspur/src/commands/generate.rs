@@ -9,6 +9,8 @@ use anyhow::Context;
 use clap::value_parser;
 use lab::Scenario;
 use lab::generate::{Generated, Preset, Scale, generate};
+use lab::scenario::{ChainTime, FeeMarket};
+use vault::Sats;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -31,7 +33,7 @@ pub(super) struct Recipe {
     size: Size,
 }
 
-/// How large to make it.
+/// How large to make it, and how hard.
 #[derive(clap::Args)]
 pub(super) struct Size {
     /// The vault's coins at the start.
@@ -55,6 +57,18 @@ pub(super) struct Size {
     /// Gives the 20 pools equal hashrates, in place of shares like those of Bitcoin's.
     #[arg(long)]
     flat: bool,
+    /// Each node's fee estimates are off by a factor of its own, within 1 ± this.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    estimate_spread: f64,
+    /// Each node sees others' transactions in Basalt's mempool up to this many seconds of chain time late.
+    #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
+    mempool_lag: f64,
+    /// The share of payments that their recipients spend as soon as they see them in the mempool.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    eager_recipients: f64,
+    /// The most that fees may take from the reserve at once, and again for each 144 Basalt blocks, in place of 5 BTC.
+    #[arg(long, value_name = "SATS")]
+    daily_fee_limit: Option<u64>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -107,7 +121,7 @@ impl Size {
             Kind::LongRun => Preset::LongRun,
             Kind::Outages => Preset::Outages,
         };
-        let &Self { outputs, keys, accounts, epoch_blocks, epochs, load, flat } = self;
+        let &Self { outputs, keys, accounts, epoch_blocks, epochs, load, flat, .. } = self;
         let scale = Scale {
             outputs: outputs as usize,
             keys: keys as usize,
@@ -117,7 +131,13 @@ impl Size {
             load,
             flat,
         };
-        let generated = generate(preset, scale, seed);
+        let mut generated = generate(preset, scale, seed);
+        generated.scenario.fee_market = FeeMarket {
+            estimate_spread: self.estimate_spread,
+            mempool_lag: ChainTime(self.mempool_lag),
+            eager_recipients: self.eager_recipients,
+            daily_fee_limit: self.daily_fee_limit.map(Sats),
+        };
         generated.scenario.validate().context("these settings make no scenario")?;
         Ok(generated)
     }

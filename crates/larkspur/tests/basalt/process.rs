@@ -81,6 +81,13 @@ impl Basalt {
         self.control.rpc(method, params).await.unwrap()
     }
 
+    /// Calls as the client with this number, which has a view of its own.
+    pub(crate) async fn call_as(&self, client: u32, method: &str, params: Value) -> Value {
+        let call = serde_json::json!({"method": method, "params": params});
+        let request = http().post(format!("http://{}/?client={client}", self.address)).json(&call);
+        request.send().await.unwrap().json::<Value>().await.unwrap()["result"].take()
+    }
+
     /// The code and message of a call that must fail.
     pub(crate) async fn failure(&self, method: &str, params: Value) -> (i64, String) {
         match self.control.rpc::<Value>(method, params).await {

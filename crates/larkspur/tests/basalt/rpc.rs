@@ -150,3 +150,19 @@ async fn a_payment_below_the_market_waits_until_the_market_falls() {
     basalt.control.mine(1).await.unwrap();
     assert_eq!(basalt.call("getrawmempool", json!([])).await, json!([]));
 }
+
+#[tokio::test]
+async fn each_numbered_client_has_its_own_estimate_and_at_first_sees_only_its_own_transactions() {
+    let dir = tempfile::tempdir().unwrap();
+    let divergence = basalt::Divergence { estimate_spread: 0.5, mempool_lag_ms: 1 << 40 };
+    let basalt = Basalt::start(&Config { divergence, ..config(dir.path()) });
+    let (coin, hex) = spend(genesis_coin(&config(dir.path())), 99_000);
+
+    basalt.call_as(1, "sendrawtransaction", json!([hex])).await;
+
+    assert_eq!(basalt.call_as(1, "getrawmempool", json!([])).await, json!([coin.txid]));
+    assert_eq!(basalt.call_as(2, "getrawmempool", json!([])).await, json!([]));
+    assert_eq!(basalt.call("getrawmempool", json!([])).await, json!([coin.txid]));
+    let estimate = async |client| basalt.call_as(client, "estimatesmartfee", json!([1])).await;
+    assert_ne!(estimate(1).await, estimate(2).await);
+}

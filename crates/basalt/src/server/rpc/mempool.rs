@@ -6,12 +6,12 @@ use serde_json::{Value, json};
 
 use super::call::{Answer, Code, Failure, Params, btc_per_kvb};
 use crate::server::service::Service;
-use crate::{Chunk, Entry, Ledger, Mempool};
+use crate::{Chunk, ClientId, Entry, Ledger, Mempool};
 
 /// The furthest that Core estimates.
 const MAX_TARGET_BLOCKS: u32 = 1008;
 
-pub(super) async fn spenders(service: &Service, params: Params<'_>) -> Answer {
+pub(super) async fn spenders(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
     #[derive(Deserialize)]
     struct Asked {
         txid: Txid,
@@ -22,9 +22,10 @@ pub(super) async fn spenders(service: &Service, params: Params<'_>) -> Answer {
         return Err(Code::InvalidParameter.saying("Invalid parameter, outputs are missing"));
     }
     let ledger = service.ledger().await;
-    let spender =
-        |asked: &Asked| Some(ledger.mempool().spender(&OutPoint::new(asked.txid, asked.vout))?.txid);
+    let mempool = service.mempool(&ledger, client);
+    let spender = |asked: &Asked| Some(mempool.spender(&OutPoint::new(asked.txid, asked.vout))?.txid);
     let spenders: Vec<Option<Txid>> = asked.iter().map(spender).collect();
+    drop(mempool);
     drop(ledger);
     let answers = asked.iter().zip(spenders).map(|(Asked { txid, vout }, spender)| match spender {
         Some(spender) => json!({"txid": txid, "vout": vout, "spendingtxid": spender}),
@@ -33,14 +34,16 @@ pub(super) async fn spenders(service: &Service, params: Params<'_>) -> Answer {
     Ok(answers.collect())
 }
 
-pub(super) async fn entry(service: &Service, params: Params<'_>) -> Answer {
+pub(super) async fn entry(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
     let ledger = service.ledger().await;
-    Ok(describe(ledger.mempool(), find(ledger.mempool(), params)?))
+    let mempool = service.mempool(&ledger, client);
+    Ok(describe(&mempool, find(&mempool, params)?))
 }
 
-pub(super) async fn cluster(service: &Service, params: Params<'_>) -> Answer {
+pub(super) async fn cluster(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
     let ledger = service.ledger().await;
-    let chunks = ledger.mempool().chunks(find(ledger.mempool(), params)?.txid);
+    let mempool = service.mempool(&ledger, client);
+    let chunks = mempool.chunks(find(&mempool, params)?.txid);
     let describe = |chunk: &Chunk| {
         let txids: Vec<_> = chunk.entries.iter().map(|entry| entry.txid).collect();
         json!({"chunkfee": chunk.fee.to_btc(), "chunkweight": 4 * chunk.vbytes, "txs": txids})
@@ -52,10 +55,10 @@ pub(super) async fn cluster(service: &Service, params: Params<'_>) -> Answer {
     }))
 }
 
-pub(super) async fn list(service: &Service, params: Params<'_>) -> Answer {
+pub(super) async fn list(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
     let verbose = params.verbose(0, false)?;
     let ledger = service.ledger().await;
-    let mempool = ledger.mempool();
+    let mempool = &service.mempool(&ledger, client);
     Ok(if verbose {
         mempool.entries().map(|entry| (entry.txid.to_string(), describe(mempool, entry))).collect()
     } else {
@@ -81,13 +84,18 @@ pub(super) fn info(ledger: &Ledger) -> Value {
     })
 }
 
-pub(super) async fn estimate(service: &Service, params: Params<'_>) -> Answer {
+pub(super) async fn estimate(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
     let blocks = params.required(0)?;
     if !(1..=MAX_TARGET_BLOCKS).contains(&blocks) {
         let message = format!("Invalid conf_target, must be between 1 and {MAX_TARGET_BLOCKS}");
         return Err(Code::InvalidParameter.saying(message));
     }
-    Ok(json!({"feerate": btc_per_kvb(service.ledger().await.estimate_rate(blocks)), "blocks": blocks}))
+    let ledger = service.ledger().await;
+    let rate = match client {
+        Some(client) => service.viewpoints().estimate_rate(&ledger, client, blocks),
+        None => ledger.estimate_rate(blocks),
+    };
+    Ok(json!({"feerate": btc_per_kvb(rate), "blocks": blocks}))
 }
 
 fn find<'a>(mempool: &'a Mempool, params: Params<'_>) -> Result<&'a Entry, Failure> {

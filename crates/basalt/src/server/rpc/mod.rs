@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
@@ -17,21 +17,27 @@ use serde_json::{Value, json};
 pub(super) use self::blocks::rest_block;
 use self::call::{Answer, Code, Params};
 use super::service::Service;
+use crate::ClientId;
 
 const MAX_BATCH_CALLS: usize = 10_000;
 const MAX_BATCH_REPLY_BYTES: usize = 256 << 20;
 
-pub(super) async fn serve(State(service): State<Arc<Service>>, body: Bytes) -> Response {
+pub(super) async fn serve(
+    State(service): State<Arc<Service>>,
+    RawQuery(query): RawQuery,
+    body: Bytes,
+) -> Response {
+    let client = query.and_then(|query| query.strip_prefix("client=")?.parse().ok()).map(ClientId);
     let reply = match serde_json::from_slice(&body) {
-        Ok(Value::Array(calls)) => return batch(&service, calls).await,
-        Ok(call) => reply_to(&service, call).await,
+        Ok(Value::Array(calls)) => return batch(&service, client, calls).await,
+        Ok(call) => reply_to(&service, client, call).await,
         Err(_) => Some(legacy_reply(Value::Null, Err(Code::Parse.saying("Parse error")))),
     };
     reply
         .map_or(StatusCode::NO_CONTENT.into_response(), |(status, body)| (status, Json(body)).into_response())
 }
 
-async fn batch(service: &Arc<Service>, calls: Vec<Value>) -> Response {
+async fn batch(service: &Arc<Service>, client: Option<ClientId>, calls: Vec<Value>) -> Response {
     let too_large = || {
         let (status, body) =
             legacy_reply(Value::Null, Err(Code::InvalidRequest.saying("Batch is too large")));
@@ -42,7 +48,7 @@ async fn batch(service: &Arc<Service>, calls: Vec<Value>) -> Response {
     }
     let (mut replies, mut bytes) = (Vec::new(), 0);
     for call in calls {
-        if let Some((_, reply)) = reply_to(service, call).await {
+        if let Some((_, reply)) = reply_to(service, client, call).await {
             let reply = reply.to_string();
             bytes += reply.len();
             replies.push(reply);
@@ -55,10 +61,14 @@ async fn batch(service: &Arc<Service>, calls: Vec<Value>) -> Response {
 }
 
 /// A 2.0 call without an id is a notification, and gets no reply.
-async fn reply_to(service: &Arc<Service>, call: Value) -> Option<(StatusCode, Value)> {
+async fn reply_to(
+    service: &Arc<Service>,
+    client: Option<ClientId>,
+    call: Value,
+) -> Option<(StatusCode, Value)> {
     let answer = match (call["method"].as_str(), &call["params"]) {
-        (Some(method), Value::Array(params)) => dispatch(service, method, Params(params)).await,
-        (Some(method), Value::Null) => dispatch(service, method, Params(&[])).await,
+        (Some(method), Value::Array(params)) => dispatch(service, client, method, Params(params)).await,
+        (Some(method), Value::Null) => dispatch(service, client, method, Params(&[])).await,
         (Some(_), _) => Err(Code::InvalidRequest.saying("Params must be an array")),
         (None, _) => Err(Code::InvalidRequest.saying("Method must be a string")),
     };
@@ -88,7 +98,12 @@ fn legacy_reply(id: Value, answer: Answer) -> (StatusCode, Value) {
     }
 }
 
-async fn dispatch(service: &Arc<Service>, method: &str, params: Params<'_>) -> Answer {
+async fn dispatch(
+    service: &Arc<Service>,
+    client: Option<ClientId>,
+    method: &str,
+    params: Params<'_>,
+) -> Answer {
     match method {
         "getblockchaininfo" => Ok(blocks::chain_info(&*service.ledger().await)),
         "getblockcount" => Ok(json!(service.tip().height)),
@@ -98,16 +113,16 @@ async fn dispatch(service: &Arc<Service>, method: &str, params: Params<'_>) -> A
         "getblock" => blocks::block(service, params).await,
         "waitfornewblock" => blocks::wait_for_new_block(service, params).await,
         "waitforblockheight" => blocks::wait_for_height(service, params).await,
-        "sendrawtransaction" => transactions::send(service, params).await,
+        "sendrawtransaction" => transactions::send(service, client, params).await,
         "testmempoolaccept" => transactions::test_accept(service, params).await,
-        "getrawtransaction" => transactions::get(service, params).await,
+        "getrawtransaction" => transactions::get(service, client, params).await,
         "gettxout" => transactions::output(service, params).await,
-        "gettxspendingprevout" => mempool::spenders(service, params).await,
-        "getmempoolentry" => mempool::entry(service, params).await,
-        "getmempoolcluster" => mempool::cluster(service, params).await,
-        "getrawmempool" => mempool::list(service, params).await,
+        "gettxspendingprevout" => mempool::spenders(service, client, params).await,
+        "getmempoolentry" => mempool::entry(service, client, params).await,
+        "getmempoolcluster" => mempool::cluster(service, client, params).await,
+        "getrawmempool" => mempool::list(service, client, params).await,
         "getmempoolinfo" => Ok(mempool::info(&*service.ledger().await)),
-        "estimatesmartfee" => mempool::estimate(service, params).await,
+        "estimatesmartfee" => mempool::estimate(service, client, params).await,
         _ => Err(Code::MethodNotFound.saying("Method not found")),
     }
 }

@@ -8,12 +8,12 @@ use serde_json::{Value, json};
 
 use super::call::{Answer, Code, Failure, Params};
 use crate::server::service::Service;
-use crate::{Rate, Reject};
+use crate::{ClientId, Rate, Reject};
 
 /// Core's default for `maxfeerate`, in coins per 1,000 vB.
 const DEFAULT_MAX_RATE: f64 = 0.1;
 
-pub(super) async fn send(service: &Arc<Service>, params: Params<'_>) -> Answer {
+pub(super) async fn send(service: &Arc<Service>, client: Option<ClientId>, params: Params<'_>) -> Answer {
     let (tx, max_rate) = (decode(service, params.required(0)?).await?, max_rate(params)?);
     let (txid, outputs) = (tx.compute_txid(), tx.output.len() as u32);
     let sent = service.checking(tx, move |service, tx| match service.prepare(tx) {
@@ -24,7 +24,12 @@ pub(super) async fn send(service: &Arc<Service>, params: Params<'_>) -> Answer {
         None => {
             Err(Code::Verify.saying("Fee exceeds maximum configured by user (e.g. -maxtxfee, maxfeerate)"))
         }
-        Some(Ok(_) | Err(Reject::AlreadyInMempool | Reject::OtherWitnessInMempool)) => Ok(json!(txid)),
+        Some(Ok(_) | Err(Reject::AlreadyInMempool | Reject::OtherWitnessInMempool)) => {
+            if let Some(client) = client {
+                service.viewpoints_mut().note_sender(txid, client);
+            }
+            Ok(json!(txid))
+        }
         Some(Err(Reject::AlreadyMined)) => {
             // Core recognises a mined transaction only while one of its outputs is unspent.
             let ledger = service.ledger().await;
@@ -67,11 +72,14 @@ pub(super) async fn test_accept(service: &Arc<Service>, params: Params<'_>) -> A
 }
 
 /// Answers as Core does with `-txindex`.
-pub(super) async fn get(service: &Arc<Service>, params: Params<'_>) -> Answer {
+pub(super) async fn get(service: &Arc<Service>, client: Option<ClientId>, params: Params<'_>) -> Answer {
     let (txid, verbose): (Txid, _) = (params.required(0)?, params.verbose(1, false)?);
     let not_found = || Code::NotFound.saying("No such mempool or blockchain transaction");
     let ledger = service.ledger().await;
-    let held = ledger.transaction(&txid).cloned();
+    let held = match ledger.locate(&txid) {
+        Some(_) => ledger.transaction(&txid).cloned(),
+        None => service.mempool(&ledger, client).get(&txid).map(|entry| Transaction::clone(&entry.tx)),
+    };
     let mined = ledger.locate(&txid).and_then(|at| Some((at, ledger.block_hash(at.height)?)));
     let height = ledger.height();
     drop(ledger);

@@ -73,6 +73,7 @@ impl Play {
             epoch_blocks: self.epoch_blocks,
             emergency_delay_blocks: self.emergency_delay_blocks,
             basalt_limits: 1,
+            fee_market: Default::default(),
             reserve: None,
             events: actions.map(|action| Event { at: ChainTime(0.0), action }).collect(),
         }
