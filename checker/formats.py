@@ -158,14 +158,25 @@ def secret_in(key_file):
     return key_bytes(key_file.read_text().split("#")[0].strip(), "larksecret")
 
 
-def memo_account(script):
-    return account_name(script[6:]) if len(script) == 38 and script.startswith(b"\x6a\x24LKSD") else None
+def memo_entries(script):
+    """The accounts and amounts that a script lists, if it is a memo. Its one push need not be in the shortest form."""
+    width = {b"\x4c": 1, b"\x4d": 2, b"\x4e": 4}.get(script[1:2], 0)
+    length, data = int.from_bytes(script[2 : 2 + width] if width else script[1:2], "little"), script[2 + width :]
+    is_one_push = script[:1] == b"\x6a" and script[1:2] <= b"\x4e" and length == len(data)
+    if not (is_one_push and data.startswith(b"LKSD") and len(data) % 40 == 4):
+        return []
+    return [(account_name(key), sats) for key, sats in struct.iter_unpack("<32sQ", data[4:])]
 
 
-def depositor(tx, vout):
-    """The account in the first memo after an output, or else in the last one before it."""
-    candidates = tx.outputs[vout:] + tx.outputs[:vout][::-1]
-    return next(filter(None, (memo_account(output.script) for output in candidates)), None)
+def deposits_in(tx, signer_sets):
+    """Yields the output that backs the transaction's memo, with each account and all that is named for it."""
+    named = Counter()
+    for account, sats in (entry for output in tx.outputs for entry in memo_entries(output.script)):
+        named[account] += sats
+    to_vault = ((output.sats, signer_sets[output.script].epoch, vout) for vout, output in enumerate(tx.outputs) if output.script in signer_sets)
+    backing, _, vout = max(to_vault, default=(-1, None, None))
+    if named.total() <= backing:
+        yield from ((vout, account, sats) for account, sats in named.items())
 
 
 def withdrawal_id(account, nonce, script, sats):

@@ -59,8 +59,9 @@ class Roamer:
     def ask_deposit_address(self, node):
         if self.probe.account is None:
             return self.probe.ask_lookup(node)
-        answer = node.call(f"/v1/accounts/{self.probe.account}/deposit-address")
-        return "address", {field: answer[field] for field in ("account", "script", "memo")}
+        amount = random.randrange(10**4, 10**10)
+        answer = node.call(f"/v1/accounts/{self.probe.account}/deposit-address?amount={amount}")
+        return "address", {"amount": amount, **{field: answer[field] for field in ("account", "script", "memo")}}
 
 
 def follow(probe, nodes):

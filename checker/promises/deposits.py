@@ -6,7 +6,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from basalt import Outpoint
-from formats import depositor, memo_account
+from formats import deposits_in, memo_entries
 
 CONFIRMATIONS = 6
 CREDITS_A_BLOCK = 500
@@ -30,7 +30,7 @@ def deposit_fee(run, signers, height):
 
 
 def follow_deposits(run):
-    """Returns a credit for each mined deposit, and by txid what each mined transaction adds to the depositors' due.
+    """Returns a credit for each account of each mined deposit, and by txid what each mined transaction adds to the depositors' due.
 
     A deposit that is not at the baton's address goes on with its coin, and never claims more than a sweep brings home.
     """
@@ -47,12 +47,12 @@ def follow_deposits(run):
                 credit.sats = max(0, credit.sats - cut)
             claimed[tx.txid] = sum(credit.sats for credit in carried) - before
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
-        for vout, output in enumerate(tx.outputs):
-            if output.script in run.signer_sets and (account := depositor(tx, vout)):
-                fee = deposit_fee(run, run.signer_sets[output.script], height)
-                credits.append(Credit(account, max(0, output.sats - fee), output.script != home, (tx.txid, vout)))
-                claimed[tx.txid] += credits[-1].sats
-                waiting[tx.txid, vout] = output.script, credits[-1:]
+        for vout, account, sats in deposits_in(tx, run.signer_sets):
+            script = tx.outputs[vout].script
+            fee = deposit_fee(run, run.signer_sets[script], height)
+            credits.append(Credit(account, max(0, sats - fee), script != home, (tx.txid, vout)))
+            claimed[tx.txid] += credits[-1].sats
+            waiting.setdefault((tx.txid, vout), (script, []))[1].append(credits[-1])
         for coin in [coin for coin, (script, _) in waiting.items() if script == home]:
             for credit in waiting.pop(coin)[1]:
                 credit.height = height
@@ -141,6 +141,6 @@ def baton_goes_first(run):
             yield "shown before the handover", str(line)
         elif left <= line["demand"][1] and left not in run.undone:
             yield "a retired address is shown", str(line)
-        elif memo_account(bytes.fromhex(line["memo"])) != line["account"]:
+        elif memo_entries(bytes.fromhex(line["memo"])) != [(line["account"], line["amount"])]:
             yield "another's memo", str(line)
     return f"{len(sweeps)} sweeps, and {len(shown)} deposit addresses at {len({line['script'] for line in shown})} epochs"

@@ -29,8 +29,8 @@ pub use events::{Cursor, Event};
 #[cfg(feature = "faults")]
 pub use faults::Fault;
 pub use money::{
-    Account, AddressRole, Balance, Coin, DepositAddress, Prices, Quote, QuoteQuery, VaultAddress,
-    VaultSummary,
+    Account, AddressRole, Balance, Coin, DepositAddress, DepositQuery, Prices, Quote, QuoteQuery,
+    VaultAddress, VaultSummary,
 };
 pub use pace::{AcceptPace, AcceptedPace, ElectionPace, Pace};
 pub use paging::{MAX_PAGE, Page, PageQuery};

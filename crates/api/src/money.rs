@@ -84,7 +84,16 @@ pub struct Quote {
     pub delay: Option<Delay>,
 }
 
-/// How to deposit: one Basalt transaction that pays `script`, and has an output of 0 sat to `memo` anywhere.
+/// The deposit to make a memo for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DepositQuery {
+    /// What the output to the vault will hold, in satoshis.
+    #[param(value_type = u64)]
+    pub amount: Sats,
+}
+
+/// How to deposit: one Basalt transaction that pays `amount` to `script` in one output, and 0 sat to `memo`, in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DepositAddress {
     /// The account that is credited.
@@ -96,7 +105,9 @@ pub struct DepositAddress {
     pub address: String,
     /// The same, as an output script.
     pub script: ScriptBuf,
-    /// The script of the `OP_RETURN` output that names the account. Without it, the payment is a gift to the reserve.
+    /// What the memo names. Pay exactly this: a smaller payment is lost whole, and so is the excess of a larger one.
+    pub amount: Sats,
+    /// The script of the `OP_RETURN` output that names the account and the amount. Without it, the payment is lost.
     pub memo: ScriptBuf,
     /// What is taken from the deposit.
     pub fee: Sats,

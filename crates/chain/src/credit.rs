@@ -3,7 +3,10 @@
 //! A block records the next few entries of that log. Each number is recorded once, so each deposit is
 //! credited once, and no node keeps a set of the deposits it has seen.
 
-use bitcoin::opcodes::all::{OP_PUSHBYTES_36, OP_RETURN};
+use std::collections::BTreeMap;
+
+use bitcoin::opcodes::all::OP_RETURN;
+use bitcoin::script::{Instruction, PushBytesBuf};
 use bitcoin::{OutPoint, Script, ScriptBuf, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -13,6 +16,8 @@ use crate::{Seq, codec};
 
 /// Tells a deposit's memo from any other `OP_RETURN`.
 const MEMO_TAG: [u8; 4] = *b"LKSD";
+/// An account's key and an amount.
+const MEMO_ENTRY_BYTES: usize = 32 + 8;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -25,9 +30,9 @@ pub struct Credit {
     /// Who is credited.
     #[serde(with = "vault::as_bech32")]
     pub account: Key,
-    /// What the account gets: the deposit less the deposit fee.
+    /// What the account gets: its amount in the memo, less the deposit fee.
     pub amount: Sats,
-    /// The output that paid the vault.
+    /// The output that paid the vault. The accounts of one memo share it.
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
     pub deposit: OutPoint,
     /// The height of the Basalt block in which the deposit earned its credit.
@@ -59,31 +64,36 @@ pub trait Peg {
     fn price(&self, height: BasaltHeight) -> Option<(FeeRate, Seq)>;
 }
 
-/// The script of the output that names the account to credit for a transaction's payments to the vault.
-pub fn deposit_memo(account: Key) -> ScriptBuf {
-    ScriptBuf::from_bytes([memo_prefix().as_slice(), &account.0].concat())
-}
-
-/// The account that `script` names, if it is exactly a [`deposit_memo`].
-pub fn memo_account(script: &Script) -> Option<Key> {
-    script.as_bytes().strip_prefix(&memo_prefix())?.try_into().ok().map(Key)
-}
-
-/// For each of a transaction's outputs, the account to credit if it pays the vault.
-///
-/// One memo stands for the whole transaction wherever it is, since wallets sort or shuffle their outputs. If there are
-/// several, an output takes the first memo after it, or else the last.
-pub fn depositors(outputs: &[TxOut]) -> Vec<Option<Key>> {
-    let mut accounts: Vec<_> = outputs.iter().map(|output| memo_account(&output.script_pubkey)).collect();
-    let mut next = accounts.iter().rev().find_map(|&account| account);
-    for account in accounts.iter_mut().rev() {
-        next = account.or(next);
-        *account = next;
+/// The script of the output that says whom a payment to the vault is for, and how much of it.
+pub fn deposit_memo(amounts: &[(Key, Sats)]) -> ScriptBuf {
+    let mut data = MEMO_TAG.to_vec();
+    for (account, amount) in amounts {
+        data.extend(account.0);
+        data.extend(amount.0.to_le_bytes());
     }
-    accounts
+    // Only 4 GB or more cannot be pushed.
+    ScriptBuf::new_op_return(PushBytesBuf::try_from(data).unwrap_or_default())
 }
 
-fn memo_prefix() -> [u8; 6] {
-    let [a, b, c, d] = MEMO_TAG;
-    [OP_RETURN.to_u8(), OP_PUSHBYTES_36.to_u8(), a, b, c, d]
+/// What the memos among a transaction's outputs name for each account, before the deposit fee.
+///
+/// Several memos count as one, and the amounts of an account that is named twice add up. So a wallet may sort or
+/// shuffle its outputs, and each account pays one fee.
+pub fn memo_amounts(outputs: &[TxOut]) -> BTreeMap<Key, Sats> {
+    let mut amounts = BTreeMap::new();
+    for (account, amount) in outputs.iter().filter_map(|output| read_memo(&output.script_pubkey)).flatten() {
+        *amounts.entry(account).or_default() += amount;
+    }
+    amounts
+}
+
+fn read_memo(script: &Script) -> Option<Vec<(Key, Sats)>> {
+    let mut script = script.instructions();
+    let (Some(Ok(Instruction::Op(OP_RETURN))), Some(Ok(Instruction::PushBytes(data))), None) =
+        (script.next(), script.next(), script.next())
+    else {
+        return None;
+    };
+    let entries = data.as_bytes().strip_prefix(&MEMO_TAG)?.chunks(MEMO_ENTRY_BYTES);
+    entries.map(|entry| borsh::from_slice(entry).ok()).collect()
 }

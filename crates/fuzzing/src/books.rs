@@ -4,7 +4,7 @@
 //! and with the log of credits; no deposit is credited twice or for more than it paid; nothing that strangers
 //! do with their own coins lowers the reserve; and the books take no room for anything that did not pay the vault.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
@@ -70,7 +70,8 @@ struct Sketch {
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Payee {
     Vault(u8),
-    Memo,
+    /// An amount for each of two accounts, which may be the same one.
+    Memo([(bool, u32); 2]),
     /// The mark that would be right for a payout, or off by so much. An odd one names the second address as skipped.
     Mark(u8),
     Stranger,
@@ -104,13 +105,15 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         brings,
         pays,
     };
-    let deposit =
-        |epoch| tx(false, None, 90_000, vec![(Vault(epoch), 80_000), (Memo, 0), (Odd(vec![0x51]), 1)]);
+    let memo = |each| Memo([(false, each), (true, each)]);
+    let deposit = |epoch| {
+        tx(false, None, 90_000, vec![(Vault(epoch), 80_000), (memo(40_000), 0), (Odd(vec![0x51]), 1)])
+    };
     let payout = |epoch| tx(true, None, 0, vec![(Vault(epoch), 900_000), (Mark(0), 0), (Stranger, 9_000)]);
     let look_alike = tx(false, None, 9_000, vec![(Vault(0), 5_000), (Mark(0), 0), (Stranger, 1_000)]);
     let sweep = |place| tx(false, Some(place), 0, vec![(Vault(1), 70_000)]);
     let to_itself =
-        || tx(false, None, 900_000, (0..30).flat_map(|_| [(Taproot(0), 9_000), (Memo, 0)]).collect());
+        || tx(false, None, 900_000, (0..30).flat_map(|_| [(Taproot(0), 9_000), (memo(100), 0)]).collect());
     let skipping = tx(true, None, 0, vec![(Vault(2), 900_000), (Mark(1), 0)]);
     let stories = [
         vec![Step::Mine(vec![to_itself()]), Step::Mine(vec![sweep(3)])],
@@ -249,15 +252,18 @@ impl Sheet {
         }
         self.check_room();
 
-        let mut deposits = BTreeSet::new();
+        let (mut deposits, mut drawn) = (BTreeSet::new(), BTreeMap::<OutPoint, Sats>::new());
         for (number, credit) in (0..).zip(&self.credits) {
-            assert!(credit.number == number && deposits.insert(credit.deposit), "credited once, in order");
+            let is_new = deposits.insert((credit.deposit, credit.account));
+            assert!(credit.number == number && is_new, "credited once, in order");
+            let drawn = drawn.entry(credit.deposit).or_default();
+            *drawn += credit.amount + genesis.params.opening_deposit_fee;
             let covers = |(coin, paid): &(_, TxOut)| {
                 *coin == credit.deposit
                     && self.named.contains(&paid.script_pubkey)
-                    && Sats::from(paid.value) >= credit.amount + genesis.params.opening_deposit_fee
+                    && Sats::from(paid.value) >= *drawn
             };
-            assert!(self.made.iter().any(covers), "a credit is no more than its deposit paid the vault");
+            assert!(self.made.iter().any(covers), "credits are no more than their deposit paid the vault");
         }
         // Only thieves pay out more than is owed, and then the debt stops at zero.
         let credited = genesis.supply() + self.credits.iter().map(|credit| credit.amount).sum();
@@ -280,7 +286,9 @@ impl Payee {
     fn script(&self, paid: u64) -> ScriptBuf {
         match self {
             Self::Vault(epoch) => START.1[usize::from(*epoch) % START.1.len()].script_pubkey().to_owned(),
-            Self::Memo => chain::deposit_memo(account(0).key()),
+            Self::Memo(amounts) => chain::deposit_memo(
+                &amounts.map(|(owner, sats)| (account(owner.into()).key(), Sats(sats.into()))),
+            ),
             Self::Mark(kind) => {
                 let skipped = &START.1[1..][..usize::from(kind % 2)];
                 // Never below the opening fee, so that each credit can be held against that.

@@ -89,7 +89,7 @@ impl Users {
         let account = account(ACCOUNTS + self.deposits.len()).key();
         let mut outputs = [
             vault.output(amount),
-            TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(account) },
+            TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(&[(account, amount)]) },
         ];
         // Every other wallet sorts its outputs (BIP 69), which puts the memo first.
         let vout = self.deposits.len() % outputs.len();

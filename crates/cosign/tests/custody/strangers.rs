@@ -28,8 +28,9 @@ pub(crate) fn output(script: &ScriptBuf, sats: u64) -> TxOut {
     TxOut { value: Amount::from_sat(sats), script_pubkey: script.clone() }
 }
 
-pub(crate) fn memo(owner: usize) -> TxOut {
-    output(&chain::deposit_memo(account(owner).key()), 0)
+pub(crate) fn memo(amounts: &[(usize, u64)]) -> TxOut {
+    let amounts = Vec::from_iter(amounts.iter().map(|&(owner, sats)| (account(owner).key(), Sats(sats))));
+    output(&chain::deposit_memo(&amounts), 0)
 }
 
 /// Spends coins of `owner` into one output, as a sweep does, and mines that.
@@ -59,7 +60,7 @@ fn snapshot_bytes(bench: &Bench) -> usize {
 fn a_memo_does_not_follow_a_coin_that_its_recipient_pays_to_the_reserve() {
     let mut bench = Bench::new(&[COIN; 5]);
     let before = bench.witness().balance(&bench.chain).unwrap().reserve;
-    let wages = bench.send(&[output(&wallet(8).0, COIN + 10_000), memo(9)]);
+    let wages = bench.send(&[output(&wallet(8).0, COIN + 10_000), memo(&[(9, COIN)])]);
     let top_up = bench.vault(0).output(Sats(COIN));
     merge(&mut bench, 8, &[wages], top_up);
     bench.mine(6);
@@ -70,7 +71,7 @@ fn a_memo_does_not_follow_a_coin_that_its_recipient_pays_to_the_reserve() {
 #[test]
 fn memos_piled_on_a_strangers_coin_take_no_room_in_the_books() {
     let (mut bench, own) = (Bench::new(&[COIN; 5]), wallet(9).0);
-    let deposits = (0..100).map(|_| bench.send(&[output(&own, 100_000), memo(9)]));
+    let deposits = (0..100).map(|_| bench.send(&[output(&own, 100_000), memo(&[(9, 100_000)])]));
     let mut coins: Vec<_> = deposits.collect();
     bench.mine(1);
     for turn in 1..10 {

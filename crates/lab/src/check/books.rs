@@ -102,7 +102,7 @@ fn balances(audit: &Audit, evidence: &Evidence, claims: &Claims, is_settled: boo
         *account = Bounds { least: account.least + sats, most: account.most + sats };
     }
     // A depositor who has earned nothing yet must hold nothing.
-    for account in audit.trail.coins.values().filter_map(|coin| coin.deposit_for) {
+    for account in audit.trail.coins.values().flat_map(|coin| coin.deposits.keys().copied()) {
         bounds.entry(account).or_default();
     }
     for &(account, credit) in &claims.earned {

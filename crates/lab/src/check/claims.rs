@@ -1,6 +1,6 @@
 //! What each deposit is worth to its account, to the satoshi.
 //!
-//! A deposit is a claim on its amount less the deposit fee. The claim travels with its coin, through as many sweeps as
+//! Each account in a memo has a claim on its amount less the deposit fee. The claim travels with its coin, through as many sweeps as
 //! it takes, and is credited when that coin and the baton stand at one address.
 
 use std::collections::BTreeMap;
@@ -32,10 +32,12 @@ pub struct Claims {
 impl Claims {
     pub(super) fn follow(trail: &Trail, params: &Params) -> Self {
         let mut claims = Self::default();
-        for (account, coin) in trail.coins.values().filter_map(|coin| Some((coin.deposit_for?, coin))) {
-            let claim = coin.value.saturating_sub(trail.deposit_fee(coin, params));
-            *claims.made.entry(coin.made).or_default() += claim;
-            claims.place(trail, coin, vec![(account, claim)]);
+        for coin in trail.coins.values().filter(|coin| !coin.deposits.is_empty()) {
+            let fee = trail.deposit_fee(coin, params);
+            let made =
+                Vec::from_iter(coin.deposits.iter().map(|(&key, named)| (key, named.saturating_sub(fee))));
+            *claims.made.entry(coin.made).or_default() += total(&made);
+            claims.place(trail, coin, made);
         }
         // A sweep comes after all that feed it, so it has all its claims by its turn.
         while let Some((place, carried)) = claims.swept.pop_first() {

@@ -301,7 +301,8 @@ fn late_deposits_that_are_swept_twice_are_credited_to_the_satoshi() {
     let baton = OutPoint::new(run.evidence.basalt[1].txdata[0].compute_txid(), 0);
     let baton = run.mine(&[baton], vec![vaults[1].output(before.holdings)]);
     let deposits = [(alice, 31_000), (bob, 11_000)].map(|(account, sats)| {
-        let memo = TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(account) };
+        let memo =
+            TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(&[(account, Sats(sats))]) };
         run.mine(&[OutPoint::null()], vec![vaults[0].output(Sats(sats)), memo])
     });
     // The baton moves on before their sweep is mined. Claims of 40,000 shrink to 36,000, and then to 35,000.

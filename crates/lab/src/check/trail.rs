@@ -19,8 +19,8 @@ pub struct Coin {
     pub made: BasaltHeight,
     /// The transaction that spent it, by its place in [`Trail::spends`].
     pub spent_by: Option<usize>,
-    /// The account that its transaction's memo names, if it is a deposit.
-    pub deposit_for: Option<Key>,
+    /// What its transaction's memo names for each account, if this is the output that backs it.
+    pub deposits: BTreeMap<Key, Sats>,
     /// Where the baton stood when it was made.
     pub baton_then: Epoch,
 }
@@ -108,6 +108,15 @@ impl Trail {
         self.epochs.get(script).copied()
     }
 
+    /// The largest output to the vault, if it covers all that the memo names.
+    fn backing(&self, transaction: &Transaction) -> Option<usize> {
+        let rank = |(vout, output): (usize, &TxOut)| {
+            Some((output.value, self.epoch_of(&output.script_pubkey)?, vout))
+        };
+        let (value, _, vout) = transaction.output.iter().enumerate().filter_map(rank).max()?;
+        (chain::memo_amounts(&transaction.output).values().sum::<Sats>() <= value.into()).then_some(vout)
+    }
+
     fn enter(&mut self, height: BasaltHeight, index: usize, transaction: &Transaction) {
         let txid = transaction.compute_txid();
         let mut taken = None;
@@ -118,11 +127,16 @@ impl Trail {
             }
         }
         let mut kept = Sats::ZERO;
+        let backing = self.backing(transaction).filter(|_| taken.is_none());
         for (vout, output) in transaction.output.iter().enumerate() {
             let Some(epoch) = self.epoch_of(&output.script_pubkey) else { continue };
-            let deposit_for = depositor(transaction, vout).filter(|_| taken.is_none());
+            let deposits = if backing == Some(vout) {
+                chain::memo_amounts(&transaction.output)
+            } else {
+                BTreeMap::new()
+            };
             let (value, baton_then) = (output.value.into(), self.home);
-            let coin = Coin { epoch, value, made: height, spent_by: None, deposit_for, baton_then };
+            let coin = Coin { epoch, value, made: height, spent_by: None, deposits, baton_then };
             self.coins.insert(OutPoint::new(txid, vout as u32), coin);
             kept += value;
         }
@@ -154,10 +168,4 @@ impl Trail {
             payments: first..self.payments.len(),
         });
     }
-}
-
-/// The account in the first memo after output `vout`, or else in the last one before it.
-fn depositor(transaction: &Transaction, vout: usize) -> Option<Key> {
-    let (before, after) = transaction.output.split_at_checked(vout)?;
-    after.iter().chain(before.iter().rev()).find_map(|output| chain::memo_account(&output.script_pubkey))
 }

@@ -69,7 +69,7 @@ impl Reserve {
         let cost = |is_payout| trail.spends.iter().filter(move |it| it.baton_to.is_some() == is_payout);
         let [cost_of_payouts, cost_of_sweeps] =
             [true, false].map(|kind| cost(kind).map(|it| it.fee).sum::<Sats>());
-        let deposits = trail.coins.values().filter(|coin| coin.deposit_for.is_some());
+        let deposits = trail.coins.values().filter(|coin| !coin.deposits.is_empty());
         let deposited = deposits.map(|coin| coin.value).sum::<Sats>() + claims.shrunk.values().sum();
         let paid_by_deposits = deposited.saturating_sub(claims.made.values().sum());
         let paid = audit.charges.fees + paid_by_deposits;

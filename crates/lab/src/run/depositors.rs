@@ -35,7 +35,10 @@ pub(super) async fn pay(network: &Network, deposits: Vec<Deposit>) -> Vec<Txid> 
         let lag = (deposit.epoch_lag as usize).min(addresses.len().saturating_sub(1));
         let Some(Committee { epoch, script, .. }) = addresses.iter().nth_back(lag) else { continue };
         let payment = TxOut { value: deposit.sats.into(), script_pubkey: script.clone() };
-        let memo = |account| TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(account) };
+        let memo = |account| TxOut {
+            value: Amount::ZERO,
+            script_pubkey: chain::deposit_memo(&[(account, deposit.sats)]),
+        };
         let mut outputs: Vec<_> = std::iter::once(payment).chain(deposit.account.map(memo)).collect();
         // Every other depositor's wallet sorts its outputs (BIP 69), which puts the memo first.
         let vout = deposit.event % outputs.len();
@@ -66,7 +69,7 @@ async fn addresses(network: &Network) -> Vec<Committee> {
     let anyone = network.keyring.bystander().key();
     for attempt in 0.. {
         if let Some(endpoint) = network.any_node() {
-            match endpoint.api.deposit_address(anyone).await {
+            match endpoint.api.deposit_address(anyone, Sats::ZERO).await {
                 Ok(shown) => {
                     if !network.view().offices.iter().any(|office| office.epoch == shown.epoch) {
                         super::watcher::ask_committees(network, &endpoint).await;

@@ -7,7 +7,7 @@ use bitcoin::ScriptBuf;
 use chain::{Height, SAVED_DEPTH};
 use lab::cluster::NodeId;
 use lab::scenario::FederationSize;
-use vault::{Epoch, Key, Member, SignerSet, Vault, Weight};
+use vault::{Epoch, Key, Member, Sats, SignerSet, Vault, Weight};
 
 use crate::stage::{COIN, Play, Stage, pools};
 
@@ -43,7 +43,9 @@ async fn shown(stage: &Stage) -> BTreeSet<ScriptBuf> {
     for api in stage.running().into_iter().map(|node| stage.api(node)) {
         scripts.extend(stage.ask(async || api.committees().await).await.into_iter().map(|it| it.script));
         scripts.extend(stage.ask(async || api.vault().await).await.addresses.into_iter().map(|it| it.script));
-        scripts.insert(stage.ask(async || api.deposit_address(stage.bystander()).await).await.script);
+        scripts.insert(
+            stage.ask(async || api.deposit_address(stage.bystander(), Sats::ZERO).await).await.script,
+        );
     }
     scripts
 }

@@ -87,7 +87,10 @@ async fn a_node_that_loses_basalt_still_records_requests_but_shows_no_books_and_
     network.until("device-1", "that it has lost Basalt", names_basalt).await;
 
     assert_eq!(node.vault().await.unwrap_err().code(), Some(ErrorCode::NotReady));
-    assert_eq!(node.deposit_address(request.account).await.unwrap_err().code(), Some(ErrorCode::NotReady));
+    assert_eq!(
+        node.deposit_address(request.account, Sats(9_000)).await.unwrap_err().code(),
+        Some(ErrorCode::NotReady)
+    );
     answer(async || node.submit(&request).await).await.unwrap();
     network.until("producer-1", "it is saved", |status| status.withdrawals.saved == 1).await;
 }

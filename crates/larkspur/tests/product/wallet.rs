@@ -1,6 +1,7 @@
 //! Someone who deposits and withdraws.
 
 use api::{DelayCause, ErrorCode, RequestStatus, Standing, State};
+use bitcoin::{Amount, TxOut};
 use chain::Request;
 use serde_json::{Value, from_value, json};
 use vault::Sats;
@@ -18,7 +19,7 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
     assert_eq!((refusal.code, refusal.is_final), (ErrorCode::InsufficientBalance, false));
 
     // The first handover may post a new fee while the deposit is on its way.
-    let deposit_fee = async || wallet(&["deposit"]).await.unwrap()["fee"].as_u64().unwrap();
+    let deposit_fee = async || wallet(&["deposit", "1btc"]).await.unwrap()["fee"].as_u64().unwrap();
     let fee_before = deposit_fee().await;
     let credited = wallet(&["deposit", "--faucet", "1btc"]).await.unwrap()["balance"].as_u64().unwrap();
     assert!([fee_before, deposit_fee().await].contains(&(100_000_000 - credited)));
@@ -42,6 +43,26 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
 }
 
 #[tokio::test]
+async fn a_deposit_for_two_accounts_from_a_wallet_that_sorts_its_outputs_credits_each_its_own_amount() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    let amounts = [(b"alice", 3_000_000), (b"carol", 2_000_000)]
+        .map(|(name, sats)| (vault::SecretKey::from_seed(name).key(), Sats(sats)));
+    let ask = async |(key, amount)| answer(async || node.deposit_address(key, amount).await).await.unwrap();
+    let (first, second) = (ask(amounts[0]).await, ask(amounts[1]).await);
+    let output = |sats, script_pubkey| TxOut { value: Amount::from_sat(sats), script_pubkey };
+    let sorted = vec![output(0, first.memo), output(0, second.memo), output(5_000_000, second.script)];
+    network.basalt().faucet(sorted, None).await.unwrap();
+
+    for (key, amount) in amounts {
+        let balance = async || Some(node.account(key).await.ok()?.latest.balance).filter(|it| it.0 > 0);
+        let paid = amount.saturating_sub(until("it is credited", balance).await);
+        // The first handover may post a new fee while the deposit is on its way.
+        assert!([first.fee, ask((key, amount)).await.fee].contains(&paid), "{paid}");
+    }
+}
+
+#[tokio::test]
 async fn an_account_with_a_typo_or_without_a_checksum_is_refused_by_the_wallet_and_by_the_node() {
     let network = Network::running().await;
     let payee = vault::SecretKey::from_seed(b"payee").key();
@@ -52,7 +73,7 @@ async fn an_account_with_a_typo_or_without_a_checksum_is_refused_by_the_wallet_a
     for wrong in [typo, payee.to_string(), off_the_curve] {
         let (sent, _) = network.output(network.command(&["wallet", "transfer", "1btc", &wrong])).await;
         assert!(!sent, "{wrong}");
-        let url = format!("{}/v1/accounts/{wrong}/deposit-address", network.url("device-1"));
+        let url = format!("{}/v1/accounts/{wrong}/deposit-address?amount=9000", network.url("device-1"));
         assert!(reqwest::get(url).await.unwrap().status().is_client_error(), "{wrong}");
     }
 

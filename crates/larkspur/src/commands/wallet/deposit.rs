@@ -18,6 +18,9 @@ const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub(super) struct Args {
+    /// What you will pay, such as 0.05btc or 5000000sat. The fee is taken from it.
+    #[arg(required_unless_present = "faucet", conflicts_with = "faucet")]
+    amount: Option<Amount>,
     /// On a test network: have Basalt's faucet make a deposit of this much, and wait for the credit.
     #[arg(long, value_name = "AMOUNT", requires = "credential")]
     faucet: Option<Amount>,
@@ -31,15 +34,20 @@ pub(super) struct Args {
 
 impl Wallet {
     pub(super) async fn deposit(&self, args: Args) -> anyhow::Result<()> {
-        let to = self.node.deposit_address(self.secret()?.key()).await?;
-        if let Some((amount, credential)) = args.faucet.zip(args.credential) {
-            return self.tap(&basalt::control::Client::new(args.basalt, credential)?, amount, to).await;
+        let amount = args.amount.or(args.faucet).context("no amount was given")?;
+        let to = self.node.deposit_address(self.secret()?.key(), amount.0).await?;
+        if amount.0 <= to.fee {
+            return Err(advise(format!("the deposit fee is {}", to.fee), "Deposit more than that.").into());
+        }
+        if let Some((_, credential)) = args.faucet.zip(args.credential) {
+            return self.tap(&basalt::control::Client::new(args.basalt, credential)?, to).await;
         }
         let rows = [
             ("", "Send one Basalt transaction with these two outputs, in any order:\n".into()),
-            ("  the amount", format!("to {}", to.address)),
-            ("  0 sat", format!("to the script {:x}\n", to.memo)),
-            ("", "The second names your account. Without it the payment cannot be credited.".into()),
+            ("", format!("  exactly {amount} to {}", to.address)),
+            ("", format!("  0 sat to the script {:x}\n", to.memo)),
+            ("", "The second names your account and the amount. Without it the payment is lost.".into()),
+            ("", "So is a smaller payment: do not let your wallet take its fee out of the amount.".into()),
             (
                 "",
                 format!("It is credited after {} confirmations, less a fee of {}.", to.confirmations, to.fee),
@@ -49,18 +57,10 @@ impl Wallet {
         self.output.show(&to, &rows)
     }
 
-    async fn tap(
-        &self,
-        basalt: &basalt::control::Client,
-        amount: Amount,
-        to: DepositAddress,
-    ) -> anyhow::Result<()> {
-        if amount.0 <= to.fee {
-            return Err(advise(format!("the deposit fee is {}", to.fee), "Deposit more than that.").into());
-        }
+    async fn tap(&self, basalt: &basalt::control::Client, to: DepositAddress) -> anyhow::Result<()> {
         let before = self.node.account(to.account).await?.latest.balance;
         let output = |value: Sats, script_pubkey| TxOut { value: value.into(), script_pubkey };
-        let outputs = vec![output(amount.0, to.script), output(Sats::ZERO, to.memo)];
+        let outputs = vec![output(to.amount, to.script), output(Sats::ZERO, to.memo)];
         let txid = basalt.faucet(outputs, None).await.context("asking the faucet")?;
 
         let progress = spinner();

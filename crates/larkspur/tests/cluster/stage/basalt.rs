@@ -92,7 +92,8 @@ impl Stage {
 
     /// Sends a payment to `address`, for `account` or else for the reserve. A dry faucet costs a block.
     pub(crate) async fn deposit(&self, address: &Script, account: Option<Key>, sats: Sats) -> OutPoint {
-        let memo = |account| TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(account) };
+        let memo =
+            |account| TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(&[(account, sats)]) };
         let payment = TxOut { value: sats.into(), script_pubkey: address.into() };
         let outputs: Vec<_> = [payment].into_iter().chain(account.map(memo)).collect();
         let basalt = self.cluster().basalt();

@@ -4,7 +4,7 @@ use api::{Committee, PageQuery, State, Status};
 use chain::{Block, Header, Height, Lottery, Request, RigId, Ticket};
 use futures::future::join_all;
 use lab::cluster::NodeId;
-use vault::{Epoch, Key};
+use vault::{Epoch, Key, Sats};
 
 use super::Stage;
 
@@ -143,7 +143,7 @@ impl Stage {
 
     /// Whose address depositors are shown.
     pub(crate) async fn deposit_epoch(&self) -> Epoch {
-        self.ask(async || self.witness().deposit_address(self.bystander()).await).await.epoch
+        self.ask(async || self.witness().deposit_address(self.bystander(), Sats::ZERO).await).await.epoch
     }
 
     /// An account that the lab's clients leave alone.

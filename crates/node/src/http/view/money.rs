@@ -48,14 +48,15 @@ impl View<'_> {
         }
     }
 
-    pub(in crate::http) fn deposit_address(&self, account: Key) -> Option<DepositAddress> {
+    pub(in crate::http) fn deposit_address(&self, account: Key, amount: Sats) -> Option<DepositAddress> {
         let home = self.or_hurry(self.custody.home())?;
         Some(DepositAddress {
             account,
             epoch: home.epoch(),
             address: home.address(api::NETWORK).to_string(),
             script: home.script_pubkey().into(),
-            memo: chain::deposit_memo(account),
+            amount,
+            memo: chain::deposit_memo(&[(account, amount)]),
             fee: self.custody.baton()?.prices.deposit_fee,
             confirmations: BURIED_DEPTH,
         })
