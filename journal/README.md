@@ -43,6 +43,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [history](history.md): what a long history costs, and what only seemed to.
 - [api](api.md): answers that stay true.
 - [final-answers](final-answers.md): when a request is dead, and signing again is safe.
+- [client-mistakes](client-mistakes.md): ways in which a careful client still paid twice, never, or to the vault.
 - [request-fees](request-fees.md): what a request pays, floods that pay, and repricing.
 - [connection-limits](connection-limits.md): one budget for each port, and eviction instead of refusal.
 - [checksums](checksums.md): accounts and key files that a typo cannot turn into others.

@@ -111,6 +111,8 @@ pub struct WithdrawalStatus {
     /// Who asked.
     #[serde(with = "vault::as_bech32")]
     pub account: Key,
+    /// The reference that the request was signed with, if any.
+    pub reference: Option<String>,
     /// The recipient's output script.
     pub script: ScriptBuf,
     /// The same, as an address.

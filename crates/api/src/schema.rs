@@ -15,6 +15,10 @@ pub struct SignedRequest {
     pub nonce: u64,
     /// What is asked.
     pub action: Action,
+    /// Your own name for it, such as an order number: up to 64 printable ASCII characters, with no spaces. It is
+    /// part of the id, and it is public.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
     /// BIP 340, over the genesis hash, the request's id and the maximum fee.
     pub signature: Signature,
 }
@@ -77,7 +81,7 @@ mod tests {
                 1,
                 chain::Action::Withdraw { script: ScriptBuf::new(), amount: Sats(2), max_fee: Sats(3) },
             ),
-            Request::sign(network, &secret, 1, chain::Action::Cancel),
+            Request::sign_with_reference(network, &secret, 1, chain::Action::Cancel, "17".parse().unwrap()),
             Request::advertise(network, &secret, 2, Some(&SecretKey::from_seed(b"old"))),
         ] {
             let json = to_value(request).unwrap();

@@ -158,7 +158,7 @@ impl Pool {
                 // Relaying a replacement must not be free to repeat. So a nonce can be cancelled once, and otherwise
                 // only a request that is about to pay is relayed in place of one that cannot.
                 match (&rival.request().action, &request.action) {
-                    (Action::Cancel, Action::Cancel) => return Ok(Submitted::Known),
+                    (Action::Cancel, _) if is_same => return Ok(Submitted::Known),
                     (Action::Cancel, _) => return Err(Refusal::NonceContested),
                     (_, Action::Cancel) => Submitted::New,
                     _ if frees_the_account => Submitted::New,

@@ -4,7 +4,7 @@ use bitcoin::ScriptBuf;
 use chain::testing::{FixedPeg, Network, Setup, account, device};
 use chain::{
     Block, Body, Genesis, GenesisError, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS,
-    MAX_BLOCK_REQUESTS, Millis, Request, Seal, Slot,
+    MAX_BLOCK_REQUESTS, Millis, Reference, Request, Seal, Slot,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -26,12 +26,14 @@ fn mutated<T: borsh::BorshSerialize + borsh::BorshDeserialize>(value: &T, at: In
 #[test]
 fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
     let net = Network::default();
-    let request =
-        |bytes| Request::withdraw(net.id(), &account(0), 0, ScriptBuf::from(vec![0; bytes]), Sats(1));
+    let request = |bytes| Request {
+        reference: "x".repeat(Reference::MAX_BYTES).parse().unwrap(),
+        ..Request::withdraw(net.id(), &account(0), 0, ScriptBuf::from(vec![0; bytes]), Sats(1))
+    };
     let credit = FixedPeg::default().deposit(account(0).key(), Sats(1));
     let orphan = net.block(&net.genesis.header(), 1, Body::default()).signed_header();
     let block = |requests, credits, orphans| {
-        let (credits, requests) = (vec![credit.clone(); credits], vec![request(127); requests]);
+        let (credits, requests) = (vec![credit.clone(); credits], vec![request(59); requests]);
         let body = Body { credits, requests, orphans: vec![orphan; orphans] };
         net.block(&net.genesis.header(), 0, body)
     };
@@ -41,7 +43,21 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
     assert!(!survives(&block(MAX_BLOCK_REQUESTS + 1, 0, 0)));
     assert!(!survives(&block(0, MAX_BLOCK_CREDITS + 1, 0)));
     assert!(!survives(&block(0, 0, MAX_BLOCK_ORPHANS + 1)));
-    assert!(!survives(&request(128)));
+    assert!(!survives(&request(60)));
+}
+
+#[test]
+fn a_reference_that_is_too_long_or_not_printable_does_not_decode() {
+    for (text, is_valid) in
+        [("x".repeat(64), true), ("x".repeat(65), false), ("a\nb".into(), false), ("é".into(), false)]
+    {
+        assert_eq!(
+            borsh::from_slice::<Reference>(&borsh::to_vec(&text).unwrap()).is_ok(),
+            is_valid,
+            "{text}"
+        );
+        assert_eq!(serde_json::from_value::<Reference>(text.into()).is_ok(), is_valid);
+    }
 }
 
 proptest! {

@@ -211,3 +211,19 @@ fn a_key_is_replaced_only_with_its_consent_to_that_very_successor() {
     let again = Request::advertise(net.id(), &producer(9), 0, Some(&producer(0)));
     assert_refused(&net, &mut chain, &again, Refusal::NothingToReplace(producer(0).key()));
 }
+
+#[test]
+fn requests_that_differ_only_in_their_references_are_rivals_and_nobody_else_can_change_a_reference() {
+    let net = Network::default();
+    for action in [net.withdrawal(0, 0, Sats(9_000)).action, Action::Cancel] {
+        let [first, second] = ["order-1", "order-2"].map(|reference| {
+            Request::sign_with_reference(net.id(), &account(0), 0, action.clone(), reference.parse().unwrap())
+        });
+        let mut chain = net.chain();
+        for reference in [second.reference.clone(), chain::Reference::default()] {
+            assert_eq!(chain.submit(Request { reference, ..first.clone() }), Err(Refusal::BadSignature));
+        }
+        chain.submit(first).unwrap();
+        assert_eq!(chain.submit(second), Err(Refusal::NonceContested));
+    }
+}

@@ -208,3 +208,18 @@ async fn the_python_example_deposits_withdraws_and_follows_its_payment() {
         network.basalt().rpc("gettxout", json!([txid, vout.parse::<u32>().unwrap()])).await.unwrap();
     assert_eq!(output["value"], 0.05);
 }
+
+#[tokio::test]
+async fn two_workers_of_the_python_example_that_pay_the_same_make_two_payments_and_their_retries_make_none() {
+    let network = Network::running().await;
+    let mut python = network.program(repository(".venv/bin/python"));
+    python.arg("-B").arg(repository("crates/larkspur/tests/product/workers.py"));
+    let (succeeded, printed) = network.output(python).await;
+    assert!(succeeded, "{printed}");
+
+    let node = network.client("device-1");
+    let queue = answer(async || node.withdrawals(api::PageQuery::default()).await).await.unwrap().items;
+    let mut references = Vec::from_iter(queue.into_iter().map(|it| it.withdrawal.unwrap().reference));
+    references.sort();
+    assert_eq!(references, ["order-1", "order-2"].map(|it| Some(it.to_owned())));
+}

@@ -144,6 +144,7 @@ fn summary(status: &RequestStatus) -> String {
 fn rows(status: &RequestStatus) -> Vec<(&'static str, String)> {
     let mut rows = vec![("id", status.id.to_string()), ("state", state(status))];
     let Some(withdrawal) = &status.withdrawal else { return rows };
+    rows.extend(withdrawal.reference.clone().map(|reference| ("reference", reference)));
     rows.push(("amount", Amount(withdrawal.amount).to_string()));
     rows.push(("fee", Amount(withdrawal.fee).to_string()));
     rows.extend(withdrawal.address.clone().map(|address| ("to", address)));

@@ -92,7 +92,7 @@ impl Queue<'_> {
 
     fn describe(
         &self,
-        Withdrawal { seq, request, account, script, amount, fee, height }: Withdrawal,
+        Withdrawal { seq, request, reference, account, script, amount, fee, height }: Withdrawal,
     ) -> RequestStatus {
         let (state, depth) = (self.state(seq), self.view.chain.tip().height.next().since(height));
         let ahead = seq.0.checked_sub(self.counts.paid);
@@ -100,6 +100,7 @@ impl Queue<'_> {
         let withdrawal = WithdrawalStatus {
             seq,
             account,
+            reference: (!reference.is_empty()).then(|| reference.to_string()),
             address: api::address_of(&script),
             script,
             amount,

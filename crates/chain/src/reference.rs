@@ -1,0 +1,57 @@
+//! A client's own name for a request.
+
+use std::io;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+/// Text that the account signs with a request, such as an order number. It is empty unless the client gives one.
+///
+/// It is part of the request's id, so two payments that are otherwise alike stay two. The chain does not hold
+/// references to be unique: only the nonce keeps a payment from being made twice.
+#[derive(Clone, Debug, Default, Display, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Reference(String);
+
+/// Text that cannot be a [`Reference`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a reference is at most {} printable ASCII characters, with no spaces", Reference::MAX_BYTES)]
+pub struct BadReference;
+
+impl Reference {
+    /// Enough for a UUID, or for a hash in hex.
+    pub const MAX_BYTES: usize = 64;
+
+    /// Whether the client gave none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl TryFrom<String> for Reference {
+    type Error = BadReference;
+
+    fn try_from(text: String) -> Result<Self, BadReference> {
+        let is_valid = text.len() <= Self::MAX_BYTES && text.bytes().all(|byte| byte.is_ascii_graphic());
+        is_valid.then_some(Self(text)).ok_or(BadReference)
+    }
+}
+
+impl FromStr for Reference {
+    type Err = BadReference;
+
+    fn from_str(text: &str) -> Result<Self, BadReference> {
+        text.to_owned().try_into()
+    }
+}
+
+impl BorshDeserialize for Reference {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let bytes = codec::bounded::<{ Self::MAX_BYTES }, u8, R>(reader)?;
+        String::from_utf8_lossy(&bytes).parse().map_err(|bad| io::Error::new(io::ErrorKind::InvalidData, bad))
+    }
+}

@@ -1,0 +1,67 @@
+"""Two workers of examples/exchange.py pay the same amount to the same recipient, through a proxy that is having a bad day."""
+
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.error import HTTPError
+
+from embit import bech32
+from embit.ec import PrivateKey
+
+sys.path.insert(0, str(Path(__file__).parents[4] / "examples"))
+import exchange
+
+NODE = exchange.NODE
+# The node takes each of the first submissions, but the worker gets one of these in place of its answer.
+mangled = [(502, b"<h1>Bad Gateway</h1>"), (200, b"<h1>Please log in</h1>"), (503, b'{"message": "no upstream"}')]
+
+
+class Proxy(BaseHTTPRequestHandler):
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
+        try:
+            answer = exchange.urlopen(exchange.Request(NODE + self.path, body, dict(self.headers)))
+        except HTTPError as refusal:
+            answer = refusal
+        is_mangled = self.path == "/v1/requests" and mangled
+        status, text = mangled.pop() if is_mangled else (answer.status, answer.read())
+        self.send_response(status)
+        if not is_mangled:
+            self.send_header("Larkspur-Seen", answer.headers["Larkspur-Seen"])
+        self.end_headers()
+        self.wfile.write(text)
+
+    do_POST = do_GET
+
+    def log_message(self, *_):
+        pass
+
+
+proxy = ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
+threading.Thread(target=proxy.serve_forever, daemon=True).start()
+exchange.NODE = f"http://127.0.0.1:{proxy.server_port}"
+
+_, _, words = bech32.bech32_decode(Path("wallet.key").read_text().split("#")[0].strip())
+secret, genesis = PrivateKey(bytes(bech32.convertbits(words, 5, 8, False))), bytes.fromhex(exchange.call("status")["genesis"])
+
+# Neither worker sends anything until both have chosen a nonce, so they choose the same one.
+both_have_a_nonce, sign = threading.Barrier(2), exchange.sign_withdrawal
+
+
+def sign_together(*arguments):
+    both_have_a_nonce.wait()
+    exchange.sign_withdrawal = sign
+    return sign(*arguments)
+
+
+def pay(reference):
+    return exchange.withdraw(exchange.open_database("exchange.db"), secret, genesis, reference, exchange.RECIPIENT, 50_000)
+
+
+exchange.sign_withdrawal = sign_together
+with ThreadPoolExecutor() as workers:
+    ids = list(workers.map(pay, ["order-1", "order-2"]))
+assert not mangled
+assert [pay("order-1"), pay("order-2")] == ids, "a retry made another payment"

@@ -1,0 +1,22 @@
+# Where a careful client still lost money
+
+## Two payments that were one
+
+Two workers that sent the same amount to the same recipient, and had picked the same nonce, signed the same request. Both were told
+`saved`, and one payment was made, in 30 tries of 30 with our own example. The guide mentioned it in the last sentence of a section.
+
+These options were weighed by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Tell exchanges to hand out nonces from a database | We had, and our own example did not. |
+| A random salt in each request | It separates the payments, but means nothing to the client, and must be stored to sign the request again. |
+| A reference that the chain keeps unique | It would make a retry safe with no stored nonce. But every node would keep every reference in its consensus state for ever, for a job that the nonce already does. |
+| **A reference that is only part of the id** | |
+
+It belongs to the request and not to the withdrawal, because transfers had the same fault. A request without one keeps the id that it
+had. The decoder's bound on a recipient's script fell from 128 bytes to 60, where 35 are needed, so the largest block did not grow.
+
+The example now stores each reference's nonce before it signs. A retry then signs the very same request, even in another worker.
+It also used to crash on a proxy's error page, just when it could not know whether its request had been taken.
+`product/workers.py` makes two of its workers pick one nonce, and replaces three of the node's answers.
