@@ -20,3 +20,16 @@ had. The decoder's bound on a recipient's script fell from 128 bytes to 60, wher
 The example now stores each reference's nonce before it signs. A retry then signs the very same request, even in another worker.
 It also used to crash on a proxy's error page, just when it could not know whether its request had been taken.
 `product/workers.py` makes two of its workers pick one nonce, and replaces three of the node's answers.
+
+## One payment that was two
+
+The wallet called a command finished once a node had taken its request. A user who was told that the fee was too low would naturally
+run the command again with a higher `--max-fee`. That made a second withdrawal, and both were paid.
+
+Asking the user would not help a script, so the wallet reprices. Our first thought was to ask the node, at the second run, whether the
+first request still waits. That is not enough: the price may have fallen and the request been recorded a minute ago, unknown to its
+owner. So a command stays unfinished for as long as its last answer was "waiting". A request that was on its way, and came to wait only
+later, is caught by asking the node after all.
+
+The price is that a user who wants a second, identical payment may be shown the first one instead. The wallet says so, and
+`--reference` makes the second.

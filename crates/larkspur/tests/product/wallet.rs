@@ -6,7 +6,7 @@ use chain::Request;
 use serde_json::{Value, from_value, json};
 use vault::Sats;
 
-use crate::http::answer;
+use crate::http::{answer, recipient, signer};
 use crate::network::{EMERGENCY_DELAY, Network, Process, RECIPIENT, repository, until};
 
 #[tokio::test]
@@ -150,6 +150,45 @@ async fn a_withdrawal_that_offers_too_little_waits_says_so_and_can_be_repriced_o
 
     let balance = wallet(&["balance"]).await.unwrap()["latest"]["balance"].as_u64().unwrap();
     assert_eq!(balance + paid["withdrawal"]["fee"].as_u64().unwrap(), 800_000_000 - 100);
+}
+
+#[tokio::test]
+async fn a_waiting_withdrawal_that_is_repeated_with_a_higher_maximum_fee_is_repriced_and_paid_once() {
+    let network = Network::running().await;
+    let wallet = async |arguments: &[&str]| network.run(&[&["wallet"], arguments].concat()).await.unwrap();
+    let withdraw = async |more: &[&str]| wallet(&[&["withdraw", "1btc", RECIPIENT], more].concat()).await;
+    let first = withdraw(&["--max-fee", "1sat"]).await;
+    for still_too_low in ["1sat", "2sat"] {
+        let again = withdraw(&["--max-fee", still_too_low]).await;
+        assert_eq!((&again["id"], &again["waiting"]["cause"]), (&first["id"], &json!("fee_too_low")));
+    }
+    let paid = withdraw(&["--max-fee", "90000sat", "--wait"]).await;
+    assert_eq!((&paid["id"], &paid["state"]), (&first["id"], &json!("paid")));
+
+    // This one is recorded behind its owner's back, as when the price falls, and only then repeated.
+    let second = withdraw(&["--max-fee", "1sat"]).await;
+    let (node, enough) = (network.client("device-1"), signer(&network).await(1, recipient(), 100_000_000));
+    answer(async || node.submit(&enough).await).await.unwrap();
+    network.until("device-1", "it is recorded", |status| status.withdrawals.recorded == 2).await;
+    assert_eq!(withdraw(&["--max-fee", "90000sat"]).await["id"], second["id"]);
+
+    // `reprice` keeps the reference, and once it has seen a withdrawal through, the command means a new one.
+    let third = withdraw(&["--max-fee", "1sat", "--reference", "rent"]).await;
+    let paid = wallet(&["reprice", third["id"].as_str().unwrap(), "--wait"]).await;
+    assert_eq!((&paid["id"], &paid["withdrawal"]["reference"]), (&third["id"], &json!("rent")));
+    assert_eq!(withdraw(&["--reference", "rent", "--wait"]).await["withdrawal"]["seq"], 3);
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_was_on_its_way_but_is_not_recorded_is_repriced_by_a_higher_maximum_fee() {
+    let mut network = Network::running().await;
+    ["producer-1", "producer-2", "producer-3"].into_iter().for_each(|miner| network.kill(miner));
+    let withdraw = async |max_fee| {
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", max_fee]).await.unwrap()
+    };
+    let first = withdraw("80000sat").await;
+    assert_eq!((&first["state"], &first["waiting"]), (&json!("submitted"), &Value::Null));
+    assert_eq!(withdraw("90000sat").await["id"], first["id"]);
 }
 
 #[tokio::test]

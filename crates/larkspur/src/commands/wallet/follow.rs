@@ -37,7 +37,7 @@ impl Wallet {
         name: Name,
         signed: Option<&Request>,
         wait: bool,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<RequestStatus> {
         let status = if wait { self.follow(name, signed).await? } else { self.look(name, signed).await? };
         let mut rows = rows(&status);
         if status.waiting.as_ref().is_some_and(|it| it.cause == WaitingCause::FeeTooLow) {
@@ -47,7 +47,7 @@ impl Wallet {
         if !is_done(&status) {
             rows.push(("follow it", format!("larkspur wallet status {} --wait", status.id)));
         }
-        self.output.show(&status, &rows)
+        self.output.show(&status, &rows).map(|()| status)
     }
 
     async fn look(&self, name: Name, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
