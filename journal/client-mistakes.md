@@ -33,3 +33,13 @@ later, is caught by asking the node after all.
 
 The price is that a user who wants a second, identical payment may be shown the first one instead. The wallet says so, and
 `--reference` makes the second.
+
+## A withdrawal to the vault
+
+Only the quote refused it, and a client need not ask for one. `POST /requests` now refuses it too.
+
+It is not a rule of the chain, because a block's validity would then wait for every address to be derived, which takes a second each
+([deriving-addresses](deriving-addresses.md)). A node knows past addresses from the baton's path on Basalt, without deriving them. The gap is
+a set that has taken office and has no baton yet, whose address other nodes may already show. Until a node has derived it, it answers `not_ready` for
+any Taproot recipient, and derives at once. Accepting in that second would have been simpler, but a delay is better than a loss.
+The address of a set that has not taken office is not refused.

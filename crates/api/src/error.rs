@@ -56,7 +56,7 @@ pub enum ErrorCode {
     Dust,
     /// Basalt would not relay a payment to that script.
     NonStandardRecipient,
-    /// The recipient is the vault itself. Only a quote says so: a signed withdrawal to it is paid like any other.
+    /// The recipient is a present or past address of the vault, so the money would be lost.
     RecipientIsVault,
     /// The request breaks some other rule of the chain.
     InvalidRequest,

@@ -1,6 +1,8 @@
 //! The API's promises to an exchange.
 
-use api::{Client, ClientError, Cursor, ErrorCode, Event, EventStream, Outcome, PageQuery, Standing};
+use api::{
+    AddressRole, Client, ClientError, Cursor, ErrorCode, Event, EventStream, Outcome, PageQuery, Standing,
+};
 use bitcoin::ScriptBuf;
 use chain::Request;
 use reqwest::Method;
@@ -180,6 +182,36 @@ async fn a_bad_request_is_refused_with_its_reason_and_a_good_one_is_taken_once_h
     assert_eq!(answer(async || elsewhere.account(good.account).await).await.unwrap().next_nonce, 1);
     let rival = sign(0, recipient(), 2_000);
     assert!(answer(async || elsewhere.submit(&rival).await).await.unwrap_err().is_final());
+}
+
+#[tokio::test]
+async fn a_withdrawal_to_a_past_present_or_incoming_address_of_the_vault_is_refused_even_by_a_new_node() {
+    let mut network = Network::running().await;
+    let (node, sign) = (network.client("device-1"), signer(&network).await);
+    let has = async |role, least_epoch| {
+        let addresses = node.vault().await.ok()?.addresses;
+        addresses.iter().any(|it| it.role == role && it.epoch.0 >= least_epoch).then_some(())
+    };
+    until("the baton has moved", async || has(AddressRole::Current, 1).await).await;
+    network.basalt().pause().await.unwrap();
+    until("a set waits for the baton", async || has(AddressRole::Incoming, 2).await).await;
+    let offices = answer(async || node.committees().await).await.unwrap();
+    assert!(offices.len() >= 3);
+
+    // With an empty disk, a node never derives a retired address that holds no coins.
+    network.kill("producer-3");
+    std::fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+    for node in [network.client("producer-3"), node] {
+        for office in offices.iter().rev() {
+            let request = sign(0, office.script.clone(), 50_000);
+            let refusal = answer(async || node.submit(&request).await).await.unwrap_err();
+            assert_eq!(refusal.code(), Some(ErrorCode::RecipientIsVault), "{}", office.epoch);
+        }
+        let taproot = ScriptBuf::builder().push_int(1).push_slice([7; 32]).into_script();
+        let to_a_stranger = sign(1, taproot, 50_000);
+        answer(async || node.submit(&to_a_stranger).await).await.unwrap();
+    }
 }
 
 /// Reads on until `paid` payments have been told, noting the `seq` of each saved and each paid withdrawal.

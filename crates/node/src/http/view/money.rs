@@ -62,20 +62,22 @@ impl View<'_> {
         })
     }
 
+    /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve.
+    pub(in crate::http) fn check_recipient(&self, script: &Script) -> Result<(), Failure> {
+        let Some(address) = Address::of(script) else { return Ok(()) };
+        if self.or_hurry(self.custody.is_vault(self.chain, address)).ok_or_else(Failure::no_address)? {
+            return Err(Failure::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
+        }
+        Ok(())
+    }
+
     pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, Failure> {
         let minimum = script.as_deref().map_or(Some(ENOUGH_FOR_ANY_RECIPIENT), chain::dust_limit);
         let minimum = minimum.ok_or(Refusal::NonStandardRecipient)?;
         if amount < minimum {
             return Err(Refusal::Dust { amount, least: minimum }.into());
         }
-        // The chain allows it, but the sender would only be giving the money to the reserve.
-        if script
-            .as_deref()
-            .and_then(Address::of)
-            .is_some_and(|it| self.custody.office_addresses(self.chain).contains(&it))
-        {
-            return Err(Failure::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
-        }
+        script.as_deref().map_or(Ok(()), |script| self.check_recipient(script))?;
         let largest = ScriptBuf::new().to_p2wsh();
         let (counts, fee) = (self.counts(), self.withdrawal_fee(script.as_ref().unwrap_or(&largest)));
         let (ahead, delay) = (counts.recorded.saturating_sub(counts.paid), self.delay(counts));
