@@ -95,7 +95,7 @@ class SignerSet:
 
 
 def elect(genesis, blocks):
-    """The signer set of epoch 0 and of every election that has closed. `blocks` start at height 1."""
+    """The signer set of epoch 0 and of every election that has closed, void or not. `blocks` start at height 1."""
     params, federation = genesis["params"], genesis["federation"]
     length, delay = params["epoch_blocks"], params["emergency_delay_blocks"]
 

@@ -22,8 +22,8 @@ tests:
       - { series: 'larkspur_address_deadline_blocks{instance="a",epoch="1"}', values: -5x20 }
       - { series: 'larkspur_address_sats{instance="a",epoch="30"}', values: 1099999100x20 }
       - { series: 'larkspur_address_deadline_blocks{instance="a",epoch="30"}', values: 4000x20 }
-      - { series: 'larkspur_election_block_seconds{instance="a",election="open"}', values: 45x20 }
-      - { series: 'larkspur_election_limit_block_seconds{instance="a",election="open"}', values: 40x20 }
+      - { series: 'larkspur_election_rate{instance="a",election="open"}', values: 1900x20 }
+      - { series: 'larkspur_election_min_rate{instance="a",election="open"}', values: 2095x20 }
       - { series: 'larkspur_election_blocks{instance="a",election="open"}', values: 100x20 }
       - { series: 'larkspur_hashrate_of_majority{instance="a"}', values: 0.48x20 }
       - { series: 'larkspur_configured_peers{instance="c",role="producer"}', values: 1x20 }
@@ -49,8 +49,8 @@ tests:
       - { series: 'larkspur_reserve_sats{instance="a"}', values: 25000000x20 }
       - { series: 'larkspur_address_sats{instance="a",epoch="1"}', values: 5000000x20 }
       - { series: 'larkspur_address_deadline_blocks{instance="a",epoch="1"}', values: 1007x20 }
-      - { series: 'larkspur_election_block_seconds{instance="a",election="open"}', values: 45x20 }
-      - { series: 'larkspur_election_limit_block_seconds{instance="a",election="open"}', values: 40x20 }
+      - { series: 'larkspur_election_rate{instance="a",election="open"}', values: 1900x20 }
+      - { series: 'larkspur_election_min_rate{instance="a",election="open"}', values: 2095x20 }
       - { series: 'larkspur_election_blocks{instance="a",election="open"}', values: 500x20 }
       - { series: 'larkspur_hashrate_of_majority{instance="a"}', values: 0.3x20 }
       - { series: 'larkspur_configured_peers{instance="c",role="producer"}', values: 0x20 }

@@ -37,12 +37,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A withdrawal has missed {{ $value }} Basalt blocks; /v1/status says why" }
 
-      # The early warning. Once such an election has closed, the alarm election_declined is raised.
+      # The early warning. Once such an election has closed, the alarm election_void is raised.
       - alert: LarkspurElectionSlow
-        expr: min(larkspur_election_block_seconds{election="open"} / larkspur_election_limit_block_seconds and larkspur_election_blocks > 360) > 1
+        expr: max(larkspur_election_rate{election="open"} / larkspur_election_min_rate and larkspur_election_blocks > 360) < 1
         for: 10m
         labels: { severity: warn }
-        annotations: { summary: "Members will decline this election unless its blocks come faster" }
+        annotations: { summary: "This election will be void unless its blocks come faster" }
 
       - alert: LarkspurMajorityCheap
         expr: max(larkspur_hashrate_of_majority) < 1 / 3

@@ -12,13 +12,13 @@ mod events;
 #[cfg(feature = "faults")]
 mod faults;
 mod money;
-mod pace;
 mod paging;
 mod requests;
 pub mod schema;
 mod seen;
 mod signers;
 mod status;
+mod turnout;
 
 pub use address::{NETWORK, address_of, script_of};
 pub use blocks::{BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer};
@@ -32,7 +32,6 @@ pub use money::{
     Account, AddressRole, Balance, Coin, DepositAddress, DepositQuery, Prices, Quote, QuoteQuery,
     VaultAddress, VaultSummary,
 };
-pub use pace::{AcceptPace, AcceptedPace, ElectionPace, Pace};
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use requests::{
     Lookup, Outcome, Payment, RequestStatus, State, Submitted, Waiting, WaitingCause, WithdrawalStatus,
@@ -42,3 +41,4 @@ pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
 pub use status::{
     Alarm, Bump, BumpCause, Counts, Delay, DelayCause, HistoryQuery, Sample, Standing, Status, StatusQuery,
 };
+pub use turnout::{CastVote, Turnout, Turnouts, VoidElection, Voter};

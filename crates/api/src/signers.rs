@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vault::{BasaltHeight, Epoch, Key, Weight};
 
-use crate::Pace;
+use crate::{Turnouts, VoidElection};
 
 /// A committee that took office in a seal. It is final.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -47,10 +47,10 @@ pub struct Election {
     pub seats: usize,
     /// The leading keys, heaviest first: those that would win, and the next few.
     pub leaders: Vec<Candidate>,
-    /// Its pace so far, and that of the election before it.
-    pub pace: Pace,
-    /// If this node declines the election before it: what happened and what an operator can do, for people.
-    pub message: Option<String>,
+    /// Its rate so far, and that of the election before it.
+    pub turnout: Turnouts,
+    /// Null unless the election before it was void.
+    pub void: Option<VoidElection>,
 }
 
 /// Who can sign for the address in office, as far as this node hears.

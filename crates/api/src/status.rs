@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use vault::{BasaltHeight, Epoch};
 
-use crate::{BlockRef, Pace, Prices};
+use crate::{BlockRef, Prices, Turnouts};
 
 /// A node's view at one instant. It is given in any standing, so read `standing` before the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -41,8 +41,8 @@ pub struct Status {
     pub delay: Option<Delay>,
     /// Why the pending payout had its fee raised, if this node saw that happen.
     pub bump: Option<Bump>,
-    /// How fast elections fill, and whether this node declines the last one.
-    pub pace: Pace,
+    /// How fast elections fill, and whether the last one was void.
+    pub turnout: Turnouts,
     /// What an operator must look at.
     pub alarms: Vec<Alarm>,
     /// How many peers are connected.

@@ -133,6 +133,18 @@ impl Lottery {
         tickets.find(|&ticket| u128::from(self.draw(ticket).0) < target)
     }
 
+    /// Every one of `slots` that `rig` wins at `throttle`. It costs a hash a slot.
+    pub fn all_wins(
+        &self,
+        rig: RigId,
+        throttle: Hashrate,
+        slots: RangeInclusive<Slot>,
+    ) -> impl Iterator<Item = Ticket> {
+        let (first, last) = slots.into_inner();
+        let from = move |slot| self.next_win(rig, throttle, slot..=last);
+        std::iter::successors(from(first), move |won| from(won.slot.next()))
+    }
+
     /// Settles a tie between two winners of one slot. It is independent of the number that won, which is
     /// lower for a small rig than for a large one.
     pub fn coin_toss(&self, ticket: Ticket) -> u64 {

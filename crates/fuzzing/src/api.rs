@@ -118,6 +118,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         testing: false,
         keys: Keys { identity: key.clone(), signing: vec![key.clone()], rig_owners: vec![key] },
         rigs: genesis.advertised.contains(&secret.key()).then_some(rig).into_iter().collect(),
+        elections: Default::default(),
         p2p,
         api: Api { listen: api, calls_per_second: NonZeroU32::new(10_000_000).expect("it is not zero") },
         basalt: Basalt { url: format!("http://{basalt}"), p2p: None },

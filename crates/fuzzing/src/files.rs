@@ -85,8 +85,14 @@ fn starts_a_node(genesis: Genesis) -> bool {
     }
     let (owner, mut now) = (producer(0), Now { wall: genesis.start_ms, steady: Millis::ZERO });
     let rigs = vec![Rig { id: RigId(0), target: owner.key(), owner: owner.clone(), throttle: Hashrate::MAX }];
-    let config =
-        Config { genesis: Arc::new(genesis), id: PeerId([0; 32]), keys: vec![owner], rigs, entropy: 0 };
+    let config = Config {
+        genesis: Arc::new(genesis),
+        id: PeerId([0; 32]),
+        keys: vec![owner],
+        rigs,
+        self_vote_seconds: None,
+        entropy: 0,
+    };
     let mut replica = Replica::open(config, MemoryStore::shared(), now).expect("the file passed its check");
     for _ in 0..3 {
         now = now + Millis(1_000);

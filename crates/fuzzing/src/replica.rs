@@ -152,7 +152,14 @@ impl Story {
     fn open(&self, number: u8) -> Host {
         let key = if number < HOSTS - 1 { device(number.into()) } else { producer(0) };
         let genesis = self.network.genesis.clone();
-        let config = Config { genesis, id: peer(number), keys: vec![key], rigs: Vec::new(), entropy: 1 };
+        let config = Config {
+            genesis,
+            id: peer(number),
+            keys: vec![key],
+            rigs: Vec::new(),
+            self_vote_seconds: None,
+            entropy: 1,
+        };
         let replica = Replica::open(config, self.disk.after_crash(), self.start).expect("the disk is sound");
         let mut host = Host { replica, basalt: self.basalt.clone(), now: self.start, jobs: 0 };
         host.flush();

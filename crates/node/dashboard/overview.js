@@ -7,8 +7,10 @@ import { whoCanSign } from "./signers.js";
 
 const LATEST = 6;
 const LEADERS = 6;
-// With fewer, an election's pace is mostly luck.
-const BLOCKS_FOR_A_PACE = 30;
+// With fewer, an election's rate is mostly luck.
+const BLOCKS_FOR_A_RATE = 30;
+// A member that mines at less than this part of its earlier rate is listed as having slowed down.
+const SLOWED = 3 / 4;
 // Of the time from an election to its deadline. It is the week's warning of `LarkspurDeadlineNear`.
 const NEAR_DEADLINE = 1 / 4;
 const ROLES = { current: ["good", "Current"], incoming: ["accent", "Incoming"], retired: ["plain", "Retired"] };
@@ -24,10 +26,11 @@ export async function overview({ get, history, status, genesis }) {
   return [
     money(vault),
     payments(status, samples.at(-1)),
+    election.void && voidElection(election, status),
     prices(status),
     queue(samples),
     wait(samples),
-    whoCanSign(signers, election.pace),
+    whoCanSign(signers, election.turnout),
     race(election, signers, genesis),
     addresses(vault, samples, status, genesis),
     newest(latest),
@@ -150,9 +153,12 @@ function wait(samples) {
   );
 }
 
-function race({ epoch, blocks_counted, epoch_blocks, seats, leaders, pace }, signers, { speed }) {
+function race({ epoch, blocks_counted, epoch_blocks, seats, leaders, turnout }, signers, { params, speed }) {
   const sitting = new Set(signers.members.signers.map((signer) => signer.key));
-  const left = ((epoch_blocks - blocks_counted) * (isMeasured(pace.open) ? pace.open.block_seconds : pace.open.usual_block_seconds)) / speed;
+  const { open, closed } = turnout;
+  const isMeasured = open.blocks >= BLOCKS_FOR_A_RATE;
+  const blockSeconds = isMeasured ? open.seconds / blocks_counted : params.block_seconds;
+  const left = ((epoch_blocks - blocks_counted) * blockSeconds) / speed;
   const newcomers = leaders.slice(0, seats).filter(({ key }) => !sitting.has(key)).length;
   return card(
     "",
@@ -173,26 +179,65 @@ function race({ epoch, blocks_counted, epoch_blocks, seats, leaders, pace }, sig
             "li",
             h("code", { title: key }, short(key, 4)),
             meter(weight / leaders[0].weight),
-            h("span", percent(weight, pace.open.blocks)),
+            h("span", percent(weight, open.blocks)),
           ),
         ),
     ),
     figures(
-      ["Block time so far", isMeasured(pace.open) ? blockTime(pace.open.block_seconds) : "too early"],
-      ["Usual", blockTime(pace.open.usual_block_seconds)],
-      ["Declined above", blockTime(pace.open.limit_block_seconds)],
+      ["Winners' blocks a day", isMeasured ? count(open.rate) : "too early"],
+      ["Usual", count(open.usual_rate)],
+      ["Void below", count(open.min_rate)],
     ),
-    pace.closed && lastElection(pace, signers.epoch),
+    closed && lastElection(closed, signers.epoch),
   );
 }
 
-const isMeasured = ({ blocks }) => blocks >= BLOCKS_FOR_A_PACE;
-const blockTime = (seconds) => `${seconds.toFixed(1)} s`;
-
-function lastElection({ closed: { epoch, block_seconds, limit_block_seconds }, declined }, office) {
-  const verdict = declined ? ["warn", "Declined"] : office >= epoch ? ["good", "In office"] : ["plain", "Elected"];
-  const text = `${blockTime(block_seconds)} a block, limit ${blockTime(limit_block_seconds)}`;
+function lastElection({ epoch, rate, min_rate, void: isVoid }, office) {
+  const verdict = isVoid ? ["warn", "Void"] : office >= epoch ? ["good", "In office"] : ["plain", "Elected"];
+  const text = `${count(rate)} a day, ${count(min_rate)} needed`;
   return h("div.recycle", h("div.row", h("h3", `Epoch ${epoch}`), h("span.muted", text), pill(...verdict)));
+}
+
+// What an operator who has been paged needs, to decide whether the hashrate has quit or is being silenced.
+function voidElection({ turnout: { closed }, void: { since, voters, voted, needed, total, self_vote_ms, objection } }, { now_ms }) {
+  const lost = ({ elected_rate, rate }) => elected_rate - rate;
+  const slowed = voters.filter((voter) => voter.rate < SLOWED * voter.elected_rate).sort((a, b) => lost(b) - lost(a));
+  const wait = Math.ceil((self_vote_ms - now_ms) / 1000);
+  const ownVote =
+    self_vote_ms === null
+      ? "This node casts no vote by itself."
+      : objection
+        ? `This node did not vote by itself at the last close, because ${objection}.`
+        : wait > 0
+          ? `This node will vote by itself at the first close that is at least ${duration(wait)} from now, if its own blocks have been reaching the chain.`
+          : "This node votes by itself at each close from now on, if its own blocks have been reaching the chain.";
+  return card(
+    "full",
+    "Why was nobody elected?",
+    `elections have been void since that of epoch ${since}`,
+    answer(
+      "warn",
+      `Blocks came at ${percent(closed.rate, closed.usual_rate)} of the usual rate`,
+      `The committee in office stays, and payments go on. ${ownVote}`,
+    ),
+    figures(
+      ["Winners' blocks a day", count(closed.rate)],
+      ["Usual", count(closed.usual_rate)],
+      ["Voted for a lower rate", percent(voted, total)],
+      ["Votes needed", percent(needed, total)],
+    ),
+    slowed.length
+      ? table(
+          [
+            ["Stopped or slowed", "", ({ key }) => h("code", { title: key }, short(key, 4))],
+            ["Weight", "number", ({ weight }) => percent(weight, total)],
+            ["A day, when elected", "number", ({ elected_rate }) => count(elected_rate)],
+            ["Now", "number", ({ rate }) => count(rate)],
+          ],
+          slowed,
+        )
+      : h("p.muted", "No member has slowed down much, so the missing blocks were an earlier committee's."),
+  );
 }
 
 function addresses(vault, samples, status, { params, speed }) {

@@ -29,6 +29,9 @@ pub struct Config {
     /// The rigs that this node mines with.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rigs: Vec<RigConfig>,
+    /// When its members vote to lower the usual rate of elections.
+    #[serde(default)]
+    pub elections: Elections,
     /// How it finds its peers, and they it.
     #[serde(default)]
     pub p2p: P2p,
@@ -68,6 +71,17 @@ pub struct RigConfig {
     pub target: Key,
     /// The hashrate to use. Without one, the rig runs at its ceiling.
     pub hashrate: Option<u64>,
+}
+
+/// The vote that a member's node casts by itself, so that elections resume after hashrate has left for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Elections {
+    /// Without it, only the operator votes.
+    pub self_vote: bool,
+    /// How long elections must have been void first, in chain time. An attacker who can silence other producers for
+    /// this long gains weight, so do not shorten it on a network that holds money.
+    pub self_vote_seconds: u64,
 }
 
 /// The peer-to-peer network.
@@ -174,6 +188,12 @@ impl Config {
 impl Faults {
     fn is_none(&self) -> bool {
         *self == Self::default()
+    }
+}
+
+impl Default for Elections {
+    fn default() -> Self {
+        Self { self_vote: true, self_vote_seconds: chain::SELF_VOTE_SECONDS }
     }
 }
 

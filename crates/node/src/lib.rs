@@ -17,10 +17,10 @@ mod inbox;
 pub mod keys;
 mod limiter;
 pub mod network;
-mod pace;
 mod peer_address;
 mod pool;
 mod run;
+mod turnout;
 mod usage;
 
 pub use config::Config;

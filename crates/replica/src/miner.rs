@@ -91,11 +91,7 @@ impl Miner {
 
     fn draw(&mut self, first: Slot, last: Slot) {
         for rig in &self.rigs {
-            let mut from = first;
-            while let Some(ticket) = self.lottery.next_win(rig.id, rig.throttle, from..=last) {
-                self.wins.insert(ticket);
-                from = ticket.slot.next();
-            }
+            self.wins.extend(self.lottery.all_wins(rig.id, rig.throttle, first..=last));
         }
         self.drawn = last;
     }

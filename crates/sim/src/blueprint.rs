@@ -35,6 +35,8 @@ pub struct Blueprint {
     pub epoch_blocks: u64,
     /// Basalt blocks from an election to its deadline.
     pub emergency_delay_blocks: u32,
+    /// How long elections must have been void before members vote by themselves, if they do.
+    pub self_vote_seconds: Option<u64>,
     /// How many coins the vault starts with, besides the baton.
     pub coins: u64,
     /// Whether transactions, clusters and blocks are so small that the load runs into their limits.
@@ -82,6 +84,7 @@ impl Default for Blueprint {
             committee_size: 3,
             epoch_blocks: 40,
             emergency_delay_blocks: 4_032,
+            self_vote_seconds: Some(chain::SELF_VOTE_SECONDS),
             coins: 8,
             cramped: false,
         }
@@ -98,6 +101,8 @@ impl Blueprint {
             committee_size: dice.random_range(2..=5),
             epoch_blocks: dice.random_range(25..=70),
             emergency_delay_blocks: if dice.random_ratio(1, 3) { dice.random_range(8..=20) } else { 4_032 },
+            // One void election is enough, or no run would be long enough to see a node vote.
+            self_vote_seconds: Some(1),
             coins: dice.random_range(1..=40),
             cramped: dice.random_ratio(1, 3),
         }
@@ -118,7 +123,11 @@ impl Blueprint {
         let FederationSize { devices, threshold, emergency_threshold } = self.federation;
         let federation = federation(devices, threshold, emergency_threshold);
         let (limits, rules) = self.limits();
+        let mut shares = self.producers.clone();
+        shares.sort_unstable();
+        let winners: u32 = shares.iter().rev().take(self.committee_size).sum();
         let params = Params {
+            winners_percent: (100 * winners / shares.iter().sum::<u32>()) as u8,
             basalt_block_seconds: 150,
             epoch_blocks: self.epoch_blocks,
             committee_size: self.committee_size,

@@ -50,8 +50,8 @@ enum Kind {
     ForgeBaton,
     /// A rig changes its hashrate, and perhaps its key.
     Steer,
-    /// Some operators accept a slower pace of blocks.
-    AcceptPace,
+    /// Some operators force a vote for the rate of the last election.
+    Vote,
     /// A producer holds its blocks back.
     Withhold,
 }
@@ -80,7 +80,7 @@ const KINDS: &[(Kind, u32)] = &[
     (Kind::HiddenFill, 2),
     (Kind::ForgeBaton, 2),
     (Kind::Steer, 3),
-    (Kind::AcceptPace, 2),
+    (Kind::Vote, 2),
     (Kind::Withhold, 1),
 ];
 
@@ -111,8 +111,6 @@ pub(crate) struct Faults {
     /// The hosts that have lost their memory, or their honesty, and not yet recovered.
     unsound: Vec<HostId>,
     pub(crate) count: usize,
-    /// The most seconds for each block that any operator has accepted.
-    pub(crate) slowest_accepted: u32,
 }
 
 impl Faults {
@@ -136,7 +134,6 @@ impl Faults {
             backups,
             unsound: Vec::new(),
             count: 0,
-            slowest_accepted: 0,
         }
     }
 
@@ -170,10 +167,6 @@ impl Faults {
     /// Ends every fault.
     pub(crate) fn relent(&mut self, cluster: &mut Cluster) {
         self.remedy(cluster, Millis::MAX);
-        // A member that was not told, or has lost its disk since, would refuse the handover to a set that the others seated.
-        for host in cluster.producers().filter(|_| self.slowest_accepted > 0) {
-            cluster.call(host, |replica, _| replica.accept_pace(self.slowest_accepted));
-        }
     }
 
     /// Ends the faults that were to last no longer than `until`.
@@ -240,7 +233,7 @@ impl Faults {
                 cluster.set_market_rate(self.handicaps.market_rate);
                 cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH));
             }
-            Kind::AcceptPace => self.accept_pace(cluster),
+            Kind::Vote => self.vote(cluster),
             Kind::Withhold => {
                 cluster.call(host, |replica, _| replica.withhold());
                 return Some(Remedy::Reinstall(vec![host]));
@@ -261,11 +254,12 @@ impl Faults {
         None
     }
 
-    fn accept_pace(&mut self, cluster: &mut Cluster) {
-        let block_seconds = self.dice.random_range(30..=120);
-        self.slowest_accepted = self.slowest_accepted.max(block_seconds);
+    fn vote(&mut self, cluster: &mut Cluster) {
         for host in cluster.producers().filter(|_| self.dice.random_ratio(3, 4)) {
-            cluster.call(host, |replica, _| replica.accept_pace(block_seconds));
+            cluster.call(host, |replica, _| {
+                let last = replica.chain().turnouts().next_back()?.epoch;
+                replica.vote_to_keep(last, true).ok()
+            });
         }
     }
 

@@ -79,7 +79,7 @@ impl Rigging {
     }
 
     /// In so short an epoch a large accomplice can win a majority by luck, and then robs the vault. All that is promised
-    /// of such a run is that its elections kept the pace and stayed within the allowance.
+    /// of such a run is that no void election took office, and that the others stayed within the bound.
     fn allow_for_luck(&mut self, outcome: Result<(), Violation>) -> Result<(), Violation> {
         let Trial { cluster, checker, .. } = &mut self.trial;
         let keys = cluster.keys(self.accomplice);

@@ -154,7 +154,6 @@ impl Trial {
     fn suffer(&mut self, mut faults: Faults, length: Millis) -> Result<Summary, Violation> {
         while self.cluster.now() < length {
             faults.act(&mut self.cluster, &mut self.users);
-            self.checker.note_accepted_pace(faults.slowest_accepted.into());
             self.work_for(BEAT)?;
         }
         tracing::info!(at = self.cluster.now().0, "calm");

@@ -13,7 +13,7 @@ use vault::{Key, Sats};
 use self::eviction::{Candidate, Candidates, Distance};
 use crate::draft::{Context, Draft};
 use crate::state::State;
-use crate::{Action, CheckedRequest, Height, Refusal, Request, RequestId, Submitted, Tariff};
+use crate::{Action, CheckedRequest, Height, Refusal, Request, RequestId, Submitted, Tariff, turnout};
 
 /// How many withdrawals the pool takes from users: eight hours of the heaviest load.
 pub const MAX_PENDING_WITHDRAWALS: usize = 20_000;
@@ -225,9 +225,18 @@ impl Pool {
         }
     }
 
-    /// A new tip changes which requests are stuck.
-    pub(crate) fn tip_moved(&mut self) {
+    /// A new tip changes which requests are stuck. A vote that it does not allow is dropped, which frees the nonce for the next.
+    pub(crate) fn tip_moved(&mut self, tip: &State) {
         self.candidates = None;
+        let is_stale = |entry: &&Entry| match entry.request().action {
+            Action::Vote { keep, closing } => {
+                turnout::check_vote(tip, entry.request().account, keep, closing).is_err()
+            }
+            _ => false,
+        };
+        for place in Vec::from_iter(self.entries.values().filter(is_stale).map(Entry::place)) {
+            self.remove(place);
+        }
     }
 
     /// A free advertisement is kept until its nonce is sealed, since no other node could bring it back after a reorg.
@@ -293,7 +302,9 @@ impl Pool {
     fn assess(&self, request: &Request, tip: Context<'_>) -> Result<(Distance, Sats), Refusal> {
         let account = tip.state.account(&request.account);
         let behind = request.nonce.checked_sub(account.nonce).ok_or(Refusal::NonceContested)?;
-        if behind >= MAX_PENDING_PER_ACCOUNT {
+        // Votes are free, so a member may have only one waiting.
+        let is_vote = matches!(request.action, Action::Vote { .. });
+        if behind >= if is_vote { 1 } else { MAX_PENDING_PER_ACCOUNT } {
             return Err(Refusal::NonceAhead { next: account.nonce });
         }
         let earlier = self.entries.range((request.account, account.nonce)..(request.account, request.nonce));

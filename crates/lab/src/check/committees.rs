@@ -8,7 +8,7 @@ use vault::{Epoch, Key, SignerSet, Vault};
 use super::{Election, Evidence, Promise, Trail};
 use crate::cluster::founding::elect;
 
-/// The vault of every election that has closed. Orphans count, and a replaced key's blocks go to its successor.
+/// The vault of every election that has closed, void or not. Orphans count, and a replaced key's blocks go to its successor.
 pub(super) fn elections(
     Evidence { genesis, larkspur: blocks, replaced, .. }: &Evidence,
 ) -> BTreeMap<Epoch, Vault> {
@@ -45,10 +45,11 @@ pub(super) fn one_committee(trail: &Trail, evidence: &Evidence) -> Promise {
         let skipped = offices.keys().filter(|epoch| Some(*epoch) < epochs.last() && !epochs.contains(epoch));
         breaches.extend(skipped.map(|epoch| format!("{node} does not know that {epoch} took office")));
     }
-    for election in Election::all(evidence, &trail.vaults).iter().filter(|it| it.declined && it.seated) {
-        let Election { epoch, block_seconds, .. } = election;
-        breaches
-            .push(format!("{epoch} took office, though its election was slow: {block_seconds:.1} s a block"));
+    for election in Election::all(evidence, &trail.vaults).iter().filter(|it| it.void && it.seated) {
+        let Election { epoch, rate, min_rate, .. } = election;
+        breaches.push(format!(
+            "{epoch} took office, though its election was void: a rate of {rate}, under {min_rate}"
+        ));
     }
     if evidence.unfinished.is_none() {
         let holders: BTreeSet<Epoch> = trail.coins.values().map(|coin| coin.epoch).collect();

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use api::{BlockSummary, Committee, VaultSummary};
-use chain::{BlockHash, Genesis, Height, Millis, RequestId, SAVED_DEPTH, Seq};
+use chain::{BlockHash, Genesis, Height, Millis, RequestId, RigId, SAVED_DEPTH, Seq, Ticket};
 use serde::Serialize;
 use vault::{Epoch, Key, Sats};
 
@@ -199,6 +199,15 @@ impl BlockTree {
             }
         }
         times
+    }
+
+    /// The tickets of the blocks above `base` on the chain that ends at `tip`, oldest first.
+    pub(crate) fn tickets_above(&self, base: Height, tip: BlockHash) -> Option<Vec<Ticket>> {
+        let blocks = self.ancestry(tip).take_while(|block| block.height > base);
+        let mut tickets: Vec<_> =
+            blocks.map(|block| Ticket { slot: block.slot, rig: RigId(block.rig) }).collect();
+        tickets.reverse();
+        self.contains(tip).then_some(tickets)
     }
 
     fn ancestry(&self, hash: BlockHash) -> impl Iterator<Item = &BlockSummary> {

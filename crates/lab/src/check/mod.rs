@@ -7,12 +7,12 @@ mod committees;
 mod evidence;
 mod layers;
 mod marks;
-mod pace;
 mod payments;
 #[cfg(test)]
 mod tests;
 mod timeline;
 mod trail;
+mod turnout;
 
 use std::collections::HashMap;
 
@@ -28,9 +28,9 @@ pub use claims::Claims;
 pub(crate) use evidence::BlockTree;
 pub use evidence::{Asked, Books, Comeback, Evidence, Meters, Reading};
 pub use marks::Mark;
-pub use pace::Election;
 pub use timeline::Timeline;
 pub use trail::{Coin, Payment, Spend, Trail};
+pub use turnout::Election;
 
 use crate::scenario::Scenario;
 

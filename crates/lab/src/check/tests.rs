@@ -67,6 +67,7 @@ impl Run {
                 account,
                 transfer: None,
                 replaces: None,
+                keep: None,
             });
             let told_saved = vec![Seq(event as u64)];
             self.evidence
@@ -337,20 +338,26 @@ fn a_reorg_above_a_block_does_not_move_the_time_it_reached_depth_12() {
 }
 
 #[test]
-fn a_slow_election_that_took_office_breaks_a_promise_unless_its_pace_was_accepted_in_time() {
-    let seats = |block_seconds: u64, accepted: Option<(u32, u32)>| {
+fn a_void_election_that_took_office_breaks_a_promise() {
+    // There are two elections at the same rate. The first `voters` members vote during the second to keep the first.
+    let seats = |epoch: u32, block_seconds: u64, voters: usize| {
         let mut run = Run::honest();
-        run.evidence.larkspur.extend((13..=2_880).map(|_| block(13, 0, 0)));
+        run.evidence.larkspur.extend((13..=2 * 2_880).map(|_| block(13, 0, 0)));
         (0..).zip(&mut run.evidence.larkspur).for_each(|(at, block)| block.slot = Slot(at * block_seconds));
-        let elected = committee(&committees::elections(&run.evidence)[&Epoch(1)]);
+        let vote = |member: &vault::Member| Recorded {
+            kind: RequestKind::Vote,
+            account: member.key,
+            keep: Some(Epoch(1)),
+            ..run.evidence.larkspur[0].requests[0]
+        };
+        run.evidence.larkspur[3_000].requests =
+            run.evidence.genesis.committee.iter().take(voters).map(vote).collect();
+        let elected = committee(&committees::elections(&run.evidence)[&Epoch(epoch)]);
         run.evidence.committees.values_mut().for_each(|list| list.push(elected.clone()));
-        let accepted = accepted
-            .map(|(block_seconds, during)| api::AcceptedPace { block_seconds, during: Epoch(during) });
-        run.evidence.notes.accepted_paces.extend(accepted);
         !run.broken().contains(&"one_committee")
     };
 
-    assert!(seats(39, None) && !seats(41, None));
-    assert!(seats(60, Some((46, 2))) && !seats(60, Some((44, 2))));
-    assert!(!seats(60, Some((60, 4))));
+    assert!(seats(1, 39, 0) && !seats(1, 41, 0));
+    assert!(seats(2, 60, 20) && !seats(2, 60, 0));
+    assert!(!seats(1, 60, 20), "votes do not reach back");
 }

@@ -44,6 +44,7 @@ impl Founding {
             block_seconds: BLOCK_SECONDS,
             epoch_blocks: scenario.epoch_blocks.into(),
             emergency_delay_blocks: scenario.emergency_delay_blocks,
+            min_rate_percent: scenario.min_rate_percent,
             reserve_target: scenario.funding().reserve,
             max_tx_size: VBytes(usual.max_tx_size.0 * scenario.basalt_limits),
             max_cluster_size: VBytes(usual.max_cluster_size.0 * scenario.basalt_limits),
@@ -104,7 +105,7 @@ pub(crate) fn elect(producers: impl IntoIterator<Item = Key>, params: &Params) -
     members
 }
 
-/// A rig for each key, and a spare that wins every slot, so that it can outgrow any branch at once.
+/// A rig for each key, and a spare that wins every slot, so that a staged branch can outgrow any other at once.
 fn rigs(scenario: &Scenario, keyring: Keyring) -> Vec<Rig> {
     let shares = Shares::of(scenario);
     let ceilings = scenario.highest_shares().into_iter().map(|share| shares.hashrate(share));

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use chain::{Genesis, Hashrate, RequestId};
+use chain::{Genesis, RequestId};
 use derive_more::{Display, From};
 use serde::Serialize;
 use vault::Key;
@@ -185,22 +185,6 @@ impl Cluster {
     pub(crate) fn data_dir(&self, node: NodeId) -> Option<PathBuf> {
         let service = &self.managed(node).ok()?.service;
         service.is_here().then(|| service.dir.join(DATA_DIR))
-    }
-
-    /// Whether this machine runs Basalt, and so drives the run.
-    pub(crate) fn has_basalt(&self) -> bool {
-        self.basalt.is_here()
-    }
-
-    /// The share of the opening hashrate that runs on the strongest side of the network.
-    pub(crate) fn running_hashrate(&self) -> f64 {
-        let mut sides = BTreeMap::<usize, BTreeMap<u32, u64>>::new();
-        for managed in self.nodes.iter().filter(|managed| managed.service.condition() == Condition::Running) {
-            // By rig, since a twin runs the same ones.
-            sides.entry(self.side_of(managed.id)).or_default().extend(managed.hashrates());
-        }
-        let strongest = sides.values().map(|rigs| rigs.values().sum::<u64>()).max().unwrap_or(0);
-        strongest as f64 / Hashrate::from_share(1.0).0 as f64
     }
 
     /// Whether a node is running and honest.

@@ -237,7 +237,9 @@ fn wire(
         let bootstrap = managed::bootstrap(place, &federation, &producers);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
         let basalt = Basalt { url: format!("{}/?client={place}", basalt.url), ..basalt.clone() };
-        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt, testing })
+        let elections =
+            node::config::Elections { self_vote: true, self_vote_seconds: scenario.self_vote_seconds };
+        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt, elections, testing })
     };
     sites.iter().enumerate().map(wiring).collect()
 }

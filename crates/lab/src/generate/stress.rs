@@ -51,7 +51,7 @@ pub(super) fn capacity(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
 }
 
 /// Nothing else happens, so that an idle network's cost can be taken off. Seals are most of that cost, and would
-/// drown the recycle's, so the pools slow down tenfold at the boundary. Any sooner, and the election would be declined.
+/// drown the recycle's, so the pools slow down tenfold at the boundary. Any sooner, and the election would be void.
 /// The last event keeps the run going.
 pub(super) fn recycle(traffic: &mut Traffic, scale: Scale, producers: &[f64]) -> Range<f64> {
     let (boundary, lead) = (epoch_seconds(scale), f64::from(LEAD_BLOCKS) * BLOCK);

@@ -151,20 +151,15 @@ fn tables(out: &mut String, report: &Report, evidence: &Evidence) -> fmt::Result
     table(out, "Waits", ["", "Median", "p95", "p99", "Longest"], waits)?;
 
     let elections = figures.elections.iter().map(|election| {
-        let limit = election.limit_block_seconds.max(election.accepted_limit_block_seconds.unwrap_or(0.0));
-        let outcome = match (election.seated, election.declined) {
+        let outcome = match (election.seated, election.void) {
             (true, _) => "took office",
-            (false, true) => "declined",
+            (false, true) => "void",
             (false, false) => "did not take office",
         };
-        [
-            election.epoch.0.to_string(),
-            format!("{:.1}", election.block_seconds),
-            format!("{limit:.1}"),
-            outcome.into(),
-        ]
+        let (epoch, votes) = (election.epoch.0.to_string(), election.votes.to_string());
+        [epoch, election.rate.to_string(), election.min_rate.to_string(), votes, outcome.into()]
     });
-    table(out, "Elections", ["Epoch", "Seconds a block", "Limit", "Outcome"], elections)?;
+    table(out, "Elections", ["Epoch", "Winners' blocks a day", "Void below", "Votes", "Outcome"], elections)?;
 
     let recycles = figures.recycles.iter().map(|recycle| {
         [

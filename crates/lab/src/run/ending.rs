@@ -187,9 +187,7 @@ impl Player {
         let unmined = self.errands.deposits_sent().iter().filter(|txid| mempool.contains(*txid)).count();
         let uncredited = vault.deposits.saturating_sub(vault.deposits_credited) + unmined as u64;
         let old = vault.addresses.iter().filter(|address| address.role == AddressRole::Retired);
-        let declined = status.pace.declined && !self.operators.will_tell(&status.pace);
-        let elected =
-            self.network.genesis.params.epoch_closed_by(status.tip.height) > status.office && !declined;
+        let elected = status.turnout.elected > status.office;
         [
             (uncredited, "deposits are not credited"),
             (old.map(|address| address.coins as u64).sum(), "small coins are at old addresses"),

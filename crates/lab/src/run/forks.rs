@@ -1,10 +1,13 @@
-//! Larkspur reorgs. The spare rig mines a longer branch, and one node is handed it and gossips it like any other.
+//! Larkspur reorgs. The lab mines a longer branch, and one node is handed it and gossips it like any other.
+//!
+//! The branch uses the tickets of the blocks that it replaces, and one of the spare rig's. With tickets of its own it would
+//! be hashrate that the network does not have, which raises the usual rate and can make later honest elections void.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use api::{BlockSummary, PageQuery, Status};
-use chain::{Block, Header, Height, Lottery, RigId, SAVED_DEPTH, Slot, Ticket};
+use chain::{Block, Header, Height, Lottery, RigId, SAVED_DEPTH, Ticket};
 use futures::StreamExt;
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
@@ -19,7 +22,7 @@ const MAX_ATTEMPTS: u32 = 12;
 const SEAL_PATIENCE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(10);
 
-/// The owner of the spare rig.
+/// The owner of every rig.
 pub(super) struct Forger {
     pub(super) lottery: Lottery,
     pub(super) rng: ChaCha8Rng,
@@ -46,7 +49,12 @@ impl Forger {
         let (endpoint, status) = starting_point(network, depth).await?;
         let base = status.tip.height.minus(depth);
         let parent = header_at(network, &endpoint, base).await?;
-        let branch = self.mine(network, parent, status.tip.height.since(base) + 1, shares).await?;
+        let replaced = network
+            .view()
+            .blocks
+            .tickets_above(base, status.tip.hash)
+            .context("the chain could not be read")?;
+        let branch = self.mine(network, parent, &replaced, shares).await?;
         let first = branch.first().map(|block| block.header).context("the branch is empty")?;
         if base < status.sealed.height {
             return Ok(offer_below_the_seal(network, &branch, first).await);
@@ -60,29 +68,34 @@ impl Forger {
         Ok(format!("replaced heights {} to {}", first.height.0, status.tip.height.0))
     }
 
-    /// `length` empty blocks on `parent`, in the newest slots.
+    /// Empty blocks on `parent`, one more than it has `replaced`.
     async fn mine(
         &mut self,
         network: &Network,
         mut parent: Header,
-        length: u64,
+        replaced: &[Ticket],
         shares: &[f64],
     ) -> anyhow::Result<Vec<Block>> {
         let genesis = &network.genesis;
-        let last = genesis.slot_at(crate::now()).max(parent.slot.plus(length));
-        sleep(genesis.start_of(last).since(crate::now()).into()).await;
-
         let rig = RigId(genesis.rigs.len().saturating_sub(1) as u32);
-        let owner = network.keyring.rig(rig);
+        let spare = |after: &Header| Ticket { slot: after.slot.next(), rig };
+        // The first block has another ticket than the one that it replaces, so that the two surely differ.
+        let first = Some(spare(&parent)).filter(|ticket| replaced.first() != Some(ticket));
+        let first = first.unwrap_or(Ticket { slot: parent.slot.plus(2), rig });
+
         let winners = WeightedIndex::new(shares).context("no key has any hashrate")?;
-        let mut branch = Vec::new();
-        for slot in (last.0 + 1 - length..=last.0).map(Slot) {
+        let (mut branch, mut tickets) = (Vec::new(), [&first].into_iter().chain(replaced));
+        while branch.len() <= replaced.len() {
+            let ticket = tickets.find(|ticket| ticket.slot > parent.slot).copied().unwrap_or(spare(&parent));
             let producer =
                 *genesis.advertised.get(self.rng.sample(&winners)).context("an unknown producer")?;
-            let block = self.lottery.mine(&parent, Ticket { slot, rig }, producer, &owner);
+            let block = self.lottery.mine(&parent, ticket, producer, &network.keyring.rig(ticket.rig));
             parent = block.header;
-            network.view().blocks.insert(mined_now(&parent));
             branch.push(block);
+        }
+        sleep(genesis.start_of(parent.slot).since(crate::now()).into()).await;
+        for block in &branch {
+            network.view().blocks.insert(mined_now(&block.header));
         }
         Ok(branch)
     }

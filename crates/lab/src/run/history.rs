@@ -1,14 +1,14 @@
 //! `history.jsonl`: every request, answer and fault of a run, for a checker that someone else writes.
 //! `docs/scenarios.md` describes each kind of line.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::Context;
-use api::{AcceptedPace, ErrorCode, State};
+use api::{ErrorCode, State};
 use bitcoin::{OutPoint, Script};
 use chain::{Height, Millis, RequestId, Seq};
 use serde::Serialize;
@@ -98,10 +98,9 @@ pub(super) enum Entry<'a> {
         processes: Vec<String>,
         outcome: &'a str,
     },
-    PaceAccepted {
+    Voted {
         node: NodeId,
-        #[serde(flatten)]
-        accepted: AcceptedPace,
+        keep: Epoch,
     },
     Warning {
         message: &'a str,
@@ -129,8 +128,6 @@ pub(super) enum Answer {
 pub struct Notes {
     /// Each fault, and what came of it.
     pub faults: Vec<(Millis, String)>,
-    /// Every different pace that an operator accepted.
-    pub accepted_paces: BTreeSet<AcceptedPace>,
     /// What went wrong that is no broken promise.
     pub warnings: Vec<String>,
     /// Answers of nodes that were seen to be wrong during the run.
@@ -191,9 +188,8 @@ impl History {
         self.record(Entry::Fault { event, action, processes, outcome });
     }
 
-    pub(super) fn pace_accepted(&self, node: NodeId, accepted: AcceptedPace) {
-        self.record(Entry::PaceAccepted { node, accepted });
-        self.lock().notes.accepted_paces.insert(accepted);
+    pub(super) fn voted(&self, node: NodeId, keep: Epoch) {
+        self.record(Entry::Voted { node, keep });
     }
 
     pub(super) fn warn(&self, message: String) {

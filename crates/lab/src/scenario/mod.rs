@@ -45,6 +45,10 @@ pub struct Scenario {
     pub epoch_blocks: u32,
     /// Basalt blocks from an election to its deadline.
     pub emergency_delay_blocks: u32,
+    /// An election under this percentage of the usual rate is void. Short epochs lower it further.
+    pub min_rate_percent: u8,
+    /// How long elections must have been void before members vote by themselves.
+    pub self_vote_seconds: u64,
     /// Multiplies the largest block, transaction and cluster that Basalt takes. With 1 they are Bitcoin's.
     pub basalt_limits: u64,
     /// What makes fees harder to get right.
@@ -191,7 +195,7 @@ pub enum Action {
     Compromise { who: Who },
     /// The process of key `producer` holds its blocks back from now on. It signs honestly.
     Withhold { producer: usize },
-    /// Every node's operator accepts the present pace of blocks.
+    /// Every member's operator votes for the present rate of blocks.
     AcceptPace,
 }
 

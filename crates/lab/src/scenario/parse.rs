@@ -74,6 +74,8 @@ impl Scenario {
             federation: file.federation.unwrap_or_default(),
             epoch_blocks: file.epoch_blocks.unwrap_or(DEFAULT_EPOCH_BLOCKS),
             emergency_delay_blocks: file.emergency_delay_blocks.unwrap_or(DEFAULT_EMERGENCY_DELAY_BLOCKS),
+            min_rate_percent: file.min_rate_percent.unwrap_or(chain::Params::default().min_rate_percent),
+            self_vote_seconds: file.self_vote_seconds.unwrap_or(chain::SELF_VOTE_SECONDS),
             basalt_limits: file.basalt_limits.unwrap_or(1),
             fee_market: FeeMarket {
                 estimate_spread: file.estimate_spread.unwrap_or_default(),
@@ -106,6 +108,8 @@ struct File {
     federation: Option<FederationSize>,
     epoch_blocks: Option<u32>,
     emergency_delay_blocks: Option<u32>,
+    min_rate_percent: Option<u8>,
+    self_vote_seconds: Option<u64>,
     basalt_limits: Option<u64>,
     estimate_spread: Option<f64>,
     mempool_lag: Option<ChainTime>,

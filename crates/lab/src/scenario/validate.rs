@@ -66,6 +66,7 @@ impl Scenario {
         })?;
         require((1..=10).contains(&self.basalt_limits), "basalt_limits", || "must be 1 to 10".into())?;
         self.fee_market.validate()?;
+        require(self.min_rate_percent <= 100, "min_rate_percent", || "must be 0 to 100".into())?;
         let blocks = || format!("must be 1 to {MAX_BLOCKS}");
         require((1..=MAX_BLOCKS).contains(&self.epoch_blocks), "epoch_blocks", blocks)?;
         require((1..=MAX_BLOCKS).contains(&self.emergency_delay_blocks), "emergency_delay_blocks", blocks)

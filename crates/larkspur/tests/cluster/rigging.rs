@@ -13,7 +13,13 @@ const ACCOMPLICE: usize = 3;
 async fn open(accomplices_share: f64) -> Stage {
     let honest = [0.45, 0.35, 0.2].map(|share| vec![share * (1.0 - accomplices_share)]);
     let shares = honest.into_iter().chain([vec![accomplices_share]]).collect();
-    let mut stage = Stage::open(Play { pools: shares, epoch_blocks: EPOCH_BLOCKS, ..Play::default() }).await;
+    let mut stage = Stage::open(Play {
+        pools: shares,
+        epoch_blocks: EPOCH_BLOCKS,
+        min_rate_percent: 75,
+        ..Play::default()
+    })
+    .await;
     compromise(&mut stage, [devices(0..15), pools([ACCOMPLICE])].concat()).await;
     stage
 }

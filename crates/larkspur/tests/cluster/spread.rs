@@ -89,9 +89,9 @@ fn a_run_over_three_machines_pays_everything_though_one_is_replaced_by_an_empty_
     assert!(figures.contains("device_peak_mib") && !figures.contains("device_peak_mib 0.00"), "{figures}");
     assert_eq!(processes_under(&machines.dir), 4 + 3, "producer 3 must have been killed again");
 
-    // Each machine tells its own nodes, and the first learns what they accepted.
+    // Each machine has its own operators.
     for history in ["127.0.0.2/history.jsonl", "127.0.0.3/history.jsonl", "out/history.jsonl"] {
-        assert!(machines.read(history).contains("pace_accepted"), "{history}");
+        assert!(machines.read(history).contains("accept_pace"), "{history}");
     }
 
     let usage: Value = serde_json::from_str(&machines.read("127.0.0.2/usage.json")).unwrap();

@@ -67,6 +67,9 @@ impl From<Refusal> for Failure {
             | Refusal::NothingToReplace(_)
             | Refusal::FeeTooLow { .. }
             | Refusal::SuccessorPending(_)
+            | Refusal::NotAVoter
+            | Refusal::UnknownElection
+            | Refusal::StaleVote
             | Refusal::Overflow => ErrorCode::InvalidRequest,
         };
         Self::new(code, refusal)

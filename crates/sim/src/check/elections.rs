@@ -2,10 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Block, Params};
-use vault::{Key, Path, SignerSet};
+use chain::{Action, Block, Genesis};
+use vault::{Key, SignerSet};
 
 use super::{Checker, Violation};
+
+const DAY: u64 = 86_400;
+
+/// An accomplice may win this many standard deviations more tickets than its hashrate gives on average.
+const LUCK: f64 = 4.0;
 
 /// A miner in league with the devices.
 #[derive(Clone, Debug)]
@@ -20,43 +25,71 @@ impl Checker {
         self.accomplice = Some(accomplice);
     }
 
-    /// Some operator has accepted a block in this many seconds.
-    pub fn note_accepted_pace(&mut self, block_seconds: u64) {
-        self.slowest_accepted = self.slowest_accepted.max(block_seconds);
-    }
-
-    pub(super) fn check_election(&self, set: &SignerSet, params: &Params) -> Result<(), Violation> {
-        let (epoch, length) = (set.epoch(), params.epoch_blocks as usize);
-        let blocks = &self.blocks[(epoch.0 as usize - 1) * length..][..length];
-        let seated = set.members().iter().map(|member| (member.key, member.weight.0));
-        if seated.collect::<BTreeMap<_, _>>() != elect(blocks, params.committee_size) {
+    pub(super) fn check_election(&self, set: &SignerSet, genesis: &Genesis) -> Result<(), Violation> {
+        let (epoch, params) = (set.epoch(), &genesis.params);
+        let elections: Vec<_> =
+            self.blocks.chunks(params.epoch_blocks as usize).take(epoch.0 as usize).collect();
+        let blocks = elections[epoch.0 as usize - 1];
+        let (winners, min_rate) = (elect(blocks, params.committee_size), min_rate(genesis, &elections));
+        if set.members().iter().map(|member| (member.key, member.weight.0)).collect::<BTreeMap<_, _>>()
+            != winners
+        {
             return Err(Violation::WrongCommittee(epoch));
         }
-        // How much more a short epoch varies than one of the real length.
-        let noise = (1.0 / (length as f64).sqrt() - 1.0 / 2_880_f64.sqrt()).max(0.0);
 
-        // The allowance for an accomplice's luck is 25 points in an epoch of 100 blocks, and none in one of 2,880.
+        // In an epoch of 2,880 blocks, this holds an accomplice with 19% to 30% of the weight, and one with 32% to 49%.
         if let Some(Accomplice { keys, percent }) = &self.accomplice {
             let theirs = set.weight_of(keys.iter().filter_map(|key| set.seat_of(key)));
-            let bound = if *percent < 20 { 1.0 / 3.0 } else { 0.5 } + 3.0 * noise;
-            if f64::from(theirs.0) >= bound * f64::from(set.total_weight().0) {
+            let tickets = f64::from(*percent) / 100.0 * slots(blocks) as f64 / params.block_seconds as f64;
+            let bound =
+                (tickets + LUCK * tickets.sqrt()) / (min_rate as f64 * slots(blocks) as f64 / DAY as f64);
+            if f64::from(theirs.0) > bound * f64::from(set.total_weight().0) {
                 return Err(Violation::HostileCommittee { epoch, theirs, total: set.total_weight() });
             }
         }
-
-        // Outside such a run, the devices are honest and the members may not be. It is the members who decline.
-        let hostile = set.weight_of(self.compromised.iter().filter_map(|key| set.seat_of(key)));
-        if self.accomplice.is_none() && hostile >= set.weight_needed(Path::Normal) {
-            return Ok(());
-        }
-        let gaps = blocks.iter().map(|block| 1 + block.body.orphans.len()).sum::<usize>() - 1;
-        let slots = blocks[length - 1].header.slot.since(blocks[0].header.slot);
-        let pace = params.block_seconds.max(self.slowest_accepted) as f64;
-        if slots as f64 / gaps as f64 > pace * (4.0 / 3.0 + 4.0 * noise) + f64::from(f32::EPSILON) {
-            return Err(Violation::SlowElectionSeated(epoch));
-        }
-        Ok(())
+        if rate(blocks, &winners) < min_rate { Err(Violation::VoidElectionSeated(epoch)) } else { Ok(()) }
     }
+}
+
+/// The least rate at which the last of `elections` is not void, worked out from their blocks alone.
+fn min_rate(genesis: &Genesis, elections: &[&[Block]]) -> u64 {
+    let params = &genesis.params;
+    let emergency_delay = params.basalt_block_seconds * u64::from(params.emergency_delay_blocks);
+    let mut voters: BTreeMap<_, _> = genesis.committee.iter().map(|it| (it.key, it.weight.0)).collect();
+    let (mut rates, mut votes) = (vec![params.opening_rate()], BTreeMap::new());
+    let (mut elected_at, mut oldest_kept, mut min_rate) = (0, 0, 0);
+    for blocks in elections {
+        for request in blocks.iter().flat_map(|block| &block.body.requests) {
+            if let Action::Vote { keep, .. } = request.action {
+                votes.insert(request.account, keep.0 as usize);
+            }
+        }
+        let closed = blocks[blocks.len() - 1].header.slot.0;
+        let one_in = if closed - elected_at < emergency_delay { 2 } else { 3 };
+        let passes = |keep: &usize| {
+            let support =
+                voters.iter().filter(|(key, _)| votes.get(key) >= Some(keep)).map(|(_, weight)| weight);
+            one_in * support.sum::<u32>() > voters.values().sum()
+        };
+        oldest_kept = (oldest_kept..rates.len()).rfind(passes).unwrap_or(oldest_kept);
+        let usual = rates[oldest_kept..].iter().copied().fold(0, u64::max);
+        min_rate = (usual * params.void_below_percent()).div_ceil(100);
+
+        let winners = elect(blocks, params.committee_size);
+        rates.push(rate(blocks, &winners));
+        if rate(blocks, &winners) >= min_rate {
+            (voters, elected_at, votes) = (winners, closed, BTreeMap::new());
+        }
+    }
+    min_rate
+}
+
+fn slots(blocks: &[Block]) -> u64 {
+    blocks[blocks.len() - 1].header.slot.since(blocks[0].header.slot).max(1)
+}
+
+fn rate(blocks: &[Block], winners: &BTreeMap<Key, u32>) -> u64 {
+    u64::from(winners.values().sum::<u32>()) * DAY / slots(blocks)
 }
 
 /// The producers with the most blocks and orphans, ties by key.

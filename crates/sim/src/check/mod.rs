@@ -37,8 +37,8 @@ pub enum Violation {
     SplitCommittee(HostId, Epoch),
     #[error("the committee of {0} is not the one that its blocks elect")]
     WrongCommittee(Epoch),
-    #[error("the committee of {0} took office after a slow election")]
-    SlowElectionSeated(Epoch),
+    #[error("the committee of {0} took office after a void election")]
+    VoidElectionSeated(Epoch),
     #[error("the devices' accomplice has {theirs} of {total} in the committee of {epoch}")]
     HostileCommittee { epoch: Epoch, theirs: Weight, total: Weight },
     #[error("transaction {0} pays out of the vault without spending a baton, or loses the baton")]
@@ -82,8 +82,6 @@ pub struct Checker {
     accomplice: Option<Accomplice>,
     /// The keys that have been hostile at some time.
     compromised: BTreeSet<Key>,
-    /// In seconds for each block.
-    slowest_accepted: u64,
 }
 
 impl Checker {
@@ -147,7 +145,6 @@ impl Checker {
     }
 
     fn hear_offices(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
-        let params = &chain.genesis().params;
         for signers in chain.offices().iter().map(|office| &office.signers) {
             let epoch = signers.epoch();
             if let Some(shown) = self.offices.get(&epoch) {
@@ -157,7 +154,7 @@ impl Checker {
                 continue;
             }
             if epoch != Epoch::ZERO {
-                self.check_election(signers, params)?;
+                self.check_election(signers, chain.genesis())?;
             }
             self.offices.insert(epoch, vault::testing::derived(signers));
         }

@@ -121,12 +121,13 @@ impl Cluster {
 
     /// Starts the host's process from its disk, unless it is up.
     pub fn start(&mut self, id: HostId) {
+        let self_vote_seconds = self.blueprint().self_vote_seconds;
         let (now, genesis, host) = (self.now, self.genesis.clone(), self.host_mut(id));
         if host.is_up() {
             return;
         }
         let Outfit { keys, rigs } = host.outfit.clone();
-        let config = Config { genesis, id: id.peer(), keys, rigs, entropy: host.run };
+        let config = Config { genesis, id: id.peer(), keys, rigs, self_vote_seconds, entropy: host.run };
         match Replica::open(config, host.disk.clone(), host.clock(now)) {
             Ok(replica) => {
                 host.process = Some(Process { replica, started_at: now, wakes_at: now, backlog: None })

@@ -10,13 +10,21 @@ fn honest_pool(rigging: &Rigging) -> &chain::Chain {
     chain(&rigging.trial.cluster, HostId(rigging.accomplice.0 + 1))
 }
 
-/// The accomplice's share of the weight in the newest election, whether or not that takes office.
-fn elected_share(rigging: &Rigging) -> f64 {
-    let chain = honest_pool(rigging);
-    let set = chain.newest_election(chain.tip()).unwrap();
-    let seats =
-        rigging.trial.cluster.keys(rigging.accomplice).into_iter().filter_map(|key| set.seat_of(&key));
-    f64::from(set.weight_of(seats).0) / f64::from(set.total_weight().0)
+/// The accomplice's share of the winners' weight, whether or not the election is void.
+fn elected_share(rigging: &Rigging, epoch: Epoch) -> f64 {
+    let (chain, keys) = (honest_pool(rigging), rigging.trial.cluster.keys(rigging.accomplice));
+    let params = &chain.genesis().params;
+    let blocks = chain
+        .blocks_from(params.closing_height(Epoch(epoch.0 - 1)).next())
+        .take(params.epoch_blocks as usize);
+    let headers =
+        blocks.flat_map(|block| block.body.orphans.into_iter().map(|it| it.header).chain([block.header]));
+    let theirs = headers.filter(|header| keys.contains(&header.producer)).count();
+    theirs as f64 / f64::from(chain.turnout(epoch).unwrap().winners_weight.0)
+}
+
+fn is_void(rigging: &Rigging, epoch: Epoch) -> bool {
+    honest_pool(rigging).turnout(epoch).unwrap().is_void()
 }
 
 #[test]
@@ -31,7 +39,7 @@ fn decoy_seals_make_producers_believe_that_they_are_behind_and_stop_none_from_mi
 
     let epoch = rigging.attack(Tactic::Decoys, 1.0).unwrap();
 
-    assert!(elected_share(&rigging) < 0.15 && !honest_pool(&rigging).declines(epoch));
+    assert!(elected_share(&rigging, epoch) < 0.15 && !is_void(&rigging, epoch));
     rigging.finish().unwrap();
 }
 
@@ -40,11 +48,11 @@ fn an_accomplice_wins_an_election_while_the_pools_are_flooded_and_never_takes_of
     let mut rigging = Rigging::new(FederationSize::FOUR, 3, 60, 19, 0);
 
     let rigged = rigging.attack(Tactic::Flood, 1.0).unwrap();
-    assert!(elected_share(&rigging) > 0.9);
+    assert!(elected_share(&rigging, rigged) > 0.9);
     rigging.finish().unwrap();
     assert_eq!(honest_pool(&rigging).office().epoch(), Epoch::ZERO);
 
-    // Nobody does anything about it, and an election at the usual pace takes office.
+    // Nobody does anything about it, and an election at the usual rate takes office.
     while honest_pool(&rigging).office().epoch() == Epoch::ZERO {
         rigging.trial.work_for(seconds(1)).unwrap();
         assert!(rigging.trial.cluster.now() < seconds(300));
@@ -59,7 +67,7 @@ fn the_blocks_of_a_pool_that_is_muted_in_its_winning_slots_count_all_the_same() 
     let epoch = rigging.attack(Tactic::Mute, 1.0).unwrap();
 
     assert!(honest_pool(&rigging).turnout(epoch).unwrap().blocks > 200, "many blocks were orphaned");
-    assert!(elected_share(&rigging) < 0.3 && !honest_pool(&rigging).declines(epoch));
+    assert!(elected_share(&rigging, epoch) < 0.3 && !is_void(&rigging, epoch));
 }
 
 #[test]
@@ -70,8 +78,12 @@ fn a_late_seal_on_old_attestations_cuts_off_honest_blocks_and_gains_nothing() {
 
     let (chain, spare) = (honest_pool(&rigging), rigging.trial.cluster.blueprint().spare_rig().0);
     let orphans = chain.blocks_from(chain::Height(1)).flat_map(|block| block.body.orphans);
-    assert!(orphans.filter(|orphan| orphan.header.rig == spare).count() > 12, "the seal undid the reorg");
-    assert!(elected_share(&rigging) < 0.3 && !chain.declines(epoch));
+    assert!(orphans.filter(|orphan| orphan.header.rig == spare).count() > 0, "there was no reorg");
+    assert!(
+        chain.blocks_from(chain::Height(1)).all(|block| block.header.rig != spare),
+        "no seal undid the reorg"
+    );
+    assert!(elected_share(&rigging, epoch) < 0.3 && !is_void(&rigging, epoch));
 }
 
 #[test]
@@ -87,10 +99,8 @@ fn in_epochs_of_the_real_length_no_tactic_takes_an_accomplice_over_the_bound() {
         let mut rigging = Rigging::new(FederationSize::FOUR, 20, 2_880, percent, seed);
         rigging.trial.work_for(seconds(7)).unwrap();
         let epoch = rigging.attack(tactic, reach).unwrap();
-        let (share, is_declined) = (elected_share(&rigging), honest_pool(&rigging).declines(epoch));
+        let (share, was_void) = (elected_share(&rigging, epoch), is_void(&rigging, epoch));
         rigging.finish().unwrap();
-        println!(
-            "{percent}%, {tactic:?} on {reach} of the rest: {share:.3} of the weight, declined: {is_declined}"
-        );
+        println!("{percent}%, {tactic:?} on {reach} of the rest: {share:.3} of the weight, void: {was_void}");
     });
 }

@@ -98,14 +98,10 @@ impl Stage {
         let epoch = params.epoch_closed_by(self.status().await.tip.height).next();
         self.mine_to(params.closing_height(epoch), producers).await;
         self.set_hashrates(&[(miner, 1.0)]).await;
-        // An earlier election that was mined by hand had a block in every slot, which became the usual pace.
-        if epoch > Epoch(1) {
-            self.accept_pace();
-        }
         epoch
     }
 
-    /// Every operator accepts the present pace.
+    /// Every operator votes for the present rate of blocks.
     pub(crate) fn accept_pace(&mut self) {
         self.session.accept_pace();
     }

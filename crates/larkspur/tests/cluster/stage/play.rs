@@ -21,6 +21,8 @@ pub(crate) struct Play {
     pub(crate) coins: Vec<Sats>,
     pub(crate) epoch_blocks: u32,
     pub(crate) emergency_delay_blocks: u32,
+    /// Blocks that are mined by hand come in every slot, so by default no election is void.
+    pub(crate) min_rate_percent: u8,
     /// The most withdrawals that the story may ask for.
     pub(crate) withdrawals: u64,
     /// The smallest of them.
@@ -36,6 +38,7 @@ impl Default for Play {
             coins: vec![COIN; 20],
             epoch_blocks: 100_000,
             emergency_delay_blocks: DEFAULT_EMERGENCY_DELAY_BLOCKS,
+            min_rate_percent: 0,
             withdrawals: 500,
             amount: Sats(100_000),
         }
@@ -72,6 +75,8 @@ impl Play {
             federation: self.federation,
             epoch_blocks: self.epoch_blocks,
             emergency_delay_blocks: self.emergency_delay_blocks,
+            min_rate_percent: self.min_rate_percent,
+            self_vote_seconds: chain::SELF_VOTE_SECONDS,
             basalt_limits: 1,
             fee_market: Default::default(),
             reserve: None,

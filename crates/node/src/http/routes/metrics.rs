@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-use api::{ElectionPace, ErrorCode, Layer, Pace, Sample, Signers, Standing, Status, VaultSummary};
+use api::{Election, ErrorCode, Layer, Sample, Signers, Standing, Status, Turnout, VaultSummary};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -27,10 +27,11 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     sheet.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| sheet.usage(usage));
     sheet.arrivals(app.node.arrivals.clone());
-    if let Ok((sample, signers, vault)) = app.read(|view| (view.sample(), view.signers(), view.vault())).await
+    if let Ok((sample, signers, election, vault)) =
+        app.read(|view| (view.sample(), view.signers(), view.election(), view.vault())).await
     {
         sheet.queue(&status, &sample);
-        sheet.pace(&status.pace);
+        sheet.elections(&election);
         sheet.signers(&signers);
         vault.inspect(|vault| sheet.vault(vault, &status));
     }
@@ -133,42 +134,45 @@ impl Sheet {
         );
     }
 
-    fn pace(&mut self, pace: &Pace) {
-        let each = |value: fn(ElectionPace) -> f64| {
-            [("open", Some(pace.open)), ("closed", pace.closed)]
+    fn elections(&mut self, Election { turnout, void, .. }: &Election) {
+        let each = |value: fn(Turnout) -> u64| {
+            [("open", Some(turnout.open)), ("closed", turnout.closed)]
                 .into_iter()
-                .filter_map(move |(name, it)| Some((name, value(it?))))
+                .filter_map(move |(name, it)| Some((name, value(it?) as f64)))
         };
         self.gauges(
             "election_blocks",
             "The blocks that an election counts",
             "election",
-            each(|it| it.blocks as f64),
+            each(|it| it.blocks),
         );
+        self.gauges("election_rate", "Its winners' weight for each day", "election", each(|it| it.rate));
+        self.gauges("election_usual_rate", "The usual rate", "election", each(|it| it.usual_rate));
         self.gauges(
-            "election_block_seconds",
-            "Its mean time between blocks",
+            "election_min_rate",
+            "The rate below which it is void",
             "election",
-            each(|it| it.block_seconds),
-        );
-        self.gauges(
-            "election_usual_block_seconds",
-            "The usual time",
-            "election",
-            each(|it| it.usual_block_seconds),
-        );
-        self.gauges(
-            "election_limit_block_seconds",
-            "The time above which it is declined",
-            "election",
-            each(|it| it.limit_block_seconds),
+            each(|it| it.min_rate),
         );
         self.gauge(
-            "election_declined",
-            "1 while this node declines the last election",
-            u8::from(pace.declined),
+            "election_void",
+            "1 while the election that closed last is void",
+            u8::from(void.is_some()),
         );
-        let share = pace.hashrate_of_majority.unwrap_or(f64::NAN);
+        if let Some(void) = void {
+            self.gauge(
+                "election_voted_weight",
+                "The weight that has voted to lower the usual rate",
+                void.voted.0,
+            );
+            self.gauge("election_votes_needed", "The weight that lowers it", void.needed.0);
+            self.gauge(
+                "election_vote_withheld",
+                "1 if this node objected to voting at the last close",
+                u8::from(void.objection.is_some()),
+            );
+        }
+        let share = turnout.hashrate_of_majority.unwrap_or(f64::NAN);
         self.gauge(
             "hashrate_of_majority",
             "The share of the hashrate behind half the weight in office",

@@ -62,7 +62,7 @@ pub(super) fn all(testing: bool) -> Router<App> {
         .routes(routes!(money::quote))
         .routes(routes!(money::vault))
         .routes(routes!(signers::signers))
-        .routes(routes!(operator::accept_pace));
+        .routes(routes!(operator::vote));
     let (router, mut document) =
         OpenApiRouter::with_openapi(Document::openapi()).nest("/v1", v1).split_for_parts();
     describe_outcomes(&mut document);

@@ -44,6 +44,7 @@ pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Heigh
             Action::Withdraw { .. } => RequestKind::Withdraw,
             Action::Advertise { .. } => RequestKind::Advertise,
             Action::Cancel => RequestKind::Cancel,
+            Action::Vote { .. } => RequestKind::Vote,
         },
         account: request.account,
         transfer: match request.action {
@@ -56,6 +57,7 @@ pub(in crate::http) fn summarize(block: &Block, genesis: &Genesis, sealed: Heigh
             }
             _ => None,
         },
+        keep: if let Action::Vote { keep, .. } = request.action { Some(keep) } else { None },
     };
     let credited = |&Credit { deposit, account, amount, .. }| Credited { deposit, account, amount };
     let header = &block.header;

@@ -5,7 +5,7 @@ use chain::{BURIED_DEPTH, Header, Millis, SAVED_DEPTH, Seq};
 
 use super::View;
 use crate::network::Independent;
-use crate::{Identity, pace};
+use crate::{Identity, turnout};
 
 /// A seal and a payout take a few message delays. Only a wait longer than this needs a reason.
 const GRACE: Millis = Millis(3_000);
@@ -65,7 +65,6 @@ impl View<'_> {
             self.unready().map_or((Standing::Ready, None), |it| (it.standing, Some(it.reason)));
         let withdrawals = self.counts();
         let delay = self.knows_why_it_is_late().then(|| self.delay(withdrawals)).flatten();
-        let pace = pace::of(self.chain);
         Status {
             network: self.genesis.name.clone(),
             genesis: self.chain.network(),
@@ -80,8 +79,8 @@ impl View<'_> {
             basalt_height: self.custody.basalt_height(),
             withdrawals,
             prices: self.prices(),
-            alarms: self.alarms(delay.as_ref(), &pace),
-            pace,
+            alarms: self.alarms(delay.as_ref()),
+            turnout: turnout::of(self.chain),
             delay,
             bump: self.custody.bump().map(describe),
             peers: self.replica.peers().count(),
@@ -145,7 +144,7 @@ impl View<'_> {
         Some(Delay { cause, message: delay.to_string() })
     }
 
-    fn alarms(&self, delay: Option<&Delay>, pace: &api::Pace) -> Vec<Alarm> {
+    fn alarms(&self, delay: Option<&Delay>) -> Vec<Alarm> {
         let alarm =
             |name: &str, message: String, stops_signing| Alarm { name: name.into(), message, stops_signing };
         let conflict = self.chain.conflict().map(|it| alarm("conflicting_seals", it.to_string(), true));
@@ -176,9 +175,9 @@ impl View<'_> {
             )
         });
         // A node that is catching up passes elections that were dealt with long ago.
-        let declined = pace::warning(self.chain, pace).filter(|_| self.unready_on_larkspur().is_none());
-        let declined = declined.map(|message| alarm("election_declined", message, false));
-        [conflict, custody, fees, floor, emergency, declined].into_iter().flatten().collect()
+        let void = turnout::warning(self.chain).filter(|_| self.unready_on_larkspur().is_none());
+        let void = void.map(|message| alarm("election_void", message, false));
+        [conflict, custody, fees, floor, emergency, void].into_iter().flatten().collect()
     }
 
     /// The header that put withdrawal `seq` at depth 12. A wait is counted from it, so no restart resets one.

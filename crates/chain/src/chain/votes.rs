@@ -1,0 +1,119 @@
+//! When a member should vote to lower the usual rate. None of this is consensus: a block takes any vote that
+//! `turnout.rs` allows.
+//!
+//! A member cannot tell whether other producers have quit or are being silenced. It can tell whether its own blocks
+//! reach the chain. So a vote passes only if over half of the voters' weight was free to mine.
+
+use std::collections::BTreeSet;
+
+use vault::{Epoch, Key, SecretKey, SignerSet, Weight};
+
+use super::Chain;
+use crate::{Action, DAY_SLOTS, Height, Request, Ticket, Turnout, turnout};
+
+/// How long elections must have been void before a member's node votes by itself, unless its operator says otherwise.
+pub const SELF_VOTE_SECONDS: u64 = 7 * DAY_SLOTS;
+
+/// With fewer tickets, a member knows too little about whether it was heard.
+const MIN_OWN_TICKETS: usize = 10;
+
+/// The usual rate may halve in this time, and no more. Otherwise each week's vote could build on the last.
+const HALVING_SLOTS: u64 = 28 * DAY_SLOTS;
+
+/// Why a member's node does not vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Objection {
+    /// There is nothing to vote on.
+    #[error("the election of {0} has not closed, or it or a later one was not void")]
+    NotVoid(Epoch),
+    /// A member this small leaves the vote to the others, or to its operator.
+    #[error(
+        "this node's rigs have won {0} tickets since those elections began, too few to show that it is heard"
+    )]
+    TooFewTickets(usize),
+    /// This member was silenced, or down, or the devices have replaced the chain that it mined on.
+    #[error(
+        "only {on_chain} of the {won} tickets that this node's rigs have won since those elections began are blocks of the chain"
+    )]
+    BlocksMissing {
+        /// The tickets that are blocks.
+        on_chain: usize,
+        /// All of them.
+        won: usize,
+    },
+    /// So steep a fall needs an operator, or must last for 28 days.
+    #[error("the usual rate would fall to {usual}, under half of {best}, the best of the last 28 days")]
+    TooSteep {
+        /// What it would become.
+        usual: u64,
+        /// What it must be half of.
+        best: u64,
+    },
+}
+
+impl Chain {
+    /// Who can vote: the winners of the last election that was not void, whether or not they took office.
+    pub fn voters(&self) -> &SignerSet {
+        self.tip_state.voters()
+    }
+
+    /// Whether `key` is one of their members.
+    pub fn is_voter(&self, key: Key) -> bool {
+        self.tip_state.is_voter(key)
+    }
+
+    /// The election that a voter has last voted to keep.
+    pub fn vote_of(&self, voter: Key) -> Option<Epoch> {
+        self.tip_state.votes.get(&voter).copied()
+    }
+
+    /// The weight that a vote would need if an election closed at the tip.
+    pub fn votes_needed(&self) -> Weight {
+        turnout::votes_needed(&self.genesis, &self.tip_state, self.tip_header().slot)
+    }
+
+    /// The void elections since the last that was not, newest first.
+    pub fn void_elections(&self) -> impl Iterator<Item = &Turnout> {
+        self.turnouts().rev().take_while(|turnout| turnout.is_void())
+    }
+
+    /// The first of the fewest elections that cover `seconds` up to the newest close, if all of them were void.
+    pub fn void_for(&self, seconds: u64) -> Option<Epoch> {
+        let until = self.turnouts().next_back()?.closed;
+        self.void_elections().find(|first| until.since(first.opened) >= seconds).map(|first| first.epoch)
+    }
+
+    /// Whether a member should vote to drop the elections before `keep`.
+    ///
+    /// `own_tickets` are all that the lottery gave its rigs, from no later than the start of that election until now.
+    /// They must come from the lottery and not from memory, since a node that was flooded or paused made no blocks.
+    pub fn check_own_vote(&self, keep: Epoch, own_tickets: &[Ticket]) -> Result<(), Objection> {
+        let first = self.void_elections().find(|it| it.epoch == keep).ok_or(Objection::NotVoid(keep))?;
+        let (params, kept) =
+            (&self.genesis.params, || self.void_elections().take_while(|it| it.epoch >= keep));
+
+        // Orphans prove nothing, since a private fork can name them. Nor does a block's producer, which any rig can name.
+        let own: BTreeSet<_> = own_tickets.iter().filter(|ticket| ticket.slot >= first.opened).collect();
+        let heights = params.closing_height(keep).minus(params.epoch_blocks).next().0..=self.tip().height.0;
+        let headers = heights.filter_map(|height| self.header_at(Height(height)));
+        let (on_chain, won) = (headers.filter(|header| own.contains(&header.ticket())).count(), own.len());
+        if won < MIN_OWN_TICKETS {
+            return Err(Objection::TooFewTickets(won));
+        }
+        if 10 * on_chain < 9 * won {
+            return Err(Objection::BlocksMissing { on_chain, won });
+        }
+
+        let since = kept().next().unwrap_or(first).closed.minus(HALVING_SLOTS);
+        let recent = self.turnouts().filter(|it| it.closed >= since).map(Turnout::rate);
+        let best = recent.chain((since.0 == 0).then(|| params.opening_rate())).fold(0, u64::max);
+        let usual = kept().map(Turnout::rate).fold(0, u64::max);
+        if 2 * usual < best { Err(Objection::TooSteep { usual, best }) } else { Ok(()) }
+    }
+
+    /// The vote of `voter` to drop the elections before `keep`, for [`submit`](Self::submit). `None` until an election has closed.
+    pub fn sign_vote(&self, voter: &SecretKey, keep: Epoch) -> Option<Request> {
+        let vote = Action::Vote { keep, closing: self.turnouts().next_back()?.closing };
+        Some(Request::sign(self.network(), voter, self.account(voter.key()).nonce, vote))
+    }
+}
