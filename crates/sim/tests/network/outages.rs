@@ -1,8 +1,8 @@
 //! Splits and outages cost time, and stop only what they must.
 
 use chain::{RequestStatus, SAVED_DEPTH};
-use sim::{Blueprint, Cluster, FederationSize, HostId};
-use vault::Sats;
+use sim::{Blueprint, Cluster, FederationSize, HostId, Trial};
+use vault::{Epoch, Sats};
 
 use crate::{busy_network, chain, run_until, run_while, seconds};
 
@@ -64,4 +64,16 @@ fn eight_of_fifteen_devices_restart_by_themselves_and_pay_after_the_deadline() {
         trial.users.withdraw(&mut trial.cluster, HostId(7), from, Sats(50_000)).unwrap();
     }
     assert!(trial.finish().unwrap().emergency_payouts > 0);
+}
+
+#[test]
+fn a_change_of_office_survives_a_power_cut_in_the_same_millisecond() {
+    let mut trial = Trial::new(Blueprint::default(), 0);
+    let (cluster, device) = (&mut trial.cluster, HostId(0));
+    run_until(cluster, |cluster| chain(cluster, device).office().epoch() > Epoch::ZERO);
+
+    cluster.crash(device);
+    cluster.start(device);
+
+    assert!(chain(cluster, device).office().epoch() > Epoch::ZERO);
 }
