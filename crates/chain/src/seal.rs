@@ -16,9 +16,6 @@ pub struct Attestation {
     pub key: Key,
     /// The block.
     pub block: BlockId,
-    /// The election, closed at that block, whose winners the member is willing to seat. Without it the block can be
-    /// sealed, but nobody takes office on this member's word.
-    pub seats: Option<Epoch>,
     /// The newest seal that the member knew. The attestation counts only in a seal with a greater number, so
     /// devices that all came back with old disks cannot decide an old number again.
     pub after_seal: SealNumber,
@@ -106,14 +103,8 @@ pub fn precommit_digest(
 
 impl Attestation {
     /// Attests `block` as the member that holds `secret`.
-    pub fn sign(
-        network: GenesisHash,
-        secret: &SecretKey,
-        block: BlockId,
-        seats: Option<Epoch>,
-        after_seal: SealNumber,
-    ) -> Self {
-        let unsigned = Self { key: secret.key(), block, seats, after_seal, signature: Signature([0; 64]) };
+    pub fn sign(network: GenesisHash, secret: &SecretKey, block: BlockId, after_seal: SealNumber) -> Self {
+        let unsigned = Self { key: secret.key(), block, after_seal, signature: Signature([0; 64]) };
         Self { signature: secret.sign(&unsigned.digest(network)), ..unsigned }
     }
 
@@ -123,13 +114,13 @@ impl Attestation {
         self.key.verify(&self.digest(network), &self.signature)
     }
 
-    /// Whether it counts in the seal with that `number`, which seats the `incoming` epoch or nobody.
-    pub fn counts_for(&self, number: SealNumber, incoming: Option<Epoch>) -> bool {
-        self.after_seal < number && (incoming.is_none() || self.seats == incoming)
+    /// Whether it counts in the seal with that `number`.
+    pub fn counts_for(&self, number: SealNumber) -> bool {
+        self.after_seal < number
     }
 
     fn digest(&self, network: GenesisHash) -> Digest {
-        Digest::of("attestation", &(network, self.block, self.seats, self.after_seal))
+        Digest::of("attestation", &(network, self.block, self.after_seal))
     }
 }
 

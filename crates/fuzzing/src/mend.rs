@@ -77,7 +77,7 @@ impl Mender {
 
     fn attestations(&self, attestations: &mut [Attestation]) {
         for word in attestations {
-            *word = Attestation::sign(self.0, secret_of(word.key), word.block, word.seats, word.after_seal);
+            *word = Attestation::sign(self.0, secret_of(word.key), word.block, word.after_seal);
         }
     }
 

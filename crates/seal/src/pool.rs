@@ -1,6 +1,5 @@
 //! The attestations that a device holds, and the best seal that they allow.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chain::{Attestation, BlockId, Chain, Relation};
@@ -17,7 +16,7 @@ pub(crate) struct Backing {
     pub(crate) block: BlockId,
     /// The epoch in office afterwards.
     pub(crate) office: Epoch,
-    /// An election that has closed at this block, but whose winners too few members have named so far.
+    /// An election that has closed at this block, but whose winners have not attested enough so far.
     pub(crate) missing: Option<Epoch>,
     pub(crate) attestations: Vec<Attestation>,
 }
@@ -37,12 +36,9 @@ pub(crate) struct Pool {
 impl Pool {
     /// Keeps the attestation if it could help a seal. Only then is its signature checked.
     pub(crate) fn add(&mut self, attestation: Attestation, chain: &Chain) -> Result<(), Forged> {
-        let Attestation { key, block, seats, after_seal, .. } = attestation;
-        // One that seats the winners counts in more seals than one that does not, and so does an earlier one.
-        let reach = |seats: Option<Epoch>, after_seal| (seats.is_some(), Reverse(after_seal));
-        let known = self
-            .get(&key, block)
-            .is_some_and(|held| reach(held.seats, held.after_seal) >= reach(seats, after_seal));
+        let Attestation { key, block, after_seal, .. } = attestation;
+        // An earlier one counts in more seals.
+        let known = self.get(&key, block).is_some_and(|held| held.after_seal <= after_seal);
         if known || !could_be_sealed(chain, block) || !self.lacks(&attestation, chain) {
             return Ok(());
         }
@@ -90,18 +86,17 @@ impl Pool {
     fn backing(&self, block: BlockId, chain: &Chain) -> Option<Backing> {
         let sitting = &chain.office().signers;
         // A quorum on the easiest path is cheap to rule out, and most blocks here lack even that.
-        self.quorum(sitting, Path::Emergency, block, None, chain)?;
+        self.quorum(sitting, Path::Emergency, block, chain)?;
         let (path, elected) = (chain.attest_path(block)?, incoming(chain, block));
         let handover = elected.and_then(|elected| {
-            let seats = Some(elected.epoch());
-            let mut attestations = self.quorum(sitting, path, block, seats, chain)?;
-            attestations.extend(self.quorum(elected, Path::Normal, block, seats, chain)?);
+            let mut attestations = self.quorum(sitting, path, block, chain)?;
+            attestations.extend(self.quorum(elected, Path::Normal, block, chain)?);
             attestations.sort_by_key(|attestation| attestation.key);
             attestations.dedup();
             Some(Backing { block, office: elected.epoch(), missing: None, attestations })
         });
         handover.or_else(|| {
-            let attestations = self.quorum(sitting, path, block, None, chain)?;
+            let attestations = self.quorum(sitting, path, block, chain)?;
             Some(Backing {
                 block,
                 office: sitting.epoch(),
@@ -111,22 +106,13 @@ impl Pool {
         })
     }
 
-    /// The fewest attestations of `block` that carry the weight for `path`, in a seal that `seats` that epoch.
-    fn quorum(
-        &self,
-        set: &SignerSet,
-        path: Path,
-        block: BlockId,
-        seats: Option<Epoch>,
-        chain: &Chain,
-    ) -> Option<Vec<Attestation>> {
+    /// The fewest attestations of `block` that carry the weight for `path`.
+    fn quorum(&self, set: &SignerSet, path: Path, block: BlockId, chain: &Chain) -> Option<Vec<Attestation>> {
         let (number, needed) = (next_number(chain), set.weight_needed(path));
         let (mut weight, mut chosen) = (Weight::ZERO, Vec::new());
         for member in set.members() {
             // A member that already knows the seal which we are about to decide shows that we are behind.
-            if let Some(attestation) =
-                self.get(&member.key, block).filter(|held| held.counts_for(number, seats))
-            {
+            if let Some(attestation) = self.get(&member.key, block).filter(|held| held.counts_for(number)) {
                 chosen.push(*attestation);
                 weight += member.weight;
                 if weight >= needed {
@@ -138,8 +124,8 @@ impl Pool {
     }
 
     /// Whether the attestation's member sits in a set that has no quorum yet for what it attests.
-    fn lacks(&self, &Attestation { key, block, seats, .. }: &Attestation, chain: &Chain) -> bool {
-        sets_of(&key, block, chain).any(|set| self.quorum(set, Path::Normal, block, seats, chain).is_none())
+    fn lacks(&self, &Attestation { key, block, .. }: &Attestation, chain: &Chain) -> bool {
+        sets_of(&key, block, chain).any(|set| self.quorum(set, Path::Normal, block, chain).is_none())
     }
 
     fn get(&self, key: &Key, block: BlockId) -> Option<&Attestation> {

@@ -45,7 +45,6 @@ pub(crate) fn seal(blueprint: &Blueprint, chain: &Chain, block: BlockId) -> Seal
     let commit = (0..blueprint.federation.devices).map(device).filter_map(precommit).collect();
     let producers =
         blueprint.outfits().into_iter().skip(blueprint.federation.devices).flat_map(|outfit| outfit.keys);
-    let attestations =
-        producers.map(|secret| Attestation::sign(network, &secret, block, None, last)).collect();
+    let attestations = producers.map(|secret| Attestation::sign(network, &secret, block, last)).collect();
     Seal { statement, round: 0, commit, attestations }
 }

@@ -90,9 +90,8 @@ fn an_attestation_counts_only_from_a_member_for_that_block_and_for_a_later_numbe
     let (mut chain, blocks) = grown(&net, 15);
     let statement = net.statement(&chain, blocks[3].id());
     let beside_member_0 = |word| net.commit(statement.clone(), vec![net.attest(&statement, [0])[0], word]);
-    let attest = |secret, block: &Block, after| {
-        Attestation::sign(net.id(), secret, block.id(), None, SealNumber(after))
-    };
+    let attest =
+        |secret, block: &Block, after| Attestation::sign(net.id(), secret, block.id(), SealNumber(after));
     let (member, strangers) = (producer(1), [account(0), device(0)]);
 
     let knew_this_number = attest(&member, &blocks[3], 1);
@@ -279,19 +278,6 @@ fn a_conflicting_seal_by_both_layers_raises_an_alarm_that_outlives_a_restart() {
         let conflict = net.open(store.after_crash()).conflict().cloned().unwrap();
         assert_eq!((conflict.ours, conflict.theirs), (ours, rival));
     }
-}
-
-#[test]
-fn attestations_that_do_not_name_the_winners_seal_the_block_and_seat_nobody() {
-    let net = Network::default();
-    let (mut chain, _) = grown(&net, 35);
-    let seating = net.statement(&chain, chain.deep());
-    let plain = Statement { office: seating.sitting, ..seating.clone() };
-    let mut attestations = net.attest(&plain, 0..3);
-    attestations.extend(net.attest(&seating, [3]));
-
-    assert_refused(&mut chain, net.commit(seating, attestations.clone()), too_light(0, 2, 11));
-    assert_accepted(&mut chain, net.commit(plain, attestations));
 }
 
 #[test]

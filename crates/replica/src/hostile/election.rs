@@ -94,7 +94,7 @@ fn is_backed(
     attestations: &[Attestation],
     sets: &[&SignerSet],
 ) -> bool {
-    let counted = attestations.iter().filter(|it| it.counts_for(statement.number, statement.incoming()));
+    let counted = attestations.iter().filter(|it| it.counts_for(statement.number));
     sets.iter().all(|set| {
         let backs = |key| scene.is_accomplice(&key) || counted.clone().any(|it| it.key == key);
         let backers = set.members().iter().filter(|member| backs(member.key));

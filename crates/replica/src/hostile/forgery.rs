@@ -99,8 +99,8 @@ pub(super) fn attest(scene: &Scene, block: BlockId) -> Vec<Attestation> {
     let members = || [&chain.office().signers, elected].into_iter().flat_map(SignerSet::members);
     let secrets = scene.node.presence.secrets().iter();
     let seated = secrets.filter(|it| members().any(|member| member.key == it.key()));
-    let (seats, after_seal) = (Some(elected.epoch()), chain.last_seal_number());
-    seated.map(|secret| Attestation::sign(chain.network(), secret, block, seats, after_seal)).collect()
+    let after_seal = chain.last_seal_number();
+    seated.map(|secret| Attestation::sign(chain.network(), secret, block, after_seal)).collect()
 }
 
 fn endorse(scene: &Scene, statement: &Statement) -> Endorsement {
