@@ -27,15 +27,17 @@ nothing, steers fork choice only after the deadline, when emergency payouts need
 
 We expected this to waste blocks, since a restarted node now mines on an old tip. With lock 3 they are not wasted: they count as orphans.
 
-## Lock 2: members decline a slow election
+## Lock 2, as we first built it: members decline a slow election
+
+This version is gone. [The rule that replaced it](#lock-2-again-a-slow-election-is-void) makes sense only after the attacks on it.
 
 An accomplice cannot win more tickets than its hashrate gives it. If it is to have a larger share of an epoch's blocks, the epoch must
-last longer. So an attestation now names the set that it would seat, and a member names none if the election took more than 4/3 of
+last longer. So an attestation named the set that it would seat, and a member named none if the election took more than 4/3 of
 the usual time for each block. Seals and payments go on, and the next election at the usual pace takes office by itself.
 
 **The plain limit of 4/3 is not enough.** We had planned on it: 33% times 4/3 is 44% of the blocks. But weight is a share of the
-top 20, and an accomplice can deal its blocks over many keys and push small pools out of their seats. `scripts/election-model`
-searches over the number of keys and the hashrate silenced, with pools like Bitcoin's and epochs of 2,880 blocks. The table gives the
+top 20, and an accomplice can deal its blocks over many keys and push small pools out of their seats. `scripts/election-model`,
+as it was at 9e528ce, searched over the number of keys and the hashrate silenced, with pools like Bitcoin's and epochs of 2,880 blocks. The table gives the
 accomplice's share of the weight with the best tactic that is seated at least one time in ten, as the mean and the largest of 100 epochs.
 
 | Accomplice's hashrate | Limit of 4/3 | Falling to 7/6 when the winners thin out | Falling to 1.05 (chosen) |
@@ -170,8 +172,67 @@ it is the operator who must look, and the runbook says at what. We are not conte
 
 Each of four attacks has found something that the one before had missed, and the last two found it in the acceptance or in what the pace remembers.
 
+## Lock 2 again: a slow election is void
+
+A fifth attack found five more faults. A late seal still prolonged an acceptance, and seated a 26% miner with 55%; our test of that passed only because it
+turned the clock back. Accepting a pace took away paying in place, so that neither payout might have a quorum. Among twenty equal pools the floor of 1.05
+gave a 33% miner 53%. When 40% of the hashrate quit, nobody was ever elected again unless anonymous operators acted. And the lab's staged reorgs raised the
+pace so far that three honest elections of nine were declined.
+
+We stopped mending. The pace rested on what each node remembered, and the devices can show a seal whenever that suits them. So an election's fate is now a
+function of its own chain, and the accepted pace, the pace kept across reorgs, the member's check of a handover, paying in place and the set named in an
+attestation are all gone.
+
+**One inequality replaces the limit, its thinning and its floor.** The winners' weight for each slot must be at least 3/4 of the usual. A miner's weight is at
+most the tickets that it won in the election's span, so its share is at most its ticket rate over 3/4 of the usual rate. That is a proof, where we used to have the best
+attack that we knew. `scripts/election-model` still searches, as a check on it. These are the mean shares of the weight with the best tactic:
+
+| Pools | Accomplice | A slowdown of 4/3 | The earlier rule | 3/4 of the usual rate | The bound, without luck |
+|---|---|---|---|---|---|
+| Bitcoin's | 20% | 34.1% | 27.9% | 27.9% | 27.5% |
+| Bitcoin's | 33% | 61.1% | 45.6% | 45.6% | 45.4% |
+| Twenty equal | 20% | 37.7% | 24.0% | 24.0% | 27.5% |
+| Twenty equal | 33% | 81.0% | **53.5%** | 44.5% | 45.4% |
+
+The search passes the last column by a little, since it keeps only the epochs that luck let through. The devices can wait for a lucky day too, so the stated bound allows for the best
+span of a typical year: 21.3% of the honest hashrate for a third of the weight and 32.5% for half, where 24.2% and 36.4% would do without luck. The price of having no floor is that
+pools which honestly break up void elections until the members vote.
+
+**The usual rate falls by votes on the chain.** We rejected three ways to heal without votes, because each can be ratcheted: a reference that ages out, declining by
+the blocks that a member saw, and seating the sitting members again with a new deadline. The first version of the votes was attacked before it was built into the node, and had these holes:
+
+| The attack | What stops it |
+|---|---|
+| A vote named only the first of seven void elections, so it was as good on a fork without the other six. A 20% miner got all the weight. | A vote also names the newest closing block that the voter has seen. |
+| One late seal gives the accomplice unused tickets, with which it voids any number of elections in which each pool still has a block. | A node counts its own tickets from the lottery, and needs nine in ten on the chain. Time is counted in slots, not in elections. |
+| Any rig can name a member as its block's producer. | The same: only tickets count. |
+| Retired keys sealed a false Basalt height, so that a third of the weight could vote alone. | That delay is counted in slots. |
+| Votes that had failed later made a majority of another set. | New voters start with no votes. |
+| A handover could rely on a block below its set's election, so that older keys could vote on a fork. | A payout relies on a block at or above that election's close. |
+
+Each of these, and each attack on the pace, is now a test at the real length of an epoch (`chain/tests/chain/turnout.rs` and `votes.rs`, and `refusing.rs` in `cosign` for the last).
+Three of them pin what is not stopped, which the assumption therefore names: a miner that stays away for a week is measured against the others alone, a late seal can undo a fast election,
+and winners of whom two thirds never vote can end re-election.
+
+**Details that we chose while building it.**
+
+- A node makes its test once for each close. Repeating it would let later blocks make up for a week of silencing.
+- It counts tickets at its rigs' present hashrate, and so remembers nothing. A rig that was slower or down looks silenced, which only withholds a vote.
+  A week is 604,800 hashes for each rig, so they are drawn 20,000 at a time between other work.
+- A vote is free, so the pool takes one for each voter, and drops one that the tip no longer allows. Otherwise a vote that a reorg had undone would hold its key's nonce for a day.
+- A staged reorg reuses the tickets that it replaces. Leaving the spare rig out of the rate would have put a rule for tests into consensus.
+
+**Our mistakes.** We asked whether a voter had a seat in the elected set, and devices have seats too. Their votes weighed nothing, but the pool and the blocks would have carried them. A test on
+real processes caught it. And the new field in genesis changed the simulation's lottery, which moved an old test's power cut to just after a handover. Every node lost the
+seal, and with eight devices left it could not be decided again, so the vault was frozen past its deadline. A change of office now goes to disk before anything follows from it.
+
+**On real processes.** In `scenarios/hashrate-quits.json`, six members with 40% of the hashrate are killed for good, with epochs of 400 blocks and the week cut to one election. The first
+election was void, at 1,833 blocks a day where 2,160 were needed. The five members that were left voted by themselves, the second election took office, and all 17,604 withdrawals were paid, 99% of
+them in the next Basalt block. In an epoch of 2,880 blocks, losing 40% for five hours gave a rate of 2,573, which voids nothing. The real week has been run only in the chain's own tests.
+
 ## What is left
 
-- The pace knows only the hashrate that it has seen. If the hashrate grows while an attacker silences all of the growth, nothing is slow.
-- Someone who rents hashrate for one epoch raises the pace, and later elections are declined until operators accept the old one.
-- The devices can still refuse to seal, and so choose among the elections that kept the pace. That gains them the luck in the table.
+- Hashrate that no sealed election has shown does not count, so the devices gain by keeping all growth out.
+- Someone who rents hashrate for one epoch voids later elections until the winners vote, and may be most of those winners.
+- The nine-in-ten test takes every orphan for silencing. A network that loses more than a tenth of its blocks to races heals only by its operators' votes.
+- The devices can still refuse to seal, and so choose among the elections that were not void. The bound allows for that luck.

@@ -224,7 +224,7 @@ function voidElection({ turnout: { closed }, void: { since, voters, voted, neede
       ["Winners' blocks a day", count(closed.rate)],
       ["Usual", count(closed.usual_rate)],
       ["Voted for a lower rate", percent(voted, total)],
-      ["Votes needed", percent(needed, total)],
+      ["Votes needed", `over ${percent(needed - 1, total)}`],
     ),
     slowed.length
       ? table(
