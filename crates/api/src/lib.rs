@@ -29,8 +29,8 @@ pub use events::{Cursor, Event};
 #[cfg(feature = "faults")]
 pub use faults::Fault;
 pub use money::{
-    Account, AddressRole, Balance, Coin, DepositAddress, DepositQuery, Prices, Quote, QuoteQuery,
-    VaultAddress, VaultSummary,
+    Account, AddressRole, AtRisk, Balance, Coin, DepositAddress, DepositQuery, Prices, Quote, QuoteQuery,
+    SafeToForget, VaultAddress, VaultSummary,
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use requests::{
@@ -39,6 +39,7 @@ pub use requests::{
 pub use seen::{SEEN_HEADER, Seen};
 pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
 pub use status::{
-    Alarm, Bump, BumpCause, Counts, Delay, DelayCause, HistoryQuery, Sample, Standing, Status, StatusQuery,
+    Alarm, Bump, BumpCause, CostlyPayout, Counts, Delay, DelayCause, HistoryQuery, Sample, Standing, Status,
+    StatusQuery,
 };
 pub use turnout::{CastVote, Turnout, Turnouts, VoidElection, Voter};

@@ -124,16 +124,42 @@ pub struct VaultSummary {
     pub owed: Sats,
     /// What the vault holds beyond that. It pays Basalt's fees.
     pub reserve: Sats,
+    /// What the reserve has sent to old addresses to pay for sweeps. What they do not need comes back.
+    pub fee_outputs: Sats,
+    /// What is left of the daily limit for the fees of payouts, beyond what their users pay.
+    pub limit_left_for_payouts: Sats,
+    /// What is left of the daily limit for fee outputs.
+    pub limit_left_for_sweeps: Sats,
+    /// Which signer sets may delete their keys.
+    pub safe_to_forget: SafeToForget,
     /// How many deposits Basalt's best chain has earned a credit for, buried or not.
     pub deposits: u64,
     /// How many of them Larkspur's best chain has credited.
     pub deposits_credited: u64,
     /// The mined baton.
     pub baton: OutPoint,
-    /// How many payouts wait in Basalt's mempool.
+    /// How many payouts wait in Basalt's mempool: none or one.
     pub pending_payouts: usize,
     /// Every address that holds a coin or is in office, oldest first.
     pub addresses: Vec<VaultAddress>,
+}
+
+/// The signer sets whose keys are no longer needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SafeToForget {
+    /// Those of all earlier epochs.
+    pub before: Epoch,
+    /// But not these.
+    pub except: Vec<AtRisk>,
+}
+
+/// A retired signer set that must keep its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AtRisk {
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// What lies at its address, or could still be swept there. It is zero during the six blocks after the last of that has moved.
+    pub value: Sats,
 }
 
 /// One epoch's address.

@@ -1,9 +1,10 @@
 //! Where a node stands, and what it is worried about.
 
+use bitcoin::Txid;
 use chain::{BlockHash, GenesisHash, Millis, SealNumber};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use vault::{BasaltHeight, Epoch};
+use vault::{BasaltHeight, Epoch, Key, Sats};
 
 use crate::{BlockRef, Prices, Turnouts};
 
@@ -43,6 +44,8 @@ pub struct Status {
     pub bump: Option<Bump>,
     /// How fast elections fill, and whether the last one was void.
     pub turnout: Turnouts,
+    /// The last payouts that this node approved and that turned out costly, oldest first. It forgets them when it restarts.
+    pub costly_payouts: Vec<CostlyPayout>,
     /// What an operator must look at.
     pub alarms: Vec<Alarm>,
     /// How many peers are connected.
@@ -104,6 +107,10 @@ pub enum DelayCause {
     AwaitingSeal,
     /// The reserve cannot pay Basalt's fee.
     ReserveEmpty,
+    /// The daily limit on what fees may take from the reserve is used up. A part of it is restored with each Basalt block.
+    FeeLimit,
+    /// Signers refuse the fee rate of this device's payouts, because their estimates are more than a quarter apart.
+    EstimatesDiffer,
     /// Basalt's market rate is above the fee cap.
     FeesTooHigh,
     /// The coins for the next payment are still on their way from an old address, or are being gathered.
@@ -114,8 +121,6 @@ pub enum DelayCause {
     Pinned,
     /// Basalt's blocks have left the pending payout out, and its fee is being raised.
     PassedOver,
-    /// The coins for the next payment were left at an old address to keep the reserve's floor, and are being swept now.
-    ReserveFloor,
     /// Nothing that this node can see stands in the way, yet Basalt has no payout.
     AwaitingSignatures,
     /// Something else; see the message.
@@ -142,6 +147,24 @@ pub enum BumpCause {
     Pinned,
     /// Blocks left it out, although it paid the estimated market rate.
     PassedOver,
+}
+
+/// A payout that cost the reserve more than usual, or that a block left out, and the device that asked for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CostlyPayout {
+    /// The transaction.
+    #[schema(value_type = String)]
+    pub txid: Txid,
+    /// The device's key, as the setting `refuse_coordinators` takes it.
+    #[serde(with = "vault::as_bech32")]
+    #[schema(value_type = String)]
+    pub coordinator: Key,
+    /// What it paid, or offered, the miner.
+    pub fee: Sats,
+    /// The block that mined it, or left it out.
+    pub basalt_height: BasaltHeight,
+    /// Whether it was mined, at a fee above the band. If not, the block left it out.
+    pub mined: bool,
 }
 
 /// Something that an operator must look at.

@@ -10,8 +10,8 @@ use vault::{BasaltHeight, FeeRate, Sats, VBytes};
 
 /// The confirmation target of [`Survey::urgent_rate`], in blocks.
 pub const URGENT_TARGET: u16 = 1;
-/// The confirmation target of [`Survey::patient_rate`]. It is far more than the sweeps that we keep
-/// pending, so that they never bid against each other.
+/// The confirmation target of [`Survey::patient_rate`]. It is far more than the sweeps that one payout's fee outputs
+/// pay for, so that they do not bid against each other.
 pub const PATIENT_TARGET: u16 = 25;
 
 /// A question for Basalt. At most one `Block` and one `Survey` are outstanding at a time.
@@ -26,9 +26,9 @@ pub enum Request {
         parent: Option<bitcoin::BlockHash>,
     },
     /// The fee market and our own transactions in the mempool (`estimatesmartfee`, `gettxspendingprevout`,
-    /// `getmempoolentry`, `getmempoolcluster`, `getrawtransaction`).
+    /// `getmempoolentry`, `getrawtransaction`).
     Survey {
-        /// The mined baton, where the chain of pending payouts starts.
+        /// The mined baton.
         baton: OutPoint,
         /// Coins that sweeps may be spending. Usually none.
         coins: Vec<OutPoint>,
@@ -124,8 +124,8 @@ pub struct Survey {
     pub urgent_rate: FeeRate,
     /// The estimate for [`PATIENT_TARGET`].
     pub patient_rate: FeeRate,
-    /// The transaction that spends the baton, then the one that spends its first output, and so on.
-    pub payouts: Vec<PendingPayout>,
+    /// The transaction that spends the baton.
+    pub payout: Option<PendingPayout>,
     /// The transactions that spend the coins that were asked about.
     pub sweeps: Vec<PendingSweep>,
 }
@@ -141,9 +141,6 @@ pub struct PendingPayout {
     pub with_descendants: Load,
     /// The rate of its chunk, at which Basalt would mine it. Unmined parents lower it, and rich descendants raise it.
     pub chunk_rate: FeeRate,
-    /// How many other transactions are in its cluster, and their size: its descendants' other parents, and so on. It is
-    /// given for the first payout only.
-    pub relatives: Load,
     /// Basalt's height when it entered the mempool.
     pub entered: BasaltHeight,
 }
@@ -151,14 +148,12 @@ pub struct PendingPayout {
 impl PendingPayout {
     /// A payout that nothing else in the mempool spends from.
     pub fn alone(tx: &Transaction, own: Load, entered: BasaltHeight) -> Self {
-        Self {
-            tx: Arc::new(tx.into()),
-            own,
-            with_descendants: own,
-            chunk_rate: own.rate(),
-            relatives: Load::default(),
-            entered,
-        }
+        Self { tx: Arc::new(tx.into()), own, with_descendants: own, chunk_rate: own.rate(), entered }
+    }
+
+    /// Whether another transaction spends from it, which a replacement would have to pay for.
+    pub(crate) fn is_pinned(&self) -> bool {
+        self.with_descendants.count > 1
     }
 }
 
@@ -169,9 +164,7 @@ pub struct PendingSweep {
     pub txid: Txid,
     /// Those of the coins that were asked about that it spends.
     pub coins: Vec<OutPoint>,
-    /// Its size and fee.
-    pub own: Load,
-    /// The same with all its descendants: what a replacement evicts.
+    /// Its size and fee, with all its descendants: what a replacement evicts.
     pub with_descendants: Load,
     /// The rate of its chunk, at which Basalt would mine it. Unmined parents lower it, and rich descendants raise it.
     pub chunk_rate: FeeRate,

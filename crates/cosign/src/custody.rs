@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::follower::Follower;
 use crate::job::{Done, Job, Outcome};
-use crate::mempool::Mempool;
+use crate::mempool::{Mempool, Snapshot};
 use crate::message::Message;
 use crate::pledges::Pledges;
 use crate::queries::Diagnosis;
@@ -32,7 +32,6 @@ const OTHERS_SURVEY_EVERY: Millis = Millis(2_000);
 
 /// Something that happened.
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "an event is handled at once, and never stored")]
 pub enum Event {
     /// Time has passed, or the [`World`] has changed.
     Tick,
@@ -94,9 +93,9 @@ pub struct Custody {
     pub(crate) mempool: Mempool,
     pub(crate) diagnosis: Cell<Option<Diagnosis>>,
     surveyor: Surveyor,
-    signer: Signer,
+    pub(crate) signer: Signer,
     pledges: Pledges,
-    coordinator: Option<Coordinator>,
+    pub(crate) coordinator: Option<Coordinator>,
     alarm: Option<Alarm>,
 }
 
@@ -118,6 +117,20 @@ impl Custody {
         }
     }
 
+    /// From now on this node signs nothing that one of `devices` proposes. They can still sign, and another device steps in for them.
+    pub fn refuse_coordinators(&mut self, devices: Vec<Key>) {
+        self.signer.refused = devices;
+    }
+
+    /// The two chains and the mempool as this node last saw them, however long ago that was.
+    pub(crate) fn view<'a>(&'a self, chain: &'a Chain) -> Option<(View<'a>, Snapshot<'a>)> {
+        let books = self.follower.books()?;
+        Some((
+            View { genesis: &self.genesis, chain, books, vaults: &self.vaults },
+            self.mempool.snapshot(books)?,
+        ))
+    }
+
     /// Takes one event, and does all that has become possible.
     pub fn handle(&mut self, event: Event, world: &World) -> Vec<Action> {
         let mut surveyor = std::mem::take(&mut self.surveyor);
@@ -135,9 +148,6 @@ impl Custody {
             Event::Message { from, message } => self.hear(&mut cx, from, message),
             Event::Basalt(reply) => self.hear_basalt(&mut cx, reply),
             Event::Done(Done(outcome)) => self.finish(&mut cx, outcome),
-        }
-        if let Some(books) = self.follower.books() {
-            self.mempool.count_misses(books, chain);
         }
         self.derive(&mut cx, world.ready);
         self.watch(&cx);
@@ -191,7 +201,7 @@ impl Custody {
                 self.signer.nonces_made(cx, coordinator, session, nonces)
             }
             (Outcome::Verified { txid, signer, share, valid }, Some(coordinator)) => {
-                coordinator.verified(cx, txid, signer, share, valid);
+                coordinator.verified(txid, signer, share, valid);
             }
             (Outcome::Session(session, result), Some(coordinator)) => coordinator.worked(session, result),
             (Outcome::Verified { .. } | Outcome::Session(..), None) => {}
@@ -238,11 +248,13 @@ impl Custody {
         // Funds are lost if a seal is taken as proof of a deposit. Retired keys can show a node a seal of anything.
         let is_backed = || cx.chain.last_credit().is_none_or(|credit| self.follower.has_logged(credit));
         let books = self.follower.current(cx.now).filter(|_| ready && self.alarm.is_none() && is_backed());
-        let view =
-            books.and_then(|books| View::new(&self.genesis, cx.chain, books, &self.vaults, &self.mempool));
+        let view = books.and_then(|books| {
+            let view = View { genesis: &self.genesis, chain: cx.chain, books, vaults: &self.vaults };
+            Some((view, self.mempool.snapshot(books)?))
+        });
         self.signer.step(cx, view.as_ref(), &mut self.pledges);
-        if let Some((coordinator, view)) = self.coordinator.as_mut().zip(view) {
-            coordinator.step(cx, &view, self.mempool.version());
+        if let Some((coordinator, (view, mempool))) = self.coordinator.as_mut().zip(view) {
+            coordinator.step(cx, &view, &mempool);
         }
     }
 

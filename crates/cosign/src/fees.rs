@@ -1,43 +1,45 @@
-//! What coordinators bid, and the band around it in which signers agree.
+//! Which fees a signer accepts for a payout. This is the only rule that reads anything but the two chains: the signer's own estimate
+//! of the market fee rate. It protects no money, since the [budget](crate::reserve) bounds every fee. It keeps prices fair and waste small.
 
-use chain::Params;
-use vault::{FeeRate, Sats};
+use vault::{FeeRate, Sats, VBytes};
 
-use crate::basalt::Survey;
+use crate::refusal::{Refusal, require};
+use crate::view::View;
 
-/// The most that [`sweep_rate`] adds for the size of the coins.
-const SWEEP_PREMIUM: FeeRate = FeeRate::from_sat_per_kvb(2 * u64::BITS as u64);
+/// Any payout may pay for this much more than its own size, which evicts the ordinary transactions of its recipients.
+pub(crate) const LEAST_ALLOWANCE: VBytes = VBytes(2_500);
+/// The allowance covers a whole cluster once this many blocks have held no payout.
+const BLOCKS_TO_FULL_ALLOWANCE: u64 = 4;
 
-/// A little over the estimate, and always over the sweeps, so that a payout is first into the next block.
-pub(crate) fn payout_rate(survey: &Survey, params: &Params) -> FeeRate {
-    (bid(survey.urgent_rate) + SWEEP_PREMIUM).min(params.fee_cap)
+/// The coordinator's rate is within a quarter of the signer's estimate, and the fee is at most the top of that band plus the allowance.
+pub(crate) fn check(
+    view: &View,
+    estimate: FeeRate,
+    rate: FeeRate,
+    size: VBytes,
+    fee: Sats,
+) -> Result<(), Refusal> {
+    require(rate >= estimate.scaled(3, 4), Refusal::FeeTooLow)?;
+    let is_within =
+        rate <= top_of_band(view, estimate) && fee <= most_fee(view, estimate, size, allowance(view));
+    require(is_within, Refusal::FeeTooHigh)
 }
 
-/// A little over the estimate, plus a hair for each doubling of the coins' size so that Basalt mines the largest first.
-pub(crate) fn sweep_rate(survey: &Survey, typical_coin: Sats) -> FeeRate {
-    bid(survey.patient_rate) + FeeRate::from_sat_per_kvb(2 * u64::from(typical_coin.0.max(1).ilog2()))
+/// The highest rate that a signer with this estimate accepts.
+pub(crate) fn top_of_band(view: &View, estimate: FeeRate) -> FeeRate {
+    (estimate.scaled(5, 4) + FeeRate::from_sat_per_vb(1)).min(view.genesis.params.fee_cap)
 }
 
-/// The most that [`sweep_rate`] can be.
-pub(crate) fn highest_sweep_rate(survey: &Survey) -> FeeRate {
-    bid(survey.patient_rate) + SWEEP_PREMIUM
+pub(crate) fn most_fee(view: &View, estimate: FeeRate, size: VBytes, allowance: VBytes) -> Sats {
+    top_of_band(view, estimate).fee_for(size) + estimate.min(view.genesis.params.fee_cap).fee_for(allowance)
 }
 
-/// Signers refuse anything under their own estimate, which may be a little higher than ours.
-fn bid(estimate: FeeRate) -> FeeRate {
-    estimate + scaled(estimate, 1, 50)
-}
-
-/// The highest rate that a signer accepts without an allowance.
-pub(crate) fn highest_fair(estimate: FeeRate) -> FeeRate {
-    scaled(estimate, 5, 4) + FeeRate::from_sat_per_vb(1)
-}
-
-/// The lowest rate that a signer accepts as the price for users.
-pub(crate) fn lowest_fair(estimate: FeeRate) -> FeeRate {
-    scaled(estimate, 3, 4)
-}
-
-fn scaled(rate: FeeRate, numerator: u64, denominator: u64) -> FeeRate {
-    FeeRate::from_sat_per_kvb(rate.sat_per_kvb().saturating_mul(numerator) / denominator)
+/// How many vB of other transactions a payout may pay for evicting: a quarter of a cluster for each block since the last payout.
+///
+/// A cluster that Basalt does not mine pays less than the market fee rate, so the whole allowance evicts any pin. Spending it takes a
+/// mined payout, which starts the count again, so a hostile coordinator wastes at most a quarter of a cluster a block.
+pub(crate) fn allowance(view: &View) -> VBytes {
+    let blocks = u64::from(view.books.blocks_since_payout()).min(BLOCKS_TO_FULL_ALLOWANCE);
+    let cluster = view.genesis.params.max_cluster_size;
+    VBytes(cluster.0.saturating_mul(blocks) / BLOCKS_TO_FULL_ALLOWANCE).max(LEAST_ALLOWANCE)
 }

@@ -1,14 +1,13 @@
 //! A node's own view of Basalt's mempool: the newest survey, and what the node itself has broadcast since.
+//!
+//! Coordinators plan by it and the status shows it. A signer takes nothing from it but the estimate.
 
 use bitcoin::OutPoint;
-use chain::Chain;
-use vault::FeeRate;
+use vault::{BasaltHeight, FeeRate};
 
 use crate::basalt::{PendingPayout, Survey};
 use crate::baton::Baton;
 use crate::books::Books;
-use crate::fees;
-use crate::missed::{MissCounter, Missed};
 use crate::status::{Bump, BumpCause};
 
 #[derive(Default)]
@@ -18,9 +17,37 @@ pub(crate) struct Mempool {
     overtaken: bool,
     /// Counts changes, so that work which depends on the survey is not repeated.
     version: u64,
-    /// The last bump that was seen, and the baton that its payout spends.
-    bump: Option<(OutPoint, Bump)>,
-    misses: MissCounter,
+    spends: Option<Spends>,
+}
+
+/// What was seen of the payouts that have replaced each other as spends of one baton.
+struct Spends {
+    baton: OutPoint,
+    first_entered: BasaltHeight,
+    bump: Option<Bump>,
+}
+
+/// The mempool beside the newest block. A survey that is older still serves: what was mined, or lost to a conflict, drops out.
+#[derive(Clone, Copy)]
+pub(crate) struct Snapshot<'a> {
+    pub(crate) survey: &'a Survey,
+    pub(crate) version: u64,
+    /// The payout that spends the mined baton.
+    pub(crate) pending: Option<&'a PendingPayout>,
+    /// The baton that the pending payout makes, or else the mined one.
+    pub(crate) newest_baton: Baton,
+    /// How many blocks have left out the pending payout and those that it replaced.
+    pub(crate) missed: u32,
+}
+
+impl<'a> Snapshot<'a> {
+    /// The mempool as it will be once Basalt has accepted `payout`.
+    pub(crate) fn with(self, books: &Books, payout: Option<&'a PendingPayout>) -> Self {
+        match payout.and_then(|payout| books.baton().pass(&payout.tx)) {
+            Some(newest_baton) => Self { pending: payout, newest_baton, ..self },
+            None => self,
+        }
+    }
 }
 
 impl Mempool {
@@ -28,24 +55,18 @@ impl Mempool {
         self.survey.as_ref()
     }
 
-    pub(crate) fn missed(&self) -> Missed {
-        self.misses.missed()
-    }
-
-    /// To be called after each new block, seal, survey or payout.
-    pub(crate) fn count_misses(&mut self, books: &Books, chain: &Chain) {
-        if let Some(survey) = &self.survey {
-            self.misses.look(books, survey, chain);
-        }
-    }
-
-    pub(crate) fn version(&self) -> u64 {
-        self.version
+    /// `None` until the mempool has been surveyed.
+    pub(crate) fn snapshot(&self, books: &Books) -> Option<Snapshot<'_>> {
+        let (survey, baton) = (self.survey.as_ref()?, *books.baton());
+        let empty = Snapshot { survey, version: self.version, pending: None, newest_baton: baton, missed: 0 };
+        let snapshot = empty.with(books, survey.payout.as_ref());
+        let since = self.spends.as_ref().filter(|_| snapshot.pending.is_some()).map(|it| it.first_entered);
+        Some(Snapshot { missed: since.map_or(0, |it| books.height().0.saturating_sub(it.0)), ..snapshot })
     }
 
     /// The last bump of the payout that spends `baton`. It is for people: a survey can miss one.
     pub(crate) fn bump(&self, baton: OutPoint) -> Option<Bump> {
-        self.bump.filter(|&(spent, _)| spent == baton).map(|(_, bump)| bump)
+        self.spends.as_ref().filter(|spends| spends.baton == baton)?.bump
     }
 
     pub(crate) fn survey_begun(&mut self) {
@@ -53,70 +74,54 @@ impl Mempool {
     }
 
     pub(crate) fn update(&mut self, mut survey: Survey, lists_sweeps: bool) {
-        if let Some(known) = self.survey.take() {
+        if let Some(known) = &self.survey {
             if self.overtaken {
-                survey.payouts.clone_from(&known.payouts);
+                survey.payout.clone_from(&known.payout);
             }
-            self.bump = survey
-                .payouts
-                .first()
-                .and_then(|new| bumped(&known.payouts, new, survey.urgent_rate))
-                .or(self.bump);
             if !lists_sweeps {
                 survey.sweeps.clone_from(&known.sweeps);
             }
-            self.version += u64::from(survey != known);
         }
-        self.survey = Some(survey);
+        self.replace(survey);
     }
 
     /// Notes a payout of our own that Basalt has accepted, so that the next one need not wait for a survey.
     pub(crate) fn add_payout(&mut self, payout: PendingPayout) {
-        let Some(Survey { payouts, urgent_rate, .. }) = &mut self.survey else { return };
-        self.bump = bumped(payouts, &payout, *urgent_rate).or(self.bump);
-        let parent = payout.tx.inputs.first().map(|baton| baton.txid);
-        payouts.truncate(
-            payouts.iter().position(|pending| Some(pending.tx.txid) == parent).map_or(0, |at| at + 1),
-        );
-        let mut descendants = payout.own;
-        for ancestor in payouts.iter_mut().rev() {
-            descendants = descendants + ancestor.own;
-            ancestor.with_descendants = descendants;
+        if let Some(known) = &self.survey {
+            self.replace(Survey { payout: Some(payout), ..known.clone() });
+            self.overtaken = true;
         }
-        payouts.push(payout);
-        self.overtaken = true;
-        self.version += 1;
+    }
+
+    fn replace(&mut self, survey: Survey) {
+        let baton = survey.payout.as_ref().and_then(|payout| payout.tx.inputs.first());
+        self.spends = survey.payout.as_ref().zip(baton).map(|(new, &baton)| {
+            let old = self.survey.as_ref().and_then(|known| known.payout.as_ref());
+            match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
+                Some((spends, old)) => {
+                    Spends { bump: bump(old, new, survey.urgent_rate).or(spends.bump), ..spends }
+                }
+                None => Spends { baton, first_entered: new.entered, bump: None },
+            }
+        });
+        self.version += u64::from(self.survey.as_ref() != Some(&survey));
+        self.survey = Some(survey);
     }
 }
 
-/// Whether `new` replaces the first of `old` for another reason than to pay more withdrawals.
-fn bumped(old: &[PendingPayout], new: &PendingPayout, market: FeeRate) -> Option<(OutPoint, Bump)> {
-    let (rival, &baton) = (old.first()?, new.tx.inputs.first()?);
-    if rival.tx.inputs.first() != Some(&baton) || rival.tx.txid == new.tx.txid {
+/// Whether `new` replaces `old` for another reason than to pay more withdrawals.
+fn bump(old: &PendingPayout, new: &PendingPayout, market: FeeRate) -> Option<Bump> {
+    let (from, to) = (old.own.rate(), new.own.rate());
+    let cause = if old.tx.txid == new.tx.txid {
         return None;
-    }
-    let (from, to) = (rival.own.rate(), new.own.rate());
-    let cause = if rival.with_descendants.count > old.len() as u64 {
+    } else if old.is_pinned() {
         BumpCause::Pin
-    } else if rival.chunk_rate < market {
+    } else if old.chunk_rate < market {
         BumpCause::Market
-    } else if rival.entered < new.entered && from < fees::lowest_fair(to) {
+    } else if old.entered < new.entered && from < to.scaled(3, 4) {
         BumpCause::PassedOver
     } else {
         return None;
     };
-    Some((baton, Bump { cause, from, to }))
-}
-
-/// The pending payouts that descend from the mined `baton`, each with the baton that it makes.
-///
-/// A survey that is older than the newest block still serves: what was mined, or lost to a rival, drops out.
-pub(crate) fn pending_after<'a>(survey: &'a Survey, baton: &Baton) -> Vec<(&'a PendingPayout, Baton)> {
-    let unmined =
-        survey.payouts.iter().skip_while(|payout| payout.tx.inputs.first() != Some(&baton.outpoint));
-    let pass = |baton: &mut Baton, payout: &'a PendingPayout| {
-        *baton = baton.pass(&payout.tx)?;
-        Some((payout, *baton))
-    };
-    unmined.scan(*baton, pass).collect()
+    Some(Bump { cause, from, to })
 }

@@ -92,13 +92,10 @@ impl Rescan {
             return Err(Reorganized);
         }
         for tx in &block.transactions {
-            let spent = tx.inputs.iter().filter_map(|input| self.coins.take(input, &self.addresses));
+            let spent = tx.inputs.iter().filter_map(|input| self.coins.remove(input));
             let spent: Vec<_> = spent.collect();
             for coin in flow::coins_made(tx, &spent, &self.addresses, self.deposit_fee) {
-                // A sweep from an older address is here already, with the claims that it carries.
-                if self.coins.get(&coin.outpoint).is_none() {
-                    self.coins.insert(coin);
-                }
+                self.coins.insert(coin);
             }
         }
         (self.next, self.last_read) = (self.next.plus(1), Some(block.hash));

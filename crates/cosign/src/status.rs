@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BlockId, Seq, codec};
-use vault::{BasaltHeight, Epoch, FeeRate, Sats};
+use vault::{BasaltHeight, Epoch, FeeRate, Key, Sats};
 
 /// A payout that Basalt has mined or holds in its mempool.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,7 +27,7 @@ impl PayoutRecord {
     }
 }
 
-/// The vault's balance sheet at the newest Basalt block: `held = owed + uncredited + reserve - shortfall`.
+/// The vault's balance sheet at the newest Basalt block: `held = owed + uncredited + fee_outputs + reserve - shortfall`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Balance {
     /// The baton and all coins at the addresses that have been in office.
@@ -36,6 +36,8 @@ pub struct Balance {
     pub owed: Sats,
     /// Late deposits that will be owed once they are swept.
     pub uncredited: Sats,
+    /// Unspent fee outputs. They have left the reserve, since a sweep that burns them may have been signed.
+    pub fee_outputs: Sats,
     /// What is left to pay Basalt's fees.
     pub reserve: Sats,
     /// What is missing. Only a theft makes this more than zero.
@@ -53,8 +55,48 @@ pub struct AddressStatus {
     pub coins: usize,
     /// What they are worth.
     pub value: Sats,
-    /// How many of them could each pay for a sweep at the present market rate. Zero unless the address is retired.
+    /// How many of them are each worth more than a sweep by the script. Zero unless the address is retired.
     pub worth_sweeping: usize,
+}
+
+/// Which signer sets may delete their keys: nothing that was ever signed can bring a coin that is owed to their addresses.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SafeToForget {
+    /// The sets of all earlier epochs may. It is the epoch of the buried baton.
+    pub before: Epoch,
+    /// But not these. Each comes with what lies at its address or could still arrive there, which is zero while a reorg could change that.
+    pub except: Vec<(Epoch, Sats)>,
+}
+
+impl SafeToForget {
+    /// Whether the set of `epoch` may.
+    pub fn contains(&self, epoch: Epoch) -> bool {
+        epoch < self.before && self.except.iter().all(|&(it, _)| it != epoch)
+    }
+}
+
+/// A payout that this signer approved, and that turned out to cost the reserve money or the users time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CostlyPayout {
+    /// The transaction.
+    pub txid: Txid,
+    /// The device that asked for it.
+    pub coordinator: Key,
+    /// What it paid, or offered, the miner.
+    pub fee: Sats,
+    /// The block that mined it, or left it out.
+    pub height: BasaltHeight,
+    /// What was costly about it.
+    pub why: Costliness,
+}
+
+/// What makes a payout costly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Costliness {
+    /// It was mined, and had drawn on the allowance. An honest coordinator does so only to replace another.
+    AboveBand,
+    /// A block left it out. That happens to an honest coordinator when the market fee rate rises.
+    LeftOut,
 }
 
 /// The pending payout was replaced by a dearer one, so that it need not wait.
@@ -96,20 +138,21 @@ pub enum Delay {
     /// Paying would leave the vault with less than Larkspur owes.
     #[error("the fee reserve is empty; a plain payment to the vault tops it up")]
     ReserveEmpty,
+    /// Paying would take more from the reserve than is left of the daily limit.
+    #[error("the daily limit on fees is used up; a part of it is restored with each Basalt block")]
+    FeeLimit,
+    /// This device's last payout was refused for its fee rate.
+    #[error("signers refuse the payout's fee rate, because their estimates are more than a quarter apart")]
+    EstimatesDiffer,
     /// The baton's address has too little for the next withdrawal.
     #[error("the coins for the next withdrawal are still at an older address, waiting to be swept")]
     AwaitingSweeps,
     /// The next withdrawal needs more inputs than one transaction holds.
     #[error("the next withdrawal is large, and its coins are being gathered")]
     Gathering,
-    /// The pending payouts are as large as Basalt allows.
+    /// The pending payout is as large as Basalt allows, or has been replaced as often as its fee allows.
     #[error("the pending payout is full, and the next one follows once Basalt has mined it")]
     Full,
-    /// The coins for the next withdrawal were left at an old address to keep the reserve's floor.
-    #[error(
-        "sweeps had stopped at the reserve's floor, and the coins for the next withdrawal are being swept now"
-    )]
-    ReserveFloor,
     /// Replacing the pending payout would mean paying for a recipient's transactions, which is needless or not allowed yet.
     #[error(
         "a recipient has pinned the pending payout; Basalt mines it, or it is replaced after at most four blocks"

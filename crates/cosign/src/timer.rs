@@ -2,8 +2,8 @@
 
 use chain::Millis;
 
-/// Runs from when it is started until its time is up. A new one is not running.
-#[derive(Clone, Copy, Debug, Default)]
+/// Runs from when it is started until its time is up. A new one is not running. Of two, the one that ends later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Timer {
     until: Option<Millis>,
 }

@@ -102,7 +102,7 @@ impl Story {
         _ = blocks.next().map(|block| ahead.replica.submit_block(block, start));
         _ = ahead.replica.flush(start);
         hosts[usize::from(HOSTS - 1)] = ahead.connected(HOSTS - 1);
-        story.converse(&mut hosts, |_| false, |_, host| !host.custody().pending().is_empty());
+        story.converse(&mut hosts, |_| false, |_, host| host.custody().pending().is_some());
         let Host { replica, now, .. } = &mut hosts[1];
         _ = blocks.next().map(|block| replica.submit_block(block, *now));
         _ = replica.submit(story.network.withdrawal(0, 1, Sats(70_000)));

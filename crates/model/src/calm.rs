@@ -113,10 +113,7 @@ impl Calm<'_> {
         let signed = |relies_on| {
             let share = |device: &Device| {
                 let lock = device.lock.and(self.polka()).map(|polka| polka.block);
-                self.model.rules.sign(
-                    self.sight(device),
-                    Ask { parent: self.state.basalt.mined.clone(), relies_on, lock },
-                )
+                self.model.rules.sign(self.sight(device), Ask { relies_on, lock })
             };
             let shares: Vec<_> = self.state.devices.iter().filter_map(share).collect();
             shares

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::OutPoint;
 use chain::testing::{Network, Setup, device, federation, recipient};
 use chain::{BURIED_DEPTH, BlockId, Body, Chain, Header, Params, SAVED_DEPTH, Seal, SealNumber, Statement};
 use cosign::basalt::BasaltTx;
@@ -99,8 +98,8 @@ impl Stage {
         Lock { candidate: Candidate { statement, attestations }, polka: Polka { round: 0, prevotes } }
     }
 
-    /// Basalt's blocks, and in its mempool the payouts that lead on from there to `baton`.
-    pub(crate) fn basalt(&self, basalt: &Basalt, baton: &[Payout]) -> ScriptedBasalt {
+    /// Basalt's blocks. No signer reads its mempool.
+    pub(crate) fn basalt(&self, basalt: &Basalt) -> ScriptedBasalt {
         let mined: Vec<_> = self.drafts(&basalt.mined).map(|draft| BasaltTx::from(&draft.tx)).collect();
         let (buried, shallow) = mined.split_at(basalt.buried);
         let tip = match basalt.clock {
@@ -114,13 +113,7 @@ impl Stage {
         scripted.mine(buried.to_vec());
         scripted.mine(shallow.to_vec());
         scripted.idle(BURIED_DEPTH - 2);
-        scripted.pending = self.drafts(baton).skip(mined.len()).map(|draft| draft.pending()).collect();
         scripted
-    }
-
-    pub(crate) fn outpoint(&self, baton: &[Payout]) -> OutPoint {
-        let made = self.drafts(baton).last().map(|draft| OutPoint::new(draft.proposal.txid, 0));
-        made.unwrap_or(self.network.genesis.basalt.baton)
     }
 
     /// Whom the real transactions pay, in order.

@@ -58,7 +58,7 @@ impl Protocol {
     }
 
     fn sign(&self, state: &mut State, index: usize, ask: Ask) -> Option<()> {
-        let (device, mut baton) = (&mut state.devices[index], ask.parent.clone());
+        let (device, mut baton) = (&mut state.devices[index], state.basalt.mined.clone());
         let sight = Sight { heaviest: ask.relies_on.fork(), ..Sight::of(&device.disk, &state.basalt) };
         let (disk, payout) = self.rules.sign(sight, ask)?;
         baton.push(payout);
@@ -95,21 +95,16 @@ impl Protocol {
         // It may or may not have heard of a polka that overrides its lock.
         let later = device.lock.into_iter().flat_map(|lock| state.polkas_after(lock));
         for lock in later.map(Some).chain([device.lock]).map(|lock| lock.map(|motion| motion.block)) {
-            let pending = state.payouts.iter().filter(|&(baton, &signed)| {
-                signed && baton.len() > state.basalt.mined.len() && baton.starts_with(&state.basalt.mined)
-            });
-            for parent in pending.map(|(baton, _)| baton).chain([&state.basalt.mined]) {
-                let is_in_bounds = |&block: &Block| {
-                    let is_it = |baton: &Lineage| {
-                        baton
-                            .split_last()
-                            .is_some_and(|(last, rest)| last.relies_on == block && rest == parent)
-                    };
-                    state.payouts.len() < self.bounds.payouts || state.payouts.keys().any(is_it)
+            let is_in_bounds = |&block: &Block| {
+                let is_it = |baton: &Lineage| {
+                    baton
+                        .split_last()
+                        .is_some_and(|(last, rest)| last.relies_on == block && rest == state.basalt.mined)
                 };
-                let ask = |relies_on| Step::Sign(index, Ask { parent: parent.clone(), relies_on, lock });
-                steps.extend(Block::ALL.into_iter().filter(is_in_bounds).map(ask));
-            }
+                state.payouts.len() < self.bounds.payouts || state.payouts.keys().any(is_it)
+            };
+            let ask = |relies_on| Step::Sign(index, Ask { relies_on, lock });
+            steps.extend(Block::ALL.into_iter().filter(is_in_bounds).map(ask));
         }
     }
 }

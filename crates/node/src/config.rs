@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use vault::Key;
+use vault::{Bech32Key, Key};
 
 use crate::PeerAddress;
 
@@ -24,6 +24,9 @@ pub struct Config {
     /// Opens the fault controls to whoever has the node's cookie, and lifts the API's limits. `larkspurd` refuses it.
     #[serde(default)]
     pub testing: bool,
+    /// The keys of devices whose proposals this node will not sign. The status names those that ask for costly payouts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub refuse_coordinators: Vec<Bech32Key>,
     /// The key files.
     pub keys: Keys,
     /// The rigs that this node mines with.

@@ -221,7 +221,7 @@ impl Trial {
                 must_agree = ?custody.must_agree(chain),
                 baton = ?custody.baton().map(|baton| (baton.paid, baton.relies_on)),
                 home = ?custody.home().map(Vault::epoch),
-                pending = custody.pending().len(),
+                pending = custody.pending().is_some(),
             );
         }
     }

@@ -89,7 +89,7 @@ impl Keyring {
 
     /// A vault for which nobody here can sign.
     pub fn without_secrets(signers: SignerSet) -> Self {
-        Self { vault: Vault::new(signers), secrets: Vec::new() }
+        Self { vault: derived(&signers), secrets: Vec::new() }
     }
 
     /// Adds secrets, for a federation that was not made by [`federation`].

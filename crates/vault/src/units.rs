@@ -186,6 +186,11 @@ impl FeeRate {
         self.0
     }
 
+    /// This rate times a fraction, rounded down.
+    pub fn scaled(self, numerator: u64, denominator: u64) -> Self {
+        Self(saturate(u128::from(self.0) * u128::from(numerator) / u128::from(denominator.max(1))))
+    }
+
     /// The least fee that pays this rate for `size`.
     pub fn fee_for(self, size: VBytes) -> Sats {
         Sats(saturate((u128::from(self.0) * u128::from(size.0)).div_ceil(1000)))

@@ -2,17 +2,19 @@
 //!
 //! Nothing here bears on safety. Two coordinators at once build the same payout or rival ones.
 
-use chain::{Millis, Seq};
-use vault::{Epoch, Key};
+use bitcoin::OutPoint;
+use chain::{BlockId, Millis};
+use vault::Key;
 
-use super::bid;
+use super::plan;
 use crate::context::Context;
+use crate::mempool::Snapshot;
 use crate::surveyor::Ticket;
 use crate::timer::Timer;
 use crate::view::View;
 
 /// How long each device gives the one before it. A healthy round takes two round trips.
-const PATIENCE: Millis = Millis(350);
+const TAKEOVER_TIMEOUT: Millis = Millis(350);
 /// How long a device that had to step in goes on without waiting again.
 const STAND_IN_FOR: Millis = Millis(15_000);
 
@@ -28,22 +30,6 @@ pub(super) fn rank(cx: &Context, devices: &[Key], device: Key) -> u64 {
     order.iter().take_while(|&&key| key != device).filter(|key| cx.live.contains(key)).count() as u64
 }
 
-/// What we would have achieved by now, had it been our turn.
-#[derive(Clone, Copy)]
-pub(super) struct Goal {
-    pub(super) paid: Seq,
-    pub(super) to: Epoch,
-}
-
-impl Goal {
-    fn is_met(self, view: &View) -> bool {
-        let newest = view.newest_baton();
-        newest.paid >= self.paid
-            && view.vault_at(newest.address).is_none_or(|vault| vault.epoch() >= self.to)
-            && bid::sound_payouts(view) == view.pending.len()
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Turn {
     watch: Option<Watch>,
@@ -51,7 +37,9 @@ pub(super) struct Turn {
 }
 
 struct Watch {
-    goal: Goal,
+    /// What we would have paid up to by now, had it been our turn, and from which baton.
+    relies_on: BlockId,
+    baton: OutPoint,
     since: Millis,
     /// The last look at the mempool before stepping in.
     survey: Option<Ticket>,
@@ -68,23 +56,40 @@ impl Turn {
         rank == 0 || self.standing_in.is_running(cx.now)
     }
 
-    /// Whether to go for `goal` now.
-    pub(super) fn is_ours(&mut self, cx: &mut Context, view: &View, rank: u64, goal: Goal) -> bool {
+    /// Whether it is for us to make the payout that is due, which pays up to `relies_on`.
+    pub(super) fn is_ours(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        mempool: &Snapshot,
+        rank: u64,
+        relies_on: BlockId,
+    ) -> bool {
         if self.goes_first(cx, rank) {
             self.watch = None;
             return true;
         }
-        // A payout that only gathers coins or posts a price meets its goal before it is made.
-        self.watch.take_if(|watch| watch.goal.is_met(view) && !goal.is_met(view));
-        let watch = self.watch.get_or_insert(Watch { goal, since: cx.now, survey: None });
-        if cx.now.since(watch.since) < PATIENCE.times(rank) {
+        let (newest, baton) = (&mempool.newest_baton, view.books.baton().outpoint);
+        let is_done = |block| {
+            view.chain.recorded_at(block) <= Some(newest.paid)
+                && view.is_destination(newest.address)
+                && !plan::is_underpaid(view, mempool)
+        };
+        // A payout that only makes fee outputs or posts a price is "done" before it is made.
+        self.watch.take_if(|watch| watch.baton != baton || (is_done(watch.relies_on) && !is_done(relies_on)));
+        let watch = self.watch.get_or_insert(Watch { relies_on, baton, since: cx.now, survey: None });
+        if cx.now.since(watch.since) < TAKEOVER_TIMEOUT.times(rank) {
             return false;
         }
         let survey = *watch.survey.get_or_insert_with(|| cx.surveyor.refresh());
-        if cx.surveyor.has(survey) {
+        cx.surveyor.has(survey)
+    }
+
+    /// Call it when it was our turn, and there was a payout to make.
+    pub(super) fn take(&mut self, cx: &Context, rank: u64) {
+        if !self.goes_first(cx, rank) {
             tracing::info!(rank, "Basalt shows no progress on payouts; stepping in");
             self.standing_in.start(cx.now, STAND_IN_FOR);
         }
-        self.standing_in.is_running(cx.now)
     }
 }

@@ -27,6 +27,7 @@ pub use self::trick::{Score, Trick};
 use crate::basalt::Reply;
 use crate::coordinator::plan;
 use crate::custody::Custody;
+use crate::mempool::Snapshot;
 use crate::message::{Message, Share};
 use crate::timer::Timer;
 use crate::view::View;
@@ -69,7 +70,6 @@ pub enum Whisper {
 
 /// Something that a traitor wants done.
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "each is carried out at once")]
 pub enum Deed {
     /// Deliver this as [`Action::Send`](crate::Action::Send) would.
     Send {
@@ -192,9 +192,8 @@ impl Traitor {
     /// Starts the plots that are due and finishes those that are signed. A payout is made to wait for `dawdle`.
     pub fn step(&mut self, custody: &Custody, chain: &Chain, now: Millis, dawdle: Millis) -> Vec<Deed> {
         let mut deeds = Vec::new();
-        let view = |books| View::new(&custody.genesis, chain, books, &custody.vaults, &custody.mempool);
-        if let Some(view) = custody.follower.books().and_then(view) {
-            for plot in self.scheme(&view, now, dawdle) {
+        if let Some((view, mempool)) = custody.view(chain) {
+            for plot in self.scheme(&view, &mempool, now, dawdle) {
                 self.start(plot, now, &mut deeds);
             }
         }
@@ -204,8 +203,8 @@ impl Traitor {
         deeds
     }
 
-    fn scheme(&mut self, view: &View, now: Millis, dawdle: Millis) -> Vec<Plot> {
-        let is_due = plan::is_due(view, view.chain.sealed());
+    fn scheme(&mut self, view: &View, mempool: &Snapshot, now: Millis, dawdle: Millis) -> Vec<Plot> {
+        let is_due = plan::is_due(view, mempool, view.chain.sealed());
         self.due_since = is_due.then(|| self.due_since.unwrap_or(now));
         let (thefts, wastes): (Vec<Trick>, Vec<Trick>) = self.tricks.iter().partition(|it| it.is_theft());
         let mut plots = Vec::new();
@@ -215,7 +214,7 @@ impl Traitor {
             let in_turn = AGGREGATED_WAYS.into_iter().cycle().skip(self.thefts_tried % AGGREGATED_WAYS.len());
             let usual = [Way::Script { path: Path::Normal, members: 0 }].into_iter().chain(in_turn.take(1));
             for way in self.only_way.map_or_else(|| usual.collect(), |way| vec![way]) {
-                plots.extend(thefts.iter().flat_map(|&trick| theft::plots(view, trick, way)));
+                plots.extend(thefts.iter().flat_map(|&trick| theft::plots(view, mempool, trick, way)));
             }
             self.thefts_tried += 1;
         }
@@ -225,7 +224,7 @@ impl Traitor {
             let in_turn = wastes.iter().cycle().skip(self.wastes_tried % wastes.len().max(1));
             let possible = in_turn.take(wastes.len()).filter(|&&trick| is_time || trick.is_sweep());
             if let Some(plot) =
-                possible.copied().find_map(|trick| waste::plot(view, trick, self.wastes_tried))
+                possible.copied().find_map(|trick| waste::plot(view, mempool, trick, self.wastes_tried))
             {
                 self.wastes_tried += 1;
                 self.after_waste.start(now, WASTE_EVERY);

@@ -31,19 +31,17 @@ pub enum Trick {
     Churn,
     /// Replace the pending payout at the highest fee, priced for the largest witness.
     Pad,
-    /// Build on the pending payout in the same way, when replacing it would be cheaper.
-    Chain,
     /// Pay the least that signers accept, and pad the witness until that is less than the market asks.
     Underpay,
     /// Gather the signatures for a proper payout, and sit on them.
     Withhold,
     /// Have a proper payout signed by the key path, and ask for other signatures under the same nonces.
     ReuseNonces,
-    /// Sweep many coins by the largest script and at the highest fee, although the key path would do.
+    /// Sweep a batch by the largest script and burn its whole fee output, although the key path would do.
     ScriptSweep,
-    /// Sweep a single coin, at the highest fee.
-    SplitSweep,
-    /// Sweep many coins at a fair fee, and fill the witness with every signature so that Basalt will not mine it.
+    /// Sweep a batch at the lowest fee that Basalt relays.
+    UnderpaySweep,
+    /// Sweep a batch at a fair fee, and fill the witness with every signature so that Basalt will not mine it.
     PadSweep,
 }
 
@@ -65,14 +63,13 @@ impl Trick {
     ];
 
     /// The tricks that pay the right people, but late or dearly. The policy can only bound them.
-    pub const WASTES: [Self; 8] = [
+    pub const WASTES: [Self; 7] = [
         Self::Pad,
-        Self::Chain,
         Self::Underpay,
         Self::Withhold,
         Self::ReuseNonces,
         Self::ScriptSweep,
-        Self::SplitSweep,
+        Self::UnderpaySweep,
         Self::PadSweep,
     ];
 
@@ -81,7 +78,7 @@ impl Trick {
     }
 
     pub(super) fn is_sweep(self) -> bool {
-        matches!(self, Self::ScriptSweep | Self::SplitSweep | Self::PadSweep)
+        matches!(self, Self::ScriptSweep | Self::UnderpaySweep | Self::PadSweep)
     }
 }
 

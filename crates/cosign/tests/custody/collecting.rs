@@ -2,7 +2,7 @@
 
 use chain::Millis;
 
-use crate::bench::{Bench, COIN, GRACE, devices, members};
+use crate::bench::{Bench, COIN, SESSION_TIMEOUT, devices, members};
 
 #[test]
 fn weight_counts_and_heads_do_not() {
@@ -33,11 +33,11 @@ fn five_devices_down_stop_payments_and_four_do_not() {
 }
 
 #[test]
-fn only_the_grace_of_a_session_is_spent_waiting_for_the_heaviest_member_when_it_hangs() {
+fn only_the_timeout_of_a_session_is_spent_waiting_for_the_heaviest_member_when_it_hangs() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.hung = &members([0]) | &devices(11..15);
     bench.save(&[50_000]);
-    bench.run(GRACE);
+    bench.run(SESSION_TIMEOUT);
     assert_eq!(bench.mempool_len(), 1);
     bench.mine(1);
     assert_eq!(bench.paid(), bench.requested);

@@ -1,15 +1,11 @@
 //! Each saved withdrawal is paid once and in order, whatever Basalt does with the payouts.
 
-use chain::{Millis, Params, Seq};
+use chain::{BURIED_DEPTH, Millis, Params, Seq};
 use cosign::Delay;
 use store::MemoryStore;
 use vault::Sats;
 
 use crate::bench::{Bench, COIN};
-
-fn delay(bench: &Bench) -> Option<Delay> {
-    bench.witness().delay(&bench.chain, bench.now)
-}
 
 #[test]
 fn a_withdrawal_is_paid_when_it_is_sealed_and_not_before() {
@@ -91,25 +87,32 @@ fn signers_that_all_lose_their_disks_go_on_from_what_basalt_shows() {
 }
 
 #[test]
-fn a_backlog_fills_the_cluster_and_drains_in_order() {
+fn a_backlog_fills_one_payout_a_block_and_drains_in_order() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.save(&[10_000; 3_000]);
     let pending: Vec<u64> = bench.ledger.mempool().entries().map(|entry| entry.vbytes).collect();
-    assert_eq!(pending.len(), 2, "a full payout, and one chained to it");
-    assert!(pending.iter().sum::<u64>() > 101_000 - 43);
+    assert!(matches!(pending[..], [99_957..=100_000]), "{pending:?}");
     bench.run(Millis(600));
-    assert_eq!(delay(&bench), Some(Delay::Full));
+    assert_eq!(bench.delay(), Some(Delay::Full));
     bench.mine(2);
     assert_eq!(bench.paid(), bench.requested);
 }
 
 #[test]
 fn a_withdrawal_that_needs_more_inputs_than_fit_is_paid_in_full_and_in_its_turn() {
-    let mut bench = Bench::new(&[COIN; 2_000]);
-    bench.save(&[20_000, 1_900 * COIN, 20_000]);
+    let mut bench = Bench::new(&[COIN; 4_000]);
+    bench.save(&[20_000, 3_900 * COIN, 20_000]);
     bench.mine(1);
     bench.run(Millis(600));
-    assert_eq!(delay(&bench), Some(Delay::Gathering));
+    assert_eq!(bench.delay(), Some(Delay::Gathering));
+    bench.mine(4);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_withdrawal_of_four_fifths_of_eight_thousand_coins_takes_four_blocks() {
+    let mut bench = Bench::new(&[COIN; 8_000]);
+    bench.save(&[20_000, 6_400 * COIN]);
     bench.mine(4);
     assert_eq!(bench.paid(), bench.requested);
 }
@@ -139,14 +142,14 @@ fn a_bump_outbids_every_pending_payout_whose_coins_it_needs() {
 }
 
 #[test]
-fn after_the_market_falls_new_payments_are_chained_at_the_new_rate() {
+fn after_the_market_falls_new_payments_wait_one_block_for_the_new_rate() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.set_market(450);
     bench.save(&[60_000]);
     bench.set_market(5);
     bench.save(&[60_000; 10]);
-    let cheapest = bench.ledger.mempool().entries().map(|entry| entry.rate().sat_per_kvb()).min();
-    assert!(cheapest < Some(6_000));
+    bench.mine(1);
+    assert!(bench.ledger.mempool().entries().all(|entry| entry.rate().sat_per_kvb() < 6_000));
     bench.mine(1);
     assert_eq!(bench.paid(), bench.requested);
 }
@@ -156,7 +159,7 @@ fn a_market_above_the_cap_delays_payments_until_it_falls() {
     let mut bench = Bench::new(&[COIN; 5]);
     bench.set_market(1_001);
     bench.save(&[60_000]);
-    assert!(matches!(delay(&bench), Some(Delay::MarketAboveCap { .. })));
+    assert!(matches!(bench.delay(), Some(Delay::MarketAboveCap { .. })));
     assert!(bench.signed.is_empty());
     bench.set_market(1_000);
     bench.mine(1);
@@ -168,13 +171,13 @@ fn an_empty_reserve_delays_payments_until_someone_tops_it_up() {
     let mut bench = Bench::with(&[COIN; 5], 0, Params::default());
     bench.set_market(50);
     bench.save(&[60_000]);
-    assert_eq!(delay(&bench), Some(Delay::ReserveEmpty));
+    assert_eq!(bench.delay(), Some(Delay::ReserveEmpty));
     assert!(bench.signed.is_empty());
 
     bench.send(&[bench.vault(0).output(Sats(100_000))]);
-    bench.mine(2);
+    bench.mine(BURIED_DEPTH + 1);
     assert_eq!(bench.paid(), bench.requested);
-    let balance = bench.witness().balance(&bench.chain).unwrap();
+    let balance = bench.balance();
     assert_eq!(balance.held.0, bench.coins_at(0).iter().sum::<u64>());
     assert_eq!(
         (balance.owed.0, balance.shortfall.0),

@@ -59,13 +59,13 @@ fn snapshot_bytes(bench: &Bench) -> usize {
 #[test]
 fn a_memo_does_not_follow_a_coin_that_its_recipient_pays_to_the_reserve() {
     let mut bench = Bench::new(&[COIN; 5]);
-    let before = bench.witness().balance(&bench.chain).unwrap().reserve;
+    let before = bench.balance().reserve;
     let wages = bench.send(&[output(&wallet(8).0, COIN + 10_000), memo(&[(9, COIN)])]);
     let top_up = bench.vault(0).output(Sats(COIN));
     merge(&mut bench, 8, &[wages], top_up);
     bench.mine(6);
     assert_eq!(credited(&bench), [0; 0]);
-    assert_eq!(bench.witness().balance(&bench.chain).unwrap().reserve, before + Sats(COIN));
+    assert_eq!(bench.balance().reserve, before + Sats(COIN));
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn a_withdrawal_to_a_past_present_or_future_address_of_the_vault_is_swept() {
     (0..3).for_each(|_| rehearsal.elect());
     let mut bench = Bench::new(&[COIN; 5]);
     bench.hand_over();
-    let before = bench.witness().balance(&bench.chain).unwrap().reserve;
+    let before = bench.balance().reserve;
     for epoch in 0..4 {
         let script = rehearsal.vault(epoch).script_pubkey().to_owned();
         let request = Request::withdraw(bench.network.id(), &account(0), epoch as u64, script, Sats(COIN));
@@ -104,7 +104,7 @@ fn a_withdrawal_to_a_past_present_or_future_address_of_the_vault_is_swept() {
 
     assert_eq!((bench.vault(3), bench.witness().baton().unwrap().paid.0), (rehearsal.vault(3), 4));
     assert_eq!((0..3).flat_map(|epoch| bench.coins_at(epoch)).count(), 0);
-    let balance = bench.witness().balance(&bench.chain).unwrap();
+    let balance = bench.balance();
     assert_eq!(balance.held.0, bench.coins_at(3).iter().sum::<u64>());
     assert!(balance.reserve > before + Sats(4 * COIN - COIN / 100));
 }

@@ -30,8 +30,8 @@ const ALREADY_MINED: i64 = -27;
 pub struct Client {
     rpc: Rpc,
     peer: Option<Peer>,
-    /// The payouts that the last survey found. A payout can be 100 kB, and most surveys find the same ones.
-    pending: Mutex<Vec<Arc<BasaltTx>>>,
+    /// The payout that the last survey found. It can be 100 kB, and most surveys find the same one.
+    pending: Mutex<Option<Arc<BasaltTx>>>,
     /// So that an outage is logged once, and not at every retry.
     failing: AtomicBool,
 }
@@ -80,8 +80,8 @@ impl Client {
     async fn survey(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<Survey, Error> {
         let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
         let known = pending().clone();
-        let survey = survey::survey(&self.rpc, baton, coins, &known).await?;
-        *pending() = survey.payouts.iter().map(|payout| payout.tx.clone()).collect();
+        let survey = survey::survey(&self.rpc, baton, coins, known.as_ref()).await?;
+        *pending() = survey.payout.as_ref().map(|payout| payout.tx.clone());
         Ok(survey)
     }
 

@@ -1,6 +1,6 @@
 //! Reading the fee market and the vault's transactions in the mempool.
 //!
-//! It takes one round trip, and one more for each pending payout, and one more if a recipient has spent from one.
+//! It takes one round trip, and one more if a payout or a sweep is pending.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,9 +13,6 @@ use serde_json::json;
 use vault::{BasaltHeight, FeeRate, VBytes};
 
 use super::rpc::{Answer, Call, Error, Rpc};
-
-/// More than any cluster that Basalt allows.
-const MAX_PAYOUTS: usize = 1000;
 
 /// The one parameter of a call. As JSON values, the coins of a recycle would take megabytes.
 #[derive(Serialize)]
@@ -58,12 +55,6 @@ struct Entry {
 }
 
 #[derive(Deserialize)]
-struct Cluster {
-    clusterweight: u64,
-    txcount: u64,
-}
-
-#[derive(Deserialize)]
 struct Fees {
     #[serde(with = "bitcoin::amount::serde::as_btc")]
     base: Amount,
@@ -73,78 +64,54 @@ struct Fees {
     chunk: Amount,
 }
 
-/// A payout among `known` is not fetched again.
+/// The payout is not fetched again if it is `known`.
 pub(super) async fn survey(
     rpc: &Rpc,
     baton: OutPoint,
     coins: &[OutPoint],
-    known: &[Arc<BasaltTx>],
+    known: Option<&Arc<BasaltTx>>,
 ) -> Result<Survey, Error> {
     let estimate = |target: u16| ("estimatesmartfee", [Param::Target(target)]);
     let asked = spenders_of([baton].iter().chain(coins));
     let [urgent, patient, spends] =
         rpc.calls([estimate(URGENT_TARGET), estimate(PATIENT_TARGET), asked]).await?;
 
-    let (mut first_payout, mut swept) = (None, BTreeMap::<_, Vec<_>>::new());
+    let (mut pending, mut swept) = (None, BTreeMap::<_, Vec<_>>::new());
     for Spend { txid, vout, spendingtxid } in spends.parse::<Vec<Spend>>()? {
         match (OutPoint { txid, vout }, spendingtxid) {
-            (coin, spender) if coin == baton => first_payout = spender,
+            (coin, spender) if coin == baton => pending = spender,
             (coin, Some(spender)) => swept.entry(spender).or_default().push(coin),
             (_, None) => {}
         }
     }
-    let (payouts, sweeps) = tokio::try_join!(payouts(rpc, first_payout, known), sweeps(rpc, swept))?;
-    Ok(Survey { urgent_rate: rate(&urgent)?, patient_rate: rate(&patient)?, payouts, sweeps })
+    let (payout, sweeps) = tokio::try_join!(payout(rpc, pending, known), sweeps(rpc, swept))?;
+    Ok(Survey { urgent_rate: rate(&urgent)?, patient_rate: rate(&patient)?, payout, sweeps })
 }
 
-async fn payouts(
+async fn payout(
     rpc: &Rpc,
-    mut next: Option<Txid>,
-    known: &[Arc<BasaltTx>],
-) -> Result<Vec<PendingPayout>, Error> {
-    let mut payouts = Vec::new();
-    while let Some(txid) = next {
-        if payouts.len() == MAX_PAYOUTS {
-            return Err(Error::unexpected("a chain of payouts without end"));
+    txid: Option<Txid>,
+    known: Option<&Arc<BasaltTx>>,
+) -> Result<Option<PendingPayout>, Error> {
+    let Some(txid) = txid else { return Ok(None) };
+    let entry = ("getmempoolentry", [Param::Txid(txid)]);
+    let (tx, [entry]) = match known.filter(|tx| tx.txid == txid) {
+        Some(tx) => (tx.clone(), rpc.calls([entry]).await?),
+        None => {
+            let [raw, entry] = rpc.calls([("getrawtransaction", [Param::Txid(txid)]), entry]).await?;
+            let tx: Transaction = deserialize_hex(&raw.parse::<String>()?).map_err(Error::unexpected)?;
+            (Arc::new(BasaltTx::from(&tx)), [entry])
         }
-        let (entry, onward) =
-            (("getmempoolentry", [Param::Txid(txid)]), spenders_of([&OutPoint::new(txid, 0)]));
-        let (tx, [entry, onward]) = match known.iter().find(|tx| tx.txid == txid) {
-            Some(tx) => (tx.clone(), rpc.calls([entry, onward]).await?),
-            None => {
-                let [raw, entry, onward] =
-                    rpc.calls([("getrawtransaction", [Param::Txid(txid)]), entry, onward]).await?;
-                let tx: Transaction = deserialize_hex(&raw.parse::<String>()?).map_err(Error::unexpected)?;
-                (Arc::new(BasaltTx::from(&tx)), [entry, onward])
-            }
-        };
-        let entry: Entry = entry.parse()?;
-        payouts.push(PendingPayout {
-            tx,
-            own: entry.own(),
-            with_descendants: entry.with_descendants(),
-            chunk_rate: entry.chunk_rate(),
-            relatives: Load::default(),
-            entered: entry.height,
-        });
-        next = onward.parse::<Vec<Spend>>()?.first().and_then(|spend| spend.spendingtxid);
-    }
-    let ours = payouts.len() as u64;
-    if let Some(first) = payouts.first_mut().filter(|first| first.with_descendants.count > ours) {
-        first.relatives = relatives(rpc, first).await?;
-    }
-    Ok(payouts)
-}
-
-/// A recipient can fill the payout's cluster through another parent of its own transaction.
-async fn relatives(rpc: &Rpc, payout: &PendingPayout) -> Result<Load, Error> {
-    let [cluster] = rpc.calls([("getmempoolcluster", [Param::Txid(payout.tx.txid)])]).await?;
-    let Cluster { clusterweight, txcount } = cluster.parse()?;
-    Ok(Load {
-        count: txcount.saturating_sub(payout.with_descendants.count),
-        size: VBytes(clusterweight.div_ceil(4)).saturating_sub(payout.with_descendants.size),
-        ..Load::default()
-    })
+    };
+    let entry: Entry = entry.parse()?;
+    let (own, with_descendants) = (entry.own(), entry.with_descendants());
+    Ok(Some(PendingPayout {
+        tx,
+        own,
+        with_descendants,
+        chunk_rate: entry.chunk_rate(),
+        entered: entry.height,
+    }))
 }
 
 async fn sweeps(rpc: &Rpc, swept: BTreeMap<Txid, Vec<OutPoint>>) -> Result<Vec<PendingSweep>, Error> {
@@ -157,7 +124,6 @@ async fn sweeps(rpc: &Rpc, swept: BTreeMap<Txid, Vec<OutPoint>>) -> Result<Vec<P
         Ok(PendingSweep {
             txid,
             coins,
-            own: entry.own(),
             with_descendants: entry.with_descendants(),
             chunk_rate: entry.chunk_rate(),
         })

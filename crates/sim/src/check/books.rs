@@ -41,7 +41,7 @@ impl Checker {
             }
             let is_current =
                 replica.custody().basalt_height().map(|height| height.0) == Some(cluster.ledger().height());
-            let books = replica.custody().balance(replica.chain()).map(|books| (books.held, books.owed));
+            let books = replica.custody().balance().map(|books| (books.held, books.owed));
             if is_current && books != Some((held, owed)) {
                 return Err(Violation::WrongBooks(host));
             }

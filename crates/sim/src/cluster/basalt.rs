@@ -200,23 +200,14 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
     let mempool = ledger.mempool();
     let load = |entry: &Entry| Load { count: 1, size: VBytes(entry.vbytes), fee: entry.fee.into() };
     let rate = |target: u16| FeeRate::from_sat_per_kvb(ledger.estimate_rate(target.into()).sat_per_kvb());
-    let payouts = std::iter::successors(mempool.spender(&baton), |entry| {
-        mempool.spender(&OutPoint::new(entry.txid, 0))
-    });
     let chunk_rate = |txid| {
         mempool.chunk_of(txid).map_or(FeeRate::ZERO, |it| FeeRate::of(it.fee.into(), VBytes(it.vbytes)))
     };
-    let relatives = |entry: &Entry| {
-        let descendants: BTreeSet<_> =
-            mempool.with_descendants(entry.txid).iter().map(|it| it.txid).collect();
-        mempool.cluster(entry.txid).into_iter().filter(move |it| !descendants.contains(&it.txid))
-    };
-    let payouts = payouts.map(|entry| PendingPayout {
+    let payout = mempool.spender(&baton).map(|entry| PendingPayout {
         tx: Arc::new((&*entry.tx).into()),
         own: load(entry),
         with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
         chunk_rate: chunk_rate(entry.txid),
-        relatives: relatives(entry).map(load).sum(),
         entered: BasaltHeight(entry.height),
     });
     let mut sweeps = BTreeMap::new();
@@ -226,7 +217,6 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
             .or_insert_with(|| PendingSweep {
                 txid: entry.txid,
                 coins: Vec::new(),
-                own: load(entry),
                 with_descendants: mempool.with_descendants(entry.txid).into_iter().map(load).sum(),
                 chunk_rate: chunk_rate(entry.txid),
             })
@@ -236,7 +226,7 @@ fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
     Survey {
         urgent_rate: rate(URGENT_TARGET),
         patient_rate: rate(PATIENT_TARGET),
-        payouts: payouts.collect(),
+        payout,
         sweeps: sweeps.into_values().collect(),
     }
 }

@@ -52,7 +52,7 @@ fn signing_waits(seed: u64, is_attacked: bool) -> Vec<u64> {
         let total = |trick| {
             gang.iter().filter_map(|host| scores(host).get(&trick)).map(|it| it.succeeded).sum::<u64>()
         };
-        assert!([Trick::Pad, Trick::Chain].map(total).into_iter().sum::<u64>() > 0);
+        assert!(total(Trick::Pad) > 0);
         assert_eq!(Trick::THEFTS.map(total), [0; Trick::THEFTS.len()]);
     }
     trial.finish().unwrap();

@@ -98,7 +98,7 @@ async fn a_basalt_that_offers_nothing_but_the_rpc_can_be_followed() {
 }
 
 #[tokio::test]
-async fn a_survey_finds_the_chain_of_payouts_and_the_sweeps() {
+async fn a_survey_finds_the_payout_with_its_descendants_and_the_sweeps() {
     let directory = tempfile::tempdir().unwrap();
     let (_, client, [baton, swept, untouched]) = start(&directory).await;
     let first = spend(baton, COIN - FEE);
@@ -109,14 +109,12 @@ async fn a_survey_finds_the_chain_of_payouts_and_the_sweeps() {
 
     let survey = client.survey(baton, &[swept, untouched]).await.unwrap();
     let size = first.vsize() as u64;
-    let found: Vec<_> = survey.payouts.iter().map(|payout| payout.tx.txid).collect();
-    assert_eq!(found, [first.compute_txid(), second.compute_txid()]);
-    assert_eq!(survey.payouts[0].own, Load { count: 1, size: VBytes(size), fee: Sats(FEE) });
-    assert_eq!(
-        survey.payouts[0].with_descendants,
-        Load { count: 2, size: VBytes(2 * size), fee: Sats(3 * FEE) }
-    );
-    let sweeps: Vec<_> = survey.sweeps.iter().map(|sweep| (sweep.coins.clone(), sweep.own.fee)).collect();
+    let payout = survey.payout.as_ref().unwrap();
+    assert_eq!(payout.tx.txid, first.compute_txid());
+    assert_eq!(payout.own, Load { count: 1, size: VBytes(size), fee: Sats(FEE) });
+    assert_eq!(payout.with_descendants, Load { count: 2, size: VBytes(2 * size), fee: Sats(3 * FEE) });
+    let sweeps: Vec<_> =
+        survey.sweeps.iter().map(|sweep| (sweep.coins.clone(), sweep.with_descendants.fee)).collect();
     assert_eq!(sweeps, [(vec![swept], Sats(5 * FEE))]);
     assert_eq!(client.survey(baton, &[swept, untouched]).await.unwrap(), survey);
 }

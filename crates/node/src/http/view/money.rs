@@ -100,7 +100,7 @@ impl View<'_> {
 
     pub(in crate::http) fn vault(&self) -> Option<VaultSummary> {
         let vaults = self.or_hurry(self.custody.vaults(self.chain))?;
-        let (balance, home) = (self.custody.balance(self.chain)?, self.custody.home()?.epoch());
+        let (balance, home) = (self.custody.balance()?, self.custody.home()?.epoch());
         let describe = |(vault, status): (&Vault, cosign::AddressStatus)| VaultAddress {
             epoch: status.epoch,
             role: match status.epoch.cmp(&home) {
@@ -118,14 +118,21 @@ impl View<'_> {
         let in_use = vaults.zip(self.custody.addresses());
         let in_use =
             in_use.filter(|(_, status)| status.coins > 0 || status.epoch == self.chain.office().epoch());
+        let (limit_left_for_payouts, limit_left_for_sweeps) = self.custody.fee_limit_left()?;
+        let cosign::SafeToForget { before, except } = self.custody.safe_to_forget(self.chain)?;
+        let except = except.into_iter().map(|(epoch, value)| api::AtRisk { epoch, value }).collect();
         Some(VaultSummary {
             holdings: balance.held,
             owed: balance.owed + balance.uncredited,
             reserve: balance.reserve,
+            fee_outputs: balance.fee_outputs,
+            limit_left_for_payouts,
+            limit_left_for_sweeps,
+            safe_to_forget: api::SafeToForget { before, except },
             deposits: self.custody.credits(),
             deposits_credited: self.chain.last_credit().map_or(0, |credit| credit.number.saturating_add(1)),
             baton: self.custody.baton()?.outpoint,
-            pending_payouts: self.custody.pending().len(),
+            pending_payouts: self.custody.pending().iter().len(),
             addresses: in_use.map(describe).collect(),
         })
     }

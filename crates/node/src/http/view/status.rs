@@ -83,6 +83,7 @@ impl View<'_> {
             turnout: turnout::of(self.chain),
             delay,
             bump: self.custody.bump().map(describe),
+            costly_payouts: self.custody.costly_payouts().map(costly).collect(),
             peers: self.replica.peers().count(),
             independent_peers: independent.peers,
             configured_peers: independent.configured,
@@ -139,7 +140,8 @@ impl View<'_> {
             cosign::Delay::Full | cosign::Delay::BasaltUnreachable => DelayCause::AwaitingBasalt,
             cosign::Delay::Pinned => DelayCause::Pinned,
             cosign::Delay::PassedOver { .. } => DelayCause::PassedOver,
-            cosign::Delay::ReserveFloor => DelayCause::ReserveFloor,
+            cosign::Delay::FeeLimit => DelayCause::FeeLimit,
+            cosign::Delay::EstimatesDiffer => DelayCause::EstimatesDiffer,
         };
         Some(Delay { cause, message: delay.to_string() })
     }
@@ -151,17 +153,18 @@ impl View<'_> {
         let custody = self.custody.alarm().map(|it| alarm(name_of(it), it.to_string(), true));
         let fees = delay.and_then(|delay| match delay.cause {
             DelayCause::ReserveEmpty => Some(alarm("reserve_empty", delay.message.clone(), false)),
+            DelayCause::FeeLimit => Some(alarm("fee_limit", delay.message.clone(), false)),
             DelayCause::FeesTooHigh => Some(alarm("fees_too_high", delay.message.clone(), false)),
             _ => None,
         });
         let fees = fees.or_else(|| {
-            let covered = self.custody.outgrown_rescue_rate(self.chain)?;
+            let covered = self.custody.outgrown_rescue_rate()?;
             let message = format!(
                 "the reserve can pay to evict a pin only up to {covered}, and the market is higher; a plain payment to the vault tops it up"
             );
             Some(alarm("reserve_low", message, false))
         });
-        let floor = self.custody.is_at_floor(self.chain).then(|| {
+        let floor = self.custody.is_at_floor().then(|| {
             let message =
                 "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";
             alarm("reserve_floor", message.into(), false)
@@ -204,6 +207,12 @@ fn describe(cosign::Bump { cause, from, to }: cosign::Bump) -> Bump {
         cosign::BumpCause::PassedOver => (BumpCause::PassedOver, "Basalt's blocks left it out"),
     };
     Bump { cause, message: format!("the pending payout was bumped from {from} to {to}, because {why}") }
+}
+
+fn costly(payout: cosign::CostlyPayout) -> api::CostlyPayout {
+    let cosign::CostlyPayout { txid, coordinator, fee, height, why } = payout;
+    let mined = why == cosign::Costliness::AboveBand;
+    api::CostlyPayout { txid, coordinator, fee, basalt_height: height, mined }
 }
 
 fn name_of(alarm: &cosign::Alarm) -> &'static str {

@@ -1,0 +1,163 @@
+//! Fee outputs: how the reserve pays for sweeps.
+//!
+//! A payout sends one small output to a retired address for each batch of coins there, and a sweep may burn nothing else. An output
+//! can be spent once, so Basalt itself bounds what sweeps cost, however many are signed and whenever they are broadcast.
+//!
+//! Fee outputs are not among a payout's terms, because one coordinator can win every payout and would then leave them out. They
+//! follow from the books and the posted price. They need no derived address, so every signer gets the same ones.
+
+use std::cmp::Reverse;
+
+use bitcoin::TxOut;
+use chain::Genesis;
+use vault::{FeeRate, Sats, VBytes};
+
+use crate::baton::SMALLEST_COIN;
+use crate::books::Books;
+use crate::coins::{Address, FeeOutput, Holding};
+use crate::spend::VAULT_OUTPUT_BYTES;
+
+/// The most in one payout. They move about 12,000 coins.
+const MAX_FEE_OUTPUTS: u64 = 128;
+/// The budget is shared among at most this many batches of an address, so that the first payout leaves some for the next.
+const BATCHES_IN_SIGHT: usize = 512;
+/// An input by the key path.
+const SMALLEST_INPUT: VBytes = VBytes(58);
+/// A sweep without its inputs.
+const EMPTY_SWEEP: VBytes = VBytes(56);
+/// Sweeps have this many blocks before their address can be sent larger fee outputs.
+const FRESH_BLOCKS: u32 = 3;
+
+/// No input is larger, even by the script with every seat signed. With the default seats it is 1,000 vB.
+pub(crate) fn largest_input(genesis: &Genesis) -> VBytes {
+    let seats = genesis.federation.devices().len() + genesis.params.committee_size;
+    VBytes(90 + 26 * seats as u64)
+}
+
+/// How many coins one fee output is for. Together with it they fit in a transaction, whichever way it is signed.
+pub(crate) fn batch_len(genesis: &Genesis) -> usize {
+    let inputs = genesis.params.max_tx_size.saturating_sub(EMPTY_SWEEP).0 / largest_input(genesis).0;
+    inputs.saturating_sub(1).max(1) as usize
+}
+
+/// The fee rate that fee outputs are reckoned at. A posted price is at least 3/4 of the market fee rate, so a sweep that burns its
+/// whole fee output pays more than the market asks, and one that pays too little can be replaced.
+pub(crate) fn planned_rate(posted: FeeRate) -> FeeRate {
+    posted.scaled(7, 5)
+}
+
+pub(crate) fn is_fresh(books: &Books, output: &FeeOutput) -> bool {
+    books.height() < output.height.plus(FRESH_BLOCKS)
+}
+
+/// The addresses other than `home` that hold coins, and no fee output that sweeps have yet to get their turn at.
+pub(crate) fn unfunded(books: &Books, home: Address) -> impl Iterator<Item = (Address, &Holding)> {
+    books.holdings().filter(move |&(address, holding)| {
+        let is_funded = holding.fee_outputs.values().any(|(_, output)| is_fresh(books, output));
+        address != home && holding.largest_first().len() > 0 && !is_funded
+    })
+}
+
+/// A fee output that a payout is to make.
+#[derive(Clone, Copy)]
+pub(crate) struct Planned {
+    pub(crate) address: Address,
+    /// How many coins of the address are larger than those of its batch.
+    pub(crate) coins_before: usize,
+    /// What its batch is worth.
+    pub(crate) moves: Sats,
+    pub(crate) amount: Sats,
+}
+
+impl Planned {
+    pub(crate) fn output(&self) -> TxOut {
+        TxOut { value: self.amount.into(), script_pubkey: self.address.script_pubkey() }
+    }
+}
+
+/// Works out the fee outputs of one payout.
+pub(crate) struct Planner<'a> {
+    pub(crate) genesis: &'a Genesis,
+    pub(crate) books: &'a Books,
+    /// Where the payout sends the baton.
+    pub(crate) to: Address,
+    pub(crate) posted: FeeRate,
+}
+
+struct Batch {
+    address: Address,
+    coins_before: usize,
+    coins: usize,
+    /// The value of those of its coins that are not dust.
+    value: Sats,
+    /// Twice the largest fee output that its address already holds, so that a stuck sweep can be replaced.
+    doubled: Sats,
+}
+
+impl<'a> Planner<'a> {
+    /// For a payout that leaves the baton where it is, and the price as it is.
+    pub(crate) fn as_posted(genesis: &'a Genesis, books: &'a Books) -> Self {
+        Self { genesis, books, to: books.baton().address, posted: books.baton().prices.rate }
+    }
+
+    /// One output for each batch, the most valuable first, until `budget` is used up.
+    ///
+    /// Each is enough for the key path, and for the script if the budget allows. None is larger than its batch, so a stranger who pays
+    /// an address whose signers are gone loses about as much as the reserve does. Only a handover makes up the difference for dust.
+    pub(crate) fn plan(&self, mut budget: Sats) -> Vec<Planned> {
+        let params = &self.genesis.params;
+        let mut for_dust = if self.is_handover() { params.dust_budget } else { Sats::ZERO };
+        let mut batches: Vec<_> = unfunded(self.books, self.to).flat_map(|it| self.batches(it)).collect();
+        batches.sort_by_key(|batch| Reverse(batch.value));
+        let sharing = batches.partition_point(|batch| batch.value > Sats::ZERO);
+        let share = Sats(budget.0 / sharing.max(1) as u64);
+
+        let fund = |Batch { address, coins_before, coins, value, doubled }| {
+            let wanted = share.min(value).clamp(self.cost(SMALLEST_INPUT, coins), self.by_script(coins));
+            let amount = wanted.max(doubled).min(value + for_dust).min(budget);
+            (amount >= self.cost(SMALLEST_INPUT, 1).max(doubled)).then(|| {
+                budget = budget.saturating_sub(amount);
+                for_dust = for_dust.saturating_sub(amount.saturating_sub(value));
+                Planned { address, coins_before, moves: value, amount }
+            })
+        };
+        // They leave most of the payout to payments.
+        let most = (params.max_tx_size.0 / 4 / VAULT_OUTPUT_BYTES).clamp(1, MAX_FEE_OUTPUTS);
+        batches.into_iter().filter_map(fund).take(most as usize).collect()
+    }
+
+    /// What it takes to sweep `coins` whichever signers are left.
+    pub(crate) fn by_script(&self, coins: usize) -> Sats {
+        self.cost(largest_input(self.genesis), coins)
+    }
+
+    /// An address gets no more once it has about enough for the script. What it lacks then is signers.
+    fn batches(&self, (address, holding): (Address, &Holding)) -> Vec<Batch> {
+        let len = batch_len(self.genesis);
+        let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
+        if held.saturating_mul(5) >= self.by_script(len.min(holding.largest_first().len())).saturating_mul(4)
+        {
+            return Vec::new();
+        }
+        let dust = planned_rate(self.posted).fee_for(SMALLEST_INPUT);
+        let amounts = holding.largest_first().map(|(_, amount)| amount).take(BATCHES_IN_SIGHT * len);
+        let amounts: Vec<_> = amounts.take_while(|&amount| amount > dust || self.is_handover()).collect();
+        let batch = |(index, coins): (usize, &[Sats])| Batch {
+            address,
+            coins_before: index * len,
+            coins: coins.len(),
+            value: coins.iter().filter(|&&amount| amount > dust).sum(),
+            doubled: held.saturating_mul(2),
+        };
+        amounts.chunks(len).enumerate().map(batch).collect()
+    }
+
+    /// It includes the smallest coin, so that a fee output which is not needed can still go home alone.
+    fn cost(&self, input: VBytes, coins: usize) -> Sats {
+        planned_rate(self.posted).fee_for(EMPTY_SWEEP + VBytes(input.0 * (coins as u64 + 1))) + SMALLEST_COIN
+    }
+
+    fn is_handover(&self) -> bool {
+        self.to != self.books.baton().address
+    }
+}
