@@ -16,6 +16,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [recycle](recycle.md): what moving 8,000 coins costs, and how to tell.
 - [stuck](stuck.md): paying again for a transaction that will never be mined.
 - [pins](pins.md): mining by chunks, and an allowance that grows with the blocks missed.
+- [fee-limit](fee-limit.md): fee outputs, one pending payout and a daily limit, in place of rules that signers had to remember.
 - [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
 - [deposits](deposits.md): a log that Basalt alone determines.
 - [memo](memo.md): why a deposit's memo names amounts, and is backed by one output.
