@@ -166,7 +166,7 @@ impl Custody {
                 self.signer.receive_session_proposal(cx, from, proposal)
             }
             (Message::Answer { txid, answer }, Some(coordinator)) => coordinator.hear(from, txid, answer),
-            (reply, Some(coordinator)) => coordinator.receive_for_session(cx, from, &reply),
+            (reply, Some(coordinator)) => coordinator.receive(cx, from, &reply),
             (_, None) => {}
         }
     }

@@ -32,6 +32,9 @@ struct Spends {
 pub(crate) struct Snapshot<'a> {
     pub(crate) survey: &'a Survey,
     pub(crate) version: u64,
+    /// The estimates to bid over. They are the survey's, unless a coordinator has heard of higher ones.
+    pub(crate) highest_urgent: FeeRate,
+    pub(crate) highest_patient: FeeRate,
     /// The payout that spends the mined baton.
     pub(crate) pending: Option<&'a PendingPayout>,
     /// The baton that the pending payout makes, or else the mined one.
@@ -58,7 +61,15 @@ impl Mempool {
     /// `None` until the mempool has been surveyed.
     pub(crate) fn snapshot(&self, books: &Books) -> Option<Snapshot<'_>> {
         let (survey, baton) = (self.survey.as_ref()?, *books.baton());
-        let empty = Snapshot { survey, version: self.version, pending: None, newest_baton: baton, missed: 0 };
+        let empty = Snapshot {
+            survey,
+            version: self.version,
+            highest_urgent: survey.urgent_rate,
+            highest_patient: survey.patient_rate,
+            pending: None,
+            newest_baton: baton,
+            missed: 0,
+        };
         let snapshot = empty.with(books, survey.payout.as_ref());
         let since = self.spends.as_ref().filter(|_| snapshot.pending.is_some()).map(|it| it.first_entered);
         Some(Snapshot { missed: since.map_or(0, |it| books.height().0.saturating_sub(it.0)), ..snapshot })

@@ -2,9 +2,9 @@
 
 use bitcoin::Txid;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::codec;
+use chain::{Seq, codec};
 use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
-use vault::{BasaltHeight, Digest, Key, MAX_DEVICES, MAX_MEMBERS, Signature, Way};
+use vault::{BasaltHeight, Digest, FeeRate, Key, MAX_DEVICES, MAX_MEMBERS, Signature, Way};
 
 use crate::job::Priority;
 use crate::payout::PayoutTerms;
@@ -49,6 +49,30 @@ pub enum Message {
         /// One for each input.
         signatures: PartialSignatures,
     },
+    /// From one device to the others.
+    Report(Report),
+}
+
+/// What a device's own Basalt node shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// Its estimate for the next block.
+    pub urgent_rate: FeeRate,
+    /// Its estimate for sweeps.
+    pub patient_rate: FeeRate,
+    /// The device's last payout that it accepted.
+    pub payout: Option<ReportedPayout>,
+}
+
+/// As much of a payout as tells another device that it need not step in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReportedPayout {
+    /// Basalt's height when it was broadcast.
+    pub height: BasaltHeight,
+    /// The next withdrawal after its payments.
+    pub paid: Seq,
+    /// Its fee rate.
+    pub rate: FeeRate,
 }
 
 /// A recipe for a transaction. The transaction itself is never sent: each signer builds its own.

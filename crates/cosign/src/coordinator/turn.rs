@@ -7,6 +7,7 @@ use chain::{BlockId, Millis};
 use vault::Key;
 
 use super::plan;
+use super::reports::{MOST_LAG, Reports};
 use crate::context::Context;
 use crate::mempool::Snapshot;
 use crate::surveyor::Ticket;
@@ -62,6 +63,7 @@ impl Turn {
         cx: &mut Context,
         view: &View,
         mempool: &Snapshot,
+        reports: &Reports,
         rank: u64,
         relies_on: BlockId,
     ) -> bool {
@@ -78,7 +80,11 @@ impl Turn {
         // A payout that only makes fee outputs or posts a price is "done" before it is made.
         self.watch.take_if(|watch| watch.baton != baton || (is_done(watch.relies_on) && !is_done(relies_on)));
         let watch = self.watch.get_or_insert(Watch { relies_on, baton, since: cx.now, survey: None });
-        if cx.now.since(watch.since) < TAKEOVER_TIMEOUT.times(rank) {
+        let paid = view.chain.recorded_at(watch.relies_on);
+        let is_on_its_way = reports.tell_of_payout(cx, view, paid, mempool.survey.urgent_rate);
+        let lag = view.genesis.real_time(if is_on_its_way { MOST_LAG } else { 0 });
+        if cx.now.since(watch.since) < TAKEOVER_TIMEOUT.times(rank) + lag {
+            watch.survey = None;
             return false;
         }
         let survey = *watch.survey.get_or_insert_with(|| cx.surveyor.refresh());

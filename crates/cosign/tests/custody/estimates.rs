@@ -1,7 +1,6 @@
-//! Each signer has its own Basalt node, and so its own estimate of the market fee rate.
+//! Each signer has its own Basalt node, and so its own estimate of the market fee rate and its own mempool.
 
 use chain::Millis;
-use chain::testing::device;
 use cosign::Delay;
 
 use crate::bench::{Bench, COIN, devices, members};
@@ -33,14 +32,27 @@ fn estimates_that_are_a_quarter_apart_delay_no_payment_and_no_sweep() {
 }
 
 #[test]
-fn a_coordinator_whose_estimate_is_too_low_for_basalt_is_outbid_by_the_next() {
+fn coordinators_whose_estimates_are_too_low_for_basalt_bid_over_those_of_the_other_devices() {
     let mut bench = with_a_bare_quorum();
-    bench.skew = [(device(0).key(), 85)].into();
+    bench.skew = devices([0, 10]).into_iter().map(|key| (key, 90)).collect();
     bench.run(Millis(1_200));
+    bench.signed.clear();
+    bench.elect();
     bench.save(&[50_000]);
-    bench.run(Millis(1_200));
     bench.mine(1);
-    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!((bench.paid(), finish(&mut bench)), (bench.requested.clone(), 1));
+    assert_eq!((bench.coins_at(0), bench.signed.len()), (vec![], 4), "nothing was replaced");
+}
+
+#[test]
+fn devices_that_have_not_seen_a_payout_yet_wait_half_a_minute_for_it_and_no_longer() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.lagging = devices(1..15);
+    bench.save(&[50_000]);
+    bench.run(Millis(19_000));
+    assert_eq!(bench.signed.len(), 1);
+    bench.run(Millis(12_000));
+    assert!(bench.signed.len() > 1);
 }
 
 #[test]

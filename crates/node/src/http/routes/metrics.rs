@@ -209,7 +209,11 @@ impl Sheet {
         self.gauge("owed_sats", "What Larkspur owes", vault.owed.0 as f64);
         self.gauge("reserve_sats", "What is left for Basalt's fees", vault.reserve.0 as f64);
         let left = vault.limit_left_for_payouts.min(vault.limit_left_for_sweeps);
-        self.gauge("fee_limit_left_sats", "What is left of the emptier half of the daily fee limit", left.0 as f64);
+        self.gauge(
+            "fee_limit_left_sats",
+            "What is left of the emptier half of the daily fee limit",
+            left.0 as f64,
+        );
         let now = f64::from(status.basalt_height.unwrap_or_default().0);
         let each = |value: fn(&api::VaultAddress, f64) -> f64| {
             vault.addresses.iter().map(move |it| (it.epoch.0, value(it, now)))
