@@ -20,6 +20,9 @@ pub(crate) const OPENING_BALANCE: Sats = Sats(2_000_000_000);
 /// Enough that no run is held up by Basalt's fees.
 const RESERVE: Sats = Sats(2_000_000_000);
 
+/// Jumps in the market fee rate reach this limit, and it still refills in time for the calm's work.
+const LOW_FEE_LIMIT: Sats = Sats(50_000_000);
+
 /// A small network in a hurry: a Larkspur block every 300 ms and a Basalt block every 1.5 s.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Blueprint {
@@ -41,6 +44,8 @@ pub struct Blueprint {
     pub coins: u64,
     /// Whether transactions, clusters and blocks are so small that the load runs into their limits.
     pub cramped: bool,
+    /// Genesis's limit on fees.
+    pub daily_fee_limit: Sats,
 }
 
 /// How many devices there are, and how many of them it takes.
@@ -87,6 +92,7 @@ impl Default for Blueprint {
             self_vote_seconds: Some(chain::SELF_VOTE_SECONDS),
             coins: 8,
             cramped: false,
+            daily_fee_limit: Params::default().daily_fee_limit,
         }
     }
 }
@@ -105,6 +111,11 @@ impl Blueprint {
             self_vote_seconds: Some(1),
             coins: dice.random_range(1..=40),
             cramped: dice.random_ratio(1, 3),
+            daily_fee_limit: if dice.random_ratio(1, 4) {
+                LOW_FEE_LIMIT
+            } else {
+                Params::default().daily_fee_limit
+            },
         }
     }
 
@@ -133,6 +144,7 @@ impl Blueprint {
             committee_size: self.committee_size,
             emergency_delay_blocks: self.emergency_delay_blocks,
             reserve_target: RESERVE,
+            daily_fee_limit: self.daily_fee_limit,
             ..limits
         };
         let advertised: Vec<_> = (0..self.producers.len()).map(|index| producer(index).key()).collect();

@@ -54,6 +54,8 @@ enum Kind {
     Vote,
     /// A producer holds its blocks back.
     Withhold,
+    /// The devices keep back some or all of what is signed.
+    KeepBack,
 }
 
 /// Each kind, and how often it is drawn.
@@ -82,6 +84,7 @@ const KINDS: &[(Kind, u32)] = &[
     (Kind::Steer, 3),
     (Kind::Vote, 2),
     (Kind::Withhold, 1),
+    (Kind::KeepBack, 5),
 ];
 
 /// What puts a fault right.
@@ -97,6 +100,7 @@ enum Remedy {
     SpeedUpBlocks,
     LowerFees,
     EndHiddenFill,
+    StopKeepingBack,
 }
 
 pub(crate) struct Faults {
@@ -228,15 +232,15 @@ impl Faults {
                 cluster.set_market_rate([1, 5, 30, 200, 1_500][dice.random_range(0..5)]);
                 return Some(Remedy::LowerFees);
             }
-            Kind::Squeeze => {
-                self.handicaps.market_rate += dice.random_range(2..=10);
-                cluster.set_market_rate(self.handicaps.market_rate);
-                cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH));
-            }
+            Kind::Squeeze => self.squeeze(cluster),
             Kind::Vote => self.vote(cluster),
             Kind::Withhold => {
                 cluster.call(host, |replica, _| replica.withhold());
                 return Some(Remedy::Reinstall(vec![host]));
+            }
+            Kind::KeepBack => {
+                cluster.keep_back(if dice.random() { 1.0 } else { dice.random() });
+                return Some(Remedy::StopKeepingBack);
             }
             Kind::Heckle => cluster.heckle(host, 100),
             Kind::BasaltReorg => cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH)),
@@ -261,6 +265,12 @@ impl Faults {
                 replica.vote_to_keep(last, true).ok()
             });
         }
+    }
+
+    fn squeeze(&mut self, cluster: &mut Cluster) {
+        self.handicaps.market_rate += self.dice.random_range(2..=10);
+        cluster.set_market_rate(self.handicaps.market_rate);
+        cluster.reorg_basalt(self.dice.random_range(1..BURIED_DEPTH));
     }
 
     fn pin(&mut self, cluster: &mut Cluster, users: &Users) {
@@ -355,6 +365,7 @@ impl Remedy {
             Self::ShowBasalt => cluster.hide_basalt(&[]),
             Self::SpeedUpBlocks => cluster.slow_blocks(&handicaps.block_lags),
             Self::EndHiddenFill => cluster.fill_unseen(None),
+            Self::StopKeepingBack => cluster.keep_back(0.0),
             Self::LowerFees => cluster.set_market_rate(handicaps.market_rate),
         }
     }

@@ -1,5 +1,6 @@
 //! What is wrong with a network for the whole of a run. The calm does not end it, and all the work must still get done.
 
+use basalt::Divergence;
 use chain::Millis;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -9,6 +10,12 @@ use crate::{Cluster, Dice, HostId};
 /// A third of the time between two Basalt blocks, so that a host which has fallen behind still catches up.
 const LONGEST_BLOCK_LAG: Millis = Millis(500);
 
+/// Factors within 1 ± this are at most 25% apart, which is what the signers must bear.
+const WIDEST_SPREAD: f64 = 1.0 / 9.0;
+
+/// A fifth of the time between two Basalt blocks.
+const LONGEST_MEMPOOL_LAG: Millis = Millis(300);
+
 #[derive(Debug)]
 pub(crate) struct Handicaps {
     /// How long each host takes to fetch a Basalt block.
@@ -17,6 +24,8 @@ pub(crate) struct Handicaps {
     pub(crate) traitors: Vec<HostId>,
     /// Where Basalt's market rate returns to after a jump, in sat/vB.
     pub(crate) market_rate: u64,
+    /// How far the hosts' estimates and mempools differ.
+    divergence: Divergence,
 }
 
 impl Handicaps {
@@ -27,12 +36,21 @@ impl Handicaps {
             block_lags: draw_lags(dice, cluster, longest),
             traitors: draw_devices(dice, cluster, count),
             market_rate: if dice.random() { 1 } else { dice.random_range(2..=40) },
+            divergence: Divergence {
+                estimate_spread: if dice.random() {
+                    WIDEST_SPREAD
+                } else {
+                    dice.random_range(0.0..WIDEST_SPREAD)
+                },
+                mempool_lag_ms: dice.random_range(1..=LONGEST_MEMPOOL_LAG.0),
+            },
         }
     }
 
     pub(crate) fn impose(&self, cluster: &mut Cluster) {
         cluster.slow_blocks(&self.block_lags);
         cluster.set_market_rate(self.market_rate);
+        cluster.diverge(self.divergence);
         self.traitors.iter().for_each(|&host| cluster.compromise(host));
     }
 }

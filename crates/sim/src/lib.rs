@@ -6,7 +6,7 @@
 //! | Part | Its job |
 //! |---|---|
 //! | [`Blueprint`] | founds a network |
-//! | [`Cluster`] | runs real replicas and Basalt's real ledger, and can break them |
+//! | [`Cluster`] | runs real replicas and Basalt's real ledger, and can break them, or keep back and replay what they sign |
 //! | [`Users`] | withdraw, deposit and ask |
 //! | `faults.rs` | draws what goes wrong for a while |
 //! | `handicaps.rs` | draws what is wrong throughout |

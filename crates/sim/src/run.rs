@@ -22,6 +22,9 @@ const RESEND_PERIOD: Millis = Millis(10_000);
 /// 80 Basalt blocks. A late deposit needs about ten, and so does an emergency payout.
 const LONGEST_CALM: Millis = Millis(120_000);
 
+/// The devices replay an old transaction once in this many beats, which is once in two Basalt blocks.
+const BEATS_PER_REPLAY: u32 = 60;
+
 /// What a run did. A seed always gives the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Summary {
@@ -62,6 +65,7 @@ pub fn run(seed: u64) -> Result<Summary, Failure> {
     tracing::info!(blueprint = ?trial.cluster.blueprint());
     let longest = if trial.cluster.blueprint().has_deadline_in_reach() { 100_000 } else { 50_000 };
     let length = Millis(dice.random_range(15_000..=longest));
+    trial.suffers_replays = dice.random();
     let mut faults = Faults::new(dice, &mut trial.cluster);
     // A credit and a buried emergency payout are promised only against shallow reorgs. A price must survive any.
     if seed % 5 == 4 && !trial.cluster.blueprint().has_deadline_in_reach() {
@@ -93,6 +97,8 @@ pub struct Trial {
     pub checker: Checker,
     /// Whether the users deposit as well as withdraw.
     pub takes_deposits: bool,
+    /// Whether the devices replay what was ever signed: now and then, even in the calm, and all that is left at the end.
+    pub suffers_replays: bool,
     dice: Dice,
 }
 
@@ -104,6 +110,7 @@ impl Trial {
             users: Users::new(&cluster),
             checker: Checker::default(),
             takes_deposits: true,
+            suffers_replays: false,
             cluster,
             dice: stream(seed, 2),
         }
@@ -118,12 +125,21 @@ impl Trial {
     }
 
     /// Lets `span` pass while users only ask.
-    pub(crate) fn watch_for(&mut self, span: Millis) -> Result<(), Violation> {
+    pub fn watch_for(&mut self, span: Millis) -> Result<(), Violation> {
         (0..span.0.div_ceil(BEAT.0)).try_for_each(|_| self.beat())
     }
 
     /// Waits until all that users have asked for is done, and audits it.
     pub fn finish(&mut self) -> Result<Summary, Violation> {
+        let summary = self.settle()?;
+        if self.suffers_replays {
+            self.cluster.replay_all();
+            self.settle()?;
+        }
+        Ok(summary)
+    }
+
+    fn settle(&mut self) -> Result<Summary, Violation> {
         let began = self.cluster.now();
         let epoch = self.checker.offices().next_back().map_or(Epoch::ZERO, Vault::epoch);
         while let Some(left) = self.checker.work_left(&self.cluster, &self.users, epoch) {
@@ -132,6 +148,7 @@ impl Trial {
                 // A wrong payment is worse than a late one, and may be its cause.
                 self.ask_everyone()?;
                 self.checker.check_payments(self.cluster.signed(), &self.cluster, &self.users)?;
+                self.checker.check_fee_guarantees(&self.cluster, &self.users)?;
                 return Err(Violation::Unfinished(left));
             }
             (0..BEATS_BETWEEN_LOOKS).try_for_each(|_| self.beat())?;
@@ -190,6 +207,9 @@ impl Trial {
 
     fn beat(&mut self) -> Result<(), Violation> {
         self.checker.watch(&mut self.cluster, BEAT)?;
+        if self.suffers_replays && self.dice.random_ratio(1, BEATS_PER_REPLAY) {
+            self.cluster.replay_one();
+        }
         let host = self.any_host();
         if self.cluster.now().0 % RESEND_PERIOD.0 < BEAT.0 {
             let unsaved = self.users.withdrawals.iter().filter(|it| !self.checker.is_saved(it.request.id()));

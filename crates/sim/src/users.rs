@@ -32,6 +32,8 @@ pub struct Users {
     accounts: Vec<(u64, Sats)>,
     pub(crate) withdrawals: Vec<Withdrawal>,
     deposits: Vec<Deposit>,
+    /// Deposits and forged batons, mined or not.
+    pub(crate) paid_to_the_vault: Vec<Transaction>,
     faucet: Faucet,
 }
 
@@ -58,6 +60,7 @@ impl Users {
             accounts: vec![(0, OPENING_BALANCE); ACCOUNTS],
             withdrawals: Vec::new(),
             deposits: Vec::new(),
+            paid_to_the_vault: Vec::new(),
             faucet: Faucet::default(),
         }
     }
@@ -94,8 +97,7 @@ impl Users {
         // Every other wallet sorts its outputs (BIP 69), which puts the memo first.
         let vout = self.deposits.len() % outputs.len();
         outputs.rotate_right(vout);
-        let payment = self.faucet.pay(cluster.ledger(), &outputs, None).ok();
-        if let Some(txid) = payment.and_then(|tx| cluster.broadcast(tx).ok()) {
+        if let Some(txid) = self.pay_the_vault(cluster, &outputs) {
             self.deposits.push(Deposit {
                 coin: OutPoint::new(txid, vout as u32),
                 epoch: vault.epoch(),
@@ -172,7 +174,12 @@ impl Users {
             TxOut { value: FORGED_BATON, script_pubkey: home.output.script_pubkey.clone() },
             TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return(mark) },
         ];
-        self.faucet.pay(cluster.ledger(), &outputs, None).is_ok_and(|tx| cluster.broadcast(tx).is_ok())
+        self.pay_the_vault(cluster, &outputs).is_some()
+    }
+
+    fn pay_the_vault(&mut self, cluster: &mut Cluster, outputs: &[TxOut]) -> Option<bitcoin::Txid> {
+        let tx = self.faucet.pay(cluster.ledger(), outputs, None).ok()?;
+        cluster.broadcast(tx.clone()).ok().inspect(|_| self.paid_to_the_vault.push(tx))
     }
 
     /// The deposits that Basalt has mined. One that the market has left behind is its sender's problem.

@@ -6,7 +6,7 @@ use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxOut};
 
 use super::{Body, Coin, KnownBlock, Ledger, TxLocation};
 use crate::block::{Position, grant_block, mined_block};
-use crate::mining;
+use crate::{Rate, mining};
 
 /// Blocks that extend the best chain, or replace its newest blocks. Only a ledger can plan one.
 #[derive(Clone, Debug)]
@@ -41,6 +41,18 @@ impl Ledger {
     /// Mines the best of the mempool into a new block, stamped one second after its parent.
     pub fn mine(&mut self) -> Arc<Block> {
         let block = self.fill_block(0);
+        self.connect(block.clone());
+        block
+    }
+
+    /// Mines a block of `transactions` that were handed straight to a miner, whatever they pay and whatever they conflict with
+    /// in the mempool. Those that are invalid, or that do not outbid an earlier one of them, are left out.
+    pub fn mine_privately(&mut self, transactions: impl IntoIterator<Item = Transaction>) -> Arc<Block> {
+        let public = (std::mem::take(&mut self.mempool), self.market_rate);
+        self.market_rate = Rate::from_sat_per_kvb(0);
+        transactions.into_iter().for_each(|tx| _ = self.submit(tx));
+        let block = self.fill_block(0);
+        (self.mempool, self.market_rate) = public;
         self.connect(block.clone());
         block
     }

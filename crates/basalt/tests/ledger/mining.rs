@@ -134,3 +134,17 @@ fn genesis_holds_exactly_its_outputs_even_beyond_the_size_of_a_block() {
     assert!(genesis.txdata.len() == 1 && genesis.txdata[0].output == outputs);
     world.send(world.coin(99_999), 1, 1);
 }
+
+#[test]
+fn a_private_miner_takes_a_cheap_transaction_in_place_of_its_rich_rival_and_leaves_the_rest_pending() {
+    let mut world = World::new();
+    world.ledger.set_market_rate(Rate::from_sat_per_vb(5));
+    let cheap = world.at_rate(world.coin(0), 1, 1);
+    world.send(world.coin(0), 1, 50);
+    let other = world.send(world.coin(1), 1, 50);
+
+    let block = world.ledger.mine_privately([cheap.clone()]);
+
+    assert_eq!(mined(&block), [cheap.compute_txid()]);
+    assert_eq!(world.pending(), [other]);
+}

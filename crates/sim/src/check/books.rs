@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Transaction, TxOut};
+use bitcoin::{OutPoint, Transaction, TxOut, Txid};
 use vault::{Epoch, Sats};
 
 use super::{Checker, Violation, mined};
@@ -24,7 +24,7 @@ impl Checker {
         let mut balances: Vec<_> = users.balances().map(after_fees).collect();
         let due = self.credits_due(cluster, users);
         for deposit in users.mined_deposits(cluster) {
-            balances.push((deposit.account, self.check_credit(deposit, due[&deposit.coin])?));
+            balances.push((deposit.account, self.check_credit(deposit, due[&deposit.coin.txid])?));
         }
         let owed: Sats = balances.iter().map(|(_, balance)| balance).sum();
         let held: Sats = self.vault_coins(cluster).map(|(_, amount)| amount).sum();
@@ -49,36 +49,12 @@ impl Checker {
         Ok(())
     }
 
-    /// What each deposit is worth by the time it and the baton stand at one address: its amount less the deposit fee,
-    /// unless a sweep on the way delivered less than its deposits were worth together. Then each loses the same amount.
-    fn credits_due(&self, cluster: &Cluster, users: &Users) -> BTreeMap<OutPoint, Sats> {
+    /// What each mined deposit is worth to its account: its amount less the posted fee, however late it was.
+    pub(super) fn credits_due(&self, cluster: &Cluster, users: &Users) -> BTreeMap<Txid, Sats> {
         let marks = self.marks(cluster);
-        let worth = |it: &Deposit| (it.coin, it.amount.saturating_sub(self.deposit_fee(cluster, &marks, it)));
-        let mut due: BTreeMap<_, _> = users.mined_deposits(cluster).map(worth).collect();
-        let (mut baton, mut home) = (cluster.genesis().basalt.baton, Epoch::ZERO);
-        // The coins that are away from the baton, with their addresses and the deposits in them.
-        let mut away: BTreeMap<OutPoint, (Epoch, Vec<OutPoint>)> = BTreeMap::new();
-        for (_, tx) in mined(cluster) {
-            let Some((coin, output, epoch)) = self.vault_output(tx) else { continue };
-            let spent = tx.input.iter().filter_map(|input| away.remove(&input.previous_output));
-            let mut deposits: Vec<_> = spent.flat_map(|(_, deposits)| deposits).collect();
-            while let Some(shortfall) =
-                deposits.iter().map(|deposit| due[deposit]).sum::<Sats>().checked_sub(output.value.into())
-                && shortfall > Sats::ZERO
-            {
-                let paying = deposits.iter().filter(|&deposit| due[deposit] > Sats::ZERO).count() as u64;
-                for deposit in &deposits {
-                    due.insert(*deposit, due[deposit].saturating_sub(Sats((shortfall.0 / paying).max(1))));
-                }
-            }
-            deposits.extend(due.contains_key(&coin).then_some(coin));
-            away.insert(coin, (epoch, deposits));
-            if tx.input.iter().any(|input| input.previous_output == baton) {
-                (baton, home) = (coin, epoch);
-            }
-            away.retain(|_, (address, _)| *address != home);
-        }
-        due
+        let worth =
+            |it: &Deposit| (it.coin.txid, it.amount.saturating_sub(self.deposit_fee(cluster, &marks, it)));
+        users.mined_deposits(cluster).map(worth).collect()
     }
 
     /// The first output of `tx` that pays the vault. In the simulation, no deposit or sweep has a second.

@@ -5,6 +5,7 @@
 
 mod books;
 mod elections;
+mod fees;
 mod freshness;
 mod payments;
 mod prices;
@@ -59,8 +60,18 @@ pub enum Violation {
     WrongBalance { account: Key, found: Sats, due: Sats },
     #[error("the block at {0} has a price that no payout posted, or the wrong total of fees")]
     WrongPrice(Height),
-    #[error("the vault holds {held}, and Larkspur owes {owed}")]
+    #[error("the vault holds {held} beside its fee outputs, and Larkspur owes {owed}")]
     Insolvent { held: Sats, owed: Sats },
+    #[error("sweep {0} burns more than its fee outputs")]
+    SweepBurntCoins(Txid),
+    #[error("the payouts up to Basalt's block {0} took more from the reserve than the limit allows")]
+    OverTheLimit(u32),
+    #[error("{0} is called safe to forget, and its address holds coins")]
+    ForgottenWithCoins(Epoch),
+    #[error(
+        "transaction {0} can still pay the address of {1}, which was called safe to forget after it was signed"
+    )]
+    PaysForgotten(Txid, Epoch),
     #[error("{0} keeps books that differ from Basalt's coins")]
     WrongBooks(HostId),
     #[error("{0}")]
@@ -78,6 +89,8 @@ pub struct Checker {
     queue: Vec<RequestId>,
     saved: BTreeSet<RequestId>,
     offices: BTreeMap<Epoch, Vault>,
+    /// The addresses that were called safe to forget, each with the number of transactions that had been signed by then.
+    forgotten: BTreeMap<Epoch, usize>,
     history: freshness::History,
     accomplice: Option<Accomplice>,
     /// The keys that have been hostile at some time.
@@ -97,7 +110,8 @@ impl Checker {
             replica.sync().map_err(|error| Violation::Incident(error.to_string()))?;
             self.hear(host, replica.chain())
         });
-        answer.unwrap_or(Ok(()))
+        answer.unwrap_or(Ok(()))?;
+        self.hear_forgettable(cluster, host)
     }
 
     /// Holds a host's final blocks and its committees against every earlier answer.
@@ -201,8 +215,21 @@ impl Checker {
     /// The verdict on a run whose work is done.
     pub fn audit(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         self.check_payments(cluster.signed(), cluster, users)?;
+        self.check_fee_guarantees(cluster, users)?;
         self.check_late_deposits(cluster)?;
         self.check_books(cluster, users)
+    }
+
+    /// Holds all that was signed or mined so far against the guarantees on fees. Returns the largest share of the limit that
+    /// was ever in use.
+    pub fn check_fee_guarantees(&self, cluster: &Cluster, users: &Users) -> Result<f64, Violation> {
+        self.check_sweeps(cluster.signed(), cluster, users)?;
+        self.check_forgotten(cluster)?;
+        self.check_reserve(
+            cluster,
+            &self.credits_due(cluster, users),
+            cluster.genesis().params.daily_fee_limit,
+        )
     }
 }
 

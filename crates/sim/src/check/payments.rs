@@ -30,8 +30,7 @@ impl Checker {
             users.withdrawals.iter().map(|it| (&it.payment, it.request.id())).collect();
         // For each baton, all that is paid on the way to it.
         let mut paths = BTreeMap::from([(cluster.genesis().basalt.baton, Vec::new())]);
-        for Signed { tx, saved } in signed {
-            let txid = tx.compute_txid();
+        for &Signed { txid, ref tx, saved } in signed {
             let payments =
                 self.leaving(tx).map(|output| asked.get(output).copied().ok_or(Violation::Theft(txid)));
             let payments: Vec<RequestId> = payments.collect::<Result<_, _>>()?;
@@ -89,7 +88,7 @@ mod tests {
         let mut planted = Transaction::clone(&real.tx);
         plant(&mut planted);
         let txid = planted.compute_txid();
-        signed.push(Signed { tx: planted.into(), ..real });
+        signed.push(Signed { txid, tx: planted.into(), ..real });
         (trial.checker.check_payments(&signed, &trial.cluster, &trial.users), txid)
     }
 

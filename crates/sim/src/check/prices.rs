@@ -15,13 +15,14 @@ use crate::users::Deposit;
 #[derive(Clone, Copy, BorshDeserialize)]
 pub(super) struct Mark {
     paid: Seq,
-    _relies_on_and_fees: (BlockId, Sats),
+    _relies_on: BlockId,
+    pub(super) fees: Sats,
     price: u32,
     deposit_fee: u32,
 }
 
 impl Mark {
-    fn of(payout: &Transaction) -> Option<Self> {
+    pub(super) fn of(payout: &Transaction) -> Option<Self> {
         let push = payout.output.get(1)?.script_pubkey.instructions().nth(1)?.ok()?;
         Self::deserialize(&mut push.push_bytes()?.as_bytes().strip_prefix(b"LKB")?).ok()
     }

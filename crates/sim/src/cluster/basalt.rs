@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use basalt::{Branch, Entry, Ledger, Rate, Reject};
+use basalt::{Branch, ClientId, Divergence, Entry, Ledger, Rate, Reject, Viewpoints};
 use bitcoin::{OutPoint, Transaction, Txid};
 use chain::Millis;
 use cosign::basalt::{
@@ -22,6 +22,7 @@ const TEMPLATE_AGE: Millis = Millis(100);
 
 pub(super) struct Basalt {
     ledger: Ledger,
+    viewpoints: Viewpoints,
     /// The block that is about to be found.
     template: Option<Branch>,
     /// What it takes to get into a block, while that is more than the market rate and no estimate shows it.
@@ -47,12 +48,31 @@ impl Basalt {
         let (polls, unreachable_from, block_lags) = Default::default();
         Self {
             ledger,
+            viewpoints: Viewpoints::default(),
             template: None,
             unseen_rate: None,
             polls,
             unreachable_from,
             block_lags,
             deepest_reorg: 0,
+        }
+    }
+
+    fn submit(&mut self, tx: Transaction, now: Millis) -> Result<Txid, Reject> {
+        let candidate = self.ledger.prepare(tx)?;
+        let txid = candidate.entry().txid;
+        let evicted = self.ledger.accept(candidate.verify_scripts()?)?;
+        self.viewpoints.note_accepted(txid, evicted, now.0);
+        Ok(txid)
+    }
+
+    fn accept(&mut self, tx: &Transaction, client: ClientId, now: Millis) -> Result<(), String> {
+        match self.submit(tx.clone(), now) {
+            Ok(_) | Err(Reject::AlreadyInMempool | Reject::OtherWitnessInMempool | Reject::AlreadyMined) => {
+                self.viewpoints.note_sender(tx.compute_txid(), client);
+                Ok(())
+            }
+            Err(reject) => Err(reject.to_string()),
         }
     }
 }
@@ -65,7 +85,18 @@ impl Cluster {
 
     /// Submits someone else's transaction to Basalt.
     pub fn broadcast(&mut self, tx: Transaction) -> Result<Txid, Reject> {
-        self.basalt.ledger.submit(tx)
+        self.basalt.submit(tx, self.now)
+    }
+
+    /// From now on each host has fee estimates and a view of the mempool of its own.
+    pub fn diverge(&mut self, divergence: Divergence) {
+        self.basalt.viewpoints = Viewpoints::new(divergence, self.dice.random());
+    }
+
+    /// An extra block, of transactions that its miner was handed.
+    pub(super) fn mine_privately(&mut self, transactions: impl IntoIterator<Item = Transaction>) {
+        self.basalt.ledger.mine_privately(transactions);
+        self.end_polls();
     }
 
     /// Changes the rate below which Basalt mines nothing.
@@ -136,7 +167,9 @@ impl Cluster {
     }
 
     pub(super) fn ask_basalt(&mut self, caller: Caller, request: Request) {
-        let Basalt { ledger, polls, unreachable_from, .. } = &mut self.basalt;
+        let is_kept_back = matches!(request, Request::Broadcast(_)) && self.is_kept_back();
+        let (client, now) = (ClientId(caller.host.0.into()), self.now);
+        let Basalt { ledger, viewpoints, polls, unreachable_from, .. } = &mut self.basalt;
         let is_reachable = !unreachable_from.contains(&caller.host);
         let reply = match request {
             Request::Block { .. } if !is_reachable => Reply::Block(Fetched::Unreachable),
@@ -146,12 +179,16 @@ impl Cluster {
             }
             Request::Block { height, .. } => Reply::Block(fetch(ledger, height)),
             Request::Survey { baton, coins } => {
-                Reply::Survey(is_reachable.then(|| survey(ledger, baton, &coins)))
+                Reply::Survey(is_reachable.then(|| survey(ledger, viewpoints, (client, now), baton, &coins)))
             }
             Request::Broadcast(tx) => {
-                let outcome = if is_reachable { accept(ledger, &tx) } else { Err("unreachable".into()) };
+                let outcome = match (is_reachable, is_kept_back) {
+                    (false, _) => Err("unreachable".into()),
+                    (true, true) => Ok(()),
+                    (true, false) => self.basalt.accept(&tx, client, now),
+                };
                 let (txid, inputs, outputs) = (tx.compute_txid(), tx.input.len(), tx.output.len());
-                tracing::info!(at = self.now.0, host = caller.host.0, %txid, inputs, outputs, ?outcome, "broadcast");
+                tracing::info!(at = self.now.0, host = caller.host.0, %txid, inputs, outputs, ?outcome, is_kept_back, "broadcast");
                 Reply::Broadcast { txid, outcome }
             }
         };
@@ -187,19 +224,18 @@ fn fetch(ledger: &Ledger, height: BasaltHeight) -> Fetched {
     }
 }
 
-fn accept(ledger: &mut Ledger, tx: &Transaction) -> Result<(), String> {
-    match ledger.submit(tx.clone()) {
-        Ok(_) | Err(Reject::AlreadyInMempool | Reject::OtherWitnessInMempool | Reject::AlreadyMined) => {
-            Ok(())
-        }
-        Err(reject) => Err(reject.to_string()),
-    }
-}
-
-fn survey(ledger: &Ledger, baton: OutPoint, coins: &[OutPoint]) -> Survey {
-    let mempool = ledger.mempool();
+fn survey(
+    ledger: &Ledger,
+    viewpoints: &Viewpoints,
+    (client, now): (ClientId, Millis),
+    baton: OutPoint,
+    coins: &[OutPoint],
+) -> Survey {
+    let mempool = &*viewpoints.mempool(ledger, client, now.0);
     let load = |entry: &Entry| Load { count: 1, size: VBytes(entry.vbytes), fee: entry.fee.into() };
-    let rate = |target: u16| FeeRate::from_sat_per_kvb(ledger.estimate_rate(target.into()).sat_per_kvb());
+    let rate = |target: u16| {
+        FeeRate::from_sat_per_kvb(viewpoints.estimate_rate(ledger, client, target.into()).sat_per_kvb())
+    };
     let chunk_rate = |txid| {
         mempool.chunk_of(txid).map_or(FeeRate::ZERO, |it| FeeRate::of(it.fee.into(), VBytes(it.vbytes)))
     };

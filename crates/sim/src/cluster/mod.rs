@@ -1,6 +1,7 @@
 //! Hosts, a network and Basalt on one clock. Time jumps from each happening to the next.
 
 mod basalt;
+mod hoard;
 mod host;
 mod network;
 
@@ -8,7 +9,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use bitcoin::Transaction;
+use bitcoin::{Transaction, Txid};
 use chain::{Genesis, Millis, Seq};
 use cosign::testing::NonceWatch;
 use rand::{Rng, SeedableRng};
@@ -40,6 +41,7 @@ pub struct Cluster {
     network: Network,
     basalt: Basalt,
     signed: Vec<Signed>,
+    kept_back_share: f64,
     /// The most withdrawals that any host has had under a seal.
     saved: Seq,
     incidents: Vec<Incident>,
@@ -49,6 +51,7 @@ pub struct Cluster {
 /// A fully signed transaction that a host tried to broadcast, whether or not it reached Basalt.
 #[derive(Clone)]
 pub(crate) struct Signed {
+    pub(crate) txid: Txid,
     pub(crate) tx: Arc<Transaction>,
     /// How many withdrawals were saved by then.
     pub(crate) saved: Seq,
@@ -95,6 +98,7 @@ impl Cluster {
             network: Network::default(),
             basalt: Basalt::new(ledger),
             signed: Vec::new(),
+            kept_back_share: 0.0,
             saved: Seq::ZERO,
             incidents: Vec::new(),
             fingerprint: DefaultHasher::new(),
@@ -206,7 +210,7 @@ impl Cluster {
             Action::JoinFederation(joins) => self.network.join_federation(host, joins),
             Action::Basalt(request) => {
                 if let cosign::basalt::Request::Broadcast(tx) = &request {
-                    self.signed.push(Signed { tx: tx.clone(), saved: self.saved });
+                    self.signed.push(Signed { txid: tx.compute_txid(), tx: tx.clone(), saved: self.saved });
                 }
                 let delay = self.basalt_delay();
                 self.plan(delay, Happening::AskBasalt(caller, request));
