@@ -53,6 +53,8 @@ class Evidence:
         self.committees = lines(at / "committees.jsonl")
         self.acceptance = lines(at / "acceptance.jsonl", at / "cluster/basalt/acceptance.jsonl")
         self.history = lines(at / "history.jsonl") or []
+        scenario = json.loads((at / "scenario.json").read_text()) if (at / "scenario.json").exists() else {}
+        self.estimate_spread = scenario.get("estimate_spread", 0)
         hostile = {node for line in self.history if line.get("do") == "compromise" for node in line["processes"]}
         # The probe outlives the nodes, and another cluster may take over their ports at once.
         stop_ms = next((line["ms"] for line in self.history if line["type"] == "stop"), math.inf)
@@ -152,6 +154,9 @@ class Evidence:
         coin = self.coin(outpoint)
         return self.signer_sets.get(coin.script) if coin else None
 
+    def miners_fee(self, tx):
+        return sum(coin.sats for each in tx.inputs if (coin := self.coin(each.spends))) - sum(output.sats for output in tx.outputs)
+
     @cached_property
     def vault_spends(self):
         return [tx for tx in self.transactions.values() if any(self.owner(each.spends) for each in tx.inputs)]
@@ -172,7 +177,7 @@ class Evidence:
         return payouts
 
     def payments(self, tx, start=0):
-        """The outputs that leave the vault. One to the vault is change, unless a withdrawal asked for just that."""
+        """The outputs that leave the vault. One to the vault is the baton or a fee output, unless a withdrawal asked for just that."""
         payments = {}
         for vout, output in enumerate(tx.outputs):
             due = self.queue[start + len(payments) : start + len(payments) + 1]
@@ -181,6 +186,16 @@ class Evidence:
             if asked_for or not (is_data or output.script in self.signer_sets):
                 payments[vout] = output
         return payments
+
+    @cached_property
+    def fee_outputs(self):
+        """What payouts send to the vault beside the baton, in satoshis by outpoint."""
+        return {
+            Outpoint(txid, vout): output.sats
+            for txid, payout in self.payouts.items()
+            for vout, output in enumerate(payout.tx.outputs)
+            if vout > 0 and vout not in payout.payments and output.script in self.signer_sets
+        }
 
     @cached_property
     def mined_payouts(self):

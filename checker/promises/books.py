@@ -77,15 +77,16 @@ def prices_follow_the_baton(run):
 
 
 def books_balance(run):
-    """After every block the vault holds the balances and the unpaid withdrawals, and at the end the nodes say the same."""
+    """After every block the vault holds all that it owes beside its fee outputs, and at the end the nodes say the same."""
     owed, earned = sum(sats for _, sats in run.genesis["accounts"]), 0
     credits, claimed = follow_deposits(run)
     held, deposits = 0, len(credits)
     for height, block in enumerate(run.basalt):
         for tx in block.transactions:
-            held -= sum(run.coin(each.spends).sats for each in tx.inputs if run.owner(each.spends))
+            held -= sum(run.coin(each.spends).sats for each in tx.inputs if run.owner(each.spends) and each.spends not in run.fee_outputs)
             held += sum(output.sats for output in tx.outputs if output.script in run.signer_sets)
             if tx.txid in run.payouts:
+                held -= sum(run.fee_outputs.get(coin, 0) for coin in tx.coins())
                 owed -= sum(output.sats for output in run.payouts[tx.txid].payments.values())
             owed += claimed[tx.txid]
         owed, earned = owed - (run.marks[height].fees - earned), run.marks[height].fees

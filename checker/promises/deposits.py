@@ -1,7 +1,7 @@
 """Each depositor is credited in full, and only for money that is buried at the baton's address. The baton goes there first."""
 
 import math
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -32,7 +32,7 @@ def deposit_fee(run, signers, height):
 def follow_deposits(run):
     """Returns a credit for each account of each mined deposit, and by txid what each mined transaction adds to the depositors' due.
 
-    A deposit that is not at the baton's address goes on with its coin, and never claims more than a sweep brings home.
+    A deposit that is not at the baton's address goes on with its coin, and loses nothing on the way.
     """
     home, waiting, credits, claimed = run.coin(run.first_baton).script, {}, [], {}
     for height, tx in ((height, tx) for height, block in enumerate(run.basalt) for tx in block.transactions):
@@ -40,12 +40,6 @@ def follow_deposits(run):
         if tx.txid in run.payouts:
             home = tx.outputs[0].script
         elif carried := [credit for each in tx.inputs for credit in waiting.pop(each.spends, (None, []))[1]]:
-            before = sum(credit.sats for credit in carried)
-            left = lambda cut: sum(max(0, credit.sats - cut) for credit in carried)
-            cut = bisect_left(range(before + 1), True, key=lambda cut: left(cut) <= tx.outputs[0].sats)
-            for credit in carried:
-                credit.sats = max(0, credit.sats - cut)
-            claimed[tx.txid] = sum(credit.sats for credit in carried) - before
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
         for vout, account, sats in deposits_in(tx, run.signer_sets):
             script = tx.outputs[vout].script

@@ -8,6 +8,7 @@ import taproot
 from formats import Leaf, Mark
 
 WAYS = ("key path", "one-key leaf", "two-key leaf", "normal leaf", "emergency leaf")
+SMALL_ALLOWANCE = 2_500
 
 
 class Signed(NamedTuple):
@@ -30,7 +31,7 @@ def both_layers(run):
             for reason, details in judge_input(tx, index, signers, signed):
                 yield reason, f"input {index} of {tx.txid}: {details}"
             ways[signed and signed.way] += 1
-        yield from judge_destination(run, tx, signers, spent)
+        yield from judge_destination(run, tx, signers)
     by_way = ", ".join(f"{ways[way]} by the {way}" for way in WAYS)
     return f"{ways.total()} inputs of {len(run.vault_spends)} transactions: {by_way}"
 
@@ -88,14 +89,16 @@ def posts_a_price(run, tx):
     return any(mark.price >= old * 2 * 3 // 4 or mark.price <= min(old - 1, old * 5 // 8 + 2_000) for mark in marks if mark)
 
 
-def replaces_a_payout(run, tx):
-    """Whether Basalt had accepted another payout of the same baton before it."""
-    rivals = {txid for txid, payout in run.payouts.items() if payout.tx.inputs[0].spends == tx.inputs[0].spends}
-    first = next((line["txid"] for line in run.logged("accepted") if line["txid"] in rivals), tx.txid)
-    return tx.txid in rivals and tx.txid != first
+def allowance(run, tx):
+    """The vB that a payout may pay for beyond its own: a quarter of a cluster for each block since its baton was mined."""
+    baton, cluster = tx.inputs[0].spends, run.genesis["params"]["max_cluster_size"]
+    if run.undone or baton.txid not in run.mined_at or tx.txid not in run.accepted_ms:
+        return cluster
+    blocks = run.basalt_tip(run.accepted_ms[tx.txid]) - run.mined_at[baton.txid]
+    return max(SMALL_ALLOWANCE, cluster * min(blocks, 4) // 4)
 
 
-def judge_destination(run, tx, signers, spent):
+def judge_destination(run, tx, signers):
     in_office = {line["epoch"] for line in run.committees}
     to = run.signer_sets.get(tx.outputs[0].script)
     if to is None or to.epoch not in in_office or to.epoch < signers.epoch:
@@ -103,13 +106,11 @@ def judge_destination(run, tx, signers, spent):
     elif tx.txid not in run.payouts and (len(tx.outputs) > 1 or to.epoch == signers.epoch):
         yield "not a sweep", f"{tx.txid} has no baton, and does more or less than move coins to a later epoch"
     elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:
-        if not posts_a_price(run, tx):
-            yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers nor posts a new price"
-    fee = sum(coin.sats for coin in spent) - sum(output.sats for output in tx.outputs)
+        if not posts_a_price(run, tx) and not any(coin in run.fee_outputs for coin in tx.coins()):
+            yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep nor posts a new price"
+    if tx.txid not in run.payouts:
+        return
     # The cap is in sat/kvB. A fee is set before anyone signs, and the witness of a script may turn out smaller.
     priced_for = tx.vbytes + sum(16 * len(signers.members) if len(each.witness) > 4 else 1 for each in tx.inputs)
-    # Only a payout that replaces another has an allowance, of at most a whole cluster's worth.
-    if replaces_a_payout(run, tx):
-        priced_for += run.genesis["params"]["max_cluster_size"]
-    if 1000 * fee > run.genesis["params"]["fee_cap"] * priced_for:
-        yield "above the fee cap", f"{tx.txid} pays {fee} sat for {tx.vbytes} vB"
+    if 1000 * run.miners_fee(tx) > run.genesis["params"]["fee_cap"] * (priced_for + allowance(run, tx)):
+        yield "above the fee cap", f"{tx.txid} pays {run.miners_fee(tx)} sat for {tx.vbytes} vB"

@@ -68,6 +68,7 @@ pub(super) fn balanced(audit: &Audit, evidence: &Evidence) -> Promise {
                 .push(format!("account {account} has {balance}, but the chains give it {least} to {most}"));
         }
     }
+    let fee_outputs: Sats = trail.unspent().filter(|coin| coin.is_fee_output).map(|coin| coin.value).sum();
     let in_accounts = balances.values().sum::<Sats>() + unpaid;
     for (is_right, wrong) in [
         (
@@ -79,8 +80,11 @@ pub(super) fn balanced(audit: &Audit, evidence: &Evidence) -> Promise {
             format!("the node owes {}, but the accounts come to {in_accounts} to {most_owed}", vault.owed),
         ),
         (
-            vault.owed + vault.reserve == held,
-            format!("{} owed and {} in reserve are not {held}", vault.owed, vault.reserve),
+            vault.owed + vault.reserve + fee_outputs == held,
+            format!(
+                "{} owed, {} in reserve and {fee_outputs} in fee outputs are not {held}",
+                vault.owed, vault.reserve
+            ),
         ),
     ] {
         breaches.extend((!is_right).then_some(wrong));

@@ -1,7 +1,7 @@
 //! What each deposit is worth to its account, to the satoshi.
 //!
-//! Each account in a memo has a claim on its amount less the deposit fee. The claim travels with its coin, through as many sweeps as
-//! it takes, and is credited when that coin and the baton stand at one address.
+//! Each account in a memo has a claim on its amount less the deposit fee. The claim travels whole with its coin, through as
+//! many sweeps as it takes, and is credited when that coin and the baton stand at one address.
 
 use std::collections::BTreeMap;
 
@@ -19,8 +19,6 @@ type Claim = (Key, Sats);
 pub struct Claims {
     /// What new deposits claim, by their block.
     pub made: BTreeMap<BasaltHeight, Sats>,
-    /// What claims lose to their sweeps' fees, by the sweeps' block.
-    pub shrunk: BTreeMap<BasaltHeight, Sats>,
     /// Those that have met the baton.
     pub(super) earned: Vec<Claim>,
     /// The sum of those that are still at other addresses.
@@ -43,8 +41,6 @@ impl Claims {
         while let Some((place, carried)) = claims.swept.pop_first() {
             let sweep = trail.spends.get(place);
             if let Some(output) = sweep.and_then(|sweep| trail.coins.get(&OutPoint::new(sweep.txid, 0))) {
-                let (before, carried) = (total(&carried), shrink(carried, output.value));
-                *claims.shrunk.entry(output.made).or_default() += before.saturating_sub(total(&carried));
                 claims.place(trail, output, carried);
             }
         }
@@ -65,17 +61,6 @@ fn meets_the_baton(trail: &Trail, coin: &Coin) -> bool {
     let mut while_unspent = trail.spends.iter().take(coin.spent_by.unwrap_or(usize::MAX));
     coin.epoch == coin.baton_then
         || coin.epoch > coin.baton_then && while_unspent.any(|spend| spend.baton_to == Some(coin.epoch))
-}
-
-/// If a sweep delivers less than its claims are worth together, each loses the same amount: the least that is enough.
-fn shrink(claims: Vec<Claim>, delivered: Sats) -> Vec<Claim> {
-    let less =
-        |cut| Vec::from_iter(claims.iter().map(|&(key, claim)| (key, claim.saturating_sub(Sats(cut)))));
-    // The highest bit first, find the largest cut that is too small.
-    let is_too_small = |cut| total(&less(cut)) > delivered;
-    let too_small =
-        (0..63).rev().fold(0, |cut, bit| if is_too_small(cut | 1 << bit) { cut | 1 << bit } else { cut });
-    less(too_small + u64::from(is_too_small(too_small)))
 }
 
 fn total(claims: &[Claim]) -> Sats {

@@ -5,6 +5,7 @@ mod charges;
 mod claims;
 mod committees;
 mod evidence;
+mod fees;
 mod layers;
 mod marks;
 mod payments;
@@ -171,7 +172,7 @@ impl Audit {
         Self { fates, queue, charges, trail, claims, timeline, gap }
     }
 
-    /// The README's six promises, and the books.
+    /// The README's six promises, the books, and the guarantees on fees.
     pub fn promises(&self, evidence: &Evidence) -> Vec<Promise> {
         vec![
             payments::exactly_once(self, evidence),
@@ -181,6 +182,7 @@ impl Audit {
             payments::in_order(self),
             payments::no_wrong_answer(self, evidence),
             books::balanced(self, evidence),
+            fees::from_the_reserve(self, evidence),
         ]
     }
 

@@ -106,7 +106,7 @@ impl Run {
             fee_outputs: Sats::ZERO,
             limit_left_for_payouts: Sats::ZERO,
             limit_left_for_sweeps: Sats::ZERO,
-            safe_to_forget: api::SafeToForget { before: vault::Epoch::ZERO, except: Vec::new() },
+            safe_to_forget: api::SafeToForget { before: Epoch::ZERO, except: Vec::new() },
             deposits: 0,
             deposits_credited: 0,
             baton: genesis.basalt.baton,
@@ -124,6 +124,25 @@ impl Run {
         let first = OutPoint::new(tx.compute_txid(), 0);
         self.evidence.basalt.push(Block { header: self.evidence.basalt[0].header, txdata: vec![tx] });
         first
+    }
+
+    /// The addresses of epochs 0, 1 and 2.
+    fn elect_twice(&mut self) -> Vec<Vault> {
+        Arc::make_mut(&mut self.evidence.genesis).params.epoch_blocks = 5;
+        committees::elections(&self.evidence).into_values().collect()
+    }
+
+    fn first_payouts_baton(&self) -> OutPoint {
+        OutPoint::new(self.evidence.basalt[1].txdata[0].compute_txid(), 0)
+    }
+
+    /// Mines a payout that passes `baton` to the second address and pays nothing but a fee output for the first.
+    fn make_fee_output(&mut self, baton: OutPoint, vaults: &[Vault], sats: u64) -> OutPoint {
+        let mut mined = self.evidence.basalt.iter().flat_map(|block| &block.txdata);
+        let value = mined.find(|tx| tx.compute_txid() == baton.txid).unwrap().output[0].value;
+        let outputs = [Sats(value.to_sat() - sats), Sats(sats)];
+        let mark = mark(3, FEE.saturating_mul(3));
+        self.mine(&[baton], vec![vaults[1].output(outputs[0]), mark, vaults[0].output(outputs[1])])
     }
 
     fn with(&self, verdict: Verdict) -> Vec<&'static str> {
@@ -194,7 +213,7 @@ fn secret(seat: Seat) -> SecretKey {
 
 #[test]
 fn an_honest_run_keeps_every_promise() {
-    assert_eq!(Run::honest().with(Verdict::Held).len(), 7);
+    assert_eq!(Run::honest().with(Verdict::Held).len(), 8);
 }
 
 #[test]
@@ -296,36 +315,106 @@ fn a_mark_that_misstates_the_fees_is_caught_even_if_the_nodes_believe_it() {
 }
 
 #[test]
-fn late_deposits_that_are_swept_twice_are_credited_to_the_satoshi() {
+fn late_deposits_that_are_swept_twice_are_credited_with_all_but_the_posted_fee() {
     let mut run = Run::honest();
-    Arc::make_mut(&mut run.evidence.genesis).params.epoch_blocks = 5;
-    let vaults: Vec<_> = committees::elections(&run.evidence).into_values().collect();
-    let Books { vault: before, balances } = run.evidence.books.clone().unwrap();
+    let (vaults, before) = (run.elect_twice(), run.evidence.books.clone().unwrap());
     let [alice, bob] = [1, 2].map(|number| KEYRING.account(AccountId(number)).key());
 
-    let baton = OutPoint::new(run.evidence.basalt[1].txdata[0].compute_txid(), 0);
-    let baton = run.mine(&[baton], vec![vaults[1].output(before.holdings)]);
+    let baton = run.mine(&[run.first_payouts_baton()], vec![vaults[1].output(before.vault.holdings)]);
     let deposits = [(alice, 31_000), (bob, 11_000)].map(|(account, sats)| {
         let memo =
             TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(&[(account, Sats(sats))]) };
         run.mine(&[OutPoint::null()], vec![vaults[0].output(Sats(sats)), memo])
     });
-    // The baton moves on before their sweep is mined. Claims of 40,000 shrink to 36,000, and then to 35,000.
-    run.mine(&[baton], vec![vaults[2].output(before.holdings)]);
-    let swept = run.mine(&deposits, vec![vaults[1].output(Sats(36_000))]);
-    run.mine(&[swept], vec![vaults[2].output(Sats(35_000))]);
+    // The baton moves on before their sweep is mined.
+    run.mine(&[baton], vec![vaults[2].output(before.vault.holdings)]);
+    let swept = run.mine(&deposits, vec![vaults[1].output(Sats(42_000))]);
+    run.mine(&[swept], vec![vaults[2].output(Sats(42_000))]);
 
     let mut books_pass_with = |credits: [u64; 2]| {
-        let (holdings, owed) = (before.holdings + Sats(35_000), before.owed + Sats(credits.iter().sum()));
-        let vault = VaultSummary { holdings, owed, reserve: holdings.saturating_sub(owed), ..before.clone() };
-        let balances = balances.clone().into_iter().chain([alice, bob].into_iter().zip(credits.map(Sats)));
+        let Books { vault, balances } = before.clone();
+        let (holdings, owed) = (vault.holdings + Sats(42_000), vault.owed + Sats(credits.iter().sum()));
+        let vault = VaultSummary { holdings, owed, reserve: holdings.saturating_sub(owed), ..vault };
+        let balances = balances.into_iter().chain([alice, bob].into_iter().zip(credits.map(Sats)));
         run.evidence.books = Some(Books { vault, balances: balances.collect() });
         run.with(Verdict::Held).contains(&"books")
     };
-    assert!(books_pass_with([27_500, 7_500]));
-    for wrong in [[27_499, 7_500], [27_500, 7_501], [27_501, 7_499], [26_250, 8_750]] {
+    assert!(books_pass_with([30_000, 10_000]));
+    for wrong in [[29_999, 10_000], [30_000, 10_001], [30_001, 9_999]] {
         assert!(!books_pass_with(wrong), "{wrong:?}");
     }
+}
+
+#[test]
+fn a_sweep_may_burn_its_fee_output_and_not_one_satoshi_more() {
+    let fees_hold = |delivered| {
+        let mut run = Run::honest();
+        let vaults = run.elect_twice();
+        let coin = run.mine(&[OutPoint::null()], vec![vaults[0].output(Sats(50_000))]);
+        let baton = run.make_fee_output(run.first_payouts_baton(), &vaults, 3_000);
+        run.mine(&[OutPoint { vout: 2, ..baton }, coin], vec![vaults[1].output(Sats(delivered))]);
+        run.with(Verdict::Held).contains(&"fees")
+    };
+
+    assert!(fees_hold(50_000) && !fees_hold(49_999));
+}
+
+#[test]
+fn fee_outputs_that_hold_users_money_are_caught() {
+    let fees_hold = |beyond_the_reserve| {
+        let mut run = Run::honest();
+        let (vaults, reserve) = (run.elect_twice(), run.evidence.books.as_ref().unwrap().vault.reserve);
+        run.make_fee_output(run.first_payouts_baton(), &vaults, reserve.0 + beyond_the_reserve);
+        run.with(Verdict::Held).contains(&"fees")
+    };
+
+    assert!(fees_hold(0) && !fees_hold(1));
+}
+
+#[test]
+fn payouts_may_take_the_limit_at_once_and_a_144th_of_it_for_each_block() {
+    let fees_hold = |[first, second]: [u64; 2]| {
+        let mut run = Run::honest();
+        Arc::make_mut(&mut run.evidence.genesis).params.daily_fee_limit = Sats(144_000);
+        let vaults = run.elect_twice();
+        // Blocks in which nothing is spent do not add up to a higher limit.
+        (0..5).for_each(|_| _ = run.mine(&[OutPoint::null()], Vec::new()));
+        let baton = run.make_fee_output(run.first_payouts_baton(), &vaults, first);
+        run.mine(&[OutPoint::null()], Vec::new());
+        run.make_fee_output(baton, &vaults, second);
+        run.with(Verdict::Held).contains(&"fees")
+    };
+
+    assert!(fees_hold([145_000, 2_000]));
+    assert!(!fees_hold([145_001, 0]) && !fees_hold([145_000, 2_001]));
+}
+
+#[test]
+fn the_change_of_a_fee_output_may_be_spent_again_once_it_is_buried() {
+    let fees_hold = |confirmations| {
+        let mut run = Run::honest();
+        Arc::make_mut(&mut run.evidence.genesis).params.daily_fee_limit = Sats(144_000);
+        let vaults = run.elect_twice();
+        let baton = run.make_fee_output(run.first_payouts_baton(), &vaults, 100_000);
+        run.mine(&[OutPoint { vout: 2, ..baton }], vec![vaults[1].output(Sats(90_000))]);
+        (2..confirmations).for_each(|_| _ = run.mine(&[OutPoint::null()], Vec::new()));
+        run.make_fee_output(baton, &vaults, 100_000);
+        run.with(Verdict::Held).contains(&"fees")
+    };
+
+    assert!(fees_hold(6) && !fees_hold(5));
+}
+
+#[test]
+fn a_payouts_own_fee_counts_against_the_limit_less_what_users_paid() {
+    let fees_hold = |limit| {
+        let mut run = Run::honest();
+        Arc::make_mut(&mut run.evidence.genesis).params.daily_fee_limit = Sats(limit);
+        run.with(Verdict::Held).contains(&"fees")
+    };
+
+    // The payout costs 1,000 sat, and its three users have paid 765.
+    assert!(fees_hold(234) && !fees_hold(233));
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub struct Coin {
     pub deposits: BTreeMap<Key, Sats>,
     /// Where the baton stood when it was made.
     pub baton_then: Epoch,
+    /// Whether a payout made it beside the baton, to pay for a sweep.
+    pub is_fee_output: bool,
 }
 
 /// A mined transaction that spends from the vault.
@@ -40,6 +42,10 @@ pub struct Spend {
     pub fee: Sats,
     /// What it pays back to the vault.
     pub kept: Sats,
+    /// The part of that which is in fee outputs.
+    pub fee_outputs_made: Sats,
+    /// What the fee outputs among its inputs hold.
+    pub fee_outputs_spent: Sats,
     /// The address that it passes the baton to, if it spends the baton.
     pub baton_to: Option<Epoch>,
     /// Its mark, if it is a payout.
@@ -119,14 +125,16 @@ impl Trail {
 
     fn enter(&mut self, height: BasaltHeight, index: usize, transaction: &Transaction) {
         let txid = transaction.compute_txid();
-        let mut taken = None;
+        let is_payout = transaction.input.first().is_some_and(|input| input.previous_output == self.baton);
+        let (mut taken, mut fee_outputs_spent) = (None, Sats::ZERO);
         for input in &transaction.input {
             if let Some(coin) = self.coins.get_mut(&input.previous_output) {
                 coin.spent_by = Some(self.spends.len());
                 *taken.get_or_insert(Sats::ZERO) += coin.value;
+                fee_outputs_spent += if coin.is_fee_output { coin.value } else { Sats::ZERO };
             }
         }
-        let mut kept = Sats::ZERO;
+        let (mut kept, mut fee_outputs_made) = (Sats::ZERO, Sats::ZERO);
         let backing = self.backing(transaction).filter(|_| taken.is_none());
         for (vout, output) in transaction.output.iter().enumerate() {
             let Some(epoch) = self.epoch_of(&output.script_pubkey) else { continue };
@@ -135,10 +143,12 @@ impl Trail {
             } else {
                 BTreeMap::new()
             };
-            let (value, baton_then) = (output.value.into(), self.home);
-            let coin = Coin { epoch, value, made: height, spent_by: None, deposits, baton_then };
+            let (value, baton_then, is_fee_output) = (output.value.into(), self.home, is_payout && vout > 0);
+            let coin =
+                Coin { epoch, value, made: height, spent_by: None, deposits, baton_then, is_fee_output };
             self.coins.insert(OutPoint::new(txid, vout as u32), coin);
             kept += value;
+            fee_outputs_made += if is_fee_output { value } else { Sats::ZERO };
         }
         let Some(taken) = taken else { return };
 
@@ -150,7 +160,7 @@ impl Trail {
         self.payments.extend(leaving);
 
         let mut baton_to = None;
-        if transaction.input.first().is_some_and(|input| input.previous_output == self.baton) {
+        if is_payout {
             self.baton = OutPoint::new(txid, 0);
             baton_to = self.coins.get(&self.baton).map(|baton| baton.epoch);
             self.home = baton_to.unwrap_or(self.home);
@@ -163,6 +173,8 @@ impl Trail {
             size,
             fee,
             kept,
+            fee_outputs_made,
+            fee_outputs_spent,
             baton_to,
             mark: baton_to.and(Mark::of(transaction)),
             payments: first..self.payments.len(),

@@ -1,14 +1,12 @@
 //! How the fee reserve fared, and who paid for what.
 
-use std::collections::BTreeMap;
-
 use serde::Serialize;
-use vault::{BasaltHeight, Sats};
+use vault::Sats;
 
 use super::ratio;
 use crate::check::{Audit, Evidence};
 
-/// The reserve is what the vault holds beyond what it owes, after a block of Basalt's final chain.
+/// The reserve is what the vault holds beyond what it owes and its fee outputs, after a block of Basalt's final chain.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Reserve {
     /// At the start. This is also its target.
@@ -29,13 +27,6 @@ pub struct Reserve {
     pub paid_over_cost: Option<f64>,
 }
 
-/// What one block adds to each side of the balance sheet. Whatever leaves one side is added to the other.
-#[derive(Clone, Copy, Default)]
-struct Turnover {
-    assets: Sats,
-    debts: Sats,
-}
-
 impl Reserve {
     /// The lowest reserve, as a part of its target.
     pub fn lowest_over_target(&self) -> Option<f64> {
@@ -44,33 +35,14 @@ impl Reserve {
 
     pub(super) fn of(evidence: &Evidence, audit: &Audit) -> Self {
         let (trail, claims) = (&audit.trail, &audit.claims);
-        let mut blocks = BTreeMap::<BasaltHeight, Turnover>::new();
-        for coin in trail.coins.values() {
-            blocks.entry(coin.made).or_default().assets += coin.value;
-            if let Some(spend) = trail.spender(coin) {
-                blocks.entry(spend.height).or_default().debts += coin.value;
-            }
-        }
-        for spend in &trail.spends {
-            let payments = trail.payments.get(spend.payments.clone()).unwrap_or_default();
-            blocks.entry(spend.height).or_default().assets +=
-                payments.iter().map(|it| Sats::from(it.output.value)).sum();
-        }
-        claims.made.iter().for_each(|(&height, &sats)| blocks.entry(height).or_default().debts += sats);
-        claims.shrunk.iter().for_each(|(&height, &sats)| blocks.entry(height).or_default().assets += sats);
-
-        let mut surplus = -i128::from(evidence.genesis.supply().0);
-        let reserves = blocks.into_iter().map(|(height, Turnover { assets, debts })| {
-            surplus += i128::from(assets.0) - i128::from(debts.0);
-            Sats(u64::try_from(surplus + i128::from(trail.fees_earned(height).0)).unwrap_or(0))
-        });
-        let reserves: Vec<Sats> = reserves.collect();
+        let reserves = audit.reserves(evidence).into_values();
+        let reserves: Vec<Sats> = reserves.map(|reserve| Sats(reserve.try_into().unwrap_or(0))).collect();
 
         let cost = |is_payout| trail.spends.iter().filter(move |it| it.baton_to.is_some() == is_payout);
         let [cost_of_payouts, cost_of_sweeps] =
             [true, false].map(|kind| cost(kind).map(|it| it.fee).sum::<Sats>());
         let deposits = trail.coins.values().filter(|coin| !coin.deposits.is_empty());
-        let deposited = deposits.map(|coin| coin.value).sum::<Sats>() + claims.shrunk.values().sum();
+        let deposited = deposits.map(|coin| coin.value).sum::<Sats>();
         let paid_by_deposits = deposited.saturating_sub(claims.made.values().sum());
         let paid = audit.charges.fees + paid_by_deposits;
         Self {

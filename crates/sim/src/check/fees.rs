@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
+use chain::BURIED_DEPTH;
 use vault::{Epoch, Sats};
 
 use super::prices::Mark;
@@ -117,7 +118,11 @@ impl Checker {
                 let [held, owed] = [held, owed].map(|sum| Sats(sum.try_into().unwrap_or(0)));
                 return Err(Violation::Insolvent { held, owed });
             }
+            let is_sweep =
+                !is_payout && tx.input.iter().any(|it| vaults.coins.contains_key(&it.previous_output));
             *spending.entry(height).or_default() += if is_payout { -gained - settled } else { 0 };
+            // What a sweep did not need of its fee outputs is back in the reserve once it is buried.
+            *spending.entry(height + BURIED_DEPTH - 1).or_default() -= if is_sweep { gained } else { 0 };
         }
 
         // The most by which any run that ends here has outspent its refill, times the blocks in a day.
@@ -138,8 +143,11 @@ impl Checker {
         let is_current = |replica: &&replica::Replica| {
             replica.custody().basalt_height().map(|height| height.0) == Some(cluster.ledger().height())
         };
-        let forgettable = cluster.replica(host).filter(is_current).map(forgettable).unwrap_or_default();
-        for epoch in forgettable {
+        let replica = cluster.replica(host).filter(is_current);
+        let Some(safe) = replica.and_then(|it| it.custody().safe_to_forget(it.chain())) else {
+            return Ok(());
+        };
+        for epoch in Vec::from_iter(self.offices.keys().copied().filter(|&epoch| safe.contains(epoch))) {
             if self.vault_coins(cluster).any(|(address, _)| address == epoch) {
                 return Err(Violation::ForgottenWithCoins(epoch));
             }
@@ -169,10 +177,6 @@ impl Checker {
 
 fn is_deposit(tx: &Transaction) -> bool {
     !chain::memo_amounts(&tx.output).is_empty()
-}
-
-fn forgettable(_replica: &replica::Replica) -> Vec<Epoch> {
-    Vec::new()
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Steering Basalt, and reading what it was sent. Nothing here takes a node's word.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use basalt::Rate;
 use basalt::log::Event;
@@ -36,20 +36,23 @@ impl Accepted {
     }
 }
 
+/// How many withdrawals are paid once `payout` is mined, as its mark says. The lab's check counts the payments.
+fn paid_by(payout: &Transaction) -> u64 {
+    let push = payout.output[1].script_pubkey.instructions().nth(1).unwrap().unwrap();
+    let mark = push.push_bytes().unwrap().as_bytes().strip_prefix(b"LKB").unwrap();
+    u64::from_le_bytes(*mark.first_chunk().unwrap())
+}
+
 impl Stage {
     /// Oldest first. A payout spends a baton, and a sweep is the only transaction here with a single output.
     pub(crate) fn accepted(&self) -> Vec<Accepted> {
-        let mut batons = BTreeMap::from([(self.cluster().genesis().basalt.baton, 0)]);
+        let mut batons = BTreeSet::from([self.cluster().genesis().basalt.baton]);
         let mut spends = Vec::new();
-        let subsidy = self.cluster().genesis().params.dust_budget.to_amount() / 16;
-        let is_subsidy = |output: &TxOut| output.value == subsidy && output.script_pubkey.is_p2tr();
         // The last line may be half written.
         for record in basalt::log::read(&self.cluster().acceptance_log()).unwrap().map_while(Result::ok) {
             let Event::Accepted { txid, vsize, fee, tx } = record.event else { continue };
-            // Besides its payments, a payout has the next baton, the mark, and any subsidies.
-            let payments = tx.output.iter().skip(2).filter(|output| !is_subsidy(output)).count() as u64;
-            let paid = batons.get(&tx.input[0].previous_output).map(|paid| paid + payments);
-            batons.extend(paid.map(|paid| (OutPoint::new(txid, 0), paid)));
+            let paid = batons.contains(&tx.input[0].previous_output).then(|| paid_by(&tx));
+            batons.extend(paid.map(|_| OutPoint::new(txid, 0)));
             if paid.is_some() || tx.output.len() == 1 {
                 spends.push(Accepted { txid, rate: Rate::of(fee, vsize), tx, paid });
             }
