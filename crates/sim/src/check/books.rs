@@ -2,18 +2,37 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{Amount, OutPoint, Transaction, TxOut, Txid};
 use vault::{Epoch, Sats};
 
 use super::{Checker, Violation, mined};
 use crate::users::Deposit;
 use crate::{Cluster, Users};
 
+/// A sweep of one input by a two-key leaf, with room for an estimate that is too high.
+const LONE_SWEEP_VBYTES: u64 = 250;
+const SMALLEST_COIN: Amount = Amount::from_sat(330);
+
 impl Checker {
     /// The mined, unspent coins at every address that clients were shown.
     pub(super) fn vault_coins(&self, cluster: &Cluster) -> impl Iterator<Item = (Epoch, Sats)> {
         let coins = cluster.ledger().coins().into_iter().map(|(_, coin)| &coin.output);
         coins.filter_map(|output| Some((self.epoch_of(&output.script_pubkey)?, output.value.into())))
+    }
+
+    /// How many coins lie at addresses before `epoch`. A fee output that cannot pay for its own sweep waits for a lower market.
+    pub(super) fn stranded_coins(&self, cluster: &Cluster, epoch: Epoch) -> usize {
+        let ledger = cluster.ledger();
+        let is_too_small = |outpoint: &OutPoint, output: &TxOut| {
+            let is_fee_output =
+                outpoint.vout > 1 && cluster.signed().iter().any(|it| it.txid == outpoint.txid);
+            is_fee_output && output.value < ledger.market_rate().fee(LONE_SWEEP_VBYTES) + SMALLEST_COIN
+        };
+        let is_stranded = |(outpoint, coin): &(OutPoint, &basalt::Coin)| {
+            self.epoch_of(&coin.output.script_pubkey).is_some_and(|address| address < epoch)
+                && !is_too_small(outpoint, &coin.output)
+        };
+        ledger.coins().into_iter().filter(is_stranded).count()
     }
 
     pub(super) fn check_books(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {

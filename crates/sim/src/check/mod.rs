@@ -203,7 +203,7 @@ impl Checker {
             (uncredited, "deposits are mined and not credited, or the reverse"),
         ];
         let stranded = || {
-            let coins = self.vault_coins(cluster).filter(|&(home, _)| home < epoch).count();
+            let coins = self.stranded_coins(cluster, epoch);
             Some((coins, "coins are at old addresses")).filter(|_| coins > 0)
         };
         left.into_iter()

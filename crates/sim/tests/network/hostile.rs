@@ -21,8 +21,16 @@ fn accepted(cluster: &Cluster) -> usize {
     payouts.flat_map(|tx| &tx.output).filter(|output| output.script_pubkey.is_p2wsh()).count()
 }
 
-/// From depth 12 to Basalt's mempool, shortest first, for ten withdrawals a second over links of 40 ms.
-fn signing_waits(seed: u64, is_attacked: bool) -> Vec<u64> {
+/// From depth 12 to Basalt's mempool, in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Wait {
+    whole: u64,
+    /// What is left without its longest stretch between two Basalt blocks.
+    beyond_a_block: u64,
+}
+
+/// Shortest first, for ten withdrawals a second over links of 40 ms.
+fn signing_waits(seed: u64, is_attacked: bool) -> Vec<Wait> {
     let producers = vec![28, 18, 12, 10, 8, 7, 6, 5, 4, 2];
     let (federation, committee_size, epoch_blocks) = (FederationSize::FIFTEEN, producers.len(), 100_000);
     let blueprint = Blueprint { federation, producers, committee_size, epoch_blocks, ..Blueprint::default() };
@@ -36,6 +44,7 @@ fn signing_waits(seed: u64, is_attacked: bool) -> Vec<u64> {
     cluster.run_for(seconds(5));
 
     let (mut deep_since, mut waits) = (Vec::new(), Vec::new());
+    let mut block_times = vec![Millis::ZERO; cluster.ledger().height() as usize];
     for poll in 0..seconds(40).0 / POLL.0 {
         if poll % 10 == 0 {
             users.withdraw(cluster, HONEST_DEVICE, 0, Sats(100_000));
@@ -45,7 +54,15 @@ fn signing_waits(seed: u64, is_attacked: bool) -> Vec<u64> {
         let deep = chain.recorded_at(chain.deep()).unwrap().0 as usize;
         deep_since.resize(deep.max(deep_since.len()), cluster.now());
         let served = deep_since.iter().take(accepted(cluster)).skip(waits.len());
-        waits.extend(served.map(|&since| cluster.now().since(since).0).collect::<Vec<_>>());
+        block_times.resize(cluster.ledger().height() as usize, cluster.now());
+        let wait = |&since: &Millis| {
+            let blocks = block_times.iter().copied().filter(|&at| at > since);
+            let moments = Vec::from_iter([since].into_iter().chain(blocks).chain([cluster.now()]));
+            let longest = moments.windows(2).map(|pair| pair[1].since(pair[0]).0).max().unwrap();
+            let whole = cluster.now().since(since).0;
+            Wait { whole, beyond_a_block: whole - longest }
+        };
+        waits.extend(served.map(wait).collect::<Vec<_>>());
     }
     if is_attacked {
         let scores = |host: &HostId| cluster.replica(*host).unwrap().mischief().unwrap();
@@ -60,11 +77,12 @@ fn signing_waits(seed: u64, is_attacked: bool) -> Vec<u64> {
     waits
 }
 
+/// A payout that is padded to the top of its allowance cannot be replaced, so later withdrawals wait until it is mined.
 #[test]
-fn a_hostile_minority_adds_seconds_and_no_more() {
+fn a_hostile_minority_adds_one_basalt_block_and_some_seconds() {
     let waits = signing_waits(0, true);
     assert!(waits.len() > 250);
-    assert!(waits.last() < Some(&3_000), "{waits:?}");
+    assert!(waits.iter().all(|wait| wait.beyond_a_block < 3_000), "{waits:?}");
 }
 
 #[test]
@@ -73,7 +91,7 @@ fn measure_the_wait() {
     for is_attacked in [false, true] {
         let mut waits: Vec<_> = (0..8).flat_map(|seed| signing_waits(seed, is_attacked)).collect();
         waits.sort_unstable();
-        let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
+        let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100].whole);
         println!(
             "attacked: {is_attacked}, {} payments, p50 {p50} ms, p99 {p99} ms, max {max} ms",
             waits.len()
