@@ -188,8 +188,6 @@ impl Blueprint {
         let params = Params {
             max_tx_size: VBytes(1_500),
             max_cluster_size: VBytes(2_500),
-            max_cluster_count: 4,
-            sweep_size: VBytes(1_200),
             max_block_requests: 4,
             ..Params::default()
         };
@@ -197,7 +195,7 @@ impl Blueprint {
             max_block_vbytes: 8_000,
             max_tx_vbytes: params.max_tx_size.0,
             max_cluster_vbytes: params.max_cluster_size.0,
-            max_cluster_transactions: params.max_cluster_count,
+            max_cluster_transactions: 4,
             ..Rules::default()
         };
         (params, rules)
