@@ -101,10 +101,10 @@ async fn a_market_above_the_cap_delays_payments_until_it_falls() {
     stage.set_market(450).await;
     stage.pays_in_the_next_block().await;
 
-    // The reserve of 0.2 BTC could not evict a pin in this market.
+    // The reserve of 0.2 BTC could not evict a pin in this market. A quarter of it pays for one at 49 sat/vB.
     let only_warns = |status: &Status| status.delay.is_none() && alarms(status) == ["reserve_low"];
     stage.until_status("only the reserve is amiss", only_warns).await;
-    stage.set_market(50).await;
+    stage.set_market(40).await;
     stage.until_all_is_well().await;
     stage.close().await;
 }
@@ -144,7 +144,8 @@ async fn a_pin_holds_later_withdrawals_for_one_block_and_in_a_rising_market_unti
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payout_is_bumped_past_strangers_who_fill_blocks_and_also_when_no_estimate_shows_them() {
-    let mut stage = Stage::open(Play::default()).await;
+    // The reserve of 0.4 BTC could evict a pin at any of these rates, so no alarm is raised.
+    let mut stage = Stage::open(Play { coins: vec![COIN; 40], ..Play::default() }).await;
     // A node tells how many blocks a withdrawal has waited from the buried height, which is 0 until then.
     stage.mine_basalt(chain::BURIED_DEPTH).await;
     for (by, sat_per_vb) in [(Limit::Size, 20), (Limit::Sigops, 60)] {
@@ -217,7 +218,10 @@ async fn an_empty_reserve_delays_payments_until_anyone_tops_it_up() {
     stage.mine_basalt(2).await;
     stage.holds(10, DelayCause::ReserveEmpty).await;
 
-    stage.deposit(&stage.committees().await[0].script, None, Sats(25_000_000)).await;
+    // A reorg could undo the top-up and leave valid a payout that had spent it, so it counts only once it is buried.
+    stage.deposit(&stage.committees().await[0].script, None, Sats(50_000_000)).await;
+    stage.mine_basalt(chain::BURIED_DEPTH - 1).await;
+    stage.holds(10, DelayCause::ReserveEmpty).await;
     stage.mine_basalt(1).await;
     stage.pays_in_the_next_block().await;
     stage.until_all_is_well().await;

@@ -31,10 +31,9 @@ pub(crate) fn thefts(stage: &Stage) -> Vec<Transaction> {
 
 fn refusal_for(trick: Trick) -> &'static str {
     match trick {
-        Trick::LookAlikeBaton => "UnknownBaton",
         Trick::AbsurdFee => "FeeTooHigh",
         Trick::Unsealed => "NotSealed",
-        Trick::Raid | Trick::Churn => "NotRetired",
+        Trick::Raid | Trick::Churn => "Unfunded",
         _ => "DifferentTransaction",
     }
 }
@@ -160,7 +159,8 @@ async fn hostile_coordinators_and_two_fifths_of_the_weight_stop_neither_payouts_
     assert_fees_are_within_the_bound(&stage.close().await);
 }
 
-/// The bound of `docs/security.md`: the top of the band on what had to be sent, and on one empty payout a seal.
+/// The bound of `docs/security.md`: the top of the band on what had to be sent, and on one empty payout a seal, and each
+/// payout's allowance at the market fee rate.
 fn assert_fees_are_within_the_bound(Outcome { audit: Audit { trail, fates, .. }, .. }: &Outcome) {
     let top_of_band = FeeRate::from_sat_per_kvb((OPENING_MARKET_RATE * 1_250.0) as u64 + 1_000);
     let size = |vault: &Vault, inputs, outputs: usize| {
@@ -178,6 +178,12 @@ fn assert_fees_are_within_the_bound(Outcome { audit: Audit { trail, fates, .. },
     let empty_payout = largest(1, 3);
     let allowed = largest(moved - payouts, fates.len()) + VBytes(empty_payout.0 * causes);
     let fees: Sats = trail.spends.iter().filter(|it| it.baton_to.is_some()).map(|it| it.fee).sum();
-    println!("{payouts} payouts for {causes} causes cost {fees} of {}", top_of_band.fee_for(allowed));
-    assert!(fees <= top_of_band.fee_for(allowed));
+    let heights = trail.spends.iter().filter(|it| it.baton_to.is_some()).map(|it| it.height.0);
+    let allowances = heights.scan(0, |last, height| {
+        let blocks_without = (height - 1).saturating_sub(std::mem::replace(last, height));
+        Some((25_250 * u64::from(blocks_without.min(4))).max(2_500))
+    });
+    let market = FeeRate::from_sat_per_kvb((OPENING_MARKET_RATE * 1_000.0) as u64);
+    let bound = top_of_band.fee_for(allowed) + market.fee_for(VBytes(allowances.sum()));
+    assert!(fees <= bound, "{payouts} payouts for {causes} causes cost {fees} of {bound}");
 }

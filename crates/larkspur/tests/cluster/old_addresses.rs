@@ -38,20 +38,18 @@ async fn balance(stage: &Stage) -> Sats {
 
 async fn is_credited_only_once_its_sweep_is_buried(stage: &Stage, deposit: OutPoint, fee: Sats) {
     let before = balance(stage).await;
-    let sweep = stage
-        .until("the deposit is swept", async || {
-            stage.sweeps().into_iter().find(|sweep| sweep.spends(deposit))
-        })
-        .await;
-    stage.mine_basalt(BURIED_DEPTH - 1).await;
-    assert!(!stage.is_unspent(deposit).await);
+    // A payout may first have to send its address a fee output.
+    let is_swept = async || {
+        stage.until_grown(10).await;
+        stage.mine_basalt(1).await;
+        (!stage.is_unspent(deposit).await).then_some(())
+    };
+    stage.until("the deposit is swept", is_swept).await;
+    stage.mine_basalt(BURIED_DEPTH - 2).await;
     assert_eq!(balance(stage).await, before);
 
-    // A deposit is never credited with more than its sweep brings home.
-    let credit = COIN.saturating_sub(fee).min(sweep.tx.output[0].value.into());
-    assert!(credit + Sats(5_000) >= COIN, "it pays for at most 1,000 vB");
     stage.mine_basalt(1).await;
-    assert_eq!(balance(stage).await, before + credit);
+    assert_eq!(balance(stage).await + fee, before + COIN);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -81,7 +79,8 @@ async fn a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credit
     pass_to(&mut stage, 2, 2).await;
     stage.pays(20).await;
     for (epoch, deposit) in (0..2).map(Epoch).zip(late.clone()) {
-        assert_eq!(listed(&stage, epoch).await, BTreeSet::from([deposit]));
+        let is_fee_output = |coin: &OutPoint| stage.payouts().iter().any(|payout| payout.txid == coin.txid);
+        assert!(listed(&stage, epoch).await.into_iter().filter(|coin| !is_fee_output(coin)).eq([deposit]));
         assert!(stage.accepted().iter().all(|spend| !spend.spends(deposit)));
     }
 
