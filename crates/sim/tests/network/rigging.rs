@@ -31,11 +31,15 @@ fn is_void(rigging: &Rigging, epoch: Epoch) -> bool {
 fn decoy_seals_make_producers_believe_that_they_are_behind_and_stop_none_from_mining() {
     let mut rigging = Rigging::new(FederationSize::FIFTEEN, 3, 100, 5, 0);
     let pool = HostId(rigging.accomplice.0 + 1);
-    while honest_pool(&rigging).tip().height.0 < 50 {
+    let is_misled =
+        |rigging: &Rigging| rigging.trial.cluster.standing(pool) == Some(replica::Standing::CatchingUp);
+    while honest_pool(&rigging).tip().height.0 < 50 || !is_misled(&rigging) {
         rigging.trial.work_for(seconds(1)).unwrap();
-        assert!(rigging.trial.cluster.now() < seconds(60), "the chain has all but stopped");
+        assert!(
+            rigging.trial.cluster.now() < seconds(60),
+            "the chain has all but stopped, or no decoy misleads"
+        );
     }
-    assert_eq!(rigging.trial.cluster.standing(pool), Some(replica::Standing::CatchingUp));
 
     let epoch = rigging.attack(Tactic::Decoys, 1.0).unwrap();
 

@@ -40,6 +40,21 @@ fn close_election(trial: &mut Trial, epoch: Epoch) {
     }
 }
 
+/// Steers the rigs so that the first election has 55% of the usual rate, whatever the lottery's luck: it is void, and not too
+/// steep a fall to vote for. They end at their slowest, since a member expects a block for each ticket at its present hashrate.
+fn close_a_slightly_slow_election(trial: &mut Trial) {
+    let genesis = trial.cluster.genesis().clone();
+    let block_time = genesis.real_time(genesis.params.block_seconds).0 * 100 / 55;
+    let height = |trial: &Trial| chain(&trial.cluster, WITNESS).tip().height.0;
+    while height(trial) + 10 < genesis.params.epoch_blocks {
+        let is_behind = height(trial) * block_time < trial.cluster.now().0;
+        throttle(&mut trial.cluster, if is_behind { 0.8 } else { 0.45 });
+        trial.work_for(seconds(1)).unwrap();
+    }
+    throttle(&mut trial.cluster, 0.45);
+    close_election(trial, Epoch(1));
+}
+
 fn vote(cluster: &mut Cluster, host: HostId, force: bool) -> Result<(), VoteError> {
     cluster.call(host, |replica, _| replica.vote_to_keep(Epoch(1), force)).unwrap()
 }
@@ -94,11 +109,9 @@ fn pools_that_were_flooded_do_not_vote_even_after_a_restart_and_the_others_do() 
 fn members_vote_by_themselves_unless_their_operators_have_turned_that_off() {
     for (self_vote_seconds, office) in [(Some(1), Epoch(2)), (None, Epoch::ZERO)] {
         let mut trial = network(self_vote_seconds);
-        throttle(&mut trial.cluster, 0.53);
-        close_election(&mut trial, Epoch(1));
+        close_a_slightly_slow_election(&mut trial);
         assert!(chain(&trial.cluster, WITNESS).turnout(Epoch(1)).unwrap().is_void());
 
-        throttle(&mut trial.cluster, 0.45);
         close_election(&mut trial, Epoch(2));
 
         trial.finish().unwrap();
