@@ -4,10 +4,16 @@ use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use vault::Sats;
 
 use super::traffic::{HOUR, Traffic};
-use super::{DEPOSITS_PER_HOUR, LEAD_BLOCKS, PEAK_PER_HOUR, Scale, USUAL_PER_HOUR, epoch_seconds, usual};
-use crate::scenario::{Action, BLOCK_SECONDS, FederationSize, OPENING_MARKET_RATE, Who};
+use super::{
+    DEPOSITS_PER_HOUR, HARD_HOURS, LEAD_BLOCKS, MEAN_COIN, PEAK_PER_HOUR, Scale, USUAL_PER_HOUR,
+    before_boundary, epoch_seconds, usual, with_signers_down,
+};
+use crate::scenario::{
+    AccountId, Action, BLOCK_SECONDS, FederationSize, Kind, OPENING_MARKET_RATE, Recipient, Who,
+};
 
 const BLOCK: f64 = BLOCK_SECONDS as f64;
 /// How many leaders are struck, the blocks from one to the next, and for how many each stays down.
@@ -18,6 +24,8 @@ const FLOOD_PER_HOUR: f64 = 10.0 * PEAK_PER_HOUR;
 /// A little under what Basalt's blocks hold.
 const COINS_SWEPT_PER_HOUR: f64 = 7_500.0;
 const POOLS: usize = 20;
+/// A slot is a second, so at this multiple of the usual hashrate most slots have a block.
+const RUSH: f64 = 30.0;
 /// Time is cut into spells of this many blocks, and each signer is down for a spell with this chance.
 const SPELL_BLOCKS: f64 = 20.0;
 const DOWN_CHANCE: f64 = 0.03;
@@ -44,6 +52,34 @@ pub(super) fn flood(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
     usual(traffic, scale, 0.0..start + hours * HOUR);
     traffic.withdrawals(start..start + HOUR, (FLOOD_PER_HOUR - USUAL_PER_HOUR) * scale.load);
     start..start + HOUR
+}
+
+/// More withdrawals than Basalt has room for, and a large vault to recycle beside them.
+pub(super) fn backlog(traffic: &mut Traffic, scale: Scale, producers: &[f64]) -> Range<f64> {
+    let start = before_boundary(scale, LEAD_BLOCKS);
+    usual(traffic, scale, 0.0..start);
+    with_signers_down(traffic, scale, producers, start, 2.0, FLOOD_PER_HOUR)
+}
+
+/// It is the only withdrawal, so every figure on waits is its own. The vault's coins are all of the mean size.
+pub(super) fn whale(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
+    let sats = Sats(MEAN_COIN.saturating_mul(scale.outputs as u64).0 / 5 * 4);
+    let recipient = Recipient { to: 0, kind: Kind::P2wpkh };
+    traffic.event(0.0, Action::Withdraw { account: AccountId(0), recipient, sats });
+    0.0..BLOCK
+}
+
+/// The pools rush through an idle first epoch, and slow down two blocks before its end, when the hard hour begins. So the
+/// election closes and reaches depth 12 at its usual pace. The run is cut short when the recycle is over.
+pub(super) fn whole_recycle(traffic: &mut Traffic, scale: Scale, producers: &[f64]) -> Range<f64> {
+    let start = before_boundary(scale, 2);
+    for (producer, &share) in producers.iter().enumerate().take(POOLS) {
+        traffic.event(0.0, Action::Hashrate { producer, share: share * RUSH });
+        traffic.event(start, Action::Hashrate { producer, share });
+    }
+    let span = with_signers_down(traffic, scale, producers, start, HARD_HOURS, PEAK_PER_HOUR);
+    traffic.forget_old_addresses();
+    span
 }
 
 pub(super) fn capacity(traffic: &mut Traffic, scale: Scale) -> Range<f64> {

@@ -76,6 +76,15 @@ impl Traffic {
         }
     }
 
+    /// Sends every deposit so far to the current address. Otherwise an old one would always have something to sweep.
+    pub(super) fn forget_old_addresses(&mut self) {
+        for event in &mut self.events {
+            if let Action::Deposit { epoch_lag, .. } = &mut event.action {
+                *epoch_lag = 0;
+            }
+        }
+    }
+
     /// `count` heavy-tailed coins that add up to about `total`.
     pub(super) fn coins(&mut self, count: usize, total: Sats) -> Vec<Sats> {
         let draws: Vec<f64> = (0..count).map(|_| self.log_normal(1.0, 2.0)).collect();

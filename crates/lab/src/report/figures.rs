@@ -34,6 +34,10 @@ pub struct Figures {
     pub share_in_first_block: Option<f64>,
     /// Depth 12 to accepted by Basalt, in real milliseconds.
     pub signing_wait_ms: Option<Spread>,
+    /// The mean of that wait.
+    pub mean_signing_wait_ms: Option<f64>,
+    /// That mean over Basalt's block interval. While it is small, it is the share that must miss a block, whatever the run's luck.
+    pub mean_signing_wait_over_interval: Option<f64>,
     /// The size of the payouts that paid them, for each payment.
     pub vbytes_per_withdrawal: Option<f64>,
     /// What those payouts paid Basalt, over the market rate times their size.
@@ -165,7 +169,13 @@ impl Figures {
         let recording = |fates: &[&Fate]| {
             Spread::of(fates.iter().filter_map(|fate| fate.recording_wait_blocks()).collect())
         };
+        let signing = || measured.iter().filter_map(|fate| fate.signing_wait_ms());
+        let mean_signing_wait_ms = ratio(signing().sum::<i64>() as f64, signing().count() as f64);
+        let interval = evidence.genesis.real_time(evidence.genesis.params.basalt_block_seconds);
         Self {
+            mean_signing_wait_ms,
+            mean_signing_wait_over_interval: mean_signing_wait_ms
+                .and_then(|mean| ratio(mean, interval.0 as f64)),
             recording_wait_blocks: recording(&measured),
             busiest_account_recording_wait_blocks: recording(&of_busiest_account(evidence, &measured)),
             withdrawal_fee_sats: Spread::of(

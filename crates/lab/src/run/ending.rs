@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use vault::{BasaltHeight, Member, SignerSet};
 
 use super::Phase;
+use super::early_end::HURRIED_BLOCK_SECONDS;
 use super::network::Endpoint;
 use super::player::Player;
 use super::watcher;
@@ -52,9 +53,15 @@ impl Player {
         // This is the latest that a set elected by now can have, whether or not it is known to be in office yet.
         let last_deadline = countdown.basalt.plus(self.network.genesis.params.emergency_delay_blocks);
         let (mut last_block, mut done_since, mut halted_since) = (countdown, None, None);
+        let (mut hurried, hurry_every) =
+            (countdown.instant, self.network.genesis.real_time(HURRIED_BLOCK_SECONDS));
         loop {
             self.keep_house();
             let now = self.mark();
+            if self.cut_at.is_some() && now.instant - hurried >= Duration::from_millis(hurry_every.0) {
+                hurried = now.instant;
+                self.network.basalt.mine(1).await.map_err(|error| error.to_string())?;
+            }
             let waiting_for = match self.closing().await {
                 Ok(closing) => {
                     let patience = LOOSE_END_BLOCKS + self.blocks_for_dust(&closing.vault);

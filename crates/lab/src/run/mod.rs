@@ -5,6 +5,7 @@ mod clock;
 mod comeback;
 mod depositors;
 mod eager;
+mod early_end;
 mod ending;
 mod errands;
 mod faults;
@@ -40,7 +41,7 @@ use crate::check::{Audit, Evidence};
 use crate::cluster::founding::Founding;
 use crate::cluster::{self, Cluster, Keyring, Layout};
 use crate::report::Report;
-use crate::scenario::{ChainTime, Scenario};
+use crate::scenario::{BLOCK_SECONDS, ChainTime, Scenario};
 use history::{Entry, History};
 use network::Network;
 use player::Player;
@@ -106,6 +107,17 @@ pub struct Outcome {
 }
 
 impl Options {
+    fn save(&self, scenario: &Scenario) -> anyhow::Result<()> {
+        let file = std::fs::File::create(self.out.join("scenario.json")).map(std::io::BufWriter::new);
+        file.and_then(|file| scenario.write(file)).context("writing scenario.json")
+    }
+
+    /// Leaves out the withdrawals that may not have reached depth 12 by `end`, from when both chains were hurried.
+    fn stop_measuring(&mut self, end: ChainTime) {
+        let end = ChainTime(end.0 - ((chain::SAVED_DEPTH + 1) * BLOCK_SECONDS) as f64);
+        self.measured = Some(self.measured.take().unwrap_or_default().start..end);
+    }
+
     fn for_cluster(&self, dir: PathBuf) -> cluster::Options {
         let &Self { nodes, speed, seed, front_door, .. } = self;
         let (binary, node_binary) = (self.binary.clone(), self.node_binary.clone());
@@ -139,16 +151,16 @@ pub async fn run(
     interrupt: impl Future<Output = ()>,
 ) -> anyhow::Result<Report> {
     let history = History::create_in(&options.out)?;
-    let played = std::fs::File::create(options.out.join("scenario.json")).map(std::io::BufWriter::new);
-    played.and_then(|file| scenario.write(file)).context("writing scenario.json")?;
-    let evidence = match play(&scenario, options, layout, history, &progress, interrupt).await {
+    options.save(&scenario)?;
+    let (mut scenario, mut options) = (scenario, options.clone());
+    let evidence = match play(&mut scenario, &mut options, layout, history, &progress, interrupt).await {
         Ok(evidence) => evidence,
         Err(error) => {
             let genesis = Founding::new(&scenario, Keyring { seed: options.seed }, options.speed)?.genesis;
             Evidence::of_nothing(genesis, format!("the cluster did not start: {error:#}"))
         }
     };
-    Ok(Outcome::judge(&scenario, options, evidence)?.report)
+    Ok(Outcome::judge(&scenario, &options, evidence)?.report)
 }
 
 async fn start(
@@ -171,9 +183,10 @@ async fn start(
     Ok(Player::new(cluster, network, scenario.clone(), seed, progress.clone()))
 }
 
+/// If the run ends with its recycle, `scenario` and `options` are cut down to what was played.
 async fn play(
-    scenario: &Arc<Scenario>,
-    options: &Options,
+    scenario: &mut Arc<Scenario>,
+    options: &mut Options,
     layout: Option<&Layout>,
     history: History,
     progress: &watch::Sender<Progress>,
@@ -193,5 +206,10 @@ async fn play(
         () = interrupt => Err(INTERRUPTED.into()),
     };
     progress.send_modify(|progress| progress.phase = Phase::Checking);
+    if let Some(cut_at) = player.cut_at {
+        let dropped = Arc::make_mut(scenario).events.split_off(cut_at);
+        dropped.first().into_iter().for_each(|first| options.stop_measuring(first.at));
+        options.save(scenario)?;
+    }
     Ok(player.gather(scenario, ending).await)
 }

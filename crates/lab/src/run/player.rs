@@ -37,7 +37,9 @@ pub(super) struct Player {
     pub(super) operators: Operators,
     pub(super) tasks: JoinSet<()>,
     pub(super) progress: watch::Sender<Progress>,
-    scenario: Arc<Scenario>,
+    pub(super) scenario: Arc<Scenario>,
+    /// The first event that was dropped because the recycle was over.
+    pub(super) cut_at: Option<usize>,
     clock: EventClock,
     height: watch::Receiver<Height>,
     saboteur: Saboteur,
@@ -74,6 +76,7 @@ impl Player {
             clock: EventClock::new(now, network.genesis.speed.into()),
             height: network.height.subscribe(),
             operators: Operators::default(),
+            cut_at: None,
             saboteur: Saboteur::default(),
             wiped: BTreeSet::new(),
             shares: scenario.producers.clone(),
@@ -90,11 +93,12 @@ impl Player {
         }
     }
 
-    /// Returns once the last event has fired.
+    /// Returns once the last event has fired, or the recycle that ends the scenario is over.
     pub(super) async fn play(&mut self) {
         self.progress.send_modify(|progress| progress.phase = Phase::Playing);
         let scenario = self.scenario.clone();
         let mut copies = faults::planned_copies(&scenario);
+        let mut asked_at = None;
         for (index, event) in scenario.events.iter().enumerate() {
             while let Some(copy) = copies.pop_front_if(|copy| copy.at <= event.at) {
                 self.wait_for(copy.at).await;
@@ -105,6 +109,10 @@ impl Player {
                 }
             }
             self.wait_for(event.at).await;
+            if scenario.ends_with_recycle && self.is_recycled(&mut asked_at).await {
+                self.cut_at = Some(index);
+                return self.hurry_larkspur();
+            }
             self.fire(index, &event.action);
             self.progress.send_if_modified(|progress| {
                 progress.events_fired = index + 1;

@@ -51,6 +51,8 @@ pub struct Scenario {
     pub self_vote_seconds: u64,
     /// Multiplies the largest block, transaction and cluster that Basalt takes. With 1 they are Bitcoin's.
     pub basalt_limits: u64,
+    /// Whether the events that are left when the first recycle is over are dropped.
+    pub ends_with_recycle: bool,
     /// What makes fees harder to get right.
     #[serde(flatten)]
     pub fee_market: FeeMarket,

@@ -77,6 +77,7 @@ impl Scenario {
             min_rate_percent: file.min_rate_percent.unwrap_or(chain::Params::default().min_rate_percent),
             self_vote_seconds: file.self_vote_seconds.unwrap_or(chain::SELF_VOTE_SECONDS),
             basalt_limits: file.basalt_limits.unwrap_or(1),
+            ends_with_recycle: file.ends_with_recycle.unwrap_or_default(),
             fee_market: FeeMarket {
                 estimate_spread: file.estimate_spread.unwrap_or_default(),
                 mempool_lag: file.mempool_lag.unwrap_or_default(),
@@ -111,6 +112,7 @@ struct File {
     min_rate_percent: Option<u8>,
     self_vote_seconds: Option<u64>,
     basalt_limits: Option<u64>,
+    ends_with_recycle: Option<bool>,
     estimate_spread: Option<f64>,
     mempool_lag: Option<ChainTime>,
     eager_recipients: Option<f64>,

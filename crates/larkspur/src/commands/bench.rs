@@ -98,6 +98,9 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
     );
     line("max_recording_wait_blocks", figures.recording_wait_blocks.map(|wait| wait.max));
     line("p99_recording_wait_blocks", figures.recording_wait_blocks.map(|wait| wait.p99));
+    line("mean_signing_wait_ms", decimal(figures.mean_signing_wait_ms));
+    let over_interval = figures.mean_signing_wait_over_interval;
+    line("mean_signing_wait_percent_of_interval", over_interval.map(|share| format!("{:.3}", share * 100.0)));
     line("p50_signing_wait_ms", signing_wait_ms.map(|wait| wait.p50));
     line("p99_signing_wait_ms", signing_wait_ms.map(|wait| wait.p99));
     line("max_signing_wait_ms", signing_wait_ms.map(|wait| wait.max));

@@ -36,18 +36,18 @@ pub(super) struct Recipe {
 /// How large to make it, and how hard.
 #[derive(clap::Args)]
 pub(super) struct Size {
-    /// The vault's coins at the start.
-    #[arg(long, default_value_t = Scale::default().outputs as u32, value_parser = value_parser!(u32).range(1..=2_000_000))]
-    outputs: u32,
+    /// The vault's coins at the start [default: 8000, or 24000 in `backlog`].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=2_000_000))]
+    outputs: Option<u32>,
     /// Producer keys.
     #[arg(long, default_value_t = Scale::default().keys as u32, value_parser = value_parser!(u32).range(1..=100_000))]
     keys: u32,
     /// Accounts that may withdraw or deposit.
     #[arg(long, default_value_t = Scale::default().accounts)]
     accounts: u64,
-    /// Larkspur blocks in an epoch. A real network has 2,880.
-    #[arg(long, default_value_t = Scale::default().epoch_blocks, value_parser = value_parser!(u32).range(1..=100_000))]
-    epoch_blocks: u32,
+    /// Larkspur blocks in an epoch. A real network has 2,880 [default: 480, or 120 in `whole-recycle`].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100_000))]
+    epoch_blocks: Option<u32>,
     /// Epochs in `long-run` and `outages`.
     #[arg(long, default_value_t = Scale::default().epochs, value_parser = value_parser!(u32).range(1..=1_000))]
     epochs: u32,
@@ -85,6 +85,12 @@ pub(super) enum Kind {
     Failover,
     /// 25,000 in one hour across a recycle, and the usual load until the sweeps have had their time.
     Flood,
+    /// 25,000 an hour for two hours through a recycle of 24,000 coins, with the hard hour's outages and an ample fee limit.
+    Backlog,
+    /// One withdrawal of 80% of a vault of equal coins, with everyone up.
+    Whale,
+    /// The hard hour from just before the boundary to the last sweep. It is meant for `--speed 1`.
+    WholeRecycle,
     /// An hour at 2,500, half of them from one account, under more paid transfers and advertisements than blocks hold.
     Spam,
     /// Transfers that open a million accounts, times the load, beside the usual withdrawals.
@@ -114,6 +120,9 @@ impl Size {
             Kind::RandomFaults => Preset::RandomFaults,
             Kind::Failover => Preset::Failover,
             Kind::Flood => Preset::Flood,
+            Kind::Backlog => Preset::Backlog,
+            Kind::Whale => Preset::Whale,
+            Kind::WholeRecycle => Preset::WholeRecycle,
             Kind::Spam => Preset::Spam,
             Kind::NewAccounts => Preset::NewAccounts,
             Kind::Capacity => Preset::Capacity,
@@ -123,10 +132,10 @@ impl Size {
         };
         let &Self { outputs, keys, accounts, epoch_blocks, epochs, load, flat, .. } = self;
         let scale = Scale {
-            outputs: outputs as usize,
+            outputs: outputs.map_or(preset.scale().outputs, |outputs| outputs as usize),
             keys: keys as usize,
             accounts,
-            epoch_blocks,
+            epoch_blocks: epoch_blocks.unwrap_or(preset.scale().epoch_blocks),
             epochs,
             load,
             flat,
@@ -136,7 +145,7 @@ impl Size {
             estimate_spread: self.estimate_spread,
             mempool_lag: ChainTime(self.mempool_lag),
             eager_recipients: self.eager_recipients,
-            daily_fee_limit: self.daily_fee_limit.map(Sats),
+            daily_fee_limit: self.daily_fee_limit.map(Sats).or(generated.scenario.fee_market.daily_fee_limit),
         };
         generated.scenario.validate().context("these settings make no scenario")?;
         Ok(generated)

@@ -78,6 +78,7 @@ impl Play {
             min_rate_percent: self.min_rate_percent,
             self_vote_seconds: chain::SELF_VOTE_SECONDS,
             basalt_limits: 1,
+            ends_with_recycle: false,
             fee_market: Default::default(),
             reserve: None,
             events: actions.map(|action| Event { at: ChainTime(0.0), action }).collect(),
