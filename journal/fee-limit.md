@@ -52,6 +52,19 @@ We reasoned these through against the attacks above, and built only the one in b
 - `dust_budget` went from 0.01 to 0.03 BTC. A fee output is reckoned at 7/5 of the price and dust no longer pays a part of its own way, so 3,000 coins at 10 sat/vB
   need 0.025 BTC. What the sweeps do not use comes back.
 
+## What an independent attack found
+
+One reviewer who had not seen the code attacked the guarantees. Each finding is now a test.
+
+| Finding | What changed |
+|---|---|
+| **A payment to a forgotten address counted as reserve.** With a reserve of 0.001 BTC and 0.1 BTC sent to deleted keys, the devices burnt 0.045 BTC that users were owed. | Such a payment joins the spendable reserve when it meets the baton, as a deposit does. |
+| A needed signer whose estimate was 10% low made a pin permanent, because the allowance was priced at that estimate. | It is priced at the top of the band. |
+| A lone late deposit could not be swept by the script after the price rose by 5 to 20%. Its fee output was "about enough", so no other was sent. | It must be fully enough for one coin. |
+| With a small reserve, the queue stopped while the market stayed just under twice the posted price. | A payout may post a new price once it has risen by 2/5, which is what fee outputs allow for. |
+| Below the floor a withdrawal had its whole amount swept, and not what it lacked: 1,078 coins for 5. | It counts the coins at home. |
+| 330 sat at a dead address keep later sets from being safe to forget, since each is sent a fee output that nobody can spend. | Nothing. The status shows how little is at risk. |
+
 ## Wrong guesses
 
 - We wrote the limit down as a bound on fee outputs made. The independent checks, which were written from that sentence, failed at once: change returns to the bucket,

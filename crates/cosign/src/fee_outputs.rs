@@ -135,8 +135,8 @@ impl<'a> Planner<'a> {
     fn batches(&self, (address, holding): (Address, &Holding)) -> Vec<Batch> {
         let len = batch_len(self.genesis);
         let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
-        if held.saturating_mul(5) >= self.by_script(len.min(holding.largest_first().len())).saturating_mul(4)
-        {
+        let by_script = self.by_script(len.min(holding.largest_first().len()));
+        if held.saturating_mul(5) >= by_script.saturating_mul(4) && held >= self.by_script(1) {
             return Vec::new();
         }
         let dust = planned_rate(self.posted).fee_for(SMALLEST_INPUT);

@@ -11,7 +11,7 @@ pub(crate) const LEAST_ALLOWANCE: VBytes = VBytes(2_500);
 /// The allowance covers a whole cluster once this many blocks have held no payout.
 const BLOCKS_TO_FULL_ALLOWANCE: u64 = 4;
 
-/// The coordinator's rate is within a quarter of the signer's estimate, and the fee is at most the top of that band plus the allowance.
+/// The coordinator's rate is within a quarter of the signer's estimate, and the fee is at most the top of that band, on its size and the allowance.
 pub(crate) fn check(
     view: &View,
     estimate: FeeRate,
@@ -30,8 +30,9 @@ pub(crate) fn top_of_band(view: &View, estimate: FeeRate) -> FeeRate {
     (estimate.scaled(5, 4) + FeeRate::from_sat_per_vb(1)).min(view.genesis.params.fee_cap)
 }
 
+/// The allowance too is priced at the top of the band, or a signer whose estimate is low could make a pin last for ever.
 pub(crate) fn most_fee(view: &View, estimate: FeeRate, size: VBytes, allowance: VBytes) -> Sats {
-    top_of_band(view, estimate).fee_for(size) + estimate.min(view.genesis.params.fee_cap).fee_for(allowance)
+    top_of_band(view, estimate).fee_for(size + allowance)
 }
 
 /// How many vB of other transactions a payout may pay for evicting: a quarter of a cluster for each block since the last payout.

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Params;
 use vault::{FeeRate, Sats, VBytes, Vault, Way};
 
+use crate::fee_outputs;
 use crate::spend::input_size;
 use crate::view::View;
 
@@ -39,9 +40,10 @@ impl Prices {
     }
 }
 
-/// Whether the mined price is off by a factor of two. A payout that does nothing but post the new one is then worth its fee.
+/// Whether the price has halved, or has risen beyond what fee outputs allow for. A payout that does nothing but post the new one is
+/// then worth its fee.
 pub(crate) fn is_stale(mined: FeeRate, new: FeeRate) -> bool {
-    mined != new && mined.max(new).scaled(1, 2) >= mined.min(new)
+    new > fee_outputs::planned_rate(mined) || (new < mined && new <= mined.scaled(1, 2))
 }
 
 /// The price for users when the market fee rate is `rate`.

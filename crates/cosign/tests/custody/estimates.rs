@@ -1,9 +1,10 @@
 //! Each signer has its own Basalt node, and so its own estimate of the market fee rate and its own mempool.
 
-use chain::Millis;
+use chain::{Millis, Params};
 use cosign::Delay;
 
 use crate::bench::{Bench, COIN, devices, members};
+use crate::pins::pin;
 use crate::recycling::finish;
 
 /// Every signer that is left is needed.
@@ -68,4 +69,25 @@ fn estimates_that_are_too_far_apart_for_a_quorum_show_in_the_status() {
     bench.run(Millis(2_000));
     bench.mine(1);
     assert_eq!((bench.paid(), bench.delay()), (bench.requested.clone(), None));
+}
+
+fn pinned_with_one_estimate_at(percent: u64) -> Bench {
+    let mut bench = Bench::with(&[100 * COIN; 5], 10 * COIN, Params::default());
+    bench.down = &members([0]) | &devices(11..15);
+    bench.skew = members([1]).into_iter().map(|key| (key, percent)).collect();
+    bench.set_market(100);
+    bench.mine(1);
+    bench.save(&[COIN]);
+    pin(&mut bench, 105 * 100_000);
+    bench.set_market(109);
+    bench.mine_slowly(5);
+    bench
+}
+
+#[test]
+fn a_pin_is_evicted_although_a_needed_signer_estimates_a_fifth_less() {
+    for percent in [100, 90, 80] {
+        let bench = pinned_with_one_estimate_at(percent);
+        assert_eq!(bench.paid().len(), 1, "at {percent}%: {:?}", bench.delay());
+    }
 }

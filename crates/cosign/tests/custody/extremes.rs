@@ -1,0 +1,109 @@
+//! Odd settings and long random histories, in which nobody is hostile.
+
+use chain::testing::account;
+use chain::{Millis, Params};
+use cosign::{PayoutTerms, SweepTerms, Terms};
+use vault::{Epoch, FeeRate, Path, Sats, Way};
+
+use crate::bench::{Bench, COIN};
+
+#[test]
+fn extreme_terms_and_parameters_cause_no_panic() {
+    for (max_tx_size, limit) in [(100_000, u64::MAX), (400, 500_000_000), (1, 0), (2_500, 100)] {
+        let params = Params {
+            max_tx_size: vault::VBytes(max_tx_size),
+            daily_fee_limit: Sats(limit),
+            ..Params::default()
+        };
+        let mut bench = Bench::with(&[COIN; 30], COIN, params);
+        bench.hand_over();
+        bench.save(&[50_000, 20 * COIN]);
+        let script = |members| Way::Script { path: Path::Normal, members };
+        let far = Way::TwoKeys { devices: u16::MAX, members: u16::MAX };
+        for way in [Way::KeyPath, Way::OneKey(u16::MAX), far, script(0), script(2), script(255)] {
+            for number in [0, 1, u64::from(u32::MAX), u64::MAX] {
+                let (rate, fee) = (FeeRate::from_sat_per_kvb(number), Sats(number));
+                let payout = Terms::Payout(PayoutTerms { way, rate, fee, ..bench.payout_terms() });
+                let sweep = Terms::Sweep(SweepTerms { from: Epoch(0), batch: number as u16, way, fee });
+                for terms in [payout, sweep] {
+                    let (basalt_height, basalt_block) =
+                        (bench.witness().basalt_height().unwrap(), bench.ledger.tip());
+                    let txid = bitcoin::hashes::Hash::all_zeros();
+                    let proposal = cosign::Proposal { basalt_height, basalt_block, txid, terms };
+                    assert!(cosign::testing::judge(bench.witness(), &bench.chain, None, &proposal).is_err());
+                }
+            }
+        }
+        bench.mine_slowly(4);
+        assert_eq!(bench.balance().shortfall, Sats::ZERO);
+    }
+}
+
+/// Honest signers, deposits, withdrawals, jumping fee rates and reorgs. Afterwards all is paid and the vault comes to rest.
+#[test]
+fn random_honest_histories_come_to_rest() {
+    let mut bad = Vec::new();
+    for seed in 0..4u64 {
+        let mut state = seed * 7919 + 1;
+        let mut pick = |n: usize| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (state >> 33) as usize % n
+        };
+        let max_tx_size = vault::VBytes([3_000, 10_000, 100_000][pick(3)]);
+        let coins: Vec<u64> =
+            (0..[3, 40, 150][pick(3)]).map(|_| [20_000, 300_000, COIN][pick(3)]).chain([3 * COIN]).collect();
+        let mut bench =
+            Bench::with(&coins, [COIN / 5, COIN][pick(2)], Params { max_tx_size, ..Params::default() });
+        for _ in 0..25 {
+            match pick(8) {
+                0 => bench.set_market([1, 5, 8, 13, 30, 55, 100][pick(7)]),
+                1 => bench.elect(),
+                2 | 3 => {
+                    _ = bench.deposit(
+                        pick(bench.chain.offices().len()),
+                        &account(0),
+                        [3_000, 40_000, COIN][pick(3)],
+                    )
+                }
+                4 => {
+                    let free = bench.chain.account(account(0).key()).balance.0;
+                    if free > 1_000_000 {
+                        bench.save(&[(free - 500_000) / [1, 2, 10][pick(3)]]);
+                    }
+                }
+                5 => {
+                    bench.mine(3);
+                    bench.ledger.reorg(1 + pick(2) as u32).unwrap();
+                    bench.mine(4);
+                }
+                _ => bench.mine(1),
+            }
+            bench.run(Millis(600));
+        }
+        bench.set_market(1);
+        bench.mine_slowly(6);
+        bench.set_market(5);
+        bench.mine_slowly(25);
+        let signed = bench.signed.len();
+        bench.mine_slowly(7);
+        let old: Vec<_> = (0..bench.chain.offices().len() - 1)
+            .flat_map(|it| bench.coins_at(it))
+            .filter(|&it| it > 5_000)
+            .collect();
+        let books = bench.balance();
+        let same = bench.nodes.values().all(|it| it.balance() == Some(books));
+        if bench.paid() != bench.requested
+            || signed != bench.signed.len()
+            || !old.is_empty()
+            || books.shortfall.0 > 0
+            || !same
+        {
+            bad.push(format!(
+                "{seed}: {:?} {} {old:?} {books:?} {same}",
+                bench.delay(),
+                bench.signed.len() - signed
+            ));
+        }
+    }
+    assert!(bad.is_empty(), "{bad:#?}");
+}
