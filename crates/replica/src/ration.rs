@@ -20,14 +20,15 @@ impl Rations {
         self.0.get(&ticket).is_none_or(|passed| passed.len() < BLOCKS_PER_TICKET || passed.contains(&block))
     }
 
+    pub(crate) fn was_spent_on(&self, ticket: Ticket, block: BlockId) -> bool {
+        self.0.get(&ticket).is_some_and(|passed| passed.contains(&block))
+    }
+
     /// Only for a valid block, or anyone could use up another's ration. No ticket up to `sealed` can make one now.
     pub(crate) fn spend(&mut self, ticket: Ticket, block: BlockId, sealed: Slot) {
         while let Some(oldest) = self.0.first_entry().filter(|oldest| oldest.key().slot <= sealed) {
             oldest.remove();
         }
-        let passed = self.0.entry(ticket).or_default();
-        if !passed.contains(&block) {
-            passed.push(block);
-        }
+        self.0.entry(ticket).or_default().push(block);
     }
 }

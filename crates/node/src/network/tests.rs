@@ -115,8 +115,10 @@ fn nodes_find_each_other_through_a_third_and_keep_their_messages_in_order() {
 fn a_vote_gets_through_while_sync_data_is_backed_up_and_the_excess_is_dropped() {
     let mut slow = Node::start("slow", &[]);
     let mut sender = Node::start("sender", &[&slow]);
-    sender.meets(slow.id());
-    slow.meets(sender.id());
+    // It is the last news that a connection brings, so whatever comes next is the vote.
+    let (slow_id, sender_id) = (slow.id(), sender.id());
+    sender.sees(|event| matches!(event, Event::Neighbour(it) if *it == slow_id));
+    slow.sees(|event| matches!(event, Event::Neighbour(it) if *it == sender_id));
 
     let send = |lane, bytes: &Bytes| {
         sender.command(Command::Send { to: vec![slow.id()], lane, bytes: bytes.clone() })
