@@ -49,13 +49,22 @@ impl Handle {
         &self,
         call: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
+        self.call_at(Priority::Client, call).await
+    }
+
+    /// The same, by way of the queue for `priority`.
+    pub(crate) async fn call_at<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        call: impl FnOnce(&mut Replica, Now) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
         let (reply, answer) = oneshot::channel();
         let call: Call = Box::new(move |replica, now| {
             // The caller may have hung up while it waited. Its answer would take memory that nobody is charged for.
             let value = (!reply.is_closed()).then(|| call(replica, now))?;
             Some(Box::new(move || drop(reply.send(value))))
         });
-        self.ask(call, answer).await
+        self.ask(priority, call, answer).await
     }
 
     /// Reads the replica without waiting for the disk. What it saw may leave the process only after a later
@@ -69,11 +78,16 @@ impl Handle {
             drop(reply.send(read(replica, now)));
             None
         });
-        self.ask(call, answer).await
+        self.ask(Priority::Client, call, answer).await
     }
 
-    async fn ask<T>(&self, call: Call, answer: oneshot::Receiver<T>) -> Result<T, Stopped> {
-        self.inbox.push(Priority::Client, Input::Call(call), Some(self.calls.charge(1).await));
+    async fn ask<T>(
+        &self,
+        priority: Priority,
+        call: Call,
+        answer: oneshot::Receiver<T>,
+    ) -> Result<T, Stopped> {
+        self.inbox.push(priority, Input::Call(call), Some(self.calls.charge(1).await));
         answer.await.map_err(|_| Stopped)
     }
 

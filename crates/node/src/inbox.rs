@@ -2,10 +2,13 @@
 //!
 //! The bound is on the senders: each has a [`Budget`](crate::budget::Budget) of its own, so one that floods
 //! waits or loses its own messages, and takes no room from the others.
+//!
+//! Users' requests are the one input that honest senders can bring faster than a machine checks it. They have a queue of
+//! their own, which gets a few milliseconds at a time, and [takes](Inbox::takes) nothing more while it is behind.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chain::Now;
 use replica::{Event, Replica};
@@ -13,7 +16,10 @@ use replica::{Event, Replica};
 use crate::budget::Charge;
 
 /// The most inputs of each [`Priority`] between two flushes. Nothing is sent before the flush, so it must come soon.
-const BATCH: [usize; 4] = [128, 32, 16, 1];
+const BATCH: [usize; 5] = [128, 32, 16, 1, 1];
+
+/// Requests that have waited this long show that more are coming than the node can check.
+const BUSY_AFTER: Duration = Duration::from_millis(200);
 
 /// Runs on the replica's thread, and returns what to do once the store is synced, if anything.
 pub(crate) type Call = Box<dyn FnOnce(&mut Replica, Now) -> Option<Answer> + Send>;
@@ -36,6 +42,8 @@ pub(crate) enum Priority {
     Client,
     /// Sync data.
     Bulk,
+    /// Up to [`replica::MAX_REQUESTS`] requests of users, from a client or a peer.
+    Requests,
 }
 
 /// Cheap to clone.
@@ -44,7 +52,7 @@ pub(crate) struct Inbox(Arc<(Mutex<Queues>, Condvar)>);
 
 #[derive(Default)]
 struct Queues {
-    waiting: [VecDeque<Waiting>; 4],
+    waiting: [VecDeque<Waiting>; 5],
     pushed: u64,
     last_batch_was_prompt: bool,
     closed: bool,
@@ -53,6 +61,7 @@ struct Queues {
 struct Waiting {
     /// Its place among all inputs, whichever queue they went to.
     number: u64,
+    since: Instant,
     input: Input,
     _charge: Option<Charge>,
 }
@@ -63,7 +72,7 @@ impl Inbox {
         let mut queues = self.lock();
         if !queues.closed {
             queues.pushed += 1;
-            let waiting = Waiting { number: queues.pushed, input, _charge: charge };
+            let waiting = Waiting { number: queues.pushed, since: Instant::now(), input, _charge: charge };
             queues.waiting[priority as usize].push_back(waiting);
             drop(queues);
             self.0.1.notify_one();
@@ -73,6 +82,12 @@ impl Inbox {
     /// How many inputs wait in one queue.
     pub(crate) fn backlog(&self, priority: Priority) -> usize {
         self.lock().waiting[priority as usize].len()
+    }
+
+    /// Whether a queue is to be given more. Requests that are turned away come again, from their clients or in a peer's offer.
+    pub(crate) fn takes(&self, priority: Priority, now: Instant) -> bool {
+        priority != Priority::Requests
+            || self.lock().waiting[priority as usize].front().is_none_or(|it| now < it.since + BUSY_AFTER)
     }
 
     /// The next batch, which is empty if none came within `patience`. `None` once the inbox is closed.
@@ -142,6 +157,21 @@ mod tests {
         push(&inbox, Priority::Prompt, 3);
         assert_eq!(marks(&inbox), [1]);
         assert_eq!(marks(&inbox), [3]);
+    }
+
+    #[test]
+    fn a_backlog_of_requests_holds_nothing_up_and_makes_the_node_busy_until_it_is_gone() {
+        let (inbox, before) = (Inbox::default(), Instant::now());
+        (1..=3).for_each(|mark| push(&inbox, Priority::Requests, mark));
+        push(&inbox, Priority::Gossip, 4);
+        let later = Instant::now() + BUSY_AFTER;
+        assert!(inbox.takes(Priority::Requests, before) && !inbox.takes(Priority::Requests, later));
+        assert!(inbox.takes(Priority::Gossip, later));
+        assert_eq!(marks(&inbox), [4, 1]);
+
+        push(&inbox, Priority::Prompt, 5);
+        assert_eq!([marks(&inbox), marks(&inbox), marks(&inbox)], [[5], [2], [3]]);
+        assert!(inbox.takes(Priority::Requests, later));
     }
 
     #[test]

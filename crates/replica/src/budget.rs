@@ -47,6 +47,12 @@ impl Budget {
         self.debt_at(now) <= IGNORE_ABOVE / 2
     }
 
+    /// Whether the peer's requests are worth checking. An honest peer relays as many as users send, and they must
+    /// never use up the room for its votes, statuses and downloads.
+    pub(crate) fn has_room_for_requests(&self) -> bool {
+        self.debt <= IGNORE_ABOVE / 4
+    }
+
     fn debt_at(&self, now: Millis) -> u64 {
         self.debt.saturating_sub(now.since(self.as_of).times(UNITS_PER_MILLI).0)
     }

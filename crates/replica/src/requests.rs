@@ -16,6 +16,8 @@ use crate::{Offence, PeerId, Replica, Verdict};
 const BATCH_GAP: Millis = Millis(20);
 
 const OFFER_PERIOD: Millis = Millis(1_000);
+/// The most requests in one offer.
+const OFFER_SIZE: usize = 1_000;
 
 /// All times here are steady times.
 #[derive(Debug, Default)]
@@ -88,6 +90,9 @@ impl Replica {
 
     /// Pools a peer's requests, and returns those that were new.
     fn pool(&mut self, from: PeerId, requests: Vec<Request>) -> Result<Vec<Request>, Offence> {
+        if !self.peers.get(&from).is_some_and(|peer| peer.budget.has_room_for_requests()) {
+            return Ok(Vec::new());
+        }
         self.charge(from, requests.len());
         let mut new = Vec::new();
         for request in requests {
@@ -124,13 +129,15 @@ impl Replica {
             return;
         }
         let (round, peers, parts) =
-            (self.offers.round, self.peers.len(), lingering.len().div_ceil(MAX_REQUESTS));
+            (self.offers.round, self.peers.len(), lingering.len().div_ceil(OFFER_SIZE));
         self.offers.round = round.wrapping_add(1);
         // Each lap of the peers starts one part further on, so that every peer is offered every part in the end.
         let part =
-            lingering.chunks(MAX_REQUESTS).nth((round % peers + round / peers) % parts).unwrap_or_default();
-        let requests = part.iter().map(|&request| request.clone()).collect();
-        self.outbox.send(self.peers.keys().nth(round % peers).copied(), &Direct::Requests(requests));
+            lingering.chunks(OFFER_SIZE).nth((round % peers + round / peers) % parts).unwrap_or_default();
+        for batch in part.chunks(MAX_REQUESTS) {
+            let requests = batch.iter().map(|&request| request.clone()).collect();
+            self.outbox.send(self.peers.keys().nth(round % peers).copied(), &Direct::Requests(requests));
+        }
     }
 
     /// Prepares the advertisement of each key that a rig is pointed at, if this node holds the key.

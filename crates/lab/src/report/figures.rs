@@ -8,6 +8,7 @@ use vault::{BasaltHeight, Sats};
 use super::roles::{Roles, usage_by_role};
 use super::{NetworkFigures, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs, ratio};
 use crate::check::{Audit, Comeback, Election, Evidence, Fate, Spend, Trail};
+use crate::run::Service;
 
 /// The figures of one run.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -64,6 +65,10 @@ pub struct Figures {
     pub terms: Vec<Term>,
     /// One for each restart.
     pub comebacks: Vec<Comeback>,
+    /// How many payouts paid the measured withdrawals.
+    pub payouts: usize,
+    /// How the nodes held up.
+    pub service: Service,
     /// How well blocks travelled.
     pub network: NetworkFigures,
     /// What each kind of process cost.
@@ -205,6 +210,8 @@ impl Figures {
             recycles,
             terms: costs::terms(evidence, audit, &roles),
             comebacks: evidence.comebacks.clone(),
+            payouts: payouts().count(),
+            service: evidence.notes.service,
             network: NetworkFigures::of(evidence.meters.values()),
             roles: usage_by_role(evidence, &roles),
         }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::Context;
-use api::{ErrorCode, State};
+use api::{ErrorCode, Standing, State, Status};
 use bitcoin::{OutPoint, Script};
 use chain::{Height, Millis, RequestId, Seq};
 use serde::Serialize;
@@ -134,6 +134,23 @@ pub struct Notes {
     pub wrong_answers: Vec<String>,
     /// The output that each event paid to the vault.
     pub deposits: BTreeMap<usize, OutPoint>,
+    /// How the nodes held up.
+    pub service: Service,
+}
+
+/// How the nodes held up under their load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Service {
+    /// How many times a request was answered `busy`.
+    pub busy_answers: u64,
+    /// How many times a node was asked for its status. Every node is asked in turn, about once a second.
+    pub polls: u64,
+    /// How many of those it answered in time, and was ready.
+    pub ready_polls: u64,
+    /// The number of the last seal.
+    pub seals: u64,
+    /// The most blocks by which a ready node's seal was behind its tip. It is 11 just after a prompt seal.
+    pub max_seal_lag_blocks: u64,
 }
 
 pub(super) struct History(Mutex<Inner>);
@@ -174,6 +191,9 @@ impl History {
         if let Entry::Deposit { event, output, .. } = entry {
             inner.notes.deposits.insert(event, output);
         }
+        if let Entry::Answer { code: Some(ErrorCode::Busy), .. } = entry {
+            inner.notes.service.busy_answers += 1;
+        }
         let written = serde_json::to_writer(&mut inner.file, &Line { ms: crate::now(), entry });
         if let Err(error) = written.map_err(io::Error::from).and_then(|()| inner.file.write_all(b"\n")) {
             inner.failure.get_or_insert(error);
@@ -186,6 +206,18 @@ impl History {
         let label = format!("{} {named}", verb["do"].as_str().unwrap_or_default());
         self.lock().notes.faults.push((crate::now(), format!("{}: {outcome}", label.trim_end())));
         self.record(Entry::Fault { event, action, processes, outcome });
+    }
+
+    /// Counts a node's status, or its silence.
+    pub(super) fn polled(&self, status: Option<&Status>) {
+        let service = &mut self.lock().notes.service;
+        service.polls += 1;
+        if let Some(status) = status.filter(|status| status.standing == Standing::Ready) {
+            service.ready_polls += 1;
+            service.seals = service.seals.max(status.seal_number.0);
+            service.max_seal_lag_blocks =
+                service.max_seal_lag_blocks.max(status.tip.height.since(status.sealed.height));
+        }
     }
 
     pub(super) fn voted(&self, node: NodeId, keep: Epoch) {

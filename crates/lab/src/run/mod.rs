@@ -33,7 +33,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use tokio::sync::watch;
 
-pub use history::Notes;
+pub use history::{Notes, Service};
 pub use session::Session;
 pub use spread::{host, playable_apart};
 

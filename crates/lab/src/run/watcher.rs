@@ -60,7 +60,9 @@ fn is_handing_over(network: &Network, status: &Status) -> bool {
 async fn census_of(network: &Network, is_asked: impl Fn(&Status) -> bool) {
     let is_asked = &is_asked;
     let ask = |endpoint| async move {
-        if let Some(status) = network.status(endpoint).await.filter(is_asked) {
+        let status = network.status(endpoint).await;
+        network.history.polled(status.as_ref());
+        if let Some(status) = status.filter(is_asked) {
             learn_committees(network, endpoint, &status).await;
         }
     };

@@ -78,6 +78,12 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
         line("recycle_following_cpu_seconds", decimal(Some(cpu.following_seconds)));
         line("recycle_bare_cpu_seconds", decimal(Some(cpu.bare_seconds)));
     }
+    let service = figures.service;
+    line("busy_answers", Some(service.busy_answers));
+    line("ready_percent", decimal(Some(100.0 * service.ready_polls as f64 / service.polls.max(1) as f64)));
+    line("seals", Some(service.seals));
+    line("max_seal_lag_blocks", Some(service.max_seal_lag_blocks));
+    line("payouts", Some(figures.payouts));
     line("withdrawals_measured", Some(figures.withdrawals_measured));
     line("withdrawals_per_hour", decimal(figures.withdrawals_per_hour));
     line("accepted_per_real_hour", figures.accepted_per_real_hour.map(f64::round));

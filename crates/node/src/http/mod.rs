@@ -12,19 +12,21 @@ mod seen;
 mod view;
 
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
-use api::Status;
+use api::{ErrorCode, Status};
 use axum::body::Bytes;
 use axum::middleware;
 use replica::Replica;
 use tokio::net::TcpListener;
 
 pub(crate) use self::cookie::Cookie;
-use self::failure::Result;
+use self::failure::{Failure, Result};
 use self::limits::Rates;
 pub(crate) use self::listener::listen;
 use self::monitor::Monitor;
 use self::view::View;
+use crate::inbox::Priority;
 use crate::limiter::Limiter;
 use crate::{Handle, config};
 
@@ -89,10 +91,22 @@ impl App {
         &self,
         act: impl FnOnce(&mut Replica, chain::Now) -> T + Send + 'static,
     ) -> Result<T> {
+        self.act_at(Priority::Client, act).await
+    }
+
+    /// The same, by way of the queue for `priority`, unless that is too far behind.
+    async fn act_at<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        act: impl FnOnce(&mut Replica, chain::Now) -> T + Send + 'static,
+    ) -> Result<T> {
+        if !self.node.inbox.takes(priority, Instant::now()) {
+            return Err(Failure::new(ErrorCode::Busy, "more requests are coming than this node can check"));
+        }
         let guarded = |replica: &mut Replica, now| {
             View::new(replica, now).unready_on_larkspur().map_or_else(|| Ok(act(replica, now)), Err)
         };
-        Ok(self.node.call(guarded).await??)
+        Ok(self.node.call_at(priority, guarded).await??)
     }
 
     async fn status(&self) -> Result<Status> {
