@@ -230,9 +230,26 @@ seal, and with eight devices left it could not be decided again, so the vault wa
 election was void, at 1,833 blocks a day where 2,160 were needed. The five members that were left voted by themselves, the second election took office, and all 17,604 withdrawals were paid, 99% of
 them in the next Basalt block. In an epoch of 2,880 blocks, losing 40% for five hours gave a rate of 2,573, which voids nothing. The real week has been run only in the chain's own tests.
 
+## The bound, checked independently
+
+Someone who had written none of this attacked it once, and beat the bound as we had first stated it in two ways. Both are tests in `votes.rs`.
+
+**A branch is not the network.** We had assumed that an attacker must slow the whole network for a week. It need only keep enough voters on a branch of their
+own. The devices make no seal for three weeks, and then show an old one to a single pool with 13.5% of the hashrate, which they have surrounded. For a week all of that pool's blocks reach its
+chain, and the last fast election is by then 28 days old, so its node votes. With the accomplice's vote that is over a third of the weight. The usual rate becomes the pool's own, and an accomplice with
+14.5% of the hashrate, a fifth of what the other pools have kept up, is seated with all the weight.
+
+**A third can vote alone.** An accomplice with 31% of the honest hashrate wins over a third of the weight in one day, and 28 days later votes itself all of it. That gives it
+little, since a third and the devices can spend at the deadline anyway, but we had written that it could not get half.
+
+We changed the assumption and not the rules. Without the vote by a third, the attacker only needs a larger pool. Holding a node's vote to half of the usual rate for ever
+only makes it halve the rate in steps. A surrounded member sees exactly what it would see if the others had quit, so no rule can heal the one case and refuse the other.
+Both attacks need four weeks in which no new set takes office, which every operator can see.
+
 ## What is left
 
 - Hashrate that no sealed election has shown does not count, so the devices gain by keeping all growth out.
 - Someone who rents hashrate for one epoch voids later elections until the winners vote, and may be most of those winners.
+- Late seals that cut off the end of each election could cost the pools a tenth of their blocks and still get their votes, which would lower H by up to a tenth with no flood. We have not built that attack.
 - The nine-in-ten test takes every orphan for silencing. A network that loses more than a tenth of its blocks to races heals only by its operators' votes.
 - The devices can still refuse to seal, and so choose among the elections that were not void. The bound allows for that luck.

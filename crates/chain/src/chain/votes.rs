@@ -2,7 +2,8 @@
 //! `turnout.rs` allows.
 //!
 //! A member cannot tell whether other producers have quit or are being silenced. It can tell whether its own blocks
-//! reach the chain. So a vote passes only if over half of the voters' weight was free to mine.
+//! reach the chain. So a vote passes only if the honest voters that it needs were free to mine. They may have been
+//! surrounded, and mining on a branch of their own, which `docs/security.md` allows for.
 
 use std::collections::BTreeSet;
 

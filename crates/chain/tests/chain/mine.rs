@@ -135,6 +135,13 @@ impl Mine {
         blocks
     }
 
+    /// Publishes such a branch, as soon as the accomplice has the tickets for it. No pool adds a block meanwhile.
+    pub(crate) fn mine_alone(&mut self, parent: Header, height: Height, requests: Vec<Request>) {
+        let branch = self.branch(parent, height, ACCOMPLICE, requests);
+        self.now = self.now.max(branch.last().unwrap().header.slot);
+        self.publish(&branch);
+    }
+
     /// Starts the network so that the accomplice wins a race of 12 blocks early in the second election, and runs that
     /// race. The devices stop sealing. Returns the end of the branch that lost, and the block on it that the members
     /// attested, which the devices can seal at any time.
