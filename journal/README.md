@@ -41,6 +41,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [versions](versions.md): an upgrade must not look like a damaged disk or a forger.
 - [daemon](daemon.md): a signer's binary with no attack code in it, and a credential for every control.
 - [capacity](capacity.md): floods, memory and the ceiling.
+- [overload](overload.md): more requests than a machine can check, and why seals go on.
 - [history](history.md): what a long history costs, and what only seemed to.
 - [api](api.md): answers that stay true.
 - [final-answers](final-answers.md): when a request is dead, and signing again is safe.

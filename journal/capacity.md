@@ -41,4 +41,4 @@ and the allocator, we think from reading up to 29,000 withdrawals to build each 
 
 Past the ceiling it gets slower, not just later: at 80 times the peak it paid 3.3 million an hour, and over a third of all blocks lost
 a fork. It did drain, in order. One suspect is that all 15 devices plan every payout, although a backup needs only to know how far the
-payout would get. We did not try that, since the load is thousands of times the design's.
+payout would get. We did not try that, since the load is thousands of times the design's. A node now [turns the excess away](overload.md).
