@@ -29,6 +29,9 @@ class Payout(NamedTuple):
     def end(self):
         return self.start + len(self.payments)
 
+# Blocks from a clock that is further ahead are refused, so they are not in the final chain.
+MOST_ACCEPTED_SKEW_MS = 60_000
+
 
 def lines(*paths):
     """The records of the first file that exists. A last line that a crash cut short is left out."""
@@ -77,6 +80,20 @@ class Evidence:
     @cached_property
     def connected(self):
         return self.logged("connected")
+
+    @cached_property
+    def made_ms(self):
+        """When each Larkspur block was made. A producer whose clock is a little ahead makes its blocks before their slots begin."""
+        skews, times = [line for line in self.recorded("fault") if line["do"] == "skew_clock"], []
+        keys = {f"producer:{number}": key for number, key in enumerate(self.genesis["advertised"])}
+        for block in self.larkspur:
+            ms, own = block["produced_ms"], [line for line in skews if keys.get(line["who"]) == block.get("producer", "")]
+            for skew, until in zip(own, [line["ms"] for line in own[1:]] + [math.inf]):
+                early = max(skew["ms"], block["produced_ms"] - skew["millis"])
+                if skew["millis"] <= MOST_ACCEPTED_SKEW_MS and early < until:
+                    ms = min(ms, early)
+            times.append(max([ms, *times[-1:]]))
+        return times
 
     def larkspur_hash(self, height):
         if not 0 <= height <= len(self.larkspur):

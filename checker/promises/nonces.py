@@ -64,7 +64,7 @@ def judge_sending(run, line, rivals):
 def could_be_sealed(run, height, ms):
     """The header is the node's own word, so the block must also have been deep enough, but for orphans."""
     forks = [line["depth"] for line in run.history if line["type"] == "fault" and line.get("chain") == "larkspur"]
-    depth = bisect_right(run.larkspur, ms, key=lambda block: block["produced_ms"]) - height + 1
+    depth = bisect_right(run.made_ms, ms) - height + 1
     return depth >= SAVED_DEPTH - ORPHANS - max(forks, default=0)
 
 

@@ -96,13 +96,12 @@ def rivals_exclude_each_other(run):
 
 def not_before_depth_12(run):
     """An orphan can make one payout look a block or two early. It cannot do that to most, nor by many blocks."""
-    produced = [block["produced_ms"] for block in run.larkspur]
     forks = [line["depth"] for line in run.recorded("fault") if line.get("chain") == "larkspur"]
     depths, lost = {}, overruled(run)
     for txid, payout in run.payouts.items():
         if payout.payments and txid in run.accepted_ms and payout.end <= len(run.queue) and txid not in lost:
             height = run.queue[payout.end - 1].height
-            depth = bisect_right(produced, run.accepted_ms[txid]) - height + 1
+            depth = bisect_right(run.made_ms, run.accepted_ms[txid]) - height + 1
             depths[height] = min(depth, depths.get(height, depth))
     early = {height: depth for height, depth in depths.items() if depth < SAVED_DEPTH}
     unexplained = SAVED_DEPTH - ORPHANS - max(forks, default=0)
