@@ -32,3 +32,32 @@ A witness grows by 16 vB for each member in it, and the fee must be fixed before
 3. *Price for the smallest among those who seem to be there. If a larger quorum answers first, ask again at its price at once,
    and leave the first request open.* No timer is involved, and a hung member costs one round trip. It is then not counted on,
    for a time that doubles whenever it happens again.
+
+## One procedure in place of the race
+
+A payout used to be proposed twice at once, by the script and by aggregate keys, so that a signer who hung cost no time. That doubled every signer's
+work at every seal to save 200 ms now and then, and it needed its own rules for which of the two had won. Sweeps had a second set of rules for spoiled sessions.
+
+Now both go through [`signing.rs`](../crates/cosign/src/coordinator/signing.rs): the cheapest way, then the script after a timeout, then the script at a price that fits
+any quorum. We first gave sweeps the same short timeout. One bad signature then put a whole batch on the script, at 620 vB a coin, where another session without
+its sender cost under 340. So a spoiled session is followed by another until the timeout, which for sweeps is 30 s.
+
+## Real mempools
+
+Until now every test gave all devices one mempool and one estimate. With their own, two things went wrong.
+
+- Basalt mines nothing under the true rate, so a coordinator whose estimate was 10% low made payouts that it saw nothing wrong with.
+- A backup looked at its own mempool after 350 ms. With a lag near that, all of them stepped in and replaced each other: from 1.3 to 2.8 sat/vB within 300 ms in one simulation.
+
+We could have had the coordinator send each signed payout to the other devices, which needs no trust. At the peak that is 14 copies of 13 kB at every seal. Instead devices send
+each other a report of a few dozen bytes, with their estimates and their last payout. It is hearsay, so only coordinators read it, and what a lie can do is bounded.
+
+## Stepping in made slow payouts slower
+
+The first benchmark of a very large withdrawal was never paid. On 8 cores a payout of 1,720 inputs takes seconds to sign. Every 350 ms one more device stepped in and asked
+every signer for the same work, so no session ended before the next block made it moot: **nothing was signed in 60 blocks.** A backlog did the same in a milder form, because
+a device that had stepped in once kept going for 15 s beside the first. In two hours at ten times the peak, the queue stood still for tens of seconds at a time.
+
+We had guessed that a second coordinator was harmless, since it builds the same payout. It is harmless only while the signers have time to spare. Now a device's report says how large
+a payout it is getting signed, the others wait in proportion, and one that stands in gives way as soon as an earlier one gets a payout accepted. The same withdrawal was then paid in
+9 blocks at 100× speed, where a block comes every 6 s.

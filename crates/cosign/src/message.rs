@@ -53,13 +53,15 @@ pub enum Message {
     Report(Report),
 }
 
-/// What a device's own Basalt node shows.
+/// What a device is doing, and what its own Basalt node shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// Its estimate for the next block.
     pub urgent_rate: FeeRate,
     /// Its estimate for sweeps.
     pub patient_rate: FeeRate,
+    /// How many inputs the payout has that the device is getting signed, if there is one.
+    pub signing: Option<u16>,
     /// The device's last payout that it accepted.
     pub payout: Option<ReportedPayout>,
 }

@@ -1,8 +1,8 @@
-//! What the other devices say of their own Basalt nodes.
+//! What the other devices say of their work and of their own Basalt nodes.
 //!
 //! Each node has its own estimates, and hears of a transaction some seconds after another has broadcast it. Without these reports a
-//! coordinator whose estimate is low would make payouts that are never mined, and every device would step in for a payout that it has
-//! merely not seen yet. They are hearsay, so no signer reads them. A false one raises bids by a quarter, or delays a takeover by [`MOST_LAG`].
+//! coordinator whose estimate is low would make payouts that are never mined, and every device would step in for a payout that is
+//! merely slow, or that it has not seen yet. They are hearsay, so no signer reads them. A false one raises bids by a quarter, or delays a takeover by under a minute.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +15,6 @@ use crate::message::{Message, Report, ReportedPayout};
 use crate::timer::Timer;
 use crate::view::View;
 
-/// In seconds of chain time, how long a transaction may take to reach every mempool.
-pub(super) const MOST_LAG: u64 = 30;
 /// A report is sent whenever it changes, and otherwise this often. It is believed for twice as long.
 const REPEAT_EVERY: Millis = Millis(10_000);
 
@@ -29,15 +27,25 @@ pub(super) struct Reports {
 }
 
 impl Reports {
-    pub(super) fn receive(&mut self, cx: &Context, from: Key, report: Report) {
-        if cx.chain.genesis().federation.index_of(&from).is_some() {
-            self.received.insert(from, (report, Timer::started(cx.now, REPEAT_EVERY.times(2))));
+    /// Returns whether it tells of a new payout.
+    pub(super) fn receive(&mut self, cx: &Context, from: Key, report: Report) -> bool {
+        if cx.chain.genesis().federation.index_of(&from).is_none() {
+            return false;
         }
+        let last = self.received.insert(from, (report, Timer::started(cx.now, REPEAT_EVERY.times(2))));
+        last.and_then(|(last, _)| last.payout) != report.payout && report.payout.is_some()
     }
 
-    pub(super) fn send(&mut self, cx: &mut Context, view: &View, mempool: &Snapshot, own_key: Key) {
+    pub(super) fn send(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        mempool: &Snapshot,
+        own_key: Key,
+        signing: Option<u16>,
+    ) {
         let (urgent_rate, patient_rate) = (mempool.survey.urgent_rate, mempool.survey.patient_rate);
-        let report = Report { urgent_rate, patient_rate, payout: self.own_payout };
+        let report = Report { urgent_rate, patient_rate, signing, payout: self.own_payout };
         if self.sent.is_none_or(|(sent, repeat)| sent != report || !repeat.is_running(cx.now)) {
             self.sent = Some((report, Timer::started(cx.now, REPEAT_EVERY)));
             let others = view.genesis.federation.devices().iter().filter(|&&key| key != own_key);
@@ -63,8 +71,14 @@ impl Reports {
         payouts.any(|it| it.height == view.books.height() && Some(it.paid) >= paid && it.rate >= rate)
     }
 
-    fn current(&self, cx: &Context) -> impl Iterator<Item = &Report> {
-        let now = cx.now;
-        self.received.values().filter(move |(_, believed)| believed.is_running(now)).map(|(report, _)| report)
+    /// The size of the largest payout that a device says it is getting signed.
+    pub(super) fn inputs_being_signed(&self, cx: &Context) -> Option<u16> {
+        self.current(cx).filter_map(|report| report.signing).max()
+    }
+
+    fn current<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Report> {
+        let is_believed =
+            |&(from, (_, timer)): &(&Key, &(_, Timer))| timer.is_running(cx.now) && cx.live.contains(from);
+        self.received.iter().filter(is_believed).map(|(_, (report, _))| report)
     }
 }

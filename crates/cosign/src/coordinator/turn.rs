@@ -1,34 +1,46 @@
 //! When a device coordinates payouts: one goes first, and the others step in when Basalt shows no progress.
 //!
-//! Nothing here bears on safety. Two coordinators at once build the same payout or rival ones.
+//! Nothing here bears on safety, since two coordinators at once build the same payout or conflicting ones. But each costs every signer
+//! the same work again. If slow signers made more devices step in, a large payout would never be signed.
 
 use bitcoin::OutPoint;
 use chain::{BlockId, Millis};
 use vault::Key;
 
 use super::plan;
-use super::reports::{MOST_LAG, Reports};
+use super::reports::Reports;
 use crate::context::Context;
 use crate::mempool::Snapshot;
+use crate::message::MAX_SESSION_INPUTS;
 use crate::surveyor::Ticket;
 use crate::timer::Timer;
 use crate::view::View;
 
 /// How long each device gives the one before it. A healthy round takes two round trips.
 const TAKEOVER_TIMEOUT: Millis = Millis(350);
-/// How long a device that had to step in goes on without waiting again.
+/// The same, while a device says that it is getting a payout signed.
+const TIMEOUT_WHILE_SIGNING: Millis = Millis(1_500);
+const TIMEOUT_PER_INPUT: Millis = Millis(3);
+/// In seconds of chain time, how long a payout that a device says it has broadcast may take to reach every mempool.
+const MOST_LAG: u64 = 30;
+/// How long a device that had to step in goes on without waiting again, unless one before it gets a payout accepted.
 const STAND_IN_FOR: Millis = Millis(15_000);
 
-/// How many live devices come before `device` in the last seal's order. Its proposer is known to be alive, and is the
+/// The live devices that come before `device` in the last seal's order. Its proposer is known to be alive, and is the
 /// first to hold each seal.
-pub(super) fn rank(cx: &Context, devices: &[Key], device: Key) -> u64 {
+pub(super) fn ahead_of(cx: &Context, device: Key) -> impl Iterator<Item = Key> {
+    let devices = cx.chain.genesis().federation.devices();
     let order: Vec<Key> = match cx.chain.last_seal() {
         Some(seal) => {
             seal.statement.succession.iter().filter_map(|&at| devices.get(usize::from(at))).copied().collect()
         }
         None => devices.to_vec(),
     };
-    order.iter().take_while(|&&key| key != device).filter(|key| cx.live.contains(key)).count() as u64
+    order.into_iter().take_while(move |&key| key != device).filter(|key| cx.live.contains(key))
+}
+
+pub(super) fn rank(cx: &Context, device: Key) -> u64 {
+    ahead_of(cx, device).count() as u64
 }
 
 #[derive(Default)]
@@ -42,6 +54,8 @@ struct Watch {
     relies_on: BlockId,
     baton: OutPoint,
     since: Millis,
+    /// What each device before us is given. It does not shrink between one round of theirs and the next.
+    timeout: Millis,
     /// The last look at the mempool before stepping in.
     survey: Option<Ticket>,
 }
@@ -50,6 +64,11 @@ impl Turn {
     /// There is nothing to do, so nobody is late.
     pub(super) fn rest(&mut self) {
         self.watch = None;
+    }
+
+    /// A device before us is making payouts after all.
+    pub(super) fn give_way(&mut self) {
+        self.standing_in.stop();
     }
 
     /// Whether this device waits for no other.
@@ -79,11 +98,17 @@ impl Turn {
         };
         // A payout that only makes fee outputs or posts a price is "done" before it is made.
         self.watch.take_if(|watch| watch.baton != baton || (is_done(watch.relies_on) && !is_done(relies_on)));
-        let watch = self.watch.get_or_insert(Watch { relies_on, baton, since: cx.now, survey: None });
+        let fresh = Watch { relies_on, baton, since: cx.now, timeout: TAKEOVER_TIMEOUT, survey: None };
+        let watch = self.watch.get_or_insert(fresh);
+
+        if let Some(inputs) = reports.inputs_being_signed(cx) {
+            let for_inputs = TIMEOUT_PER_INPUT.times(usize::from(inputs).min(MAX_SESSION_INPUTS) as u64);
+            watch.timeout = watch.timeout.max(TIMEOUT_WHILE_SIGNING + for_inputs);
+        }
         let paid = view.chain.recorded_at(watch.relies_on);
         let is_on_its_way = reports.tell_of_payout(cx, view, paid, mempool.survey.urgent_rate);
         let lag = view.genesis.real_time(if is_on_its_way { MOST_LAG } else { 0 });
-        if cx.now.since(watch.since) < TAKEOVER_TIMEOUT.times(rank) + lag {
+        if cx.now.since(watch.since) < watch.timeout.times(rank) + lag {
             watch.survey = None;
             return false;
         }

@@ -1,6 +1,7 @@
 //! Collection needs both thresholds and nobody in particular.
 
 use chain::Millis;
+use cosign::Message;
 
 use crate::bench::{Bench, COIN, SESSION_TIMEOUT, devices, members};
 
@@ -74,4 +75,37 @@ fn while_the_coordinator_works_no_other_device_proposes() {
         bench.run(Millis(1_000));
     }
     assert_eq!(bench.signed.len(), 5);
+}
+
+#[test]
+fn no_other_device_steps_in_while_a_large_payout_takes_seconds_to_sign() {
+    let mut bench = Bench::new(&[COIN; 1_000]);
+    bench.intercepts = Box::new(|_, it| matches!(it, Message::PartialSignatures { .. }));
+    bench.save(&[900 * COIN]);
+    bench.run(Millis(2_500));
+    assert_eq!(bench.proposals.len(), 1);
+
+    bench.intercepts = Box::new(|_, _| false);
+    for (from, to, message) in std::mem::take(&mut bench.intercepted) {
+        bench.post(from, &to, &message);
+    }
+    bench.run(Millis(50));
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_device_that_stepped_in_gives_way_when_the_first_pays_again() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.hung = devices([0]);
+    bench.save(&[50_000]);
+    bench.run(Millis(1_000));
+    bench.hung.clear();
+    bench.save(&[50_000]);
+    bench.run(Millis(600));
+
+    let before = bench.signed.len();
+    bench.save(&[50_000]);
+    bench.run(Millis(600));
+    assert_eq!(bench.signed.len(), before + 1);
 }

@@ -1,5 +1,6 @@
 //! Each signer has its own Basalt node, and so its own estimate of the market fee rate and its own mempool.
 
+use chain::testing::device;
 use chain::{Millis, Params};
 use cosign::Delay;
 
@@ -52,7 +53,7 @@ fn devices_that_have_not_seen_a_payout_yet_wait_half_a_minute_for_it_and_no_long
     bench.save(&[50_000]);
     bench.run(Millis(19_000));
     assert_eq!(bench.signed.len(), 1);
-    bench.run(Millis(12_000));
+    bench.run(Millis(13_000));
     assert!(bench.signed.len() > 1);
 }
 
@@ -62,8 +63,9 @@ fn estimates_that_are_too_far_apart_for_a_quorum_show_in_the_status() {
     bench.skew = members([1]).into_iter().map(|key| (key, 200)).collect();
     bench.run(Millis(1_200));
     bench.save(&[50_000]);
-    bench.run(Millis(4_000));
-    assert_eq!(bench.delay(), Some(Delay::EstimatesDiffer));
+    bench.run(Millis(600));
+    let coordinator = &bench.nodes[&device(0).key()];
+    assert_eq!(coordinator.delay(&bench.chain, bench.now), Some(Delay::EstimatesDiffer));
 
     bench.skew.clear();
     bench.run(Millis(2_000));
