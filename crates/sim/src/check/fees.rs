@@ -137,9 +137,9 @@ impl Checker {
         Ok(most as f64 / (limit * BLOCKS_PER_DAY) as f64)
     }
 
-    /// Notes the addresses that a host calls safe to forget. Nothing that was signed by then may ever pay them.
+    /// Notes the addresses that a host calls safe to forget. Nothing that was signed by then may ever move coins there.
     pub(super) fn hear_forgettable(&mut self, cluster: &Cluster, host: HostId) -> Result<(), Violation> {
-        // A host that is behind does not know of late deposits, nor of the fee outputs that others sign for them.
+        // A host that is behind does not know of the newest late deposits.
         let is_current = |replica: &&replica::Replica| {
             replica.custody().basalt_height().map(|height| height.0) == Some(cluster.ledger().height())
         };
@@ -151,11 +151,7 @@ impl Checker {
             if self.vault_coins(cluster).any(|(address, _)| address == epoch) {
                 return Err(Violation::ForgottenWithCoins(epoch));
             }
-            // Blocks cannot show a late deposit that a reorg has undone, for which a fee output may have been signed.
-            let mut pending = cluster.ledger().mempool().entries().filter(|it| is_deposit(&it.tx));
-            if !pending.any(|deposit| self.pays(&deposit.tx, epoch)) {
-                self.forgotten.insert(epoch, cluster.signed().len());
-            }
+            self.forgotten.insert(epoch, cluster.signed().len());
         }
         self.check_forgotten(cluster)
     }
@@ -163,20 +159,19 @@ impl Checker {
     /// What is buried is promised only against shallow reorgs.
     pub(super) fn check_forgotten(&self, cluster: &Cluster) -> Result<(), Violation> {
         for (&epoch, &count) in self.forgotten.iter().filter(|_| !cluster.has_undone_buried_blocks()) {
-            if let Some(signed) = cluster.replayable(count).into_iter().find(|it| self.pays(&it.tx, epoch)) {
+            if let Some(signed) =
+                cluster.replayable(count).into_iter().find(|it| self.moves_coins_to(&it.tx, epoch))
+            {
                 return Err(Violation::PaysForgotten(signed.txid, epoch));
             }
         }
         Ok(())
     }
 
-    fn pays(&self, tx: &Transaction, epoch: Epoch) -> bool {
-        tx.output.iter().any(|output| self.epoch_of(&output.script_pubkey) == Some(epoch))
+    /// Only a baton or a sweep's output holds users' money. A payout that was kept back can still waste a fee output.
+    fn moves_coins_to(&self, tx: &Transaction, epoch: Epoch) -> bool {
+        tx.output.first().is_some_and(|output| self.epoch_of(&output.script_pubkey) == Some(epoch))
     }
-}
-
-fn is_deposit(tx: &Transaction) -> bool {
-    !chain::memo_amounts(&tx.output).is_empty()
 }
 
 #[cfg(test)]
