@@ -164,7 +164,8 @@ async fn a_payout_is_bumped_past_strangers_who_fill_blocks_and_also_when_no_esti
     let first = stage.until_accepted().await;
     stage.mine_empty_block().await;
     stage.mine_empty_block().await;
-    let is_raised = |payout: &Accepted| payout.rate.sat_per_kvb() > 3 * first.rate.sat_per_kvb();
+    // That is over three times the market fee rate. The first may itself have paid more, to replace one that posted a price.
+    let is_raised = |payout: &Accepted| payout.replaces(&first) && payout.rate > Rate::from_sat_per_vb(16);
     stage.until("it is bumped", async || stage.payouts().pop().filter(is_raised)).await;
     let says_why = |status: &Status| {
         status.delay.as_ref().is_some_and(|delay| delay.cause == DelayCause::PassedOver)
