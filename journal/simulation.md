@@ -104,6 +104,19 @@ had been sent, and Basalt never mines one that the market has left behind. It no
 The stranger's look-alikes found that a plain payment to the vault is lost to the books if a reorg puts it ahead of the handover.
 That was the one failure in seeds 0 to 1,499 when they were first run with all of these faults.
 
+## Views of their own, and devices that keep back
+
+Every harness gave all signers one mempool and one estimate, and published whatever was signed at once. That hid a halt and two ways to lose
+money ([fee-limit](fee-limit.md)). Basalt now keeps a view for each client, which the simulation and the real server share, so the node has no test code for it.
+
+A replay at a random time finds a bad transaction only by luck. So whenever a node calls an address safe to forget, the checker works out which signed
+transactions could still be mined, and looks at all of them. That failed 3 of seeds 0 to 127, each with a fee output for a late deposit that a reorg had
+undone. With that case excused, 1 of seeds 0 to 399 failed with a payout that had been kept back, and a story written by hand did too. Both
+waste a fee output within the limit and no user's money, so they got a sentence in `docs/security.md` and no rule, and the check now covers batons and sweeps.
+
+Our first check of the limit counted every fee output as lost. The books take a sweep's change back once it is buried, and so do the checks now.
+Seeds 0 to 399 then passed: 47,993 withdrawals and 6,073 deposits through 11,025 faults and 1,079 recycles.
+
 ## Ten thousand seeds
 
 A seed stands for another run whenever a kind of fault is added, so each of these numbers holds at its own commit.
