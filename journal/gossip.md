@@ -76,3 +76,25 @@ block (446093a). We expected a quarter less CPU.
 
 Fewer messages bought nothing, perhaps because batches have no common id, so every duplicate now reaches the replica and is decoded there. We did not
 profile it.
+
+## Where the hard hour's CPU goes
+
+We sampled every thread with `perf` during `larkspur bench hard-hour --epoch-blocks 120`, once for each commit, on a busy machine. With such short
+epochs every node derives three or four addresses, so derivation weighs more than it does by default.
+
+| CPU seconds | 4ca4fc3 | e752f90 | bd91473, with [only blocks for configured peers](surrounded.md) |
+|---|---|---|---|
+| Length of the run, s | about 240 | about 250 | about 220 |
+| Network threads | 255 | 268 | 201 |
+| Replica threads | 216 | 203 | 188 |
+| Signing threads | 9 | 35 | 39 |
+| Deriving addresses | 0 | 228 | 312 |
+| All nodes, by their own count | 573 | 837 | 834 |
+| A device sends, KiB/s | 276 | 229 | 198 |
+
+Apart from derivation, the nodes use no more than they did at 4ca4fc3. The runs differ in length, so part of the fall in the last column is only that.
+
+We expected to find work that custody repeats on every event, and found little. Summing the books and parsing the pending payout do not show in the
+profile. The largest repeated items are two reads of the store, to check the baton's block and the last credit, and together they take about
+1% of all CPU. Both guard funds, so we did not cache them. A third of the replica's time goes to checking signatures, and a third of the network's to the
+kernel. The rest is spread thinly over libp2p and the allocator.
