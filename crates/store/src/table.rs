@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::{BlockHash, BlockId, GenesisHash, Height, RequestId, SealNumber, Seq, Slot, StatementId};
 
 use crate::{Store, StoreError};
 
@@ -34,6 +35,24 @@ impl<const N: usize> TableKey for [u8; N] {
 impl<A: TableKey, B: TableKey> TableKey for (A, B) {
     fn to_key_bytes(&self) -> Vec<u8> {
         [self.0.to_key_bytes(), self.1.to_key_bytes()].concat()
+    }
+}
+
+macro_rules! keyed_by_inner_value {
+    ($($name:ident),*) => {$(
+        impl TableKey for $name {
+            fn to_key_bytes(&self) -> Vec<u8> {
+                self.0.to_key_bytes()
+            }
+        }
+    )*};
+}
+
+keyed_by_inner_value!(Height, Slot, SealNumber, Seq, GenesisHash, BlockHash, RequestId, StatementId);
+
+impl TableKey for BlockId {
+    fn to_key_bytes(&self) -> Vec<u8> {
+        (self.height, self.hash).to_key_bytes()
     }
 }
 

@@ -2,11 +2,8 @@
 
 #![cfg(test)]
 
-mod checksums;
-mod keys;
 mod leaves;
 mod musig;
 mod signer_sets;
-mod units;
 mod vectors;
 mod ways;

@@ -1,8 +1,9 @@
 //! Keys as people write them.
 
 use bitcoin::bech32::{self, Bech32, Bech32m, ByteIterExt, Fe32, Fe32IterExt, Hrp};
-use vault::testing::device;
-use vault::{Bech32Key, KeyTextError, SecretKey};
+use primitives::{Bech32Key, KeyTextError, SecretKey};
+
+use crate::device;
 
 /// Every text that differs from `text` by one wrong, missing or extra character, or by two that changed places.
 fn typos(text: &str) -> Vec<String> {

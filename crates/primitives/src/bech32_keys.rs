@@ -11,7 +11,7 @@ use bitcoin::bech32::primitives::decode::CheckedHrpstring;
 use bitcoin::bech32::{self, Bech32m, Hrp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Key, SecretKey};
+use crate::keys::{Key, SecretKey};
 
 const PUBLIC: &str = "lark";
 const SECRET: &str = "larksecret";
@@ -63,7 +63,7 @@ impl<'de> Deserialize<'de> for Bech32Key {
     }
 }
 
-/// Makes serde treat a [`Key`] field as a [`Bech32Key`]: `#[serde(with = "vault::as_bech32")]`.
+/// Makes serde treat a [`Key`] field as a [`Bech32Key`]: `#[serde(with = "primitives::as_bech32")]`.
 pub mod as_bech32 {
     use super::{Bech32Key, Deserialize, Deserializer, Key, Serialize, Serializer};
 

@@ -2,8 +2,9 @@
 
 use bitcoin::TapSighash;
 use bitcoin::hashes::{Hash, HashEngine, sha256};
-use vault::testing::device;
-use vault::{Digest, InvalidSecretKey, Key, SecretKey};
+use primitives::{Digest, InvalidSecretKey, Key, SecretKey};
+
+use crate::device;
 
 #[test]
 fn a_signature_holds_only_for_its_key_and_its_digest() {

@@ -1,7 +1,7 @@
 //! Fee arithmetic, and how quantities read.
 
+use primitives::{FeeRate, Sats, VBytes};
 use proptest::prelude::*;
-use vault::{FeeRate, Sats, VBytes};
 
 proptest! {
     #[test]

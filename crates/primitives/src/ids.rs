@@ -6,13 +6,6 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
-use store::TableKey;
-
-/// A withdrawal is saved at this depth: its own block and 11 more.
-pub const SAVED_DEPTH: u64 = 12;
-
-/// A Basalt block is buried at this depth: itself and 5 more.
-pub const BURIED_DEPTH: u32 = 6;
 
 macro_rules! counter {
     ($(#[$attribute:meta])* $name:ident) => {
@@ -48,12 +41,6 @@ macro_rules! counter {
                 self.0.saturating_sub(earlier.0)
             }
         }
-
-        impl TableKey for $name {
-            fn to_key_bytes(&self) -> Vec<u8> {
-                self.0.to_key_bytes()
-            }
-        }
     };
 }
 
@@ -82,12 +69,6 @@ macro_rules! hash {
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
                 hex::FromHex::from_hex(text).map(Self)
-            }
-        }
-
-        impl TableKey for $name {
-            fn to_key_bytes(&self) -> Vec<u8> {
-                self.0.to_vec()
             }
         }
     };
@@ -155,10 +136,4 @@ pub struct BlockId {
     pub height: Height,
     /// Its hash.
     pub hash: BlockHash,
-}
-
-impl TableKey for BlockId {
-    fn to_key_bytes(&self) -> Vec<u8> {
-        (self.height, self.hash).to_key_bytes()
-    }
 }
