@@ -32,7 +32,8 @@ struct Spends {
 pub(crate) struct Snapshot<'a> {
     pub(crate) survey: &'a Survey,
     pub(crate) version: u64,
-    /// The estimates to bid over. They are the survey's, unless a coordinator has heard of higher ones.
+    /// The range of the devices' estimates. These are the survey's, unless a coordinator has heard of others.
+    pub(crate) lowest_urgent: FeeRate,
     pub(crate) highest_urgent: FeeRate,
     pub(crate) highest_patient: FeeRate,
     /// The payout that spends the mined baton.
@@ -64,6 +65,7 @@ impl Mempool {
         let empty = Snapshot {
             survey,
             version: self.version,
+            lowest_urgent: survey.urgent_rate,
             highest_urgent: survey.urgent_rate,
             highest_patient: survey.patient_rate,
             pending: None,

@@ -53,12 +53,18 @@ impl Reports {
         }
     }
 
-    /// The same mempool, with the highest estimates that any device has, up to a quarter over our own.
+    /// The same mempool, with the range of the devices' estimates, as far as it lies within a quarter of our own.
     pub(super) fn added_to<'a>(&self, cx: &Context, mempool: &Snapshot<'a>) -> Snapshot<'a> {
         let highest = |own: FeeRate, rate: fn(&Report) -> FeeRate| {
             self.current(cx).map(rate).fold(own, FeeRate::max).min(own.scaled(5, 4))
         };
+        let own = mempool.survey.urgent_rate;
         Snapshot {
+            lowest_urgent: self
+                .current(cx)
+                .map(|it| it.urgent_rate)
+                .fold(own, FeeRate::min)
+                .max(own.scaled(4, 5)),
             highest_urgent: highest(mempool.survey.urgent_rate, |it| it.urgent_rate),
             highest_patient: highest(mempool.survey.patient_rate, |it| it.patient_rate),
             ..*mempool
