@@ -5,7 +5,8 @@ and the network then did not just fall behind: seals went round after round, and
 
     taskset -c 0-3 larkspur bench capacity --nodes 8 --keys 200 --accounts 5000 --outputs 1000 --load 20
 
-This offers 1,400 withdrawals a second to 23 nodes on four cores. The same load was the ceiling of [eight cores](capacity.md).
+This offers up to 1,400 withdrawals a second to 23 nodes on four cores, and fewer when blocks are slow, since the clients follow the height.
+The same load was the ceiling of [eight cores](capacity.md).
 
 ## Why it collapsed
 
@@ -39,6 +40,8 @@ One run each, on cores that other work also used. The first was stopped after 20
 | `busy` answers | 0 | 368,782 |
 | Signing wait, median and p99 | 27 s, 43 s | 2.4 s, 5.9 s |
 | Blocks that lost a fork | 42% | 26% |
+
+A later run at 6ba7b3d, on a quieter machine and with a newer coordinator, had 161 seals, every poll ready, and a p99 signing wait of 4.3 s.
 
 ## What remains
 
