@@ -52,16 +52,15 @@ fn an_accomplice_wins_an_election_while_the_pools_are_flooded_and_never_takes_of
     let mut rigging = Rigging::new(FederationSize::FOUR, 3, 60, 19, 0);
 
     let rigged = rigging.attack(Tactic::Flood, 1.0).unwrap();
-    assert!(elected_share(&rigging, rigged) > 0.9);
+    assert!(elected_share(&rigging, rigged) > 0.9 && is_void(&rigging, rigged));
     rigging.finish().unwrap();
-    assert_eq!(honest_pool(&rigging).office().epoch(), Epoch::ZERO);
 
     // Nobody does anything about it, and an election at the usual rate takes office.
     while honest_pool(&rigging).office().epoch() == Epoch::ZERO {
         rigging.trial.work_for(seconds(1)).unwrap();
         assert!(rigging.trial.cluster.now() < seconds(300));
     }
-    assert!(honest_pool(&rigging).office().epoch() > rigged);
+    assert!(honest_pool(&rigging).offices().iter().skip(1).all(|office| office.epoch() > rigged));
 }
 
 #[test]
