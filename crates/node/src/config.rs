@@ -133,6 +133,12 @@ pub struct Faults {
     pub compromised: bool,
     /// Whether it holds its blocks back.
     pub withholding: bool,
+    /// How much longer it takes to derive each address but that of genesis.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub derive_seconds: Option<u64>,
+    /// A directory in which the nodes of one machine leave each other the addresses that they have derived.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub share_derivations_in: Option<PathBuf>,
 }
 
 /// Why a configuration file cannot be used.

@@ -9,6 +9,7 @@ pub mod basalt;
 mod budget;
 mod clock;
 pub mod config;
+mod deriver;
 pub mod disk;
 mod driver;
 mod handle;

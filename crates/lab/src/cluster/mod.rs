@@ -54,6 +54,22 @@ pub struct Options {
     pub seed: u64,
     /// Where the first device should serve its API, if that port is free. Any other port is the lab's choice.
     pub front_door: Option<SocketAddr>,
+    /// How the nodes derive addresses.
+    pub derivation: Derivation,
+}
+
+/// How the nodes derive addresses. By default they do it as real ones do, and a `larkspurd` knows no other way.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Derivation {
+    /// Whether one node of each machine derives for all of them.
+    pub shared: bool,
+    /// How much longer each address but that of genesis takes, in real time.
+    pub extra_seconds: Option<u64>,
+}
+
+impl Derivation {
+    /// For tests, which need not spend a second of CPU on every node in every epoch.
+    pub const SHARED: Self = Self { shared: true, extra_seconds: None };
 }
 
 /// A program that runs the nodes in place of the lab's own.

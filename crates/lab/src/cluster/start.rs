@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bitcoin::TxOut;
 use chain::Genesis;
-use node::config::{Basalt, P2p};
+use node::config::{Basalt, Faults, P2p};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -100,9 +100,10 @@ impl Cluster {
             }
         };
         let source = Basalt { url: format!("http://{}", site.address), p2p };
+        let faults = if testing { opening_faults(options)? } else { Faults::default() };
         let mut nodes = Vec::new();
         for (id, at, wiring) in
-            wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, &source, testing)
+            wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, &source, testing, &faults)
         {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
@@ -222,12 +223,22 @@ fn sites(
     .collect()
 }
 
+fn opening_faults(Options { derivation, dir, .. }: &Options) -> std::io::Result<Faults> {
+    let shared_dir = derivation.shared.then(|| std::path::absolute(dir.join("addresses"))).transpose()?;
+    Ok(Faults {
+        derive_seconds: derivation.extra_seconds,
+        share_derivations_in: shared_dir,
+        ..Faults::default()
+    })
+}
+
 fn wire(
     scenario: &Scenario,
     sites: &[(NodeId, [Site; 2])],
     keyring: Keyring,
     basalt: &Basalt,
     testing: bool,
+    faults: &Faults,
 ) -> Vec<(NodeId, Site, Wiring)> {
     let address =
         |&(id, [_, p2p]): &(NodeId, [Site; 2])| node::keys::peer_address(&keyring.identity(id), p2p.address);
@@ -239,7 +250,19 @@ fn wire(
         let basalt = Basalt { url: format!("{}/?client={place}", basalt.url), ..basalt.clone() };
         let elections =
             node::config::Elections { self_vote: true, self_vote_seconds: scenario.self_vote_seconds };
-        (id, api, Wiring { p2p, api: api.listen, door: api.address, basalt, elections, testing })
+        (
+            id,
+            api,
+            Wiring {
+                p2p,
+                api: api.listen,
+                door: api.address,
+                basalt,
+                elections,
+                testing,
+                faults: faults.clone(),
+            },
+        )
     };
     sites.iter().enumerate().map(wiring).collect()
 }

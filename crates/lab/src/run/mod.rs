@@ -65,6 +65,8 @@ pub struct Options {
     pub seed: u64,
     /// Where the first device should serve its API, if that port is free.
     pub front_door: Option<SocketAddr>,
+    /// How the nodes derive addresses.
+    pub derivation: cluster::Derivation,
     /// The figures on withdrawals are for those in this span. The promises are checked for all.
     pub measured: Option<Range<ChainTime>>,
 }
@@ -119,9 +121,9 @@ impl Options {
     }
 
     fn for_cluster(&self, dir: PathBuf) -> cluster::Options {
-        let &Self { nodes, speed, seed, front_door, .. } = self;
+        let &Self { nodes, speed, seed, front_door, derivation, .. } = self;
         let (binary, node_binary) = (self.binary.clone(), self.node_binary.clone());
-        cluster::Options { binary, node_binary, dir, nodes, speed, seed, front_door }
+        cluster::Options { binary, node_binary, dir, nodes, speed, seed, front_door, derivation }
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use lab::Scenario;
-use lab::cluster::{Layout, NodeBinary};
+use lab::cluster::{Derivation, Layout, NodeBinary};
 use lab::report::Report;
 use lab::run::{Options, Phase, Progress};
 use lab::scenario::{BadScenario, ChainTime, Parsed};
@@ -48,6 +48,12 @@ pub(super) struct Setup {
     /// Run the nodes from this `larkspurd`. It has no fault controls, so events that need them are refused.
     #[arg(long, value_name = "FILE", conflicts_with = "node_binary")]
     larkspurd: Option<PathBuf>,
+    /// Let one node of each machine derive each address for all, unless they are `larkspurd`. It saves CPU time, so figures no longer compare with other runs'.
+    #[arg(long)]
+    share_derivations: bool,
+    /// Make each address but the first take this much longer to derive, in real time.
+    #[arg(long, value_name = "SECONDS", conflicts_with = "larkspurd")]
+    derive_seconds: Option<u64>,
 }
 
 pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
@@ -92,6 +98,7 @@ impl Setup {
             speed,
             seed,
             front_door: None,
+            derivation: Derivation { shared: self.share_derivations, extra_seconds: self.derive_seconds },
             measured,
         })
     }

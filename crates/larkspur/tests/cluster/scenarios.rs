@@ -39,6 +39,7 @@ fn scenario_at(dir: &TempDir, events: Value, epoch_blocks: u32, speed: u32) -> C
     fs::write(dir.path().join("in.json"), file.to_string()).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
     command.args(["scenario", "in.json", "--out", "out", "--nodes", "3", "--speed"]).arg(speed.to_string());
+    command.arg("--share-derivations");
     command.current_dir(dir);
     command
 }

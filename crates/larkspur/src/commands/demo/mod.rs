@@ -77,6 +77,7 @@ pub(crate) async fn run(Args { seconds, seed }: Args) -> anyhow::Result<ExitCode
         speed: size.speed,
         seed,
         front_door: Some(node::config::Api::default().listen),
+        derivation: Default::default(),
         measured: None,
     };
     narrator::introduce(&scenario, &options);

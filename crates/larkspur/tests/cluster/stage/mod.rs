@@ -77,6 +77,7 @@ impl Stage {
             speed: speed(),
             seed: 1,
             front_door: None,
+            derivation: lab::cluster::Derivation::SHARED,
             measured: None,
         };
         let session = Session::start(play.scenario(), options).await.unwrap();

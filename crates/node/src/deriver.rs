@@ -1,0 +1,64 @@
+//! Deriving an address without keeping the processor from signing.
+
+#[cfg(feature = "faults")]
+mod shared;
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use vault::{SignerSet, Vault};
+
+use crate::Config;
+
+/// A yield that lasts this long has cost a whole time slice, so the other thread was no short task.
+const WHOLE_SLICE: Duration = Duration::from_millis(2);
+/// A derivation gives up this many slices, and then one for every [`STEPS_PER_SLICE`] steps. Beside threads that always take a whole
+/// slice, it would otherwise be several times slower.
+const FREE_SLICES: u32 = 8;
+const STEPS_PER_SLICE: u32 = 16;
+
+/// How this node comes by an address. Outside tests there is only one way.
+#[derive(Clone)]
+pub(crate) struct Deriver {
+    #[cfg(feature = "faults")]
+    faults: std::sync::Arc<crate::config::Faults>,
+}
+
+impl Deriver {
+    #[cfg_attr(not(feature = "faults"), expect(unused_variables))]
+    pub(crate) fn new(config: &Config) -> Self {
+        Self {
+            #[cfg(feature = "faults")]
+            faults: config.faults.clone().into(),
+        }
+    }
+
+    #[cfg(not(feature = "faults"))]
+    #[expect(clippy::unused_self)]
+    pub(crate) fn derive(&self, signers: &SignerSet, _: cosign::Priority) -> Vault {
+        derive(signers)
+    }
+
+    #[cfg(feature = "faults")]
+    pub(crate) fn derive(&self, signers: &SignerSet, priority: cosign::Priority) -> Vault {
+        if let Some(seconds) = self.faults.derive_seconds.filter(|_| signers.epoch() > vault::Epoch::ZERO) {
+            thread::sleep(Duration::from_secs(seconds));
+        }
+        let dir = self.faults.share_derivations_in.as_deref();
+        dir.and_then(|dir| shared::fetch(dir, signers, priority)).unwrap_or_else(|| derive(signers))
+    }
+}
+
+/// When every core is busy, a thread that wakes up waits for the rest of another's time slice, and a payout needs some twenty wake-ups in
+/// a row. So this offers the processor to others between steps.
+fn derive(signers: &SignerSet) -> Vault {
+    let (mut steps, mut slices_lost) = (0, 0);
+    Vault::in_steps(signers.clone(), &mut || {
+        steps += 1;
+        if slices_lost < FREE_SLICES + steps / STEPS_PER_SLICE {
+            let offered = Instant::now();
+            thread::yield_now();
+            slices_lost += u32::from(offered.elapsed() > WHOLE_SLICE);
+        }
+    })
+}
