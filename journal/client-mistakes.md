@@ -40,6 +40,6 @@ Only the quote refused it, and a client need not ask for one. `POST /requests` n
 
 It is not a rule of the chain, because a block's validity would then wait for every address to be derived, which takes a second each
 ([deriving-addresses](deriving-addresses.md)). A node knows past addresses from the baton's path on Basalt, without deriving them. The gap is
-a set that has taken office and has no baton yet, whose address other nodes may already show. Until a node has derived it, it answers `not_ready` for
-any Taproot recipient, and derives at once. Accepting in that second would have been simpler, but a delay is better than a loss.
+a set that has taken office and has no baton yet, whose address other nodes may already show. At first a node answered `not_ready` for any Taproot
+recipient until it had derived that address. That turned honest clients away at boundaries, to guard an address that is never shown for deposits, so it now accepts.
 The address of a set that has not taken office is not refused.

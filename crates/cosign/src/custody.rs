@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use chain::{BlockId, Chain, Genesis, Millis, Now, Peg, Relation};
 use store::SharedStore;
-use vault::{Key, SecretKey};
+use vault::{Epoch, Key, SecretKey};
 
 use crate::basalt::{Reply, Request};
 use crate::books::Books;
@@ -212,11 +212,11 @@ impl Custody {
     fn derive(&mut self, cx: &mut Context, ready: bool) {
         let Some(books) = self.follower.books() else { return };
         self.vaults.update(cx.chain, books);
+        let signs = || is_seated(&self.signer, cx.chain, Some(books));
         if ready {
-            self.vaults.look_ahead(cx.chain);
+            self.vaults.look_ahead(cx.chain, signs);
         }
         if self.follower.current(cx.now).is_some() {
-            let signs = || is_seated(&self.signer, cx.chain, Some(books));
             cx.actions.extend(self.vaults.next_job(cx.now, signs).map(Action::Work));
         }
     }
@@ -276,6 +276,11 @@ impl Custody {
     /// Whether Basalt has lately confirmed that this node is at its tip.
     pub fn follows_basalt(&self, now: Now) -> bool {
         self.follower.current(now.steady).is_some()
+    }
+
+    /// The newest epoch whose address this node could hand the baton to. `None` while it lacks that of the set in office.
+    pub fn derived_up_to(&self, chain: &Chain) -> Option<Epoch> {
+        self.vaults.derived_up_to(chain, self.follower.books()?)
     }
 
     /// Why signing has stopped for good, if it has.

@@ -93,6 +93,7 @@ impl Replica {
             footing,
             lease,
             signer: self.presence.is_signer_to(peer),
+            derived: self.custody.derived_up_to(&self.chain).filter(|_| self.presence.is_signer_to(peer)),
             knows_keys: peer.keys.is_some(),
         };
         self.outbox.send([to], &Direct::Status(status));

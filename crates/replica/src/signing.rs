@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use chain::{BlockId, Now};
 use vault::Key;
 
+use crate::seating::Derived;
 use crate::wire::Direct;
 use crate::{Action, Offence, PeerId, Replica};
 
@@ -43,7 +44,13 @@ impl Replica {
         }
         loop {
             let (before, must_agree) = (self.chain.last_seal_number(), self.custody.must_agree(&self.chain));
+            let derived = Derived {
+                own: self.custody.derived_up_to(&self.chain),
+                presence: &self.presence,
+                peers: &self.peers,
+            };
             let world = seal::World {
+                is_derived: &|elected| derived.by_quorums(&self.chain, elected),
                 chain: &self.chain,
                 now,
                 ready: self.is_ready(),

@@ -69,7 +69,7 @@ impl Pool {
         let chain = world.chain;
         let blocks: BTreeSet<BlockId> = self.shelves.values().flatten().map(|held| held.block).collect();
         let mut best: Option<Backing> = None;
-        for backing in blocks.into_iter().rev().filter_map(|block| self.backing(block, chain)) {
+        for backing in blocks.into_iter().rev().filter_map(|block| self.backing(block, world)) {
             let to_beat = best.as_ref().map_or(Progress::so_far(chain), Backing::progress);
             if backing.progress() > to_beat
                 && chain.relation(backing.block, chain.sealed()) == Relation::Compatible
@@ -83,11 +83,13 @@ impl Pool {
         best
     }
 
-    fn backing(&self, block: BlockId, chain: &Chain) -> Option<Backing> {
+    fn backing(&self, block: BlockId, world: &World) -> Option<Backing> {
+        let chain = world.chain;
         let sitting = &chain.office().signers;
         // A quorum on the easiest path is cheap to rule out, and most blocks here lack even that.
         self.quorum(sitting, Path::Emergency, block, chain)?;
-        let (path, elected) = (chain.attest_path(block)?, incoming(chain, block));
+        let (path, elected) =
+            (chain.attest_path(block)?, incoming(chain, block).filter(|&set| (world.is_derived)(set)));
         let handover = elected.and_then(|elected| {
             let mut attestations = self.quorum(sitting, path, block, chain)?;
             attestations.extend(self.quorum(elected, Path::Normal, block, chain)?);

@@ -17,6 +17,9 @@ pub struct World<'a> {
     /// Blocks on which this device's payouts rely. It proposes and votes only for blocks known to be on one
     /// chain with each of them; otherwise a seal could orphan a withdrawal that Basalt has already paid.
     pub must_agree: &'a [BlockId],
+    /// Whether enough signers have derived the address of an elected set. Until then this device neither proposes to seat it, nor
+    /// expects a leader to.
+    pub is_derived: &'a dyn Fn(&SignerSet) -> bool,
     /// Basalt's tip, which a statement records for information.
     pub basalt_height: BasaltHeight,
 }

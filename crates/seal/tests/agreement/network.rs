@@ -332,7 +332,17 @@ impl Network {
                 // Differs between twins, and after a restart, so that a second proposal is never the same.
                 let basalt_height = BasaltHeight(self.now as u32 + node as u32);
                 let must_agree: &[BlockId] = &[];
-                (voter.step(&World { chain, now, ready: true, must_agree, basalt_height }), voter.next_wake())
+                (
+                    voter.step(&World {
+                        chain,
+                        now,
+                        ready: true,
+                        must_agree,
+                        is_derived: &|_| true,
+                        basalt_height,
+                    }),
+                    voter.next_wake(),
+                )
             }
         };
         if let Some(at) = wake.filter(|_| wake != self.nodes[node].wake) {

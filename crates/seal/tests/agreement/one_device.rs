@@ -83,7 +83,14 @@ impl Bench {
         messages.into_iter().for_each(|message| self.voter.receive(message, &self.chain).unwrap());
         let Self { voter, chain, now, ready, must_agree, .. } = self;
         let basalt_height = BasaltHeight(now.steady.0 as u32);
-        let actions = voter.step(&World { chain, now: *now, ready: *ready, must_agree, basalt_height });
+        let actions = voter.step(&World {
+            chain,
+            now: *now,
+            ready: *ready,
+            must_agree,
+            is_derived: &|_| true,
+            basalt_height,
+        });
         self.store.sync().unwrap();
         actions
     }

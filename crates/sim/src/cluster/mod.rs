@@ -37,6 +37,8 @@ pub struct Cluster {
     /// By time, and then in the order of planning.
     agenda: BTreeMap<(Millis, u64), Happening>,
     planned: u64,
+    /// The hosts that take longer than usual to derive an address, and how long.
+    derivation_times: BTreeMap<HostId, Millis>,
     hosts: Vec<Host>,
     network: Network,
     basalt: Basalt,
@@ -95,6 +97,7 @@ impl Cluster {
             now: Millis::ZERO,
             agenda: BTreeMap::new(),
             planned: 0,
+            derivation_times: BTreeMap::new(),
             network: Network::default(),
             basalt: Basalt::new(ledger),
             signed: Vec::new(),
@@ -137,6 +140,16 @@ impl Cluster {
     /// From now on every job gets the same random bytes.
     pub fn break_randomness(&mut self) {
         self.entropy = None;
+    }
+
+    /// From now on, `host` takes `time` to derive an address.
+    pub fn slow_derivations(&mut self, host: HostId, time: Millis) {
+        self.derivation_times.insert(host, time);
+    }
+
+    /// The most withdrawals that any host has had under a seal.
+    pub fn saved(&self) -> Seq {
+        self.saved
     }
 
     pub(crate) fn signed(&self) -> &[Signed] {
@@ -219,8 +232,8 @@ impl Cluster {
                 let delay = Millis(match job.priority() {
                     cosign::Priority::Payout => self.dice.random_range(1..=3),
                     cosign::Priority::Sweep => self.dice.random_range(1..=30),
-                    cosign::Priority::Address => 700,
-                    cosign::Priority::Idle => 3_000,
+                    cosign::Priority::Address => self.derivation_times.get(&host).map_or(700, |time| time.0),
+                    cosign::Priority::Idle => self.derivation_times.get(&host).map_or(3_000, |time| time.0),
                 });
                 let done = cosign::testing::run(job, self.entropy.as_mut().map_or([1; 32], Rng::random));
                 if !self.nonces.approves(&done) {

@@ -65,7 +65,7 @@ impl View<'_> {
     /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve.
     pub(in crate::http) fn check_recipient(&self, script: &Script) -> Result<(), Failure> {
         let Some(address) = Address::of(script) else { return Ok(()) };
-        if self.or_hurry(self.custody.is_vault(self.chain, address)).ok_or_else(Failure::no_address)? {
+        if self.custody.is_vault(self.chain, address) {
             return Err(Failure::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
         Ok(())
