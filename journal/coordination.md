@@ -61,3 +61,19 @@ a device that had stepped in once kept going for 15 s beside the first. In two h
 We had guessed that a second coordinator was harmless, since it builds the same payout. It is harmless only while the signers have time to spare. Now a device's report says how large
 a payout it is getting signed, the others wait in proportion, and one that stands in gives way as soon as an earlier one gets a payout accepted. The same withdrawal was then paid in
 9 blocks at 100× speed, where a block comes every 6 s.
+
+Two more cases of the same fault came to light once we looked for it.
+
+- **The script's timeout was fixed at 200 ms.** Where a session took longer than that, because the signers were far away or busy, every payout was signed twice again,
+  which is what deleting the race was meant to end. The timeout is now three times the slowest recent signing, and at most a second.
+- **A backup for sweeps stepped in unless half of the batches had gone within 3 s.** On a slow machine the first coordinator was working well and missed that mark, so two or three devices
+  had each sweep signed. Now any progress is enough to keep the backups waiting.
+
+## Recipients who spend at once
+
+With estimates 10% apart, mempools 10 s apart and 2% of recipients spending their payment while it was unconfirmed, only 31% of withdrawals were paid in the first block at first.
+We expected the lag to be the cause. It was the recipients. Each replacement paid for evicting their transactions out of the allowance, which raised its fee rate, and the next replacement had to beat
+that rate on a larger transaction. After a few seals no replacement fitted under the signers' limit, and everything else waited for the next block.
+
+Raising the limit would have given a hostile coordinator more to burn. Instead the honest coordinator is thriftier. While a replacement would have to evict something, it stays inside the band, so the new
+payments' own fees pay for the eviction. It reaches for the allowance only when withdrawals have waited eight Larkspur blocks. That raised the share from 46% to 86% on the same 8 cores.
