@@ -80,7 +80,7 @@ impl Stage {
                 block: self.id(motion.block),
                 sitting: epoch(motion.sitting),
                 office: epoch(motion.office),
-                succession: (0..self.network.genesis.federation.devices().len() as u8).collect(),
+                proposer_order: (0..self.network.genesis.federation.devices().len() as u8).collect(),
                 basalt_height: BasaltHeight(ELECTED_AT),
             };
             let attestations =

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use chain::{Millis, Now, Refusal, Request, Submitted};
+use chain::{Millis, Now, Request, RequestError, Submitted};
 use vault::Key;
 
 use crate::wire::{Direct, Gossip, MAX_REQUESTS};
@@ -48,7 +48,7 @@ impl Replica {
     /// Takes a client's request. That is no promise: only a sealed block saves it.
     ///
     /// A refusal rests on this node's own chain, so it is worth passing on only while the node is ready.
-    pub fn submit(&mut self, request: Request) -> Result<Submitted, Refusal> {
+    pub fn submit(&mut self, request: Request) -> Result<Submitted, RequestError> {
         let refusal = match self.chain.submit(request.clone()) {
             Ok(submitted) => {
                 self.offers.unsent.extend((submitted == Submitted::New).then_some(request));

@@ -1,6 +1,6 @@
 //! A member's votes to lower the usual rate: the one that its node casts by itself, and its operator's.
 
-use chain::{BlockId, Millis, Now, Objection, Refusal, Slot, Ticket};
+use chain::{BlockId, Millis, Now, Objection, RequestError, Slot, Ticket};
 use vault::{Epoch, SecretKey};
 
 use crate::Replica;
@@ -39,7 +39,7 @@ pub enum VoteError {
     Objection(#[from] Objection),
     /// Forcing the vote does not help.
     #[error("{0}")]
-    Refused(#[from] Refusal),
+    Refused(#[from] RequestError),
 }
 
 impl SelfVote {
@@ -63,7 +63,7 @@ impl Replica {
     pub fn vote_to_keep(&mut self, keep: Epoch, force: bool) -> Result<(), VoteError> {
         let voters: Vec<_> = self.own_voters().cloned().collect();
         if voters.is_empty() {
-            return Err(Refusal::NotAVoter.into());
+            return Err(RequestError::NotAVoter.into());
         }
         if !force {
             self.chain.void_elections().next().ok_or(Objection::NotVoid(keep))?;
@@ -73,7 +73,7 @@ impl Replica {
         let mut outcome = Ok(());
         for voter in &voters {
             if self.chain.vote_of(voter.key()) < Some(keep) {
-                let vote = self.chain.sign_vote(voter, keep).ok_or(Refusal::UnknownElection)?;
+                let vote = self.chain.sign_vote(voter, keep).ok_or(RequestError::UnknownElection)?;
                 outcome = outcome.and(self.submit(vote).map(drop));
             }
         }

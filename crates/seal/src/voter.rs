@@ -187,7 +187,7 @@ impl Voter {
         if let Some(proposal) = &record.proposal {
             self.inbox.insert(Letter::Proposal(proposal.clone()));
         }
-        let succession = Succession(chain.succession());
+        let succession = Succession(chain.proposer_order());
         if let Some((old, seal)) = self.ballot.as_ref().zip(chain.last_seal())
             && old.number() == seal.number()
         {
@@ -247,7 +247,7 @@ impl Voter {
         if ballot.has_proposal(round) && self.expectations.distrust(leader) {
             tracing::warn!(leader, number = %ballot.number(), round, "a leader made two proposals");
         }
-        let names_its_leader = !is_new || candidate.statement.succession.first() == Some(&leader);
+        let names_its_leader = !is_new || candidate.statement.proposer_order.first() == Some(&leader);
         match if names_its_leader { world.judge(candidate) } else { Verdict::Never } {
             Verdict::NotYet => return false,
             Verdict::Valid if is_new && !world.finds_deep(candidate.statement.block) => return false,
@@ -287,7 +287,7 @@ impl Voter {
             block: best.block,
             sitting: world.chain.office().epoch(),
             office: best.office,
-            succession: ballot.succession().next(round, heard),
+            proposer_order: ballot.succession().next(round, heard),
             basalt_height: world.basalt_height,
         };
         let candidate = Candidate { statement, attestations: best.attestations.clone() };

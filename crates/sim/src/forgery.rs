@@ -35,7 +35,7 @@ pub(crate) fn seal(blueprint: &Blueprint, chain: &Chain, block: BlockId) -> Seal
         block,
         sitting: office.epoch(),
         office: office.epoch(),
-        succession: chain.succession(),
+        proposer_order: chain.proposer_order(),
         basalt_height: office.basalt_height,
     };
     let digest = precommit_digest(network, statement.number, 0, statement.id());

@@ -1,7 +1,9 @@
 //! What makes a block invalid, and when one is too early.
 
 use chain::testing::{Network, Setup, account, producer};
-use chain::{Added, Block, BlockError, Body, Hashrate, Header, Height, Invalid, Millis, RigId, Seq, Ticket};
+use chain::{
+    Added, Block, BlockError, Body, Hashrate, Header, Height, InvalidBlock, Millis, RigId, Seq, Ticket,
+};
 use vault::{BasaltHeight, Sats};
 
 use crate::{body, offer};
@@ -39,8 +41,8 @@ fn a_losing_ticket_makes_no_block() {
             header.slot = header.slot.next();
         }
     });
-    assert_eq!(unlucky, Err(Invalid::LosingTicket.into()));
-    assert_eq!(verdict_after(|_, _, header| header.rig = RigId(99)), Err(Invalid::LosingTicket.into()));
+    assert_eq!(unlucky, Err(InvalidBlock::LosingTicket.into()));
+    assert_eq!(verdict_after(|_, _, header| header.rig = RigId(99)), Err(InvalidBlock::LosingTicket.into()));
 }
 
 #[test]
@@ -48,27 +50,27 @@ fn nobody_can_use_the_ticket_of_anothers_rig() {
     let stolen = verdict_after(|net, parent, header| {
         Ticket { slot: header.slot, rig: header.rig } = net.ticket(1, parent.slot);
     });
-    assert_eq!(stolen, Err(Invalid::BadSignature.into()));
+    assert_eq!(stolen, Err(InvalidBlock::BadSignature.into()));
 }
 
 #[test]
 fn a_ticket_is_used_once_on_a_chain() {
     assert_eq!(
         verdict_after(|_, parent, header| header.slot = parent.slot),
-        Err(Invalid::SlotNotLater.into())
+        Err(InvalidBlock::SlotNotLater.into())
     );
 }
 
 #[test]
 fn the_recorded_basalt_height_never_falls() {
     let verdict = verdict_after(|_, _, header| header.basalt_height = BasaltHeight(4));
-    assert_eq!(verdict, Err(Invalid::BasaltHeightFalls.into()));
+    assert_eq!(verdict, Err(InvalidBlock::BasaltHeightFalls.into()));
 }
 
 #[test]
 fn a_header_cannot_misstate_the_queue() {
     let verdict = verdict_after(|_, _, header| header.withdrawals = Seq(1));
-    assert_eq!(verdict, Err(Invalid::WrongWithdrawalCount.into()));
+    assert_eq!(verdict, Err(InvalidBlock::WrongWithdrawalCount.into()));
 }
 
 #[test]
@@ -81,7 +83,7 @@ fn a_header_cannot_skip_heights() {
 fn a_block_counts_only_for_an_advertised_key() {
     let stranger = account(0).key();
     let verdict = verdict_after(|_, _, header| header.producer = stranger);
-    assert_eq!(verdict, Err(Invalid::UnknownProducer(stranger).into()));
+    assert_eq!(verdict, Err(InvalidBlock::UnknownProducer(stranger).into()));
 }
 
 #[test]
@@ -91,9 +93,9 @@ fn a_tampered_copy_is_a_forgery_and_does_not_spoil_the_real_block() {
     let real = net.block(&chain.tip_header(), 0, body([net.withdrawal(0, 0, Sats(9_000))]));
     let tampered = Block { body: body([net.withdrawal(1, 0, Sats(9_000))]), ..real.clone() };
 
-    assert_eq!(offer(&net, &mut chain, &tampered), Err(Invalid::WrongBody.into()));
+    assert_eq!(offer(&net, &mut chain, &tampered), Err(InvalidBlock::WrongBody.into()));
     assert!(matches!(offer(&net, &mut chain, &real), Ok(Added::Accepted(_))));
-    assert_eq!(offer(&net, &mut chain, &tampered), Err(Invalid::WrongBody.into()));
+    assert_eq!(offer(&net, &mut chain, &tampered), Err(InvalidBlock::WrongBody.into()));
 }
 
 #[test]
@@ -105,7 +107,7 @@ fn a_block_holds_no_more_requests_than_genesis_allows() {
     let three: Vec<_> = (0..3).map(|nonce| net.withdrawal(0, nonce, Sats(9_000))).collect();
 
     let stuffed = net.block(&chain.tip_header(), 0, body(three.clone()));
-    assert_eq!(offer(&net, &mut chain, &stuffed), Err(Invalid::TooLarge.into()));
+    assert_eq!(offer(&net, &mut chain, &stuffed), Err(InvalidBlock::TooLarge.into()));
 
     for request in three {
         chain.submit(request).unwrap();
@@ -152,5 +154,5 @@ fn a_child_of_genesis_cannot_claim_height_zero() {
     net.grow(&mut chain, [0; 12]);
     net.seal_deep(&mut chain);
     assert_eq!(net.open(store).tip(), chain.tip());
-    assert_eq!(verdict, Err(Invalid::WrongHeight.into()));
+    assert_eq!(verdict, Err(InvalidBlock::WrongHeight.into()));
 }

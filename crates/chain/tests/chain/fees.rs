@@ -1,7 +1,9 @@
 //! What requests pay, and what a sender can do when the fee is too high.
 
 use chain::testing::{Network, Setup, account, producer, recipient};
-use chain::{Action, Chain, Header, Invalid, Obstacle, Params, Refusal, Request, Seq, Submitted, Tariff};
+use chain::{
+    Action, Chain, Header, InvalidBlock, Obstacle, Params, Request, RequestError, Seq, Submitted, Tariff,
+};
 use vault::{FeeRate, Sats};
 
 use crate::{body, last, offer};
@@ -81,21 +83,21 @@ fn a_block_cannot_charge_more_than_was_offered_or_misstate_its_fees() {
     let mut chain = net.chain();
     let origin = chain.tip_header();
     let mean = offering(&net, 0, 0, Sats(194));
-    let too_low = Refusal::FeeTooLow { fee: FEE, max_fee: Sats(194) };
+    let too_low = RequestError::FeeTooLow { fee: FEE, max_fee: Sats(194) };
     let block = net.block(&origin, 0, body([mean.clone()]));
-    assert_eq!(offer(&net, &mut chain, &block), Err(Invalid::Request(mean.id(), too_low).into()));
+    assert_eq!(offer(&net, &mut chain, &block), Err(InvalidBlock::Request(mean.id(), too_low).into()));
 
     // The maximum is no part of the id, yet a producer cannot raise it.
     let raised = Request { action: offering(&net, 0, 0, FEE).action, ..mean };
     let block = net.block(&origin, 0, body([raised.clone()]));
     assert_eq!(
         offer(&net, &mut chain, &block),
-        Err(Invalid::Request(raised.id(), Refusal::BadSignature).into())
+        Err(InvalidBlock::Request(raised.id(), RequestError::BadSignature).into())
     );
 
     let good = net.block(&origin, 0, body([offering(&net, 0, 0, FEE)]));
     let inflated = net.sign(Header { fees: FEE + Sats(1), ..good.header }, good.body);
-    assert_eq!(offer(&net, &mut chain, &inflated), Err(Invalid::WrongFees.into()));
+    assert_eq!(offer(&net, &mut chain, &inflated), Err(InvalidBlock::WrongFees.into()));
 }
 
 #[test]
@@ -106,7 +108,7 @@ fn a_withdrawal_that_offers_too_little_waits_says_why_and_is_recorded_once_when_
     chain.submit(mean.clone()).unwrap();
     chain.submit(later.clone()).unwrap();
     assert_eq!(record(&net, &mut chain), []);
-    let too_low = Refusal::FeeTooLow { fee: FEE, max_fee: Sats(100) };
+    let too_low = RequestError::FeeTooLow { fee: FEE, max_fee: Sats(100) };
     assert_eq!(chain.obstacle(mean.id()), Some(Obstacle::Refused(too_low)));
     assert_eq!(chain.obstacle(later.id()), Some(Obstacle::Behind(0, too_low)));
 
@@ -159,11 +161,11 @@ fn a_cancellation_uses_up_the_nonce_and_frees_the_requests_behind_it() {
     }
     assert_eq!(record(&net, &mut chain), [cancellation(&net, 0), later]);
     assert_eq!(chain.tip_header().fees, Params::default().transfer_fee + FEE);
-    assert_eq!(chain.submit(mean.clone()), Err(Refusal::NonceContested));
+    assert_eq!(chain.submit(mean.clone()), Err(RequestError::NonceContested));
 
     net.grow(&mut chain, [0; 12]);
     net.seal_deep(&mut chain);
-    assert_eq!(chain.submit(mean), Err(Refusal::NonceUsed));
+    assert_eq!(chain.submit(mean), Err(RequestError::NonceUsed));
 }
 
 #[test]
@@ -174,10 +176,10 @@ fn only_a_blocks_first_request_can_be_a_free_advertisement_and_only_its_producer
     let successor = Request::advertise(net.id(), &producer(9), 0, Some(&producer(0)));
     let stranger = Request::advertise(net.id(), &producer(9), 0, None);
     let unpaid =
-        Refusal::InsufficientBalance { needed: Params::default().account_fee, available: Sats::ZERO };
+        RequestError::InsufficientBalance { needed: Params::default().account_fee, available: Sats::ZERO };
 
     for requests in [vec![stranger], vec![offering(&net, 0, 0, FEE), successor.clone()]] {
-        let refused = Invalid::Request(requests.last().unwrap().id(), unpaid);
+        let refused = InvalidBlock::Request(requests.last().unwrap().id(), unpaid);
         assert_eq!(offer(&net, &mut chain, &net.block(&origin, 0, body(requests))), Err(refused.into()));
     }
     let funded = Request::advertise(net.id(), &account(0), 0, None);

@@ -71,7 +71,7 @@ fn a_small_rig_and_a_large_one_win_a_tie_equally_often() {
     let ties: Vec<_> = ties.filter(|&(_, large)| lottery.wins(large, Hashrate::MAX)).collect();
 
     let won =
-        ties.iter().filter(|&&(small, large)| lottery.coin_toss(small) > lottery.coin_toss(large)).count();
+        ties.iter().filter(|&&(small, large)| lottery.tie_break(small) > lottery.tie_break(large)).count();
 
     assert!(ties.len() > 200 && deviations(won, ties.len(), 0.5) < 4.0, "{won} of {}", ties.len());
 }

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use chain::testing::{Network, Setup, producer};
-use chain::{Block, BlockError, Body, Chain, Hashrate, Invalid, Params, RigId, SignedHeader, Slot, Ticket};
+use chain::{
+    Block, BlockError, Body, Chain, Hashrate, InvalidBlock, Params, RigId, SignedHeader, Slot, Ticket,
+};
 use store::{MemoryStore, Store};
 use vault::Signature;
 
@@ -46,7 +48,7 @@ fn the_next_block_names_a_block_that_lost_a_race_and_it_counts_once_even_after_a
     store.sync().unwrap();
     let mut chain = net.open(store.after_crash());
     let again = naming(&net, &chain, &[loser.signed_header()]);
-    assert_eq!(offer(&net, &mut chain, &again), Err(Invalid::UncountableOrphan.into()));
+    assert_eq!(offer(&net, &mut chain, &again), Err(InvalidBlock::UncountableOrphan.into()));
 }
 
 #[test]
@@ -68,14 +70,14 @@ fn an_orphan_must_have_won_a_ticket_of_this_epoch_that_is_not_counted_yet() {
     let for_a_stranger = resigned(chain::Header { producer: producer(9).key(), ..loser.header });
 
     for (orphans, why) in [
-        (vec![last_epochs], Invalid::UncountableOrphan),
-        (vec![on_chain], Invalid::UncountableOrphan),
-        (vec![loser, twin], Invalid::UncountableOrphan),
-        (vec![own], Invalid::UncountableOrphan),
-        (vec![future], Invalid::UncountableOrphan),
-        (vec![unlucky], Invalid::LosingTicket),
-        (vec![SignedHeader { signature: Signature([1; 64]), ..loser }], Invalid::BadSignature),
-        (vec![for_a_stranger], Invalid::UnknownProducer(producer(9).key())),
+        (vec![last_epochs], InvalidBlock::UncountableOrphan),
+        (vec![on_chain], InvalidBlock::UncountableOrphan),
+        (vec![loser, twin], InvalidBlock::UncountableOrphan),
+        (vec![own], InvalidBlock::UncountableOrphan),
+        (vec![future], InvalidBlock::UncountableOrphan),
+        (vec![unlucky], InvalidBlock::LosingTicket),
+        (vec![SignedHeader { signature: Signature([1; 64]), ..loser }], InvalidBlock::BadSignature),
+        (vec![for_a_stranger], InvalidBlock::UnknownProducer(producer(9).key())),
     ] {
         let block = naming(&net, &chain, &orphans);
         assert_eq!(offer(&net, &mut chain, &block), Err(BlockError::Invalid(why)));

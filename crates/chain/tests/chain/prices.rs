@@ -1,7 +1,7 @@
 //! A header repeats the price of the buried baton, and a reorg of that baton splits nobody for good.
 
 use chain::testing::{FixedPeg, Network};
-use chain::{Added, BlockError, Body, Header, Invalid, Seq};
+use chain::{Added, BlockError, Body, Header, InvalidBlock, Seq};
 use vault::{BasaltHeight, FeeRate, Sats};
 
 use crate::{last, offer, run};
@@ -36,7 +36,7 @@ fn a_block_with_a_price_of_its_own_counts_for_nothing() {
         net.sign(header, Body::default())
     };
 
-    assert_eq!(offer(&net, &mut chain, &with(0, 50, 0)), Err(BlockError::Invalid(Invalid::WrongPrice)));
+    assert_eq!(offer(&net, &mut chain, &with(0, 50, 0)), Err(BlockError::Invalid(InvalidBlock::WrongPrice)));
     for wrong in [with(1, 5, 0), with(1, 49, 0), with(1, 50, 1)] {
         assert_eq!(offer(&net, &mut chain, &wrong), Ok(Added::Parked));
     }

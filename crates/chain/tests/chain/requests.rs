@@ -1,18 +1,18 @@
-//! What requests do, and that whatever the pool refuses also makes a block invalid.
+//! What requests do, and that whatever the mempool refuses also makes a block invalid.
 
 use bitcoin::hashes::Hash;
 use bitcoin::{PubkeyHash, ScriptBuf, ScriptHash, WScriptHash};
 use chain::testing::{Network, Setup, account, device, producer, recipient};
-use chain::{Account, Action, Chain, Invalid, Refusal, Request, RequestStatus, Seq, Submitted};
+use chain::{Account, Action, Chain, InvalidBlock, Request, RequestError, RequestStatus, Seq, Submitted};
 use vault::{Sats, SecretKey};
 
 use crate::{body, fee, last, offer, run};
 
 #[track_caller]
-fn assert_refused(net: &Network, chain: &mut Chain, request: &Request, why: Refusal) {
+fn assert_refused(net: &Network, chain: &mut Chain, request: &Request, why: RequestError) {
     assert_eq!(chain.submit(request.clone()), Err(why));
     let block = net.block(&chain.tip_header(), 0, body([request.clone()]));
-    assert_eq!(offer(net, chain, &block), Err(Invalid::Request(request.id(), why).into()));
+    assert_eq!(offer(net, chain, &block), Err(InvalidBlock::Request(request.id(), why).into()));
 }
 
 fn withdrawal_to(net: &Network, nonce: u64, script: ScriptBuf, sats: u64) -> Request {
@@ -73,9 +73,11 @@ fn a_block_cannot_replay_a_request_or_jump_a_nonce() {
     let mut chain = net.chain();
     let [first, third] = [0, 2].map(|nonce| net.withdrawal(0, nonce, Sats(9_000)));
 
-    for (second, why) in [(&first, Refusal::NonceContested), (&third, Refusal::NonceAhead { next: 1 })] {
+    for (second, why) in
+        [(&first, RequestError::NonceContested), (&third, RequestError::NonceAhead { next: 1 })]
+    {
         let block = net.block(&chain.tip_header(), 0, body([first.clone(), second.clone()]));
-        assert_eq!(offer(&net, &mut chain, &block), Err(Invalid::Request(second.id(), why).into()));
+        assert_eq!(offer(&net, &mut chain, &block), Err(InvalidBlock::Request(second.id(), why).into()));
     }
 }
 
@@ -87,18 +89,18 @@ fn a_request_is_dead_only_once_a_sealed_block_has_used_its_nonce() {
     let [first, second] = [9_000, 8_000].map(|sats| net.withdrawal(0, 0, Sats(sats)));
 
     chain.submit(first.clone()).unwrap();
-    assert_eq!(chain.submit(second.clone()), Err(Refusal::NonceContested));
+    assert_eq!(chain.submit(second.clone()), Err(RequestError::NonceContested));
     net.grow(&mut chain, run(0, 12));
-    assert_eq!(chain.submit(second.clone()), Err(Refusal::NonceContested));
+    assert_eq!(chain.submit(second.clone()), Err(RequestError::NonceContested));
 
     // The request that was refused twice wins after all.
     let fork = net.block(&origin, 1, body([second.clone()]));
     net.feed(&mut chain, [&fork]);
     net.feed(&mut chain, &net.branch(&fork.header, run(1, 13)));
-    assert_eq!(chain.submit(first.clone()), Err(Refusal::NonceContested));
+    assert_eq!(chain.submit(first.clone()), Err(RequestError::NonceContested));
 
     net.seal_deep(&mut chain);
-    assert_eq!(chain.submit(first), Err(Refusal::NonceUsed));
+    assert_eq!(chain.submit(first), Err(RequestError::NonceUsed));
     assert_eq!(chain.submit(second), Ok(Submitted::Known));
 }
 
@@ -110,10 +112,10 @@ fn a_request_that_was_changed_or_signed_for_another_network_is_refused() {
     let redirected = Request { action, ..net.withdrawal(0, 0, Sats(9_000)) };
     let foreign = Network::new(&Setup { accounts: 5, ..Setup::default() }).withdrawal(0, 0, Sats(9_000));
 
-    assert_refused(&net, &mut chain, &redirected, Refusal::BadSignature);
-    // Not even when the pool holds the same request with a good signature.
+    assert_refused(&net, &mut chain, &redirected, RequestError::BadSignature);
+    // Not even when the mempool holds the same request with a good signature.
     chain.submit(net.withdrawal(0, 0, Sats(9_000))).unwrap();
-    assert_refused(&net, &mut chain, &foreign, Refusal::BadSignature);
+    assert_refused(&net, &mut chain, &foreign, RequestError::BadSignature);
 }
 
 #[test]
@@ -121,10 +123,10 @@ fn an_account_must_cover_the_amount_and_the_fee() {
     let net = Network::new(&Setup { balance: Sats(10_000), ..Setup::default() });
     let mut chain = net.chain();
 
-    let short = Refusal::InsufficientBalance { needed: Sats(10_001), available: Sats(10_000) };
+    let short = RequestError::InsufficientBalance { needed: Sats(10_001), available: Sats(10_000) };
     let most = Sats(10_000 - fee(&chain).0);
     assert_refused(&net, &mut chain, &net.withdrawal(0, 0, most + Sats(1)), short);
-    assert_refused(&net, &mut chain, &net.withdrawal(0, 0, Sats::MAX), Refusal::Overflow);
+    assert_refused(&net, &mut chain, &net.withdrawal(0, 0, Sats::MAX), RequestError::Overflow);
     assert_eq!(chain.submit(net.withdrawal(0, 0, most)), Ok(Submitted::New));
 }
 
@@ -140,7 +142,7 @@ fn each_kind_of_recipient_has_bitcoin_cores_dust_limit() {
         (script(&format!("5120{}", account(1).key())), 330),
     ];
     for (nonce, (script, least)) in (0..).zip(limits) {
-        let dust = Refusal::Dust { amount: Sats(least - 1), least: Sats(least) };
+        let dust = RequestError::Dust { amount: Sats(least - 1), least: Sats(least) };
         assert_refused(&net, &mut chain, &withdrawal_to(&net, nonce, script.clone(), least - 1), dust);
         assert_eq!(chain.submit(withdrawal_to(&net, nonce, script, least)), Ok(Submitted::New));
     }
@@ -154,7 +156,7 @@ fn a_recipient_of_any_other_kind_is_refused() {
     // Empty, OP_TRUE, OP_RETURN, an anchor, a bare key, and a witness version from the future.
     for hex in ["", "51", "6a0100", "51024e73", &format!("2102{key}ac"), &format!("5220{key}")] {
         let request = withdrawal_to(&net, 0, script(hex), 9_000);
-        assert_refused(&net, &mut chain, &request, Refusal::NonStandardRecipient);
+        assert_refused(&net, &mut chain, &request, RequestError::NonStandardRecipient);
     }
 }
 
@@ -173,8 +175,8 @@ fn a_transfer_pays_a_fee_and_more_if_it_opens_an_account() {
     let (payer, payee) = (account(0), account(9).key());
     let transfer = |nonce, to, sats| Request::transfer(net.id(), &payer, nonce, to, Sats(sats));
 
-    assert_refused(&net, &mut chain, &transfer(0, payee, 0), Refusal::NothingToTransfer);
-    assert_refused(&net, &mut chain, &transfer(0, vault::Key([0xff; 32]), 1), Refusal::RecipientIsNoKey);
+    assert_refused(&net, &mut chain, &transfer(0, payee, 0), RequestError::NothingToTransfer);
+    assert_refused(&net, &mut chain, &transfer(0, vault::Key([0xff; 32]), 1), RequestError::RecipientIsNoKey);
     chain.submit(transfer(0, payer.key(), 4_000)).unwrap();
     chain.submit(transfer(1, payee, 2_000)).unwrap();
     chain.submit(transfer(2, payee, 1_000)).unwrap();
@@ -192,9 +194,9 @@ fn only_its_holder_can_advertise_a_key_and_only_once() {
     let advertise = |secret: &SecretKey| Request::advertise(net.id(), secret, 0, None);
 
     let unproven = Request { account: producer(8).key(), ..advertise(&producer(9)) };
-    assert_refused(&net, &mut chain, &unproven, Refusal::BadSignature);
-    assert_refused(&net, &mut chain, &advertise(&producer(0)), Refusal::AlreadyAdvertised);
-    assert_refused(&net, &mut chain, &advertise(&device(0)), Refusal::DeviceKey);
+    assert_refused(&net, &mut chain, &unproven, RequestError::BadSignature);
+    assert_refused(&net, &mut chain, &advertise(&producer(0)), RequestError::AlreadyAdvertised);
+    assert_refused(&net, &mut chain, &advertise(&device(0)), RequestError::DeviceKey);
 }
 
 #[test]
@@ -204,12 +206,12 @@ fn a_key_is_replaced_only_with_its_consent_to_that_very_successor() {
     let proper = Request::advertise(net.id(), &producer(8), 0, Some(&producer(0)));
 
     let usurper = Request::sign(net.id(), &producer(9), 0, proper.action.clone());
-    assert_refused(&net, &mut chain, &usurper, Refusal::BadSignature);
+    assert_refused(&net, &mut chain, &usurper, RequestError::BadSignature);
 
     chain.submit_for_own_block(producer(0).key(), proper).unwrap();
     net.grow(&mut chain, [0]);
     let again = Request::advertise(net.id(), &producer(9), 0, Some(&producer(0)));
-    assert_refused(&net, &mut chain, &again, Refusal::NothingToReplace(producer(0).key()));
+    assert_refused(&net, &mut chain, &again, RequestError::NothingToReplace(producer(0).key()));
 }
 
 #[test]
@@ -221,9 +223,9 @@ fn requests_that_differ_only_in_their_references_are_rivals_and_nobody_else_can_
         });
         let mut chain = net.chain();
         for reference in [second.reference.clone(), chain::Reference::default()] {
-            assert_eq!(chain.submit(Request { reference, ..first.clone() }), Err(Refusal::BadSignature));
+            assert_eq!(chain.submit(Request { reference, ..first.clone() }), Err(RequestError::BadSignature));
         }
         chain.submit(first).unwrap();
-        assert_eq!(chain.submit(second), Err(Refusal::NonceContested));
+        assert_eq!(chain.submit(second), Err(RequestError::NonceContested));
     }
 }

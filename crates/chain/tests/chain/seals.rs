@@ -123,18 +123,19 @@ fn seals_only_go_forward_and_may_skip_numbers() {
 }
 
 #[test]
-fn the_succession_lists_every_device_once() {
+fn the_proposer_order_lists_every_device_once() {
     let net = Network::new(&Setup { federation: federation(4, 3, 2), ..Setup::default() });
     let (mut chain, blocks) = grown(&net, 15);
     let statement = net.statement(&chain, blocks[3].id());
-    let with =
-        |order: &[u8]| seal_by(&net, &Statement { succession: order.into(), ..statement.clone() }, &[0, 1]);
+    let with = |order: &[u8]| {
+        seal_by(&net, &Statement { proposer_order: order.into(), ..statement.clone() }, &[0, 1])
+    };
 
     for order in [&[0, 1, 2][..], &[0, 1, 2, 2], &[0, 1, 2, 4], &[0, 1, 2, 3, 3]] {
-        assert_refused(&mut chain, with(order), Never::BadSuccession);
+        assert_refused(&mut chain, with(order), Never::BadProposerOrder);
     }
     assert_accepted(&mut chain, with(&[2, 0, 3, 1]));
-    assert_eq!(chain.succession(), [2, 0, 3, 1]);
+    assert_eq!(chain.proposer_order(), [2, 0, 3, 1]);
 }
 
 #[test]

@@ -31,9 +31,13 @@ const STAND_IN_FOR: Millis = Millis(15_000);
 pub(super) fn ahead_of(cx: &Context, device: Key) -> impl Iterator<Item = Key> {
     let devices = cx.chain.genesis().federation.devices();
     let order: Vec<Key> = match cx.chain.last_seal() {
-        Some(seal) => {
-            seal.statement.succession.iter().filter_map(|&at| devices.get(usize::from(at))).copied().collect()
-        }
+        Some(seal) => seal
+            .statement
+            .proposer_order
+            .iter()
+            .filter_map(|&at| devices.get(usize::from(at)))
+            .copied()
+            .collect(),
         None => devices.to_vec(),
     };
     order.into_iter().take_while(move |&key| key != device).filter(|key| cx.live.contains(key))

@@ -26,7 +26,7 @@ async fn follow(network: Arc<Network>) {
         if let Some((endpoint, _)) = network.front_runner()
             && let Ok(seals) = endpoint.api.raw_seals(PageQuery::starting_at(0)).await
             && let Some(newest) = seals.items.last()
-            && let Some(&device) = newest.statement.succession.first()
+            && let Some(&device) = newest.statement.proposer_order.first()
         {
             let known = &mut network.view().lead;
             *known = (newest.number(), device).max(*known);

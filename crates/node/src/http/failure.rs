@@ -5,7 +5,7 @@ use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use chain::{BlockError, Refusal};
+use chain::{BlockError, RequestError};
 
 use super::view::Unready;
 use crate::Stopped;
@@ -49,28 +49,28 @@ impl From<Unready> for Failure {
     }
 }
 
-impl From<Refusal> for Failure {
-    fn from(refusal: Refusal) -> Self {
+impl From<RequestError> for Failure {
+    fn from(refusal: RequestError) -> Self {
         let code = match refusal {
-            Refusal::BadSignature => ErrorCode::BadSignature,
-            Refusal::NonStandardRecipient => ErrorCode::NonStandardRecipient,
-            Refusal::Dust { .. } => ErrorCode::Dust,
-            Refusal::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
-            Refusal::NonceContested => ErrorCode::NonceContested,
-            Refusal::NonceUsed => ErrorCode::NonceUsed,
-            Refusal::NonceAhead { .. } => ErrorCode::NonceTooFar,
-            Refusal::PoolFull => ErrorCode::Busy,
-            Refusal::NothingToTransfer
-            | Refusal::RecipientIsNoKey
-            | Refusal::AlreadyAdvertised
-            | Refusal::DeviceKey
-            | Refusal::NothingToReplace(_)
-            | Refusal::FeeTooLow { .. }
-            | Refusal::SuccessorPending(_)
-            | Refusal::NotAVoter
-            | Refusal::UnknownElection
-            | Refusal::StaleVote
-            | Refusal::Overflow => ErrorCode::InvalidRequest,
+            RequestError::BadSignature => ErrorCode::BadSignature,
+            RequestError::NonStandardRecipient => ErrorCode::NonStandardRecipient,
+            RequestError::Dust { .. } => ErrorCode::Dust,
+            RequestError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
+            RequestError::NonceContested => ErrorCode::NonceContested,
+            RequestError::NonceUsed => ErrorCode::NonceUsed,
+            RequestError::NonceAhead { .. } => ErrorCode::NonceTooFar,
+            RequestError::MempoolFull => ErrorCode::Busy,
+            RequestError::NothingToTransfer
+            | RequestError::RecipientIsNoKey
+            | RequestError::AlreadyAdvertised
+            | RequestError::DeviceKey
+            | RequestError::NothingToReplace(_)
+            | RequestError::FeeTooLow { .. }
+            | RequestError::SuccessorPending(_)
+            | RequestError::NotAVoter
+            | RequestError::UnknownElection
+            | RequestError::StaleVote
+            | RequestError::Overflow => ErrorCode::InvalidRequest,
         };
         Self::new(code, refusal)
     }

@@ -61,7 +61,7 @@ impl Ballots {
 fn rig(scene: &Scene, proposal: &Proposal) -> Option<Proposal> {
     let (mut candidate, gang) = (proposal.candidate.clone(), scene.hostile_devices());
     if proposal.polka.is_none() {
-        candidate.statement.succession.sort_by_key(|device| !gang.contains(device));
+        candidate.statement.proposer_order.sort_by_key(|device| !gang.contains(device));
     }
     let network = scene.node.chain.network();
     Some(Proposal::sign(network, scene.device()?, proposal.round, candidate, proposal.polka.clone()))

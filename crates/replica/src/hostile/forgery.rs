@@ -87,7 +87,7 @@ pub(super) fn statement(scene: &Scene, block: BlockId) -> Statement {
         block,
         sitting,
         office: chain.newest_election(block).map_or(sitting, SignerSet::epoch).max(sitting),
-        succession: chain.succession(),
+        proposer_order: chain.proposer_order(),
         basalt_height: scene.node.custody.basalt_height().unwrap_or_default(),
     }
 }

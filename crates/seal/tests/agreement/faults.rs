@@ -30,7 +30,7 @@ fn the_leader_and_its_three_successors_dying_at_once_cost_under_two_seconds_once
     let mut network = Network::standard();
     let (seal, _) = network.seal_a_block();
     network.run_for(1_000);
-    network.kill(seal.statement.succession[..4].iter().map(|&device| device.into()));
+    network.kill(seal.statement.proposer_order[..4].iter().map(|&device| device.into()));
 
     let (seal, took) = network.seal_a_block();
     assert_eq!((seal.round, took), (4, 400 + 150 + 200 + 250 + 12 * DELAY));
@@ -47,7 +47,7 @@ fn devices_that_have_gone_quiet_are_passed_over_when_the_leader_dies() {
     network.kill([0]);
 
     let (seal, _) = network.seal_a_block();
-    assert_eq!((seal.round, seal.statement.succession[0]), (1, 4));
+    assert_eq!((seal.round, seal.statement.proposer_order[0]), (1, 4));
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn a_statement_that_was_locked_is_sealed_even_if_every_device_restarts_and_its_l
     network.seal_a_block();
 
     let first = network.referee.seals.values().next().unwrap();
-    assert_eq!((Some(first.block()), first.statement.succession[0]), (locked, 0));
+    assert_eq!((Some(first.block()), first.statement.proposer_order[0]), (locked, 0));
     network.run_for(1_000);
     assert_eq!(network.voter(1).lock(), None);
 }
@@ -101,7 +101,7 @@ fn a_lock_that_one_device_of_eleven_holds_alone_is_followed_at_once() {
     network.run_until_sealed();
 
     let seal = network.last_seal().unwrap();
-    assert_eq!((seal.round, seal.statement.succession[0]), (1, 0));
+    assert_eq!((seal.round, seal.statement.proposer_order[0]), (1, 0));
 }
 
 #[test]
@@ -186,5 +186,5 @@ fn a_lock_survives_a_stall_of_a_hundred_rounds() {
 
     network.clear_rule();
     network.run_until_sealed();
-    assert_eq!(network.last_seal().unwrap().statement.succession[0], 0);
+    assert_eq!(network.last_seal().unwrap().statement.proposer_order[0], 0);
 }

@@ -59,5 +59,5 @@ fn a_leader_that_seals_every_block_but_leaves_out_the_change_of_office_loses_the
         network.run_for(150);
     }
 
-    assert_eq!(change_of_office(&network).unwrap().statement.succession[0], 1);
+    assert_eq!(change_of_office(&network).unwrap().statement.proposer_order[0], 1);
 }

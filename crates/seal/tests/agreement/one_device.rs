@@ -53,7 +53,7 @@ impl Bench {
 
     fn candidate(&self, block: &Block, leader: u8) -> Candidate {
         let mut statement = self.kit.statement(&self.chain, block.header.id());
-        statement.succession.swap(0, leader.into());
+        statement.proposer_order.swap(0, leader.into());
         Candidate { attestations: self.kit.attest(&statement, [0, 1]), statement }
     }
 
@@ -161,7 +161,7 @@ fn a_device_that_is_catching_up_only_listens() {
 fn a_proposal_with_too_little_weight_or_another_device_in_the_lead_draws_a_nil_vote() {
     let spoilers: [fn(&mut Candidate); 2] = [
         |candidate| candidate.attestations.truncate(1),
-        |candidate| candidate.statement.succession.reverse(),
+        |candidate| candidate.statement.proposer_order.reverse(),
     ];
     for spoil in spoilers {
         let mut bench = Bench::new(14);

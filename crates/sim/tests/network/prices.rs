@@ -1,6 +1,6 @@
 //! Prices are in consensus, so a moving market and reorgs of the mark must cost no more than time.
 
-use chain::{Height, Obstacle, Peg, Refusal};
+use chain::{Height, Obstacle, Peg, RequestError};
 use sim::{Blueprint, Cluster, HostId, Trial};
 use vault::Sats;
 
@@ -66,7 +66,7 @@ fn withdrawals_that_wait_and_are_repriced_are_paid_once_whichever_version_wins()
             trial.work_for(seconds(1)).unwrap();
             let chain = chain(&trial.cluster, HostId(0));
             let mut obstacles = chain.pending().filter_map(|request| chain.obstacle(request.id()));
-            waited |= obstacles.any(|it| matches!(it, Obstacle::Refused(Refusal::FeeTooLow { .. })));
+            waited |= obstacles.any(|it| matches!(it, Obstacle::Refused(RequestError::FeeTooLow { .. })));
         }
     }
     trial.finish().unwrap();

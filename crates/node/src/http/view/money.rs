@@ -8,7 +8,7 @@ use api::{
 };
 use bitcoin::hashes::Hash;
 use bitcoin::{Script, ScriptBuf, WPubkeyHash};
-use chain::{BURIED_DEPTH, Refusal};
+use chain::{BURIED_DEPTH, RequestError};
 use cosign::Address;
 use vault::{Epoch, Key, Sats, Vault};
 
@@ -73,9 +73,9 @@ impl View<'_> {
 
     pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, Failure> {
         let minimum = script.as_deref().map_or(Some(ENOUGH_FOR_ANY_RECIPIENT), chain::dust_limit);
-        let minimum = minimum.ok_or(Refusal::NonStandardRecipient)?;
+        let minimum = minimum.ok_or(RequestError::NonStandardRecipient)?;
         if amount < minimum {
-            return Err(Refusal::Dust { amount, least: minimum }.into());
+            return Err(RequestError::Dust { amount, least: minimum }.into());
         }
         script.as_deref().map_or(Ok(()), |script| self.check_recipient(script))?;
         let largest = ScriptBuf::new().to_p2wsh();

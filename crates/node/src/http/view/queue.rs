@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use api::{
     Counts, Delay, DelayCause, Payment, RequestStatus, State, Waiting, WaitingCause, WithdrawalStatus,
 };
-use chain::{Obstacle, Refusal, RequestId, SAVED_DEPTH, Seq, Withdrawal};
+use chain::{Obstacle, RequestError, RequestId, SAVED_DEPTH, Seq, Withdrawal};
 use cosign::{Baton, PayoutRecord};
 use vault::BasaltHeight;
 
@@ -143,8 +143,10 @@ impl Queue<'_> {
 
 fn waiting(obstacle: Obstacle) -> Waiting {
     let (cause, fee) = match obstacle {
-        Obstacle::Refused(Refusal::FeeTooLow { fee, .. }) => (WaitingCause::FeeTooLow, Some(fee)),
-        Obstacle::Refused(Refusal::InsufficientBalance { .. }) => (WaitingCause::InsufficientBalance, None),
+        Obstacle::Refused(RequestError::FeeTooLow { fee, .. }) => (WaitingCause::FeeTooLow, Some(fee)),
+        Obstacle::Refused(RequestError::InsufficientBalance { .. }) => {
+            (WaitingCause::InsufficientBalance, None)
+        }
         Obstacle::Refused(_) => (WaitingCause::Other, None),
         Obstacle::Behind(..) | Obstacle::Gap(_) => (WaitingCause::EarlierRequest, None),
         Obstacle::OwnBlock(_) => (WaitingCause::OwnBlock, None),

@@ -74,7 +74,7 @@ impl View<'_> {
             tip: self.chain.tip().into(),
             sealed: self.chain.sealed().into(),
             seal_number: self.chain.last_seal_number(),
-            leader: self.chain.succession().first().copied().unwrap_or(0),
+            leader: self.chain.proposer_order().first().copied().unwrap_or(0),
             office: self.chain.office().epoch(),
             basalt_height: self.custody.basalt_height(),
             withdrawals,

@@ -2,10 +2,13 @@
 
 use bitcoin::{Script, ScriptBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::{
+    BlockId, Digest, Epoch, GenesisHash, Height, Key, RequestId, Sats, SecretKey, Seq, Signature, codec,
+};
 use serde::{Deserialize, Serialize};
-use vault::{Digest, Epoch, Key, Sats, SecretKey, Signature};
 
-use crate::{BlockId, GenesisHash, Height, Reference, Refusal, RequestId, Seq, codec};
+use super::reference::Reference;
+use super::request_error::RequestError;
 
 /// Bounds the decoder. No recipient that can be paid takes more than 35 bytes.
 const MAX_SCRIPT_BYTES: usize = 60;
@@ -62,7 +65,7 @@ pub enum Action {
     },
     /// Only uses up the nonce, so that no other request which was signed with it can be recorded.
     Cancel,
-    /// A member's word that hashrate is gone for good, so that faster elections should no longer set the usual rate.
+    /// A member's statement that hashrate is gone for good, so that faster elections should no longer set the usual rate.
     Vote {
         /// The oldest election to keep.
         keep: Epoch,
@@ -171,34 +174,34 @@ impl Request {
     }
 
     /// Runs the checks that need no state. What fails them can never be recorded.
-    pub fn check(self, network: GenesisHash) -> Result<CheckedRequest, Refusal> {
+    pub fn check(self, network: GenesisHash) -> Result<CheckedRequest, RequestError> {
         match &self.action {
             // A transfer moves something.
-            Action::Transfer { amount: Sats::ZERO, .. } => return Err(Refusal::NothingToTransfer),
+            Action::Transfer { amount: Sats::ZERO, .. } => return Err(RequestError::NothingToTransfer),
             // Somebody must be able to spend it.
-            Action::Transfer { to, .. } if !to.is_valid() => return Err(Refusal::RecipientIsNoKey),
+            Action::Transfer { to, .. } if !to.is_valid() => return Err(RequestError::RecipientIsNoKey),
             Action::Transfer { .. }
             | Action::Advertise { replaces: None }
             | Action::Cancel
             | Action::Vote { .. } => {}
             // Basalt must relay the payment, or it would block the queue for ever.
             Action::Withdraw { script, amount, .. } => {
-                let least = dust_limit(script).ok_or(Refusal::NonStandardRecipient)?;
+                let least = dust_limit(script).ok_or(RequestError::NonStandardRecipient)?;
                 if *amount < least {
-                    return Err(Refusal::Dust { amount: *amount, least });
+                    return Err(RequestError::Dust { amount: *amount, least });
                 }
             }
             // Only a key's holder can retire it.
             Action::Advertise { replaces: Some(old) } => {
                 if !old.key.verify(&replacement_digest(network, self.account), &old.signature) {
-                    return Err(Refusal::BadSignature);
+                    return Err(RequestError::BadSignature);
                 }
             }
         }
         // The account signed this very request, for this network.
         let id = self.id();
         if !self.account.verify(&request_digest(network, id, &self.action), &self.signature) {
-            return Err(Refusal::BadSignature);
+            return Err(RequestError::BadSignature);
         }
         Ok(CheckedRequest { id, request: self })
     }
@@ -231,7 +234,7 @@ impl Action {
         }
     }
 
-    /// The maximum fee of a withdrawal. The fees of other requests do not follow the market, so they name none.
+    /// The maximum fee of a withdrawal. The fees of other requests are fixed, so they name none.
     pub fn max_fee(&self) -> Option<Sats> {
         if let Self::Withdraw { max_fee, .. } = *self { Some(max_fee) } else { None }
     }

@@ -1,10 +1,11 @@
 //! The numbers that every node of one network must agree on.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::{Epoch, FeeRate, Height, Sats, VBytes};
 use serde::{Deserialize, Serialize};
-use vault::{Epoch, FeeRate, Sats, VBytes};
 
-use crate::{DAY_SLOTS, Height};
+/// A slot is a second of chain time.
+pub const DAY_SLOTS: u64 = 86_400;
 
 /// A withdrawal is saved at this depth: its own block and 11 more.
 pub const SAVED_DEPTH: u64 = 12;
@@ -31,7 +32,7 @@ pub struct Params {
     pub min_rate_percent: u8,
     /// Basalt blocks from the close of an election to its address's deadline.
     pub emergency_delay_blocks: u32,
-    /// The price until a payout is buried, in satoshis per 1,000 vB.
+    /// The fee rate that withdrawals pay until a payout is buried, in satoshis per 1,000 vB.
     pub opening_price: FeeRate,
     /// What is kept back from a deposit until a payout is mined.
     pub opening_deposit_fee: Sats,
@@ -45,11 +46,11 @@ pub struct Params {
     pub account_fee: Sats,
     /// What the reserve is meant to hold. Prices rise while it holds less, and sweeps leave a quarter of it for payouts.
     pub reserve_target: Sats,
-    /// The highest market rate that signers will follow, in satoshis per 1,000 vB.
+    /// The highest market fee rate that signers will follow, in satoshis per 1,000 vB.
     pub fee_cap: FeeRate,
     /// The most that Basalt's fees may take from the reserve at once, and again for each 144 Basalt blocks.
     pub daily_fee_limit: Sats,
-    /// The most that a handover may send to old addresses to pay for sweeping coins worth less than their inputs. What the
+    /// The most that a handover may send to old addresses to pay for sweeping UTXOs worth less than their inputs. What the
     /// sweeps do not need comes back.
     pub dust_budget: Sats,
     /// The largest transaction that Basalt relays.
@@ -91,7 +92,7 @@ impl Default for Params {
 }
 
 impl Params {
-    /// The usual rate of elections that genesis stands for, in weight for each day.
+    /// The usual rate that the first election is compared with, in weight per day.
     pub fn opening_rate(&self) -> u64 {
         DAY_SLOTS * u64::from(self.winners_percent) / self.block_seconds.saturating_mul(100).max(1)
     }

@@ -5,9 +5,8 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
+use primitives::codec;
 use serde::{Deserialize, Serialize};
-
-use crate::codec;
 
 /// Text that the account signs with a request, such as an order number. It is empty unless the client gives one.
 ///

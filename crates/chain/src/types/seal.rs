@@ -1,15 +1,18 @@
 //! The seal's data: what members attest, what devices agree on, and the proof that both did.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::{
+    BasaltHeight, BlockId, Digest, Epoch, GenesisHash, Key, SealNumber, SecretKey, Signature, StatementId,
+    codec,
+};
 use serde::{Deserialize, Serialize};
-use vault::{BasaltHeight, Digest, Epoch, Key, MAX_DEVICES, MAX_MEMBERS, SecretKey, Signature, SignerSet};
-
-use crate::{BlockId, GenesisHash, SealNumber, StatementId, codec};
+use vault::{MAX_DEVICES, MAX_MEMBERS, SignerSet};
 
 /// The most attestations in a seal: every sitting member and every incoming one.
 pub const MAX_ATTESTATIONS: usize = 2 * MAX_MEMBERS;
 
-/// A member's word that a block was at depth 12 of its best chain. It is no lock.
+/// A member's signed statement that a block was at depth 12 of its best chain. The member may later attest a
+/// conflicting block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Attestation {
     /// The member.
@@ -17,7 +20,7 @@ pub struct Attestation {
     /// The block.
     pub block: BlockId,
     /// The newest seal that the member knew. The attestation counts only in a seal with a greater number, so
-    /// devices that all came back with old disks cannot decide an old number again.
+    /// devices that were all restored from old backups cannot decide an old number again.
     pub after_seal: SealNumber,
     /// The member's signature over the above and the network.
     pub signature: Signature,
@@ -48,7 +51,7 @@ pub struct Statement {
     pub office: Epoch,
     /// Every device, once. The first proposed this statement, and leads round 0 of the next number.
     #[borsh(deserialize_with = "codec::bounded::<MAX_DEVICES, _, _>")]
-    pub succession: Vec<u8>,
+    pub proposer_order: Vec<u8>,
     /// Basalt's height as the proposer saw it. For information: no rule reads it.
     pub basalt_height: BasaltHeight,
 }
@@ -63,7 +66,7 @@ pub struct Seal {
     /// Devices by number, each with its signature over the [`precommit_digest`].
     #[borsh(deserialize_with = "codec::bounded::<MAX_DEVICES, _, _>")]
     pub commit: Vec<(u8, Signature)>,
-    /// The members' word for the block.
+    /// The members' attestations of the block.
     #[borsh(deserialize_with = "codec::bounded::<MAX_ATTESTATIONS, _, _>")]
     pub attestations: Vec<Attestation>,
 }

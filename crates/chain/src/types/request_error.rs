@@ -1,6 +1,6 @@
 //! Why a request is not taken, in words for the person who sent it.
 
-use vault::{Key, Sats};
+use primitives::{Key, Sats};
 
 /// Why a request cannot be recorded on top of one node's chain. A block that holds such a request is invalid.
 ///
@@ -8,7 +8,7 @@ use vault::{Key, Sats};
 /// arrive, and a reorg may undo its rival. A sender who takes any other refusal as final, and signs the same payment
 /// under a new nonce, can pay twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
+pub enum RequestError {
     /// A signature does not verify.
     #[error("the signature is wrong: check the key, and that the request was signed for this network")]
     BadSignature,
@@ -39,7 +39,7 @@ pub enum Refusal {
         /// The balance, less the account's earlier requests.
         available: Sats,
     },
-    /// The pool keeps such a withdrawal; a block may not hold it.
+    /// The mempool keeps such a withdrawal; a block may not hold it.
     #[error("the fee is now {fee}, and the withdrawal offers at most {max_fee}")]
     FeeTooLow {
         /// What it would have to pay.
@@ -53,7 +53,7 @@ pub enum Refusal {
     /// Another request with this nonce is in a sealed block. This is the only refusal that is final.
     #[error("another request has used this nonce in a sealed block, so this one can never be recorded")]
     NonceUsed,
-    /// Earlier requests are missing. The pool tolerates a gap; a block does not.
+    /// Earlier requests are missing. The mempool tolerates a gap; a block does not.
     #[error("the nonce is too far ahead: the account's next is {next}")]
     NonceAhead {
         /// The first nonce that is not recorded.
@@ -68,7 +68,7 @@ pub enum Refusal {
     /// There is nothing to replace.
     #[error("key {0} was never advertised, or has already been replaced")]
     NothingToReplace(Key),
-    /// Only one of the two could be recorded, so the pool holds only the first.
+    /// Only one of the two could be recorded, so the mempool holds only the first.
     #[error("another successor of key {0} is waiting: cancel that request first")]
     SuccessorPending(Key),
     /// The voter is not a member of the last set that was elected.
@@ -87,10 +87,10 @@ pub enum Refusal {
     Overflow,
     /// This node has no room.
     #[error("too many requests are waiting at this node: try again shortly, or at another")]
-    PoolFull,
+    MempoolFull,
 }
 
-impl Refusal {
+impl RequestError {
     /// Whether every node refuses this request whatever its state, so that a peer which relays it is at fault.
     pub fn is_forgery(&self) -> bool {
         matches!(

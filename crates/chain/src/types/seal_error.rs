@@ -1,8 +1,6 @@
 //! Why a statement or a seal is not accepted: "not yet" is a different kind from "never".
 
-use vault::{Epoch, Key, Weight};
-
-use crate::BlockId;
+use primitives::{BlockId, Epoch, Key, Weight};
 
 /// Why a statement or a seal is not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,9 +48,9 @@ pub enum Never {
     /// Only the newest election closed at the block can take office.
     #[error("{0} is not the newest election at its block")]
     NotElected(Epoch),
-    /// A device is missing from the succession, or is in it twice.
-    #[error("its succession does not list every device once")]
-    BadSuccession,
+    /// A device is missing from the proposer order, or is in it twice.
+    #[error("its proposer order does not list every device once")]
+    BadProposerOrder,
     /// A device is unknown or named twice, or its signature is wrong.
     #[error("the commit's entry for device {0} is bad")]
     BadCommit(u8),

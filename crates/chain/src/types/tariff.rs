@@ -1,4 +1,5 @@
-//! What a withdrawal pays: the price, times the size that it adds to a payout.
+//! What a withdrawal pays: the *price*, a fee rate that each payout publishes on Basalt, times the size that the
+//! withdrawal adds to a payout.
 //!
 //! A recorded fee is final, and the price that a block repeats is at least six Basalt blocks old. When the market fee
 //! rate jumps, anyone can therefore record withdrawals that pay less than they will cost, and the reserve makes up
@@ -10,9 +11,10 @@
 //! `free_backlog + backlog_per_doubling * log2(k)` withdrawals are paid at a loss.
 
 use bitcoin::Script;
-use vault::{FeeRate, Sats, VBytes};
+use primitives::{FeeRate, Sats, VBytes};
 
-use crate::{Block, Header, Params};
+use super::block::{Block, Header};
+use super::params::Params;
 
 /// An output's amount and the length of its script.
 const OUTPUT_OVERHEAD: VBytes = VBytes(9);
@@ -38,7 +40,7 @@ impl Tariff {
         Self { price: header.price, backlog: before.since(header.paid) }
     }
 
-    /// For the first withdrawal after `header`, unless the next block has news from Basalt.
+    /// For the first withdrawal after `header`, unless the next block records a newer Basalt height.
     pub fn after(header: &Header) -> Self {
         Self { price: header.price, backlog: header.withdrawals.since(header.paid) }
     }

@@ -1,9 +1,9 @@
-//! The pool: its order, its tolerance and its bounds.
+//! The mempool: its order, its tolerance and its bounds.
 
 use chain::testing::{Network, Setup, account, producer};
 use chain::{
     Action, Chain, MAX_PENDING_OTHERS, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle, Params,
-    Refusal, Request, Submitted,
+    Request, RequestError, Submitted,
 };
 use vault::Sats;
 
@@ -33,13 +33,13 @@ fn waiting_requests_hold_their_nonce_and_their_money() {
     let mut chain = net.chain();
     chain.submit(net.withdrawal(0, 0, Sats(9_000))).unwrap();
 
-    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(Refusal::NonceContested));
+    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(RequestError::NonceContested));
     let (needed, available) = (Sats(11_000) + fee(&chain), Sats(11_000 - fee(&chain).0));
-    let short = Refusal::InsufficientBalance { needed, available };
+    let short = RequestError::InsufficientBalance { needed, available };
     assert_eq!(chain.submit(net.withdrawal(0, 1, Sats(11_000))), Err(short));
 
     net.grow(&mut chain, [0]);
-    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(Refusal::NonceContested));
+    assert_eq!(chain.submit(net.withdrawal(0, 0, Sats(1_000))), Err(RequestError::NonceContested));
 }
 
 #[test]
@@ -68,17 +68,17 @@ fn a_request_behind_a_gap_is_given_up_after_a_day() {
 }
 
 #[test]
-fn a_flood_behind_gaps_cannot_overfill_the_pool_or_shut_out_a_newcomer() {
+fn a_flood_behind_gaps_cannot_overfill_the_mempool_or_shut_out_a_newcomer() {
     let net = Network::new(&Setup { accounts: 7, ..Setup::default() });
     let mut chain = net.chain();
     let request = |from, nonce| net.withdrawal(from, nonce, Sats(1_000));
-    assert_eq!(chain.submit(request(0, MAX_PENDING_PER_ACCOUNT)), Err(Refusal::NonceAhead { next: 0 }));
+    assert_eq!(chain.submit(request(0, MAX_PENDING_PER_ACCOUNT)), Err(RequestError::NonceAhead { next: 0 }));
 
     let deepest = MAX_PENDING_WITHDRAWALS as u64 / 5;
     for flooder in 0..5 {
         (1..=deepest).rev().for_each(|nonce| _ = chain.submit(request(flooder, nonce)).unwrap());
     }
-    assert_eq!(chain.submit(request(5, deepest)), Err(Refusal::PoolFull));
+    assert_eq!(chain.submit(request(5, deepest)), Err(RequestError::MempoolFull));
 
     // Gossip has reordered an exchange's requests.
     for nonce in [2, 1, 0] {
@@ -116,7 +116,7 @@ fn flooded() -> (Network, Chain) {
         let advertisement = || Request::advertise(net.id(), &account(flooder), 0, None);
         chain.submit(if flooder % 2 == 0 { transfer(&net, flooder, 0) } else { advertisement() }).unwrap();
     }
-    assert_eq!(chain.submit(transfer(&net, 1, 0)), Err(Refusal::PoolFull));
+    assert_eq!(chain.submit(transfer(&net, 1, 0)), Err(RequestError::MempoolFull));
     (net, chain)
 }
 
@@ -136,7 +136,7 @@ fn withdrawals_go_before_a_flood_that_came_first_even_if_they_come_out_of_order(
 fn a_request_for_which_there_is_no_room_is_refused_before_its_signature_is_checked() {
     let (net, mut chain) = flooded();
     let forged = Request { account: account(1).key(), ..transfer(&net, 0, 0) };
-    assert_eq!(chain.submit(forged), Err(Refusal::PoolFull));
+    assert_eq!(chain.submit(forged), Err(RequestError::MempoolFull));
 }
 
 #[test]
@@ -144,7 +144,7 @@ fn a_producer_with_no_funds_advertises_itself_in_its_own_block_under_a_flood() {
     let (net, mut chain) = flooded();
     let newcomer = producer(9).key();
     let advertisement = Request::advertise(net.id(), &producer(9), 0, None);
-    assert!(matches!(chain.submit(advertisement.clone()), Err(Refusal::InsufficientBalance { .. })));
+    assert!(matches!(chain.submit(advertisement.clone()), Err(RequestError::InsufficientBalance { .. })));
 
     chain.submit_for_own_block(newcomer, advertisement.clone()).unwrap();
     assert!(!last(&net.grow(&mut chain, [0])).body.requests.contains(&advertisement));
@@ -186,18 +186,18 @@ fn accounts_take_turns_so_a_few_flooders_do_not_delay_anyone_elses_transfer() {
 }
 
 #[test]
-fn the_pool_holds_one_successor_for_a_key_since_the_others_would_never_pay() {
+fn the_mempool_holds_one_successor_for_a_key_since_the_others_would_never_pay() {
     let net = Network::default();
     let mut chain = net.chain();
     let successor = |index| Request::advertise(net.id(), &account(index), 0, Some(&producer(3)));
     chain.submit(successor(0)).unwrap();
-    assert_eq!(chain.submit(successor(1)), Err(Refusal::SuccessorPending(producer(3).key())));
+    assert_eq!(chain.submit(successor(1)), Err(RequestError::SuccessorPending(producer(3).key())));
 
     chain.submit(Request::sign(net.id(), &account(0), 0, Action::Cancel)).unwrap();
     assert_eq!(chain.submit(successor(1)), Ok(Submitted::New));
 }
 
-/// Requires that account 0, which has used its first nonce, gets a burst into a full pool.
+/// Requires that account 0, which has used its first nonce, gets a burst into a full mempool.
 fn assert_takes_a_burst(net: &Network, chain: &mut Chain) {
     assert!(chain.pending().filter(|request| request.is_withdrawal()).count() >= MAX_PENDING_WITHDRAWALS);
     for nonce in 1..50 {

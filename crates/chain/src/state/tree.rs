@@ -1,25 +1,26 @@
 //! The headers that are not final yet: a tree whose root is the sealed block.
 //!
-//! Every block in it is valid. A *parked* one is valid but not yet vouched for by this node's clock or its view
-//! of Basalt, or it descends from such a block. Fork choice passes over parked blocks.
+//! Every block in it is valid. A block is *parked* while this node's clock or its view of Basalt does not confirm
+//! it or one of its ancestors. Fork choice passes over parked blocks.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use vault::{BasaltHeight, SignerSet};
+use primitives::{BasaltHeight, BlockHash, BlockId, Height, Slot};
+use vault::SignerSet;
 
-use crate::{BlockHash, BlockId, Header, Height, Slot, Ticket};
+use crate::types::{Header, Ticket};
 
 /// How many blocks of one ticket are kept. The owner of a ticket can sign any number, so without a limit one
 /// ticket could fill the memory. It leaves room for the best chain, the preferred chain, the newest arrival and
 /// one more.
 pub(crate) const MAX_BLOCKS_PER_TICKET: usize = 4;
 
-pub(crate) struct Node {
+pub(crate) struct TreeNode {
     pub(crate) header: Header,
     /// The newest election closed at this block.
     pub(crate) election: SignerSet,
-    pub(crate) coin_toss: u64,
+    pub(crate) tie_break: u64,
     pub(crate) parked: bool,
 }
 
@@ -27,9 +28,9 @@ pub(crate) struct Node {
 /// wins, then chance, so nodes that hold the same blocks choose alike whatever order they came in.
 pub(crate) type Rank = (Height, Reverse<Slot>, u64, BlockHash);
 
-pub(crate) struct Tree {
+pub(crate) struct BlockTree {
     root: BlockId,
-    nodes: BTreeMap<BlockId, Node>,
+    nodes: BTreeMap<BlockId, TreeNode>,
     /// The best chain above the root.
     best: VecDeque<BlockHash>,
     by_ticket: BTreeSet<(Ticket, BlockId)>,
@@ -39,8 +40,8 @@ pub(crate) struct Tree {
 
 const LEAST_HASH: BlockHash = BlockHash([0; 32]);
 
-impl Tree {
-    pub(crate) fn new(root: Node) -> Self {
+impl BlockTree {
+    pub(crate) fn new(root: TreeNode) -> Self {
         let id = root.header.id();
         let nodes = BTreeMap::from([(id, root)]);
         Self { root: id, nodes, best: VecDeque::new(), by_ticket: BTreeSet::new(), waiting: BTreeMap::new() }
@@ -48,6 +49,10 @@ impl Tree {
 
     pub(crate) fn root(&self) -> BlockId {
         self.root
+    }
+
+    pub(crate) fn root_header(&self) -> &Header {
+        &self.get(self.root).expect("the root is part of the tree").header
     }
 
     pub(crate) fn tip(&self) -> BlockId {
@@ -60,7 +65,7 @@ impl Tree {
         self.nodes.len().saturating_sub(1)
     }
 
-    pub(crate) fn get(&self, id: BlockId) -> Option<&Node> {
+    pub(crate) fn get(&self, id: BlockId) -> Option<&TreeNode> {
         self.nodes.get(&id)
     }
 
@@ -68,19 +73,19 @@ impl Tree {
         self.get(id).is_some_and(|node| node.parked)
     }
 
-    /// The waiting blocks, but for those whose credits were refused with Basalt buried as it is now.
+    /// The waiting blocks, except those that were already refused at this `buried` height.
     pub(crate) fn waiting(&self, buried: Option<BasaltHeight>) -> impl Iterator<Item = BlockId> {
         let is_due = move |refused_at: &Option<_>| refused_at.is_none() || *refused_at != buried;
         self.waiting.iter().filter(move |(_, refused_at)| is_due(refused_at)).map(|(&id, _)| id)
     }
 
-    /// Notes that a waiting block's credits are not those of a Basalt that is `buried` so far.
-    pub(crate) fn put_off(&mut self, id: BlockId, buried: Option<BasaltHeight>) {
+    /// Notes that a waiting block disagrees with Basalt, so that it is not read again until the `buried` height changes.
+    pub(crate) fn defer(&mut self, id: BlockId, buried: Option<BasaltHeight>) {
         self.waiting.entry(id).and_modify(|refused_at| *refused_at = buried);
     }
 
     pub(crate) fn rank(&self, id: BlockId) -> Option<Rank> {
-        self.get(id).map(|node| (id.height, Reverse(node.header.slot), node.coin_toss, id.hash))
+        self.get(id).map(|node| (id.height, Reverse(node.header.slot), node.tie_break, id.hash))
     }
 
     /// The best chain's block at `height`, from the root to the tip.
@@ -97,7 +102,7 @@ impl Tree {
     }
 
     /// `id`, its parent, and so on down to the root. Nothing, if `id` is not in the tree.
-    pub(crate) fn lineage(&self, id: BlockId) -> impl Iterator<Item = (BlockId, &Node)> {
+    pub(crate) fn lineage(&self, id: BlockId) -> impl Iterator<Item = (BlockId, &TreeNode)> {
         let entry = |id| self.get(id).map(|node| (id, node));
         std::iter::successors(entry(id), move |&(id, node)| {
             (id != self.root).then(|| entry(node.header.parent_id())).flatten()
@@ -127,6 +132,10 @@ impl Tree {
 
     /// The block of greatest rank that descends from `anchor` and is not parked.
     pub(crate) fn heaviest_from(&self, anchor: BlockId) -> BlockId {
+        debug_assert!(
+            self.get(anchor).is_some_and(|node| !node.parked),
+            "the anchor is in the tree and not parked"
+        );
         let candidates = self.subtree(anchor).into_iter().filter(|&id| !self.is_parked(id));
         candidates.max_by_key(|&id| self.rank(id)).unwrap_or(anchor)
     }
@@ -147,7 +156,7 @@ impl Tree {
     }
 
     /// Adds a child of a block in the tree.
-    pub(crate) fn insert(&mut self, id: BlockId, node: Node) {
+    pub(crate) fn insert(&mut self, id: BlockId, node: TreeNode) {
         if node.parked && !self.is_parked(node.header.parent_id()) {
             self.waiting.insert(id, None);
         }
@@ -202,6 +211,10 @@ impl Tree {
 
     /// Moves the root one block up the best chain. Returns the blocks that do not descend from the new root.
     pub(crate) fn advance_root(&mut self) -> Vec<BlockId> {
+        debug_assert!(
+            !self.best.is_empty(),
+            "only a block of the best chain above the root can become the root"
+        );
         let Some(hash) = self.best.pop_front() else { return Vec::new() };
         self.remove(self.root);
         self.root = BlockId { height: self.root.height.next(), hash };

@@ -1,0 +1,52 @@
+//! One waiting request, and the two classes of requests, each with its own capacity.
+
+use primitives::{Height, Key, Sats};
+
+use crate::types::{CheckedRequest, Request};
+
+/// How many withdrawals the mempool takes from users: eight hours of the heaviest load.
+pub const MAX_PENDING_WITHDRAWALS: usize = 20_000;
+
+/// How many other requests it takes: five full blocks.
+pub const MAX_PENDING_OTHERS: usize = 5_000;
+
+/// An account and a nonce.
+pub(super) type AccountNonce = (Key, u64);
+
+/// Withdrawals have room of their own, so that no flood of cheaper requests can keep them out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    Withdrawals,
+    Others,
+}
+
+pub(super) struct Entry {
+    pub(super) checked: CheckedRequest,
+    /// What it was expected to take from its account when it arrived.
+    pub(super) cost: Sats,
+    pub(super) arrival: u64,
+    pub(super) arrived_at: Height,
+}
+
+impl Class {
+    pub(super) fn of(request: &Request) -> Self {
+        if request.is_withdrawal() { Self::Withdrawals } else { Self::Others }
+    }
+
+    pub(super) fn capacity(self) -> usize {
+        match self {
+            Self::Withdrawals => MAX_PENDING_WITHDRAWALS,
+            Self::Others => MAX_PENDING_OTHERS,
+        }
+    }
+}
+
+impl Entry {
+    pub(super) fn request(&self) -> &Request {
+        self.checked.request()
+    }
+
+    pub(super) fn place(&self) -> AccountNonce {
+        (self.request().account, self.request().nonce)
+    }
+}

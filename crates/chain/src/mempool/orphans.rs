@@ -1,0 +1,38 @@
+//! The headers of blocks that this node's next block can name as orphans.
+
+use std::collections::BTreeMap;
+
+use primitives::Slot;
+
+use crate::state::State;
+use crate::types::{SignedHeader, Ticket};
+
+/// One header for each winning ticket that the sealed chain has not counted and a later block still could.
+///
+/// The lottery bounds how many there are. They are not stored, because any other producer can name them too.
+#[derive(Default)]
+pub(crate) struct OrphanPool(BTreeMap<Ticket, SignedHeader>);
+
+impl OrphanPool {
+    /// Remembers a block whose ticket and signature are good. `sealed` is the state at the sealed block, and `slot` its slot.
+    pub(crate) fn insert(&mut self, block: SignedHeader, sealed: &State, slot: Slot) {
+        let ticket = block.header.ticket();
+        if may_yet_count(ticket, sealed, slot) {
+            self.0.entry(ticket).or_insert(block);
+        }
+    }
+
+    /// Call it when the sealed block has moved.
+    pub(crate) fn prune(&mut self, sealed: &State, slot: Slot) {
+        self.0.retain(|&ticket, _| may_yet_count(ticket, sealed, slot));
+    }
+
+    /// Oldest first.
+    pub(crate) fn headers(&self) -> impl Iterator<Item = &SignedHeader> {
+        self.0.values()
+    }
+}
+
+fn may_yet_count(ticket: Ticket, sealed: &State, sealed_slot: Slot) -> bool {
+    ticket.slot >= sealed.election_opened().unwrap_or(sealed_slot) && !sealed.counted.contains_key(&ticket)
+}

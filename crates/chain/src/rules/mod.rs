@@ -1,0 +1,14 @@
+//! The consensus rules. They read no clock, disk or Basalt, so every node reaches the same verdict.
+
+mod admit;
+pub(crate) mod election;
+mod execute;
+pub mod lottery;
+pub(crate) mod seal;
+pub(crate) mod turnout;
+mod validate;
+
+pub(crate) use admit::Admission;
+pub(crate) use execute::Executor;
+pub(crate) use lottery::Lottery;
+pub(crate) use validate::{ValidBlock, WonBlock};

@@ -1,0 +1,58 @@
+//! Why a block is invalid.
+
+use primitives::{Key, RequestId};
+
+use super::request_error::RequestError;
+
+/// A rule that a block breaks. No honest node relays such a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidBlock {
+    /// The rig does not exist, or did not win that slot.
+    #[error("its ticket does not win")]
+    LosingTicket,
+    /// Someone other than the rig's owner signed it.
+    #[error("it is not signed by the owner of its rig")]
+    BadSignature,
+    /// The body was changed after the header was signed.
+    #[error("its body is not the one that its header names")]
+    WrongBody,
+    /// Over the network's limits.
+    #[error("it holds too many requests, credits or orphans")]
+    TooLarge,
+    /// Only genesis has height zero.
+    #[error("its height is not one more than its parent's")]
+    WrongHeight,
+    /// A ticket would be used twice on one chain.
+    #[error("its slot is not later than its parent's")]
+    SlotNotLater,
+    /// Deadlines would move back.
+    #[error("its Basalt height is below its parent's")]
+    BasaltHeightFalls,
+    /// The header misstates the length of the queue.
+    #[error("its count of withdrawals is wrong")]
+    WrongWithdrawalCount,
+    /// Withdrawals would pay another fee than the baton sets.
+    #[error("it changes the price without a new Basalt height")]
+    WrongPrice,
+    /// The books would owe more or less than the accounts hold.
+    #[error("its total of fees is wrong")]
+    WrongFees,
+    /// Nobody has shown that they hold the key.
+    #[error("its producer {0} is not an advertised key")]
+    UnknownProducer(Key),
+    /// One ticket would count twice, or in an election whose span does not include it.
+    #[error("it names an orphan that is counted already, or is not from this epoch")]
+    UncountableOrphan,
+    /// A deposit would be credited twice, or passed over.
+    #[error("a credit is not the next of the log")]
+    CreditOutOfOrder,
+    /// The credit is from above the block's own Basalt height.
+    #[error("a credit is not buried")]
+    CreditNotBuried,
+    /// A balance would not fit in 64 bits.
+    #[error("a credit overflows its account")]
+    CreditOverflows,
+    /// A request that must be refused.
+    #[error("request {0}: {1}")]
+    Request(RequestId, RequestError),
+}

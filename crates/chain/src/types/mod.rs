@@ -1,0 +1,32 @@
+//! The data that nodes exchange, and the checks on it that need no state. Nothing here imports the rest of the crate.
+
+mod block;
+mod credit;
+mod genesis;
+mod invalid_block;
+mod params;
+mod reference;
+mod request;
+mod request_error;
+mod rig;
+mod seal;
+mod seal_error;
+mod tariff;
+mod turnout;
+
+pub use block::{
+    Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, MAX_BLOCK_REQUESTS,
+    SignedHeader,
+};
+pub use credit::{Credit, Peg, deposit_memo, memo_amounts};
+pub use genesis::{BasaltStart, Genesis, GenesisError, first_vault};
+pub use invalid_block::InvalidBlock;
+pub use params::{BURIED_DEPTH, DAY_SLOTS, Params, SAVED_DEPTH};
+pub use reference::{BadReference, Reference};
+pub use request::{Action, CheckedRequest, Replaced, Request, Withdrawal, dust_limit};
+pub use request_error::RequestError;
+pub use rig::{Hashrate, Rig, RigId, Ticket};
+pub use seal::{Attestation, Conflict, MAX_ATTESTATIONS, Office, Seal, Statement, precommit_digest};
+pub use seal_error::{Never, NotYet, SealError};
+pub use tariff::Tariff;
+pub use turnout::Turnout;
