@@ -31,7 +31,7 @@ async fn genesis_says_when_the_reserve_could_not_evict_a_pin() {
     let plan = network.read("network.toml").replace(r#"reserve = "10btc""#, r#"reserve = "1.01btc""#);
     network.write("small.toml", &plan);
     let small = network.run(&["genesis", "small.toml", "--out", "small"]).await.unwrap();
-    assert!(small["reserve"].as_str().unwrap().starts_with("too small: above 500"), "{small}");
+    assert!(small["reserve"].as_str().unwrap().starts_with("too small: above 250"), "{small}");
 }
 
 #[tokio::test]
