@@ -1,7 +1,7 @@
-//! Telling the whole network of a seal that the devices began and could not finish. See [`Favourite`] for why.
+//! Telling the whole network of a seal that the devices began and could not finish. See [`PreferredPolka`] for why.
 
 use chain::{Millis, Now, SealNumber};
-use seal::{Favourite, Lock};
+use seal::{Lock, PreferredPolka};
 
 use crate::wire::Gossip;
 use crate::{Offence, PeerId, Replica, Verdict};
@@ -16,7 +16,7 @@ const RELAY_EVERY: Millis = Millis(1_000);
 /// All times here are steady times.
 #[derive(Default)]
 pub(crate) struct Polkas {
-    pub(crate) favourite: Favourite,
+    pub(crate) favourite: PreferredPolka,
     /// The seal number that our voter has a polka for, and when to announce that.
     due: Option<(SealNumber, Millis)>,
     relay_at: Millis,
@@ -36,14 +36,15 @@ impl Replica {
             return;
         }
         self.polkas.due = Some((number, now.steady + ANNOUNCE_EVERY));
-        if due.is_some() && self.polkas.favourite.hear(&lock, &self.chain) == Ok(true) {
+        if due.is_some() && self.polkas.favourite.handle_lock(&lock, &self.chain) == Ok(true) {
             self.outbox.publish(&Gossip::Polka { salt: self.stamp(now), lock });
         }
     }
 
     pub(crate) fn on_polka(&mut self, from: PeerId, lock: &Lock, now: Now) -> Result<Verdict, Offence> {
         self.charge(from, lock.signatures());
-        let is_favourite = self.polkas.favourite.hear(lock, &self.chain).map_err(|_| Offence::Forged)?;
+        let is_favourite =
+            self.polkas.favourite.handle_lock(lock, &self.chain).map_err(|_| Offence::Forged)?;
         self.want(from, lock.candidate.statement.block);
         if !is_favourite || now.steady < self.polkas.relay_at {
             return Ok(Verdict::Ignore);

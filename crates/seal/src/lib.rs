@@ -2,7 +2,7 @@
 //!
 //! Each member runs an [`Attester`], which signs the block at depth 12 of its best chain and keeps no state
 //! worth saving. Each device runs a [`Voter`], which agrees with the others on the next attested block and on
-//! who is in office. What a seal is, and when one is valid, is the `chain` crate's business.
+//! who is in office. The `chain` crate defines what a seal is and when one is valid.
 //!
 //! The agreement is Tendermint, as implemented by Malachite. A healthy seal takes four message delays:
 //!
@@ -10,24 +10,16 @@
 //! members --attestation--> leader --proposal--> devices --prevote--> devices --precommit--> devices
 //! ```
 //!
-//! Both machines are plain: no clock, socket or randomness. The voter writes to the store and never syncs it.
+//! The attester is in `attest/`, the voter in `bft/`, and all their timeouts in `timeouts.rs`. Neither has a clock, a
+//! socket or randomness. The voter writes to the store and never syncs it.
 
-mod attester;
-mod ballot;
-mod engine;
-mod favourite;
-mod inbox;
-mod leadership;
+mod attest;
+mod bft;
 mod message;
-mod pace;
-mod pool;
-mod record;
-mod roster;
-mod voter;
+mod timeouts;
 mod world;
 
-pub use attester::Attester;
-pub use favourite::Favourite;
+pub use attest::Attester;
+pub use bft::{Action, PreferredPolka, Status, Voter};
 pub use message::{Candidate, Forged, Lock, MAX_MESSAGE_BYTES, Message, Phase, Polka, Proposal, Vote};
-pub use voter::{Action, Status, Voter};
 pub use world::World;

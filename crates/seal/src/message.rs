@@ -1,16 +1,13 @@
-//! What is sent to devices. Every message proves itself, so it does not matter who delivers it.
+//! What is sent to devices. Every message is signed, so it does not matter who delivers it.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{
-    Attestation, GenesisHash, MAX_ATTESTATIONS, SealNumber, Statement, StatementId, codec, precommit_digest,
-};
-use vault::{Digest, Federation, MAX_DEVICES, SecretKey, Signature};
+use chain::{Attestation, MAX_ATTESTATIONS, Statement, precommit_digest};
+use primitives::{Digest, GenesisHash, SealNumber, SecretKey, Signature, StatementId, codec};
+use vault::{Federation, MAX_DEVICES};
 
-use crate::roster::{self, Roster};
-
-/// No sound [`Message`] is longer, even with the largest federation and two full committees.
+/// No valid [`Message`] is longer, even with the largest federation and two full committees.
 pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
 
 /// From a member or a device, to every device.
@@ -40,12 +37,12 @@ pub enum Forged {
     Polka,
 }
 
-/// A seal but for its commit.
+/// A seal without its commit.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Candidate {
     /// What the devices vote on.
     pub statement: Statement,
-    /// The members' backing for it.
+    /// The members' attestations of its block.
     #[borsh(deserialize_with = "codec::bounded::<MAX_ATTESTATIONS, _, _>")]
     pub attestations: Vec<Attestation>,
 }
@@ -88,9 +85,9 @@ impl Vote {
         Self { number, round, phase, statement, device, signature }
     }
 
-    pub(crate) fn verify(&self, roster: &Roster) -> Result<(), Forged> {
-        let digest = vote_digest(roster.network(), self.number, self.round, self.phase, self.statement);
-        roster.verify(self.device, &digest, &self.signature)
+    pub(crate) fn verify(&self, network: GenesisHash, federation: &Federation) -> Result<(), Forged> {
+        let digest = vote_digest(network, self.number, self.round, self.phase, self.statement);
+        verify_device(federation, self.device, &digest, &self.signature)
     }
 }
 
@@ -131,7 +128,7 @@ impl Polka {
         let digest = vote_digest(network, statement.number, self.round, Phase::Prevote, id);
         self.prevotes
             .iter()
-            .try_for_each(|(device, signature)| roster::verify(federation, *device, &digest, signature))
+            .try_for_each(|(device, signature)| verify_device(federation, *device, &digest, signature))
     }
 }
 
@@ -187,11 +184,11 @@ impl Proposal {
         self.candidate.statement.number
     }
 
-    pub(crate) fn verify(&self, roster: &Roster) -> Result<(), Forged> {
-        roster.verify(self.device, &self.digest(roster.network()), &self.signature)?;
+    pub(crate) fn verify(&self, network: GenesisHash, federation: &Federation) -> Result<(), Forged> {
+        verify_device(federation, self.device, &self.digest(network), &self.signature)?;
         match &self.polka {
             Some(polka) if polka.round >= self.round => Err(Forged::Polka),
-            Some(polka) => polka.verify(&self.candidate.statement, roster.network(), roster.federation()),
+            Some(polka) => polka.verify(&self.candidate.statement, network, federation),
             None => Ok(()),
         }
     }
@@ -199,4 +196,14 @@ impl Proposal {
     fn digest(&self, network: GenesisHash) -> Digest {
         Digest::of("seal/proposal", &(network, self.round, &self.candidate, &self.polka))
     }
+}
+
+fn verify_device(
+    federation: &Federation,
+    device: u8,
+    digest: &Digest,
+    signature: &Signature,
+) -> Result<(), Forged> {
+    let key = federation.devices().get(usize::from(device)).ok_or(Forged::NoSuchDevice)?;
+    key.verify(digest, signature).then_some(()).ok_or(Forged::Signature)
 }

@@ -1,7 +1,8 @@
-//! What a device knows besides the votes, and its judgement of a candidate in that light.
+//! What a device knows besides the votes, and how it validates a candidate against that.
 
-use chain::{BlockId, Chain, Height, Now, Relation, SealError, SealNumber, Statement};
-use vault::{BasaltHeight, Epoch, SignerSet};
+use chain::{Chain, Relation, SealError, Statement};
+use primitives::{BasaltHeight, BlockId, Epoch, Height, Now, SealNumber};
+use vault::SignerSet;
 
 use crate::message::Candidate;
 
@@ -43,21 +44,22 @@ impl Progress {
 }
 
 #[derive(PartialEq, Eq)]
-pub(crate) enum Verdict {
+pub(crate) enum Validity {
     Valid,
     NotYet,
     Never,
 }
 
 impl World<'_> {
-    /// Whether the guard lets the device propose or vote for `block`.
+    /// Whether `must_agree` lets the device propose or vote for `block`.
     pub fn allows(&self, block: BlockId) -> bool {
         self.must_agree.iter().all(|&other| self.chain.relation(block, other) == Relation::Compatible)
     }
 
-    /// Whether this device would start a vote on `block`: it is at depth 12 of its own best chain, or under its payouts.
+    /// Whether this device would start a vote on `block`: it is at depth 12 of its own best chain, or
+    /// its payouts rely on it.
     ///
-    /// The members' word is not enough, or a hostile committee could have a short private fork sealed. That would
+    /// The members' attestations are not enough, or a hostile committee could have a short private fork sealed. That would
     /// undo withdrawals at depth 12, and let it elect itself for ever with no more hashrate.
     pub(crate) fn finds_deep(&self, block: BlockId) -> bool {
         let is_relied_on = |&other: &BlockId| self.chain.ancestor(other, block.height) == Some(block);
@@ -70,16 +72,16 @@ impl World<'_> {
         self.chain.relation(block, self.chain.sealed()) == Relation::Conflicting
     }
 
-    pub(crate) fn judge(&self, Candidate { statement, attestations }: &Candidate) -> Verdict {
+    pub(crate) fn validate(&self, Candidate { statement, attestations }: &Candidate) -> Validity {
         if !self.allows(statement.block) {
-            return Verdict::NotYet;
+            return Validity::NotYet;
         }
         match self.chain.check_statement(statement, attestations) {
-            Ok(()) => Verdict::Valid,
-            Err(SealError::NotYet(_)) => Verdict::NotYet,
+            Ok(()) => Validity::Valid,
+            Err(SealError::NotYet(_)) => Validity::NotYet,
             Err(error) => {
                 tracing::warn!(%error, number = %statement.number, "a candidate for the next seal is invalid");
-                Verdict::Never
+                Validity::Never
             }
         }
     }

@@ -32,7 +32,7 @@ fn row(down: usize, loss: f64) -> String {
     network.kill(0..down);
     let waits = waits(&mut network);
     let [median, p99, worst] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
-    let seals = &network.referee.seals;
+    let seals = &network.checker.seals;
     let late = seals.values().filter(|seal| seal.round > 0).count();
     format!("{down} | {loss} | {median} ms | {p99} ms | {worst} ms | {} | {late}", seals.len())
 }

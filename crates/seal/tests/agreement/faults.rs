@@ -2,8 +2,8 @@
 
 use seal::{Message, Phase};
 
+use crate::fixture::Fixture;
 use crate::network::{DELAY, Network};
-use crate::stage::Stage;
 
 fn is_vote(message: &Message, phase: Phase) -> bool {
     matches!(message, Message::Vote(vote) if vote.phase == phase)
@@ -75,7 +75,7 @@ fn a_statement_that_was_locked_is_sealed_even_if_every_device_restarts_and_its_l
     network.clear_rule();
     network.seal_a_block();
 
-    let first = network.referee.seals.values().next().unwrap();
+    let first = network.checker.seals.values().next().unwrap();
     assert_eq!((Some(first.block()), first.statement.proposer_order[0]), (locked, 0));
     network.run_for(1_000);
     assert_eq!(network.voter(1).lock(), None);
@@ -171,7 +171,7 @@ fn devices_that_all_came_back_with_old_disks_do_not_decide_an_old_number_again()
 
 #[test]
 fn a_lock_survives_a_stall_of_a_hundred_rounds() {
-    let mut network = Network::new(Stage::new(4, 3), 0);
+    let mut network = Network::new(Fixture::new(4, 3), 0);
     // Device 3 alone sees the polka of round 0, and no later proposal gets through.
     network.set_rule(|from, to, message| match message {
         Message::Proposal(proposal) if proposal.round > 0 || to == 1 => None,

@@ -3,8 +3,8 @@
 use chain::Height;
 use seal::Message;
 
+use crate::fixture::Fixture;
 use crate::network::{DELAY, Network};
-use crate::stage::Stage;
 
 #[test]
 fn a_seal_takes_four_message_delays_and_one_round() {
@@ -50,7 +50,7 @@ fn blocks_that_come_during_a_seal_are_all_taken_by_the_next() {
     }
     network.run_until_sealed();
 
-    let sealed: Vec<_> = network.referee.seals.values().map(|seal| seal.block().height).collect();
+    let sealed: Vec<_> = network.checker.seals.values().map(|seal| seal.block().height).collect();
     assert_eq!(sealed, [Height(1), Height(8)]);
     assert_eq!(network.now, 1_000 + 4 * DELAY + 3 * DELAY);
 }
@@ -58,7 +58,7 @@ fn blocks_that_come_during_a_seal_are_all_taken_by_the_next() {
 #[test]
 fn the_quorum_is_exactly_the_federations_threshold() {
     for (devices, threshold) in [(15, 11), (4, 3), (7, 5), (6, 5), (9, 6), (3, 3)] {
-        let mut network = Network::new(Stage::new(devices, threshold), 0);
+        let mut network = Network::new(Fixture::new(devices, threshold), 0);
         network.kill(threshold - 1..devices);
         network.mine(1);
         network.run_for(10_000);

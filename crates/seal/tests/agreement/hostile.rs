@@ -46,7 +46,7 @@ fn a_leader_that_keeps_proposing_stale_blocks_loses_the_lead() {
         network.run_for(150);
     }
 
-    assert_eq!(network.referee.seals.values().next().unwrap().statement.proposer_order[0], 0);
+    assert_eq!(network.checker.seals.values().next().unwrap().statement.proposer_order[0], 0);
     assert_eq!(leader(&network), 1);
 }
 

@@ -2,13 +2,13 @@
 
 #![cfg(test)]
 
+mod checker;
 mod delays;
 mod faults;
+mod fixture;
 mod healthy;
 mod hostile;
 mod network;
 mod office;
 mod one_device;
-mod referee;
-mod stage;
 mod storm;

@@ -15,14 +15,14 @@ use store::{MemoryStore, Store};
 use vault::BasaltHeight;
 use vault::testing::device;
 
-use crate::referee::Referee;
-use crate::stage::{MEMBER_PROCESSES, Stage};
+use crate::checker::SafetyChecker;
+use crate::fixture::{Fixture, MEMBER_PROCESSES};
 
 /// One way, so a round trip is 80 ms.
 pub(crate) const DELAY: u64 = 40;
 const SYNC_EVERY: u64 = 500;
 const TICK: u64 = 100;
-const PATIENCE: u64 = 120_000;
+const TIMEOUT: u64 = 120_000;
 
 /// How long a message from one node to another takes on top of the link's delay. `None` loses it.
 type Rule = Box<dyn Fn(usize, usize, &Message) -> Option<u64>>;
@@ -47,10 +47,10 @@ pub(crate) struct Node {
     pub(crate) chain: Chain,
     pub(crate) up: bool,
     hostile: bool,
-    /// Whether the referee lets it contradict itself, as one that is hostile or has lost its disk will.
-    excused: bool,
+    /// Whether the checker lets it contradict itself, as one that is hostile or has lost its disk will.
+    may_equivocate: bool,
     /// Whether it loses power the next time that it signs, before the sync.
-    pub(crate) doomed: bool,
+    pub(crate) crashes_on_signing: bool,
     /// Nodes hear each other only on the same side.
     pub(crate) side: u8,
     blocks: usize,
@@ -59,9 +59,9 @@ pub(crate) struct Node {
 
 /// Devices come first among the nodes, by number; then the members' processes; then any twins.
 pub(crate) struct Network {
-    pub(crate) stage: Stage,
+    pub(crate) fixture: Fixture,
     pub(crate) nodes: Vec<Node>,
-    pub(crate) referee: Referee,
+    pub(crate) checker: SafetyChecker,
     pub(crate) rng: ChaCha8Rng,
     pub(crate) now: u64,
     pub(crate) delay: RangeInclusive<u64>,
@@ -76,10 +76,10 @@ pub(crate) struct Network {
 
 impl Network {
     /// An idle network in which the next block makes block 1 deep.
-    pub(crate) fn new(stage: Stage, seed: u64) -> Self {
+    pub(crate) fn new(fixture: Fixture, seed: u64) -> Self {
         let mut network = Self {
             nodes: Vec::new(),
-            referee: Referee::default(),
+            checker: SafetyChecker::default(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             now: 0,
             delay: DELAY..=DELAY,
@@ -89,9 +89,9 @@ impl Network {
             blocks: Vec::new(),
             events: BTreeMap::new(),
             scheduled: 0,
-            stage,
+            fixture,
         };
-        network.referee.honest_in_a_polka = network.stage.kit.genesis.federation.threshold();
+        network.checker.honest_in_a_polka = network.fixture.testnet.genesis.federation.threshold();
         for index in 0..network.devices() {
             network.add_node(Some(index as u8));
         }
@@ -104,11 +104,11 @@ impl Network {
     }
 
     pub(crate) fn standard() -> Self {
-        Self::new(Stage::new(15, 11), 0)
+        Self::new(Fixture::new(15, 11), 0)
     }
 
     pub(crate) fn devices(&self) -> usize {
-        self.stage.kit.genesis.federation.devices().len()
+        self.fixture.testnet.genesis.federation.devices().len()
     }
 
     pub(crate) fn set_rule(&mut self, rule: impl Fn(usize, usize, &Message) -> Option<u64> + 'static) {
@@ -124,9 +124,9 @@ impl Network {
     pub(crate) fn compromise(&mut self, index: usize) -> usize {
         let twin = self.add_node(Some(index as u8));
         for node in [index, twin] {
-            (self.nodes[node].hostile, self.nodes[node].excused) = (true, true);
+            (self.nodes[node].hostile, self.nodes[node].may_equivocate) = (true, true);
         }
-        self.referee.honest_in_a_polka -= 1;
+        self.checker.honest_in_a_polka -= 1;
         twin
     }
 
@@ -142,8 +142,8 @@ impl Network {
     /// Starts a device again with an empty disk.
     pub(crate) fn wipe(&mut self, node: usize) {
         self.restart_from(node, MemoryStore::shared());
-        self.nodes[node].excused = true;
-        self.referee.honest_in_a_polka -= 1;
+        self.nodes[node].may_equivocate = true;
+        self.checker.honest_in_a_polka -= 1;
     }
 
     /// A backup of all that a node holds now.
@@ -153,9 +153,9 @@ impl Network {
     }
 
     pub(crate) fn restart_from(&mut self, node: usize, store: Arc<MemoryStore>) {
-        let Node { hostile, excused, side, .. } = self.nodes[node];
+        let Node { hostile, may_equivocate, side, .. } = self.nodes[node];
         let index = if let Role::Device { index, .. } = self.nodes[node].role { Some(index) } else { None };
-        self.nodes[node] = Node { hostile, excused, side, ..self.open(node, index, store) };
+        self.nodes[node] = Node { hostile, may_equivocate, side, ..self.open(node, index, store) };
     }
 
     pub(crate) fn voter(&self, node: usize) -> &Voter {
@@ -166,7 +166,7 @@ impl Network {
     /// Mines a burst of blocks. They reach every node at once, so that a seal's delays can be counted from now.
     pub(crate) fn mine(&mut self, count: usize) {
         for _ in 0..count {
-            let block = self.stage.mine(self.blocks.last());
+            let block = self.fixture.mine(self.blocks.last());
             self.blocks.push(block);
         }
         for node in 0..self.nodes.len() {
@@ -180,7 +180,7 @@ impl Network {
     }
 
     pub(crate) fn last_seal(&self) -> Option<&Seal> {
-        self.referee.seals.values().next_back()
+        self.checker.seals.values().next_back()
     }
 
     /// Mines a block, and returns the seal of the one that it makes deep and the simulated time that this took.
@@ -200,7 +200,7 @@ impl Network {
         let start = self.now;
         while !done(self) {
             let statuses = (0..self.devices()).map(|node| self.voter(node).status());
-            assert!(self.now < start + PATIENCE, "stuck at {:?}", statuses.collect::<Vec<_>>());
+            assert!(self.now < start + TIMEOUT, "stuck at {:?}", statuses.collect::<Vec<_>>());
             self.run_one();
         }
         self.now - start
@@ -223,13 +223,13 @@ impl Network {
     }
 
     fn open(&self, node: usize, index: Option<u8>, store: Arc<MemoryStore>) -> Node {
-        let genesis = &self.stage.kit.genesis;
+        let genesis = &self.fixture.testnet.genesis;
         let role = match index {
             Some(index) => {
                 let voter = Voter::open(genesis.clone(), store.clone(), device(index.into())).unwrap();
                 Role::Device { index, voter: Box::new(voter) }
             }
-            None => Role::Members(Attester::new(Stage::keys_of(node - self.devices()))),
+            None => Role::Members(Attester::new(Fixture::keys_of(node - self.devices()))),
         };
         let chain = Chain::open(genesis.clone(), store.clone()).unwrap();
         let blocks = chain.tip().height.0 as usize;
@@ -240,8 +240,8 @@ impl Network {
             blocks,
             up: true,
             hostile: false,
-            excused: false,
-            doomed: false,
+            may_equivocate: false,
+            crashes_on_signing: false,
             side: 0,
             wake: None,
         }
@@ -285,7 +285,7 @@ impl Network {
             for phase in [Phase::Prevote, Phase::Precommit] {
                 let place = (statement.number, proposal.round, phase);
                 let vote = Vote::sign(
-                    self.stage.kit.id(),
+                    self.fixture.testnet.id(),
                     (index, &device(index.into())),
                     place,
                     Some(statement.id()),
@@ -305,7 +305,7 @@ impl Network {
     fn add_blocks(&mut self, node: usize, count: usize) {
         let Node { chain, blocks, .. } = &mut self.nodes[node];
         for block in self.blocks.iter().take(count).skip(*blocks) {
-            self.stage.kit.feed(chain, [block]);
+            self.fixture.testnet.feed(chain, [block]);
         }
         *blocks = count.max(*blocks);
     }
@@ -313,7 +313,7 @@ impl Network {
     fn add_seals(&mut self, node: usize, through: SealNumber) {
         let chain = &mut self.nodes[node].chain;
         let next = chain.last_seal().map_or(SealNumber::ZERO, Seal::number).next();
-        for (_, seal) in self.referee.seals.range(next..).take_while(|(number, _)| **number <= through) {
+        for (_, seal) in self.checker.seals.range(next..).take_while(|(number, _)| **number <= through) {
             if seal.block().height <= chain.tip().height {
                 chain.add_seal(seal.clone()).unwrap();
             }
@@ -349,7 +349,7 @@ impl Network {
             self.nodes[node].wake = wake;
             self.schedule(at.0 - self.now, node, Event::Wake);
         }
-        if !actions.is_empty() && self.nodes[node].doomed {
+        if !actions.is_empty() && self.nodes[node].crashes_on_signing {
             return self.restart(node);
         }
         if !actions.is_empty() {
@@ -361,13 +361,13 @@ impl Network {
     fn act(&mut self, node: usize, action: Action) {
         match action {
             Action::Broadcast(message) => {
-                if !self.nodes[node].excused {
-                    self.referee.honest_device_said(&message);
+                if !self.nodes[node].may_equivocate {
+                    self.checker.honest_device_sent(&message);
                 }
                 self.send(node, &message);
             }
             Action::Decided(seal) => {
-                self.referee.decided(&seal);
+                self.checker.decided(&seal);
                 self.add_seals(node, seal.number());
                 self.schedule(0, node, Event::Wake);
                 for peer in 0..self.nodes.len() {

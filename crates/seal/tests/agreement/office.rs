@@ -4,14 +4,14 @@ use chain::Seal;
 use seal::Message;
 use vault::Epoch;
 
+use crate::fixture::{EPOCH_BLOCKS, Fixture, NEWCOMERS};
 use crate::network::{DELAY, Network};
-use crate::stage::{EPOCH_BLOCKS, NEWCOMERS, Stage};
 
 const NEWCOMERS_NODE: usize = 15 + NEWCOMERS;
 
 /// The next block makes the one that closes the first election deep.
 fn at_the_boundary() -> Network {
-    let mut network = Network::new(Stage::with_epochs(15, 11, EPOCH_BLOCKS), 0);
+    let mut network = Network::new(Fixture::with_epochs(15, 11, EPOCH_BLOCKS), 0);
     network.mine(EPOCH_BLOCKS as usize - 1);
     network.run_until_sealed();
     network.run_for(1_000);
@@ -19,7 +19,7 @@ fn at_the_boundary() -> Network {
 }
 
 fn change_of_office(network: &Network) -> Option<&Seal> {
-    network.referee.seals.values().find(|seal| seal.statement.changes_office())
+    network.checker.seals.values().find(|seal| seal.statement.changes_office())
 }
 
 #[test]

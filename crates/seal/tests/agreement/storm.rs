@@ -1,12 +1,12 @@
-//! Every fault at once, from many seeds. The referee watches throughout; then a bare quorum must finish the work.
+//! Every fault at once, from many seeds. The checker watches throughout; then a bare quorum must finish the work.
 //!
 //! `SEAL_SEEDS=2000 cargo test -p seal storm` runs more.
 
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use crate::fixture::{EPOCH_BLOCKS, Fixture};
 use crate::network::{DELAY, Network};
-use crate::stage::{EPOCH_BLOCKS, Stage};
 
 fn seeds(default: u64) -> std::ops::Range<u64> {
     0..std::env::var("SEAL_SEEDS").map_or(default, |count| count.parse().unwrap())
@@ -14,7 +14,7 @@ fn seeds(default: u64) -> std::ops::Range<u64> {
 
 fn storm(devices: usize, threshold: usize, seed: u64) {
     println!("{threshold} of {devices}, seed {seed}");
-    let mut network = Network::new(Stage::with_epochs(devices, threshold, EPOCH_BLOCKS), seed);
+    let mut network = Network::new(Fixture::with_epochs(devices, threshold, EPOCH_BLOCKS), seed);
     let mut shuffled: Vec<usize> = (0..devices).collect();
     shuffled.shuffle(&mut network.rng);
     let spare = &shuffled[threshold..];
@@ -24,28 +24,28 @@ fn storm(devices: usize, threshold: usize, seed: u64) {
     network.delay = 1..=network.rng.random_range(20..600);
     network.loss = network.rng.random_range(0.0..0.4);
     for _ in 0..120 {
-        strike(&mut network);
+        inject_fault(&mut network);
         let pause = network.rng.random_range(0..300);
         network.run_for(pause);
     }
 
-    let rounds: Vec<u32> = network.referee.seals.values().map(|seal| seal.round).collect();
+    let rounds: Vec<u32> = network.checker.seals.values().map(|seal| seal.round).collect();
     println!("sealed during the storm in rounds {rounds:?}");
 
     (network.delay, network.loss) = (1..=DELAY, 0.0);
     for node in 0..network.nodes.len() {
-        (network.nodes[node].side, network.nodes[node].doomed) = (0, false);
+        (network.nodes[node].side, network.nodes[node].crashes_on_signing) = (0, false);
         if !network.nodes[node].up {
             network.restart(node);
         }
     }
     network.kill(spare.iter().copied().chain(twins));
     println!("recovered in {} ms", network.seal_a_block().1);
-    let elected = network.stage.kit.genesis.params.epoch_closed_by(network.deep());
+    let elected = network.fixture.testnet.genesis.params.epoch_closed_by(network.deep());
     network.run_until(|network| network.last_seal().unwrap().statement.office == elected);
 }
 
-fn strike(network: &mut Network) {
+fn inject_fault(network: &mut Network) {
     let node = network.rng.random_range(0..network.nodes.len());
     match network.rng.random_range(0..20) {
         0..6 => {
@@ -53,7 +53,7 @@ fn strike(network: &mut Network) {
             network.mine(burst);
         }
         6..9 => network.restart(node),
-        9..11 => network.nodes[node].doomed = true,
+        9..11 => network.nodes[node].crashes_on_signing = true,
         11..13 => network.kill([node]),
         13 => network.nodes.iter_mut().for_each(|node| node.side = network.rng.random_bool(0.3).into()),
         14..17 => network.nodes.iter_mut().for_each(|node| node.side = 0),

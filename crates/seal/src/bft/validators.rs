@@ -1,22 +1,21 @@
-//! The devices, as one of them sees them: who they are, how many make a quorum, and which one it is.
+//! The devices as Tendermint's validator set: their keys, how many make a quorum, and which of them this node is.
 
 use std::sync::Arc;
 
-use chain::{Genesis, GenesisHash};
-use vault::{Digest, Federation, SecretKey, Signature};
-
-use crate::message::Forged;
+use chain::Genesis;
+use primitives::{GenesisHash, SecretKey};
+use vault::Federation;
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Roster {
+pub(crate) struct Validators {
     network: GenesisHash,
     federation: Federation,
     me: u8,
     secret: Arc<SecretKey>,
 }
 
-impl Roster {
+impl Validators {
     /// `None` unless `secret` is a device's.
     pub(crate) fn new(genesis: &Genesis, secret: SecretKey) -> Option<Self> {
         let federation = genesis.federation.clone();
@@ -54,23 +53,9 @@ impl Roster {
         self.federation.threshold()
     }
 
-    /// How many devices leave the others short of a quorum: 5 of 15. While a seal can be had at all, one of any
-    /// so many is honest.
+    /// How many devices leave the others short of a quorum: 5 of 15. As long as a quorum is honest, any
+    /// group of this size includes an honest device.
     pub(crate) fn veto(&self) -> usize {
         self.len() - self.quorum() + 1
     }
-
-    pub(crate) fn verify(&self, device: u8, digest: &Digest, signature: &Signature) -> Result<(), Forged> {
-        verify(&self.federation, device, digest, signature)
-    }
-}
-
-pub(crate) fn verify(
-    federation: &Federation,
-    device: u8,
-    digest: &Digest,
-    signature: &Signature,
-) -> Result<(), Forged> {
-    let key = federation.devices().get(usize::from(device)).ok_or(Forged::NoSuchDevice)?;
-    key.verify(digest, signature).then_some(()).ok_or(Forged::Signature)
 }

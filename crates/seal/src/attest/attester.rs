@@ -1,18 +1,17 @@
 //! When and what a member attests.
 
-use chain::{Attestation, BlockId, Chain, Height, Millis, Now};
-use vault::{SecretKey, SignerSet};
+use chain::{Attestation, Chain};
+use primitives::{BlockId, Height, Millis, Now, SecretKey};
+use vault::SignerSet;
 
+use crate::timeouts;
 use crate::world::{incoming, last_agreed};
 
-/// Shorter than a leader's time, so that one lost attestation does not cost an honest leader the lead.
-const REPEAT: Millis = Millis(250);
+/// When blocks arrive in a burst, members stop at different tips, so each also attests the blocks that it skipped
+/// over. After a long jump only the newest matter.
+const MAX_BLOCKS_AT_ONCE: u64 = 4;
 
-/// Members see a burst of blocks in different pieces, so each attests the blocks that it passed as well as the one
-/// where it stopped. After a long jump only the newest matter.
-const MOST_BLOCKS_AT_ONCE: u64 = 4;
-
-/// Attests for all the producer keys of one process. An attestation is no lock, so nothing here needs a disk.
+/// Attests for all the producer keys of one process. A member may attest conflicting blocks, so nothing here needs a disk.
 pub struct Attester {
     keys: Vec<SecretKey>,
     last: Option<(BlockId, Millis)>,
@@ -31,12 +30,14 @@ impl Attester {
     pub fn attest(&mut self, chain: &Chain, now: Now) -> Vec<Attestation> {
         let deep = chain.deep();
         let from = match self.last {
-            Some((block, at)) if block == deep && now.steady < at + REPEAT => return Vec::new(),
+            Some((block, at)) if block == deep && now.steady < at + timeouts::ATTESTATION_REBROADCAST => {
+                return Vec::new();
+            }
             Some((block, _)) => block.height.next().min(deep.height),
             None => deep.height,
         };
         self.last = Some((deep, now.steady));
-        let from = from.max(deep.height.minus(MOST_BLOCKS_AT_ONCE - 1));
+        let from = from.max(deep.height.minus(MAX_BLOCKS_AT_ONCE - 1));
         // Newest first, so that a leader does not start on a block that is already overtaken.
         let blocks = (from.0..=deep.height.0).rev().filter_map(|height| chain.id_at(Height(height)));
         blocks.flat_map(|block| self.attest_block(chain, block)).collect()

@@ -2,17 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use chain::{Attestation, BlockId, Chain, Relation};
-use vault::{Epoch, Key, Path, SignerSet, Weight};
+use chain::{Attestation, Chain, Relation};
+use primitives::{BlockId, Epoch, Key, Weight};
+use vault::{Path, SignerSet};
 
 use crate::message::Forged;
 use crate::world::{Progress, World, incoming, last_agreed, next_number};
 
-/// Each member has its own shelf, so that a hostile one can crowd out only itself.
+/// Each member has its own queue, so that a hostile one can crowd out only itself.
 const BLOCKS_PER_MEMBER: usize = 32;
 
 /// A block that could be sealed now, with just the attestations that it needs.
-pub(crate) struct Backing {
+pub(crate) struct AttestedBlock {
     pub(crate) block: BlockId,
     /// The epoch in office afterwards.
     pub(crate) office: Epoch,
@@ -21,23 +22,23 @@ pub(crate) struct Backing {
     pub(crate) attestations: Vec<Attestation>,
 }
 
-impl Backing {
+impl AttestedBlock {
     pub(crate) fn progress(&self) -> Progress {
         Progress { office: self.office, height: self.block.height }
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Pool {
+pub(crate) struct AttestationPool {
     /// Verified, oldest first, at most one per block.
-    shelves: BTreeMap<Key, VecDeque<Attestation>>,
+    queues: BTreeMap<Key, VecDeque<Attestation>>,
 }
 
-impl Pool {
+impl AttestationPool {
     /// Keeps the attestation if it could help a seal. Only then is its signature checked.
     pub(crate) fn add(&mut self, attestation: Attestation, chain: &Chain) -> Result<(), Forged> {
         let Attestation { key, block, after_seal, .. } = attestation;
-        // An earlier one counts in more seals.
+        // An attestation made after an earlier seal counts in more seals, so that is the one to keep.
         let known = self.get(&key, block).is_some_and(|held| held.after_seal <= after_seal);
         if known || !could_be_sealed(chain, block) || !self.lacks(&attestation, chain) {
             return Ok(());
@@ -45,48 +46,48 @@ impl Pool {
         if !attestation.verify(chain.network()) {
             return Err(Forged::Signature);
         }
-        let shelf = self.shelves.entry(key).or_default();
-        shelf.retain(|held| held.block != block);
-        shelf.push_back(attestation);
-        if shelf.len() > BLOCKS_PER_MEMBER {
-            shelf.pop_front();
+        let queue = self.queues.entry(key).or_default();
+        queue.retain(|held| held.block != block);
+        queue.push_back(attestation);
+        if queue.len() > BLOCKS_PER_MEMBER {
+            queue.pop_front();
         }
         Ok(())
     }
 
     /// Forgets what the last seal has overtaken, and the members who have left office.
     pub(crate) fn prune(&mut self, chain: &Chain) {
-        self.shelves.retain(|_, shelf| {
-            shelf.retain(|held| {
+        self.queues.retain(|_, queue| {
+            queue.retain(|held| {
                 could_be_sealed(chain, held.block) && sets_of(&held.key, held.block, chain).next().is_some()
             });
-            !shelf.is_empty()
+            !queue.is_empty()
         });
     }
 
     /// The seal that would achieve most, among those that this device may vote for.
-    pub(crate) fn best(&self, world: &World) -> Option<Backing> {
+    pub(crate) fn best(&self, world: &World) -> Option<AttestedBlock> {
         let chain = world.chain;
-        let blocks: BTreeSet<BlockId> = self.shelves.values().flatten().map(|held| held.block).collect();
-        let mut best: Option<Backing> = None;
-        for backing in blocks.into_iter().rev().filter_map(|block| self.backing(block, world)) {
-            let to_beat = best.as_ref().map_or(Progress::so_far(chain), Backing::progress);
-            if backing.progress() > to_beat
-                && chain.relation(backing.block, chain.sealed()) == Relation::Compatible
-                && !chain.is_parked(backing.block)
-                && world.finds_deep(backing.block)
-                && world.allows(backing.block)
+        let blocks: BTreeSet<BlockId> = self.queues.values().flatten().map(|held| held.block).collect();
+        let mut best: Option<AttestedBlock> = None;
+        for attested in blocks.into_iter().rev().filter_map(|block| self.attested(block, world)) {
+            let to_beat = best.as_ref().map_or(Progress::so_far(chain), AttestedBlock::progress);
+            if attested.progress() > to_beat
+                && chain.relation(attested.block, chain.sealed()) == Relation::Compatible
+                && !chain.is_parked(attested.block)
+                && world.finds_deep(attested.block)
+                && world.allows(attested.block)
             {
-                best = Some(backing);
+                best = Some(attested);
             }
         }
         best
     }
 
-    fn backing(&self, block: BlockId, world: &World) -> Option<Backing> {
+    fn attested(&self, block: BlockId, world: &World) -> Option<AttestedBlock> {
         let chain = world.chain;
         let sitting = &chain.office().signers;
-        // A quorum on the easiest path is cheap to rule out, and most blocks here lack even that.
+        // A quorum at the lowest threshold is cheap to rule out, and most blocks here lack even that.
         self.quorum(sitting, Path::Emergency, block, chain)?;
         let (path, elected) =
             (chain.attest_path(block)?, incoming(chain, block).filter(|&set| (world.is_derived)(set)));
@@ -95,11 +96,11 @@ impl Pool {
             attestations.extend(self.quorum(elected, Path::Normal, block, chain)?);
             attestations.sort_by_key(|attestation| attestation.key);
             attestations.dedup();
-            Some(Backing { block, office: elected.epoch(), missing: None, attestations })
+            Some(AttestedBlock { block, office: elected.epoch(), missing: None, attestations })
         });
         handover.or_else(|| {
             let attestations = self.quorum(sitting, path, block, chain)?;
-            Some(Backing {
+            Some(AttestedBlock {
                 block,
                 office: sitting.epoch(),
                 missing: elected.map(SignerSet::epoch),
@@ -131,11 +132,11 @@ impl Pool {
     }
 
     fn get(&self, key: &Key, block: BlockId) -> Option<&Attestation> {
-        self.shelves.get(key)?.iter().rev().find(|held| held.block == block)
+        self.queues.get(key)?.iter().rev().find(|held| held.block == block)
     }
 }
 
-/// A block above the last seal's could be; that block itself only for a change of office.
+/// Whether `block` is above the last seal's, or is that same block and could change the office.
 fn could_be_sealed(chain: &Chain, block: BlockId) -> bool {
     let agreed = last_agreed(chain);
     block.height > agreed.height || (block == agreed && incoming(chain, block).is_some())

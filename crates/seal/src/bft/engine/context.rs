@@ -1,14 +1,13 @@
-//! Our types, dressed as Malachite wants them. Nothing is decided here.
+//! Malachite's traits, implemented for our types. Nothing is decided here.
 //!
 //! The engine agrees on a statement's id and never sees the statement. It also never checks a signature; it
 //! only carries them, so that it can hand back a polka or a commit.
 
 use std::array::TryFromSliceError;
 
-use chain::StatementId;
 use derive_more::Display;
 use malachite_types::{self as bft, NilOrVal, Round, SignedExtension, VoteType, VotingPower};
-use vault::Signature;
+use primitives::{Signature, StatementId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Context;

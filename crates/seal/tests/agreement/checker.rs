@@ -1,4 +1,4 @@
-//! Watches all that honest devices say, and knows nothing of how they work.
+//! Checks every message that an honest device sends, and knows nothing of how they work.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,7 +6,7 @@ use chain::{Seal, SealNumber, StatementId};
 use seal::{Message, Phase, Vote};
 
 #[derive(Default)]
-pub(crate) struct Referee {
+pub(crate) struct SafetyChecker {
     /// How many honest prevotes could make a polka, with every hostile device's help.
     pub(crate) honest_in_a_polka: usize,
     pub(crate) seals: BTreeMap<SealNumber, Seal>,
@@ -15,13 +15,13 @@ pub(crate) struct Referee {
     proposals: BTreeMap<(SealNumber, u32), StatementId>,
 }
 
-impl Referee {
+impl SafetyChecker {
     pub(crate) fn decided(&mut self, seal: &Seal) {
         let first = self.seals.entry(seal.number()).or_insert_with(|| seal.clone());
         assert_eq!(first.statement, seal.statement, "one number was decided twice");
     }
 
-    pub(crate) fn honest_device_said(&mut self, message: &Message) {
+    pub(crate) fn honest_device_sent(&mut self, message: &Message) {
         match message {
             Message::Vote(vote) => self.voted(vote),
             Message::Proposal(proposal) => {

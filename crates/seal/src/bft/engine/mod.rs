@@ -1,24 +1,23 @@
-//! Malachite's Tendermint driver for one seal number, spoken to in our own words.
+//! Malachite's Tendermint driver for one seal number, behind an interface in our own types.
 //!
 //! The engine counts the votes, holds the lock, and says what to vote and when a statement is decided: all
-//! that safety rests on. It is told when a round starts, who leads it and when a wait is over, and Tendermint
+//! that safety rests on. It is told when a round starts, who leads it and when a timeout expires, and Tendermint
 //! is safe whatever those answers are.
 
 mod context;
 
 use std::collections::VecDeque;
 
-use chain::{SealNumber, StatementId};
 use malachite_driver::{Driver, Input, Output, ThresholdParams};
 use malachite_types::{
     NilOrVal, PolkaCertificate, PolkaSignature, Round, SignedMessage, ThresholdParam, Timeout, Validity,
     VoteType,
 };
-use vault::Signature;
+use primitives::{SealNumber, Signature, StatementId};
 
 use self::context::{Context, Device, Devices, Number, Value};
+use crate::bft::validators::Validators;
 use crate::message::{Phase, Polka, Vote};
-use crate::roster::Roster;
 
 pub(crate) use malachite_driver::Step;
 
@@ -36,20 +35,21 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    /// An engine that has heard nothing, in the first step of `round`.
-    pub(crate) fn new(roster: &Roster, number: SealNumber, round: u32, leader: u8) -> Self {
+    /// An engine that has received nothing, in the first step of `round`.
+    pub(crate) fn new(validators: &Validators, number: SealNumber, round: u32, leader: u8) -> Self {
         // Malachite's thresholds are strict: more than (m - 1) / n of n votes is exactly m.
-        let at_least = |count: usize| ThresholdParam::new(count as u64 - 1, roster.len() as u64);
+        let at_least = |count: usize| ThresholdParam::new(count as u64 - 1, validators.len() as u64);
         let thresholds =
-            ThresholdParams { quorum: at_least(roster.quorum()), honest: at_least(roster.veto()) };
-        let devices = Devices(roster.devices().map(Device).collect());
-        let driver = Driver::new(Context, Number(number.0), devices, Device(roster.me()), thresholds);
+            ThresholdParams { quorum: at_least(validators.quorum()), honest: at_least(validators.veto()) };
+        let devices = Devices(validators.devices().map(Device).collect());
+        let driver = Driver::new(Context, Number(number.0), devices, Device(validators.me()), thresholds);
         let mut engine = Self { driver, effects: VecDeque::new() };
         engine.feed(Input::NewRound(Number(number.0), round.into(), Device(leader)));
         engine
     }
 
     pub(crate) fn round(&self) -> u32 {
+        debug_assert!(self.driver.round().is_defined(), "`new` starts a round");
         self.driver.round().as_u32().unwrap_or(0)
     }
 
@@ -160,7 +160,7 @@ fn effect(output: Output<Context>) -> Option<Effect> {
         Output::Decide(_, proposal) => {
             Some(Effect::Decide { round: proposal.round.as_u32()?, statement: proposal.value.0 })
         }
-        // Timers and proposals are the harness's business, because an idle network must have neither.
+        // The pacemaker runs the timers and the voter makes the proposals, because an idle network must have neither.
         _ => None,
     }
 }

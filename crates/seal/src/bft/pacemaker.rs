@@ -1,33 +1,29 @@
-//! When to stop waiting, and which round to be in. None of this bears on safety.
+//! When to stop waiting, and which round to be in. None of this affects safety.
 //!
 //! Textbook Tendermint starts a timer when it has a quorum of this round's votes, and relies on gossip to bring
 //! every vote to everyone. We lose messages, so a device that has moved *past* a vote counts as having cast it.
 //! Then the devices furthest behind can always move on, those furthest ahead wait for them, and all it takes is
 //! that each device repeats its last votes.
 
-use chain::Millis;
+use primitives::Millis;
 
+use super::validators::Validators;
 use crate::message::{Phase, Vote};
-use crate::roster::Roster;
+use crate::timeouts;
 
-/// How long a leader has in round 0, once there is something to seal: five round trips of 80 ms.
-const LEADER_WAIT: Millis = Millis(400);
-const LEADER_WAIT_GROWTH: Millis = Millis(200);
-const LEADER_WAIT_LIMIT: Millis = Millis(8_000);
-
-/// What the device waits for.
+/// Tendermint's three timeouts, by what the device waits for.
 #[derive(Clone, Copy)]
-pub(crate) enum Wait {
+pub(crate) enum Timeout {
     /// A proposal that it can vote for.
-    Proposal,
+    Propose,
     /// The prevotes that could still turn a split quorum into a polka.
-    Polka,
+    Prevote,
     /// The precommits that could still turn a split quorum into a commit.
-    Commit,
+    Precommit,
 }
 
 /// How far each device has come in one seal number, and since when we have been waiting in this round.
-pub(crate) struct Pace {
+pub(crate) struct Pacemaker {
     reached: Vec<Option<(u32, Phase)>>,
     quorum: usize,
     veto: usize,
@@ -36,9 +32,9 @@ pub(crate) struct Pace {
     since: [Option<Millis>; 3],
 }
 
-impl Pace {
-    pub(crate) fn new(roster: &Roster, round: u32, leader: u8) -> Self {
-        let (reached, quorum, veto) = (vec![None; roster.len()], roster.quorum(), roster.veto());
+impl Pacemaker {
+    pub(crate) fn new(validators: &Validators, round: u32, leader: u8) -> Self {
+        let (reached, quorum, veto) = (vec![None; validators.len()], validators.quorum(), validators.veto());
         Self { reached, quorum, veto, round, leader, since: [None; 3] }
     }
 
@@ -57,7 +53,7 @@ impl Pace {
         matches!(self.reached.get(usize::from(device)), Some(&Some((reached, _))) if reached >= round)
     }
 
-    /// A later round that an honest device has reached, so many having left this one that it cannot succeed.
+    /// A later round that an honest device has reached, if so many have left this round that it cannot succeed.
     pub(crate) fn round_to_join(&self) -> Option<u32> {
         let mut rounds: Vec<u32> = self.reached.iter().flatten().map(|&(round, _)| round).collect();
         rounds.sort_unstable();
@@ -66,7 +62,7 @@ impl Pace {
 
     /// Starts or stops the timers. `waiting_to_vote` is the phase in which the device has yet to vote.
     ///
-    /// The leader's time runs only while this device, or some honest one, has something to seal.
+    /// The propose timeout runs only while this device, or some honest one, has something to seal.
     pub(crate) fn watch(&mut self, waiting_to_vote: Option<Phase>, has_work: bool, now: Millis) {
         let past =
             |phase| self.reached.iter().filter(|&&reached| reached >= Some((self.round, phase))).count();
@@ -80,21 +76,21 @@ impl Pace {
         }
     }
 
-    /// The wait that ends first, and when.
-    pub(crate) fn next_deadline(&self) -> Option<(Millis, Wait)> {
-        let waits = self.since.into_iter().zip([Wait::Proposal, Wait::Polka, Wait::Commit]);
-        let deadlines = waits.filter_map(|(since, wait)| Some((since? + self.length(wait), wait)));
+    /// The timeout that expires first, and when.
+    pub(crate) fn next_deadline(&self) -> Option<(Millis, Timeout)> {
+        let timers = self.since.into_iter().zip([Timeout::Propose, Timeout::Prevote, Timeout::Precommit]);
+        let deadlines =
+            timers.filter_map(|(since, timeout)| Some((since? + self.duration(timeout), timeout)));
         deadlines.min_by_key(|&(deadline, _)| deadline)
     }
 
-    fn length(&self, wait: Wait) -> Millis {
-        let full = (LEADER_WAIT + LEADER_WAIT_GROWTH.times(self.round.into())).min(LEADER_WAIT_LIMIT);
+    fn duration(&self, timeout: Timeout) -> Millis {
         // A quorum voted in the last round. A leader that was not among them is most likely down as well.
         let leader_is_absent = self.round > 0 && !self.has_reached(self.leader, self.round - 1);
-        match wait {
-            Wait::Proposal if leader_is_absent => Millis(full.0 / 4),
-            Wait::Proposal => full,
-            Wait::Polka | Wait::Commit => Millis(full.0 / 2),
+        match timeout {
+            Timeout::Propose if leader_is_absent => timeouts::propose_by_absent_leader(self.round),
+            Timeout::Propose => timeouts::propose(self.round),
+            Timeout::Prevote | Timeout::Precommit => timeouts::vote(self.round),
         }
     }
 }

@@ -1,19 +1,19 @@
-//! What a device must remember so as never to contradict itself: its last words, and its lock.
+//! What a device must remember so as never to contradict itself: the last messages that it signed, and its lock.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::SealNumber;
+use primitives::SealNumber;
 use store::{Store, Table};
 
 use crate::message::{Lock, Phase, Proposal, Vote};
 
-const RECORD: Table<(), Record> = Table::new("seal/record");
+const SIGN_STATE: Table<(), SignState> = Table::new("seal/record");
 
 /// One small value, overwritten in place. Earlier votes need no remembering, because a device never goes back to
 /// an earlier round.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Record {
+pub(crate) struct SignState {
     pub(crate) number: SealNumber,
     pub(crate) proposal: Option<Arc<Proposal>>,
     pub(crate) prevote: Option<Vote>,
@@ -22,17 +22,17 @@ pub(crate) struct Record {
     pub(crate) lock: Option<Arc<Lock>>,
 }
 
-impl Record {
+impl SignState {
     pub(crate) fn blank(number: SealNumber) -> Self {
         Self { number, proposal: None, prevote: None, precommit: None, lock: None }
     }
 
     pub(crate) fn load(store: &dyn Store) -> Option<Self> {
-        RECORD.get(store, &())
+        SIGN_STATE.get(store, &())
     }
 
     pub(crate) fn save(&self, store: &dyn Store) {
-        RECORD.put(store, &(), self);
+        SIGN_STATE.put(store, &(), self);
     }
 
     pub(crate) fn votes(&self) -> impl Iterator<Item = Vote> + use<> {
@@ -45,7 +45,7 @@ impl Record {
         self.votes().map(|vote| vote.round).chain(proposed).max().unwrap_or(0)
     }
 
-    /// Whether the device has yet to say anything at or after this point.
+    /// Whether the device has signed nothing at or after this point.
     pub(crate) fn may_vote(&self, round: u32, phase: Phase) -> bool {
         self.votes().all(|vote| (vote.round, vote.phase) < (round, phase))
     }
