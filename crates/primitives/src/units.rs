@@ -86,7 +86,7 @@ unit! {
 }
 
 unit! {
-    /// A member's say: the number of Larkspur blocks that its key produced in the election.
+    /// A member's voting weight: the number of Larkspur blocks that its key produced in the election.
     #[derive(Display)]
     #[display("weight {_0}")]
     Weight(pub u32)
@@ -107,7 +107,7 @@ unit! {
 }
 
 unit! {
-    /// A size as Basalt charges for it: four witness bytes count as one.
+    /// A virtual size: four witness bytes count as one.
     #[derive(Display)]
     #[display("{_0} vB")]
     VBytes(pub u64)

@@ -30,7 +30,7 @@ pub enum FederationError {
     /// The vault could never be spent normally.
     #[error("the threshold is above the number of devices")]
     ThresholdOutOfReach,
-    /// The emergency leaf would free nothing.
+    /// The emergency leaf would need no fewer devices than the normal one.
     #[error("the emergency threshold must be below the normal one")]
     EmergencyNotReduced,
     /// The committee alone could spend after the deadline.

@@ -59,7 +59,7 @@ impl Leaf {
         self.path
     }
 
-    /// Who sits in its seats.
+    /// The signer set whose keys it checks.
     pub fn signers(&self) -> &SignerSet {
         &self.signers
     }
@@ -143,7 +143,7 @@ impl Leaf {
     /// What each signer signs, input by input. `spent` holds the outputs that the inputs spend, in their order.
     ///
     /// A sighash commits to this leaf, to the whole transaction, and to the amount and script of every spent
-    /// output. A signer who was lied to about a coin therefore makes a signature that is good for nothing.
+    /// output. A signer who was lied to about a UTXO therefore makes a signature that is invalid.
     pub fn sighashes(&self, transaction: &Transaction, spent: &[TxOut]) -> Result<Vec<Digest>, SighashError> {
         transaction::sighashes(transaction, spent, Some(self.hash))
     }
@@ -173,7 +173,7 @@ impl Leaf {
         Some(self.signers.seats().enumerate().filter(|&(index, _)| is_filled(index)).map(|it| it.1).collect())
     }
 
-    /// A witness with whatever `signature_of` gives in each seat, be it enough or not.
+    /// A witness with whatever `signature_of` gives in each seat, whether or not that is a quorum.
     pub(crate) fn fill_seats(&self, signature_of: impl Fn(Seat) -> Option<Signature>) -> Witness {
         let signatures: Vec<_> = self.signers.seats().rev().map(signature_of).collect();
         let seats = signatures.iter().map(|seat| seat.as_ref().map_or(&[][..], |signature| &signature.0));

@@ -15,8 +15,8 @@
 //! It takes one stack item for each seat, with device 0 on top: a signature, or nothing. Tapscript fails outright
 //! on any other item, so a seat can be filled only by its own key.
 //!
-//! The epoch is there because two elections can give the same members, weights and deadline. Their coins must still
-//! be told apart, since a sweep may only move coins to a later epoch.
+//! The epoch is there because two elections can give the same members, weights and deadline. Their UTXOs must still
+//! be told apart, since a sweep may only move UTXOs to a later epoch.
 
 use bitcoin::ScriptBuf;
 use bitcoin::opcodes::all::{

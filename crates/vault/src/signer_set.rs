@@ -66,7 +66,7 @@ pub enum Seat {
     Member(u8),
 }
 
-/// The two ways to spend a vault coin. Each needs both layers.
+/// The two ways to spend a vault UTXO. Each needs both layers.
 #[derive(
     Clone,
     Copy,
@@ -92,7 +92,7 @@ pub enum Path {
     Emergency,
 }
 
-/// Everything that decides who can spend one epoch's coins. Cheap to clone.
+/// Everything that decides who can spend one epoch's UTXOs. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked")]
 pub struct SignerSet {
@@ -201,7 +201,7 @@ impl SignerSet {
         &self.members
     }
 
-    /// Once Basalt's tip is at this height it accepts emergency spends, for the block after.
+    /// An emergency spend can be mined in any Basalt block above this height.
     pub fn deadline(&self) -> BasaltHeight {
         self.deadline
     }
