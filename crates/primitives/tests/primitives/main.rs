@@ -4,6 +4,7 @@
 
 mod checksums;
 mod keys;
+mod limits;
 mod units;
 
 /// The secret key of the test device with this number.
