@@ -44,5 +44,5 @@ So such a device counts as one that has lost its disk. The log line, the runbook
 | **Twelve bytes each way, right after Noise** | Nothing else runs until they agree, and both sides can name the peer and both versions. |
 
 It adds about one round trip to opening a connection, which we did not measure, and nothing to a message. The greeting can never change, so it
-already holds a range of versions. Today that is 0 to 0. A later build can speak its predecessor's version by widening the range, and the older
+already holds a range of versions. Today it holds one. A later build can speak its predecessor's version by widening the range, and the older
 build will accept that without being changed. A refused peer keeps calling, so each is logged once a minute, and at most 64 are.

@@ -9,9 +9,9 @@ use std::path::Path;
 
 use super::DataDirError;
 
-/// It covers the files, every table's name, and the encoding of every key and value. While it is 0, these may
-/// change without notice.
-pub const STORE_VERSION: u32 = 0;
+/// It covers the files, every table's name, and the encoding of every key and value. Raise it whenever one of
+/// these changes. The `golden` crate records the names and the encodings.
+pub const STORE_VERSION: u32 = 1;
 
 const FILE: &str = "version";
 const MAX_FILE_BYTES: u64 = 32;

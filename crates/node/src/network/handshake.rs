@@ -20,8 +20,8 @@ use tracing::warn;
 use crate::Identity;
 
 /// It covers all that follows the handshake: the streams, their frames, gossip, and the encoding of every message.
-/// While it is 0, these may change without notice.
-pub const WIRE_VERSION: u16 = 0;
+/// Raise it whenever one of these changes. The `golden` crate records the encodings.
+pub const WIRE_VERSION: u16 = 1;
 
 /// A greeting is this, the oldest version and the newest, each in two big-endian bytes. That must never change.
 const MAGIC: &[u8; 8] = b"larkspur";

@@ -1,0 +1,161 @@
+//! The rows that a short history leaves in every table.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path as FilePath;
+
+use bitcoin::{OutPoint, TxOut};
+use chain::testing::{Network, account, device, producer, recipient};
+use chain::{Chain, SAVED_DEPTH};
+use cosign::testing::{MARKET_RATE, ScriptedBasalt, draft, mark, propose, transaction};
+use cosign::{Custody, PayoutTerms, Prices, Terms};
+use golden::Samples;
+use node::disk::DataDir;
+use primitives::{BasaltHeight, Epoch, GenesisHash, Now, Sats, Seq};
+use store::{MemoryStore, Store};
+use vault::testing::derived;
+use vault::{Path, Way};
+
+use crate::{requests, setup};
+
+/// A table's name, a key and a value.
+type Row = (&'static str, Vec<u8>, Vec<u8>);
+
+#[test]
+fn every_table() {
+    let mut tables = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (table, key, value) in [chain_rows(), custody_rows(), voter_rows(), node_rows()].concat() {
+        // One row of each length shows each optional part, and each variant that has other fields.
+        tables.entry(table).or_default().insert(value.len(), (key, value));
+    }
+    let declared = declared_tables(FilePath::new(concat!(env!("CARGO_MANIFEST_DIR"), "/..")));
+    assert_eq!(BTreeSet::from_iter(tables.keys().map(|&it| it.into())), declared, "every table needs a row");
+
+    let mut samples = Samples::default();
+    for (table, rows) in tables {
+        for (key, value) in rows.values() {
+            samples.bytes(format!("{table} {}", hex::encode(key)).trim_end(), value);
+        }
+    }
+    samples.compare("store");
+}
+
+/// The names in the `Table` and `Paged` constants of the sources under `path`. Those of tests are indented, and are left out.
+fn declared_tables(path: &FilePath) -> BTreeSet<String> {
+    if path.is_dir() {
+        return fs::read_dir(path).unwrap().flat_map(|it| declared_tables(&it.unwrap().path())).collect();
+    }
+    let is_source = path.extension().is_some_and(|it| it == "rs");
+    let text = if is_source { fs::read_to_string(path).unwrap() } else { String::new() };
+    let name = |item: &str| {
+        let (_, rest) = item.split_once("Table::new(\"").or_else(|| item.split_once("Paged::new(\""))?;
+        Some(rest.split_once('"')?.0.to_owned())
+    };
+    text.replace("=\n", "=").lines().filter(|line| !line.starts_with(' ')).filter_map(name).collect()
+}
+
+/// Two epochs with every kind of request, a deposit, a change of office and a seal that conflicts. The second is not all sealed.
+fn chain_rows() -> Vec<Row> {
+    let (mut net, store) = (Network::new(&setup()), MemoryStore::shared());
+    let (mut chain, mut rival) = (net.open(store.clone()), net.chain());
+    net.grow(&mut rival, [1; 2]);
+    net.grow(&mut chain, [0, 1].repeat(10));
+    requests(net.id()).into_iter().for_each(|request| _ = chain.submit(request).unwrap());
+    let busy_block = |net: &mut Network, chain: &mut Chain, keep| {
+        net.peg.deposit(account(1).key(), Sats(11_000));
+        chain.submit(chain.sign_vote(&producer(0), keep).unwrap()).unwrap();
+        net.grow(chain, [0]);
+    };
+    busy_block(&mut net, &mut chain, Epoch(1));
+    net.grow(&mut chain, [0; SAVED_DEPTH as usize]);
+    let conflicting = net.seal(&rival, rival.tip());
+    net.seal_deep(&mut chain);
+    net.grow(&mut chain, [0; 7]);
+    busy_block(&mut net, &mut chain, Epoch(2));
+    chain.add_seal(conflicting).unwrap_err();
+    store.rows()
+}
+
+/// A device pledges itself to an emergency payout. Then come a handover with a fee output, two deposits and a spend.
+fn custody_rows() -> Vec<Row> {
+    let mut genesis = setup().genesis();
+    let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000), Sats(70_000)]);
+    basalt.idle(genesis.params.emergency_delay_blocks);
+    let (net, store) = (Network::with(genesis), MemoryStore::shared());
+    let open = || Custody::open(net.genesis.clone(), store.clone(), vec![device(1)]);
+    let (mut chain, mut custody) = (net.chain(), open());
+    chain.submit(net.withdrawal(0, 0, Sats(50_000))).unwrap();
+    net.grow(&mut chain, [0, 1].repeat(10));
+    basalt.show(&mut custody, &chain);
+    let way = Way::Script { path: Path::Emergency, members: 1 };
+    let terms =
+        PayoutTerms { relies_on: chain.deep(), to: Epoch(0), way, rate: MARKET_RATE, fee: Sats::ZERO };
+    let proposal = draft(&custody, &chain, Terms::Payout(terms)).unwrap().proposal;
+    assert!(propose(&mut custody, &chain, None, proposal));
+
+    // The handover is written by hand, so that a change of fee policy changes no row.
+    let (old, new) = (derived(&chain.office().signers), derived(chain.newest_election(chain.tip()).unwrap()));
+    let prices = Prices { rate: MARKET_RATE, deposit_fee: Sats(3_000) };
+    let payment = TxOut { value: Sats(50_000).into(), script_pubkey: recipient(0) };
+    let outputs = vec![
+        new.output(Sats(4_999_900_000)),
+        mark(Seq(1), Sats(600), prices, &[]),
+        payment,
+        old.output(Sats(2_500)),
+    ];
+    basalt.mine(vec![transaction(vec![net.genesis.basalt.baton], outputs)]);
+    let deposit = |vault: &vault::Vault, sats| {
+        let script_pubkey = chain::deposit_memo(&[(account(2).key(), Sats(sats))]);
+        transaction(
+            vec![],
+            vec![vault.output(Sats(sats + 5)), TxOut { value: Sats::ZERO.into(), script_pubkey }],
+        )
+    };
+    let (late, timely) = (deposit(&old, 80_000), deposit(&new, 90_000));
+    let spent = transaction(vec![OutPoint::new(timely.txid, 0)], vec![new.output(Sats(90_005))]);
+    basalt.mine(vec![late, timely]);
+    basalt.mine(vec![spent]);
+    basalt.idle(3);
+    basalt.show(&mut open(), &chain);
+    store.rows()
+}
+
+/// Three devices agree on a seal.
+fn voter_rows() -> Vec<Row> {
+    let net = Network::new(&setup());
+    let mut chain = net.chain();
+    net.grow(&mut chain, [0; SAVED_DEPTH as usize + 1]);
+    let stores = [(); 3].map(|()| MemoryStore::shared());
+    let open = |index: usize| seal::Voter::open(net.genesis.clone(), stores[index].clone(), device(index));
+    let mut voters = [0, 1, 2].map(|index| open(index).unwrap());
+    let attestations = net.attest(&net.statement(&chain, chain.deep()), [0, 1]);
+    let mut messages = Vec::from_iter(attestations.into_iter().map(seal::Message::Attestation));
+    let (now, basalt_height) = (Now::default(), BasaltHeight(9));
+    let world = seal::World {
+        chain: &chain,
+        now,
+        ready: true,
+        is_derived: &|_| true,
+        must_agree: &[],
+        basalt_height,
+    };
+    while !messages.is_empty() {
+        let heard = std::mem::take(&mut messages);
+        for voter in &mut voters {
+            heard.iter().for_each(|message| voter.receive(message.clone(), &chain).unwrap());
+            for action in voter.step(&world) {
+                if let seal::Action::Broadcast(message) = action {
+                    messages.push(message);
+                }
+            }
+        }
+    }
+    assert!(voters.iter().all(|voter| voter.lock().is_some()));
+    stores.iter().flat_map(|store| store.rows()).collect()
+}
+
+fn node_rows() -> Vec<Row> {
+    let (directory, table) = (tempfile::tempdir().unwrap(), "node/genesis");
+    let store = DataDir::lock(directory.path()).unwrap().open(GenesisHash([0x9e; 32])).unwrap();
+    store.scan(table, &[], usize::MAX).into_iter().map(|(key, value)| (table, key, value)).collect()
+}

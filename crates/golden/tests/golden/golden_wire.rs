@@ -1,0 +1,201 @@
+//! Everything that travels inside a gossip or direct message, and the frames that carry them.
+
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use chain::testing::{FixedPeg, Network, account, device};
+use chain::{Action, Block, Body, Header, Request, RigId, Statement};
+use futures::executor::block_on;
+use golden::Samples;
+use node::network::{Control, Frame, Purpose};
+use node::{Host, Identity, PeerAddress};
+use primitives::{
+    BasaltHeight, BlockHash, BlockId, Digest, Epoch, FeeRate, Height, Sats, SealNumber, Seq, Signature, Slot,
+};
+use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
+use vault::{Path, Way};
+
+use crate::{requests, setup};
+
+const BLOCK: BlockId = BlockId { height: Height(41), hash: BlockHash([0xb1; 32]) };
+
+fn statement() -> Statement {
+    Statement {
+        number: SealNumber(7),
+        block: BLOCK,
+        sitting: Epoch(1),
+        office: Epoch(2),
+        proposer_order: vec![2, 0, 1],
+        basalt_height: BasaltHeight(90),
+    }
+}
+
+#[test]
+fn blocks_and_seals() {
+    let net = Network::new(&setup());
+    let vote = Request::sign(net.id(), &account(4), 3, Action::Vote { keep: Epoch(2), closing: BLOCK });
+    let requests = Vec::from_iter(requests(net.id()).into_iter().chain([vote]));
+    let header = Header {
+        height: Height(42),
+        slot: Slot(43),
+        rig: RigId(1),
+        basalt_height: BasaltHeight(44),
+        withdrawals: Seq(45),
+        paid: Seq(46),
+        fees: Sats(47),
+        price: FeeRate::from_sat_per_kvb(48),
+        ..net.genesis.header()
+    };
+    let mut samples = Samples::default();
+    samples.variants("action", &Vec::from_iter(requests.iter().map(|it| it.action.clone())));
+
+    let credits = vec![FixedPeg::at(5).deposit(account(1).key(), Sats(11_000))];
+    let body = Body { credits, requests, orphans: vec![net.sign(header, Body::default()).signed_header()] };
+    let block: Block = net.sign(Header { body: body.digest(), ..header }, body);
+    samples.bytes("block", &borsh::to_vec(&block).unwrap());
+    let seal = net.commit(statement(), net.attest(&statement(), [0, 1]));
+    samples.bytes("seal", &borsh::to_vec(&seal).unwrap());
+    samples.compare("wire-chain");
+}
+
+#[test]
+fn messages_about_seals() {
+    use seal::{Candidate, Lock, Message, Phase, Polka, Proposal, Vote};
+
+    let net = Network::new(&setup());
+    let attestations = net.attest(&statement(), [0]);
+    let candidate = Candidate { statement: statement(), attestations: attestations.clone() };
+    let polka = Polka { round: 3, prevotes: vec![(1, Signature([0x51; 64]))] };
+    let vote =
+        |phase, id| Message::Vote(Vote::sign(net.id(), (2, &device(2)), (SealNumber(7), 4, phase), id));
+    let proposal = Proposal::sign(net.id(), (1, &device(1)), 4, candidate.clone(), Some(polka.clone()));
+    let messages = [
+        Message::Attestation(attestations[0]),
+        Message::Proposal(Arc::new(proposal)),
+        vote(Phase::Prevote, None),
+        vote(Phase::Precommit, Some(statement().id())),
+        Message::Lock(Arc::new(Lock { candidate, polka })),
+    ];
+    let mut samples = Samples::default();
+    samples.variants("message", &messages);
+    samples.compare("wire-seal");
+}
+
+#[test]
+fn messages_about_signing() {
+    use cosign::*;
+
+    let rate = FeeRate::from_sat_per_kvb;
+    let (txid, session) = (bitcoin::Txid::from_byte_array([0x71; 32]), SessionId(Digest([0x5e; 32])));
+    let ways = [
+        Way::KeyPath,
+        Way::OneKey(3),
+        Way::TwoKeys { devices: 4, members: 5 },
+        Way::Script { path: Path::Normal, members: 6 },
+        Way::Script { path: Path::Emergency, members: 7 },
+    ];
+    let payout =
+        PayoutTerms { relies_on: BLOCK, to: Epoch(2), way: ways[3], rate: rate(5_000), fee: Sats(900) };
+    let sweep = SweepTerms { from: Epoch(1), batch: 8, way: ways[2], fee: Sats(800) };
+    let terms = [Terms::Payout(payout), Terms::Sweep(sweep)];
+    let [payout, sweep] = terms.clone().map(|terms| Proposal {
+        txid,
+        basalt_block: bitcoin::BlockHash::from_byte_array([0xba; 32]),
+        basalt_height: BasaltHeight(90),
+        terms,
+    });
+    let nonces = Nonces(vec![PublicNonce([0x01; 66])]);
+    let sums = vec![AggregateNonce([0x02; 66])];
+    let signatures = PartialSignatures(vec![PartialSignature([0x03; 32])]);
+    let reported = ReportedPayout { height: BasaltHeight(89), paid: Seq(12), rate: rate(4_000) };
+    let messages = [
+        Message::Proposal(payout),
+        Message::Answer { txid, answer: Ok(Share(vec![Signature([0x51; 64])])) },
+        Message::Answer { txid, answer: Err(Refusal::Busy) },
+        Message::NonceRequest(NonceRequest { session, signers: vec![device(0).key()], count: 9 }),
+        Message::Nonces { session, nonces: nonces.clone() },
+        Message::SessionProposal(SessionProposal { proposal: sweep, nonces: vec![nonces.id()], sums }),
+        Message::PartialSignatures { nonces: nonces.id(), signatures },
+        Message::Report(Report {
+            urgent_rate: rate(6_000),
+            patient_rate: rate(2_000),
+            signing: Some(10),
+            payout: Some(reported),
+        }),
+    ];
+    let mut samples = Samples::default();
+    samples.variants("message", &messages);
+    samples.variants("terms", &terms);
+    samples.variants("way to spend", &ways);
+    samples.compare("wire-cosign");
+}
+
+#[test]
+fn reasons_for_not_signing() {
+    use cosign::{Delay, Refusal};
+
+    let rate = FeeRate::from_sat_per_kvb;
+    let delays = [
+        Delay::BasaltUnreachable,
+        Delay::MarketAboveCap { market: rate(3), cap: rate(2) },
+        Delay::ReserveEmpty,
+        Delay::FeeLimit,
+        Delay::EstimatesDiffer,
+        Delay::AwaitingSweeps,
+        Delay::Gathering,
+        Delay::Full,
+        Delay::Pinned,
+        Delay::PassedOver { blocks: 4 },
+    ];
+    let refusals = [
+        Refusal::NotACoordinator,
+        Refusal::NotReady,
+        Refusal::Busy,
+        Refusal::AheadOnBasalt,
+        Refusal::BehindOnBasalt,
+        Refusal::UnknownEpoch,
+        Refusal::OutOfOffice,
+        Refusal::NotSealed,
+        Refusal::OffParentsChain,
+        Refusal::AgainstLock,
+        Refusal::StaleSeal,
+        Refusal::BeforeDeadline,
+        Refusal::ImpossibleWitness,
+        Refusal::UnknownNonces,
+        Refusal::NothingNew,
+        Refusal::Delayed(Delay::Full),
+        Refusal::BooksDoNotBalance,
+        Refusal::Unfunded,
+        Refusal::OverBudget,
+        Refusal::FeeTooLow,
+        Refusal::FeeTooHigh,
+        Refusal::DifferentTransaction,
+    ];
+    let mut samples = Samples::default();
+    samples.variants("refusal", &refusals);
+    samples.variants("delay", &delays);
+    samples.compare("wire-refusals");
+}
+
+#[test]
+fn frames() {
+    let hosts =
+        [Host::Ip([192, 0, 2, 1].into()), Host::Ip([0x20; 16].into()), Host::Name("example.org".into())];
+    let addresses = hosts.map(|host| PeerAddress { identity: Identity([0x1d; 32]), host, port: 7701 }).into();
+    let controls = [
+        Control::Hello { port: 7700, purpose: Purpose::Gossip },
+        Control::Hello { port: 7700, purpose: Purpose::Federation },
+        Control::Welcome { addresses, full: true },
+        Control::Claim,
+        Control::StillHere,
+        Control::RelayBlocks,
+    ];
+    let mut samples = Samples::default();
+    samples.variants("control", &controls);
+    for frame in [Frame::Message([7; 3].into()), Frame::Control(Control::Claim)] {
+        let mut bytes = Vec::new();
+        block_on(frame.write(&mut bytes)).unwrap();
+        samples.bytes("frame", &bytes);
+    }
+    samples.compare("wire-frames");
+}
