@@ -85,7 +85,7 @@ pub struct World<'a> {
     pub live: &'a BTreeSet<Key>,
 }
 
-/// See the [module's description](self).
+/// One node's part in keeping the vault.
 pub struct Custody {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) follower: Follower,

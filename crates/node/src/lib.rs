@@ -1,7 +1,7 @@
 //! A replica in a real process: its sockets, its disk, its clock and its HTTP API.
 //!
 //! A node has three threads. One runs the replica and owns the store. One runs the [`network`]. The caller of
-//! [`run`] lends the third, for the API and for [`basalt`]. They meet only in bounded queues, so none of them
+//! [`run()`] lends the third, for the API and for [`basalt`]. They meet only in bounded queues, so none of them
 //! can hold up another for longer than its own work takes. A signer adds a few threads for signatures.
 
 mod arrivals;

@@ -14,7 +14,7 @@
 //! | [`Rigging`] | has all the devices and a miner attack the election |
 //! | `treason.rs` | ends a run with a seal that no node may follow |
 //! | [`Checker`] | judges what users were told, and Basalt's blocks, against the promises |
-//! | [`run`] | puts these together |
+//! | [`run()`] | puts these together |
 
 mod blueprint;
 mod check;
