@@ -7,7 +7,7 @@ a hash, so a plain fuzzer would test the decoders and nothing behind them.
 
 ## What we did
 
-The targets are ordinary functions in `crates/fuzzing`. `scripts/fuzz` runs them under libFuzzer, which works on the stable
+The targets are ordinary functions in `testing/fuzzing`. `scripts/fuzz` runs them under libFuzzer, which works on the stable
 compiler once sanitizers are off; overflow checks stay on. The test suite gives each a thousand blind mutants, and fails if none
 gets through to the logic.
 

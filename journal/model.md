@@ -11,7 +11,7 @@ quorum comes or goes, which random faults hardly ever arrange.
 A `Chain` and a `Custody` can be neither copied nor hashed, and rules written a second time would check the copy. So a state
 holds only names (four blocks, the seals and payouts on them) and each device's pledges, as the bytes that custody wrote. To
 decide a step, the device is rebuilt as real objects over real blocks, seals and transactions, and the answer is cached.
-`crates/model/src/lib.rs` lists what is real and what is abstract.
+`testing/model/src/lib.rs` lists what is real and what is abstract.
 
 Being stuck is not a bad state but the lack of a way out, and `stateright`'s `eventually` has no notion of fairness. So
 "never stuck" is an invariant: from every state, for every fork that may be heaviest and every group of survivors that can still

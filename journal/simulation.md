@@ -17,7 +17,7 @@ Each seed leaves out a third of the kinds of fault, so that the others meet in o
 clusters and blocks so small that three withdrawals a second run into their limits. A third have a deadline within reach.
 
 Faults stay within what the promises assume: one lost disk at a time, a minority of hostile devices, no Basalt reorg as deep as a buried
-block. Old disks on all signers at once are a test of their own (`crates/sim/tests/network`).
+block. Old disks on all signers at once are a test of their own (`testing/sim/tests/network`).
 
 Some things stay wrong through the calm, and all the work must get done in spite of them. In half the seeds each host takes its own
 time, up to half a second, to fetch a Basalt block, while its view of the mempool stays quick; as a passing fault that goes up to 8 s,

@@ -65,7 +65,7 @@ likely cause is that the interpreter's interface parses and hashes the transacti
 
 ## Can the tests fail?
 
-Eleven faults were put in by hand, one at a time, and the 16 tests in `crates/basalt/tests/vault` caught each.
+Eleven faults were put in by hand, one at a time, and the 16 tests in `testing/basalt/tests/vault` caught each.
 
 | Fault | Tests that failed |
 |---|---|

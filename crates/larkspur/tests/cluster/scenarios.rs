@@ -217,7 +217,7 @@ fn the_independent_checker_passes_a_real_run_and_names_each_fault_planted_in_it(
     let _turn = wait_for_turn();
     let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let exit = Command::new(root.join(".venv/bin/python"))
-        .arg(root.join("checker/test_checker.py"))
+        .arg(root.join("testing/checker/test_checker.py"))
         .env("LARKSPUR_BINARY", env!("CARGO_BIN_EXE_larkspur"))
         .output()
         .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");
@@ -228,7 +228,7 @@ fn the_independent_checker_passes_a_real_run_and_names_each_fault_planted_in_it(
 fn the_independent_checker_derives_the_documented_addresses_and_names_their_signers() {
     let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let exit = Command::new(root.join(".venv/bin/python"))
-        .arg(root.join("checker/test_tree.py"))
+        .arg(root.join("testing/checker/test_tree.py"))
         .output()
         .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");
     assert!(exit.status.success(), "{}", String::from_utf8_lossy(&exit.stderr));

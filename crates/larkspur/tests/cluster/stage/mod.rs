@@ -97,7 +97,7 @@ impl Stage {
         let (_, logs) = self.close_keeping_logs().await;
         let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
         let exit = Command::new(root.join(".venv/bin/python"))
-            .arg(root.join("checker/check.py"))
+            .arg(root.join("testing/checker/check.py"))
             .arg(logs.0.path())
             .output()
             .expect("the checker's libraries are missing: run scripts/test, which installs them in .venv");

@@ -11,7 +11,7 @@ from basalt import Output, Reader, Transaction
 from formats import SignerSet
 from promises.layers import who_signed
 
-VECTORS = json.loads((Path(__file__).parent.parent / "docs/addresses.json").read_text())
+VECTORS = json.loads((Path(__file__).parents[2] / "docs/addresses.json").read_text())
 
 
 def key(secret):
