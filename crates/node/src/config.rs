@@ -8,7 +8,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use vault::{Bech32Key, Key};
 
-use crate::PeerAddress;
+pub use p2p::Config as P2p;
 
 /// Enough for a dozen dashboards behind one address.
 const CALLS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
@@ -87,19 +87,6 @@ pub struct Elections {
     pub self_vote_seconds: u64,
 }
 
-/// The peer-to-peer network.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct P2p {
-    /// Where to accept peers. Only the federation's hosts and bootstrap nodes must be reachable.
-    pub listen: SocketAddr,
-    /// A few nodes to ask for others. The node keeps a link to each that is not a federation host, and always has room
-    /// for it. A producer should list other producers that list it in turn, so that nobody can surround it.
-    pub bootstrap: Vec<PeerAddress>,
-    /// All the federation's hosts. The list may include this node.
-    pub federation: Vec<PeerAddress>,
-}
-
 /// The HTTP API.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -126,7 +113,7 @@ pub struct Basalt {
 #[serde(deny_unknown_fields, default)]
 pub struct Faults {
     /// The peers on the other side of a partition.
-    pub cut_off: Vec<crate::Identity>,
+    pub cut_off: Vec<p2p::Identity>,
     /// How far the node's wall clock is ahead, or behind if negative.
     pub clock_offset_ms: i64,
     /// Whether the node is hostile.
@@ -203,12 +190,6 @@ impl Faults {
 impl Default for Elections {
     fn default() -> Self {
         Self { self_vote: true, self_vote_seconds: chain::SELF_VOTE_SECONDS }
-    }
-}
-
-impl Default for P2p {
-    fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 7700).into(), bootstrap: Vec::new(), federation: Vec::new() }
     }
 }
 

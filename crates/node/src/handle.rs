@@ -6,15 +6,15 @@ use api::Seen;
 use chain::{Genesis, Now};
 #[cfg(feature = "faults")]
 use chain::{Hashrate, RigId};
+use p2p::inbox::{Call, Inbox, Input, Priority};
+use p2p::queue_limit::QueueLimit;
+use p2p::{Network, Traffic};
 use replica::{Replica, Report};
 use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::Identity;
 use crate::arrivals::Arrivals;
-use crate::budget::Budget;
 use crate::clock::Clock;
-use crate::inbox::{Call, Inbox, Input, Priority};
-use crate::network::{self, Traffic};
 
 /// A running node. Cheap to clone.
 #[derive(Clone)]
@@ -22,12 +22,12 @@ pub(crate) struct Handle {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) identity: Identity,
     pub(crate) testing: bool,
-    pub(crate) calls: Budget,
+    pub(crate) calls: QueueLimit,
     pub(crate) inbox: Inbox,
     pub(crate) reports: broadcast::Sender<Report>,
     /// At least as far as any answer that has been given.
     pub(crate) seen: watch::Sender<Seen>,
-    pub(crate) network: network::Remote,
+    pub(crate) network: Network,
     pub(crate) clock: Clock,
     pub(crate) arrivals: Arrivals,
 }
@@ -87,7 +87,7 @@ impl Handle {
         call: Call,
         answer: oneshot::Receiver<T>,
     ) -> Result<T, Stopped> {
-        self.inbox.push(priority, Input::Call(call), Some(self.calls.charge(1).await));
+        self.inbox.push(priority, Input::Call(call), Some(self.calls.acquire(1).await));
         answer.await.map_err(|_| Stopped)
     }
 
@@ -127,7 +127,7 @@ impl Handle {
 impl Controls<'_> {
     /// Drops these peers and refuses them until the next call. An empty list heals.
     pub(crate) async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), Stopped> {
-        self.0.network.cut_off(peers).await
+        self.0.network.cut_off(peers).await.map_err(|_| Stopped)
     }
 
     /// Changes a rig's hashrate, its target or both. False if this node does not run that rig.

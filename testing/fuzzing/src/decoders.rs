@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Attestation, Block, Request, Seal};
 use futures::executor::block_on;
-use node::network::{Control, Frame, Purpose};
+use p2p::{Control, Frame, Purpose};
 
 use crate::{Outcome, encode, replica};
 

@@ -1,6 +1,6 @@
 //! Golden bytes: a sample of every message and of every stored row, recorded as hex in `data/`.
 //!
-//! These tests fail when an encoding changes. If you meant to change it, raise `WIRE_VERSION` or `STORE_VERSION` in the `node`
+//! These tests fail when an encoding changes. If you meant to change it, raise `WIRE_VERSION` or `STORE_VERSION` in the `p2p` or `node`
 //! crate, and record the new bytes:
 //!
 //! ```text

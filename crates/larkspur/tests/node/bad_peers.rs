@@ -6,7 +6,7 @@ use api::PageQuery;
 use borsh::BorshSerialize;
 use chain::{Block, Request};
 use lab::cluster::NodeId;
-use node::network::{Control, Frame, Versions, WIRE_VERSION};
+use p2p::{Control, Frame, Versions, WIRE_VERSION};
 use replica::{MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Offence};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -171,7 +171,7 @@ async fn a_peer_that_floods_with_harmless_messages_is_dropped() {
     }
     trial.convicts("direct", Offence::Flooding, async |it| while it.write(&burst).await {}).await;
 
-    let still_here = || Frame::Control(Control::StillHere);
+    let still_here = || Frame::Control(Control::KeepAlive);
     trial.convicts("control", Offence::Flooding, async |it| while it.send(still_here()).await {}).await;
 
     let gossip = async |it: &Stranger, salt| it.gossip(requests(salt, &[])).await;

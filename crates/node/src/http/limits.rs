@@ -10,9 +10,9 @@ use axum::extract::{ConnectInfo, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use governor::{DefaultKeyedRateLimiter, Quota};
+use p2p::connection_limiter::{Limits, subscriber};
 
 use super::failure::{Failure, Result};
-use crate::limiter::{Limits, subscriber};
 
 /// The largest block, in hex.
 pub(super) const MAX_BODY_BYTES: usize = 2 * chain::MAX_BLOCK_BYTES + 1024;

@@ -11,13 +11,13 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use p2p::connection_limiter::{ConnectionLimiter, Slot};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
 use super::limits::{CLIENT_TIMEOUT, MAX_HEAD_BYTES, SOCKET_BUFFER_BYTES};
-use crate::limiter::{Limiter, Slot};
 
 /// Even an event stream is closed in the end. Its reader resumes from its cursor.
 const LIFETIME: Duration = Duration::from_secs(3600);
@@ -37,7 +37,7 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-pub(super) async fn accept(listener: TcpListener, router: Router, limiter: Limiter) {
+pub(super) async fn accept(listener: TcpListener, router: Router, limiter: ConnectionLimiter) {
     let mut connections = JoinSet::new();
     loop {
         let Ok((socket, client)) = listener.accept().await else {

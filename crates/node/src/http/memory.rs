@@ -11,12 +11,12 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use futures::{StreamExt, stream};
+use p2p::connection_limiter::{Charge, Connection};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::failure::{Failure, Result};
 use super::limits::{CLIENT_TIMEOUT, MAX_BODY_BYTES};
-use crate::limiter::{Charge, Connection};
 
 /// A chunk's place in the list and the allocator's header, which matter if a body comes a byte at a time.
 const CHUNK_OVERHEAD_BYTES: usize = 80;

@@ -26,9 +26,9 @@ use self::limits::Rates;
 pub(crate) use self::listener::listen;
 use self::monitor::Monitor;
 use self::view::View;
-use crate::inbox::Priority;
-use crate::limiter::Limiter;
 use crate::{Handle, config};
+use p2p::connection_limiter::ConnectionLimiter;
+use p2p::inbox::Priority;
 
 /// What every route works with.
 #[derive(Clone)]
@@ -52,7 +52,7 @@ pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::A
         .layer(middleware::map_response(failure::in_one_format))
         .with_state(app.clone());
     tokio::join!(
-        listener::accept(listener, router, Limiter::new(limits::limits(testing))),
+        listener::accept(listener, router, ConnectionLimiter::new(limits::limits(testing))),
         app.monitor.watch(&app),
         rates.forget_idle()
     );
@@ -100,7 +100,7 @@ impl App {
         priority: Priority,
         act: impl FnOnce(&mut Replica, chain::Now) -> T + Send + 'static,
     ) -> Result<T> {
-        if !self.node.inbox.takes(priority, Instant::now()) {
+        if !self.node.inbox.accepts(priority, Instant::now()) {
             return Err(Failure::new(ErrorCode::Busy, "more requests are coming than this node can check"));
         }
         let guarded = |replica: &mut Replica, now| {

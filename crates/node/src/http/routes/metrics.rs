@@ -6,6 +6,7 @@ use api::{Election, ErrorCode, Layer, Sample, Signers, Standing, Status, Turnout
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use p2p::Traffic;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -15,7 +16,6 @@ use crate::Usage;
 use crate::arrivals::Arrivals;
 use crate::http::App;
 use crate::http::failure::{Failure, Result};
-use crate::network::Traffic;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

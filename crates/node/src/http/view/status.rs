@@ -2,9 +2,9 @@
 
 use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, Sample, Standing, Status};
 use chain::{BURIED_DEPTH, Header, Millis, SAVED_DEPTH, Seq};
+use p2p::IndependentPeers;
 
 use super::View;
-use crate::network::Independent;
 use crate::{Identity, turnout};
 
 /// A seal and a payout take a few message delays. Only a wait longer than this needs a reason.
@@ -60,7 +60,7 @@ impl View<'_> {
             && (self.replica.is_device() || self.out_of_touch().is_none())
     }
 
-    pub(in crate::http) fn status(&self, node: Identity, independent: Independent) -> Status {
+    pub(in crate::http) fn status(&self, node: Identity, independent: IndependentPeers) -> Status {
         let (standing, reason) =
             self.unready().map_or((Standing::Ready, None), |it| (it.standing, Some(it.reason)));
         let withdrawals = self.counts();

@@ -1,0 +1,80 @@
+use std::time::Duration;
+
+use tokio::time::advance;
+
+use super::*;
+
+fn limiter() -> ConnectionLimiter {
+    ConnectionLimiter::new(Limits { connections: 8, bytes: 1_000 })
+}
+
+fn call(limiter: &ConnectionLimiter, address: &str) -> Slot {
+    limiter.admit(SocketAddr::new(address.parse().unwrap(), 1))
+}
+
+fn is_evicted(slot: &Slot) -> bool {
+    slot.connection().poll_evicted(&Context::from_waker(Waker::noop())).is_ready()
+}
+
+#[test]
+fn a_crowd_in_one_network_evicts_only_itself_however_many_addresses_it_has() {
+    for (honest, crowd) in [
+        ("192.0.2.200", "192.0.2.1"),
+        ("192.0.3.1", "192.0.2.#"),
+        ("198.51.100.1", "192.0.#.1"),
+        ("::ffff:198.51.100.1", "::ffff:192.0.#.1"),
+        ("2001:db8:0:1::1", "2001:db8::#"),
+        ("2001:db8:1::1", "2001:db8:0:#::1"),
+        ("2001:db9::1", "2001:db8:#::1"),
+    ] {
+        let limiter = limiter();
+        let honest = [(); 3].map(|()| call(&limiter, honest));
+        let slots = Vec::from_iter((0..100).map(|n| call(&limiter, &crowd.replace('#', &n.to_string()))));
+
+        assert!(!honest.iter().any(is_evicted), "{crowd}");
+        assert_eq!(slots.iter().filter(|slot| !is_evicted(slot)).count(), 5, "{crowd}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn among_equals_the_longest_silent_goes_unless_it_is_protected() {
+    let (limiter, mut slots) = (limiter(), Vec::new());
+    for n in 0..9 {
+        slots.push(call(&limiter, &format!("10.{n}.0.1")));
+        slots[0].connection().protect();
+        advance(Duration::from_secs(1)).await;
+    }
+    slots[1].connection().touch();
+    slots.push(call(&limiter, "10.9.0.1"));
+
+    assert_eq!(Vec::from_iter((0..10).filter(|&n| is_evicted(&slots[n]))), [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_fresh_charge_evicts_smaller_ones_that_linger_and_waits_until_they_are_gone() {
+    let (limiter, context) = (limiter(), Context::from_waker(Waker::noop()));
+    let mut lingering = Vec::from_iter((0..5).map(|n| call(&limiter, &format!("10.{n}.0.1"))));
+    let _charges = Vec::from_iter(lingering.iter().map(|slot| slot.connection().charge(200)));
+    advance(Duration::from_secs(1)).await;
+
+    let honest = call(&limiter, "192.0.2.1");
+    let _batch = honest.connection().charge(500);
+    assert!(!is_evicted(&honest) && honest.connection().poll_room(&context).is_pending());
+
+    lingering.retain(|slot| !is_evicted(slot));
+    assert_eq!(lingering.len(), 2);
+    assert!(honest.connection().poll_room(&context).is_ready());
+}
+
+#[test]
+fn everything_is_given_back_whether_the_charge_or_the_connection_ends_first() {
+    let limiter = limiter();
+    let [first, second] = [(); 2].map(|()| call(&limiter, "192.0.2.1"));
+    let (mut outliving, brief) = (first.connection().charge(300), second.connection().charge(300));
+    drop((brief, first));
+    outliving.set(900);
+    assert_eq!(limiter.lock().bytes, 0);
+
+    drop((outliving, second));
+    assert!(limiter.lock().entries.is_empty());
+}

@@ -1,0 +1,203 @@
+//! The queues in front of the replica's thread.
+//!
+//! The bound is on the senders: each has a [`QueueLimit`](crate::queue_limit::QueueLimit) of its own, so one that floods
+//! waits or loses its own messages, and takes no room from the others.
+//!
+//! Users' requests are the one input that honest senders can bring faster than a machine checks it. They have a queue of
+//! their own, which gets a few milliseconds at a time, and [takes](Inbox::accepts) nothing more while it is behind.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use chain::Now;
+use replica::{Event, Replica};
+
+use crate::queue_limit::Permit;
+use crate::timeouts;
+
+/// The most inputs of each [`Priority`] between two flushes. Nothing is sent before the flush, so it must come soon.
+const BATCH: [usize; 5] = [128, 32, 16, 1, 1];
+
+/// Runs on the replica's thread, and returns what to do once the store is synced, if anything.
+pub type Call = Box<dyn FnOnce(&mut Replica, Now) -> Option<Answer> + Send>;
+
+/// Hands a [`Call`]'s result to its caller.
+pub type Answer = Box<dyn FnOnce() + Send>;
+
+/// Something for the replica's thread to do.
+pub enum Input {
+    /// An event for the replica to handle.
+    Event(Event),
+    /// A call from the HTTP API.
+    Call(Call),
+}
+
+/// Which queue an input waits in. Each queue keeps its order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// What a withdrawal waits for: votes, signatures, Basalt's replies and finished jobs.
+    Urgent,
+    /// Gossip that is waiting to be validated.
+    Gossip,
+    /// Calls from the HTTP API.
+    Client,
+    /// Sync data.
+    Bulk,
+    /// Up to [`replica::MAX_REQUESTS`] requests of users, from a client or a peer.
+    Requests,
+}
+
+/// Cheap to clone.
+#[derive(Clone, Default)]
+pub struct Inbox(Arc<(Mutex<Queues>, Condvar)>);
+
+#[derive(Default)]
+struct Queues {
+    waiting: [VecDeque<Waiting>; 5],
+    pushed: u64,
+    last_batch_was_urgent: bool,
+    closed: bool,
+}
+
+struct Waiting {
+    /// Its place among all inputs, whichever queue they went to.
+    number: u64,
+    since: Instant,
+    input: Input,
+    _permit: Option<Permit>,
+}
+
+impl Inbox {
+    /// Queues an input. Only a sender that is bounded in some other way may pass no charge.
+    pub fn push(&self, priority: Priority, input: Input, permit: Option<Permit>) {
+        let mut queues = self.lock();
+        if !queues.closed {
+            queues.pushed += 1;
+            let waiting = Waiting { number: queues.pushed, since: Instant::now(), input, _permit: permit };
+            queues.waiting[priority as usize].push_back(waiting);
+            drop(queues);
+            self.0.1.notify_one();
+        }
+    }
+
+    /// How many inputs wait in one queue.
+    pub fn backlog(&self, priority: Priority) -> usize {
+        self.lock().waiting[priority as usize].len()
+    }
+
+    /// Whether a queue is to be given more. Requests that are turned away come again, from their clients or in a peer's offer.
+    pub fn accepts(&self, priority: Priority, now: Instant) -> bool {
+        priority != Priority::Requests
+            || self.lock().waiting[priority as usize]
+                .front()
+                .is_none_or(|it| now < it.since + timeouts::MAX_REQUEST_BACKLOG)
+    }
+
+    /// The next batch, which is empty if none came within `patience`. `None` once the inbox is closed.
+    pub fn take(&self, max_wait: Duration) -> Option<Vec<Input>> {
+        let idle = |queues: &mut Queues| !queues.closed && queues.waiting.iter().all(VecDeque::is_empty);
+        let (mut queues, _) =
+            self.0.1.wait_timeout_while(self.lock(), max_wait, idle).unwrap_or_else(PoisonError::into_inner);
+        (!queues.closed).then(|| queues.next_batch())
+    }
+
+    /// Drops everything that waits, now and from now on.
+    pub fn close(&self) {
+        *self.lock() = Queues { closed: true, ..Queues::default() };
+        self.0.1.notify_one();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Queues> {
+        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Queues {
+    /// Urgent inputs go first and in a batch of their own, so that their answers do not wait for the rest. They
+    /// never get two turns in a row while others can go, so they cannot starve the blocks that they depend on.
+    fn next_batch(&mut self) -> Vec<Input> {
+        let [urgent, others @ ..] = &mut self.waiting;
+        let mut batch = Vec::new();
+        if urgent.is_empty() || self.last_batch_was_urgent {
+            // The replica ignores a peer that it has not been told of, so nothing may overtake the news of a connection.
+            let connected = urgent.iter().find(|it| matches!(it.input, Input::Event(Event::Connected(_))));
+            let barrier = connected.map_or(u64::MAX, |it| it.number);
+            for (queue, &most) in others.iter_mut().zip(&BATCH[1..]) {
+                let free = queue.partition_point(|it| it.number < barrier);
+                batch.extend(queue.drain(..free.min(most)).map(|it| it.input));
+            }
+        }
+        self.last_batch_was_urgent = batch.is_empty() && !urgent.is_empty();
+        if self.last_batch_was_urgent {
+            batch.extend(urgent.drain(..urgent.len().min(BATCH[0])).map(|it| it.input));
+        }
+        batch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use replica::PeerId;
+
+    use super::*;
+
+    fn push(inbox: &Inbox, priority: Priority, mark: u8) {
+        inbox.push(priority, Input::Event(Event::Disconnected(PeerId([mark; 32]))), None);
+    }
+
+    fn marks(inbox: &Inbox) -> Vec<u8> {
+        let mark = |input| if let Input::Event(Event::Disconnected(peer)) = input { peer.0[0] } else { 0 };
+        inbox.take(Duration::ZERO).unwrap().into_iter().map(mark).collect()
+    }
+
+    #[test]
+    fn a_vote_overtakes_gossip_but_a_stream_of_votes_does_not_starve_it() {
+        let inbox = Inbox::default();
+        push(&inbox, Priority::Gossip, 1);
+        push(&inbox, Priority::Urgent, 2);
+        assert_eq!(marks(&inbox), [2]);
+
+        push(&inbox, Priority::Urgent, 3);
+        assert_eq!(marks(&inbox), [1]);
+        assert_eq!(marks(&inbox), [3]);
+    }
+
+    #[test]
+    fn a_backlog_of_requests_holds_nothing_up_and_makes_the_node_busy_until_it_is_gone() {
+        let (inbox, before) = (Inbox::default(), Instant::now());
+        (1..=3).for_each(|mark| push(&inbox, Priority::Requests, mark));
+        push(&inbox, Priority::Gossip, 4);
+        let later = Instant::now() + timeouts::MAX_REQUEST_BACKLOG;
+        assert!(inbox.accepts(Priority::Requests, before) && !inbox.accepts(Priority::Requests, later));
+        assert!(inbox.accepts(Priority::Gossip, later));
+        assert_eq!(marks(&inbox), [4, 1]);
+
+        push(&inbox, Priority::Urgent, 5);
+        assert_eq!([marks(&inbox), marks(&inbox), marks(&inbox)], [[5], [2], [3]]);
+        assert!(inbox.accepts(Priority::Requests, later));
+    }
+
+    #[test]
+    fn gossip_never_overtakes_the_news_that_its_sender_has_connected() {
+        let inbox = Inbox::default();
+        push(&inbox, Priority::Urgent, 1);
+        assert_eq!(marks(&inbox), [1]);
+
+        inbox.push(Priority::Urgent, Input::Event(Event::Connected(PeerId([9; 32]))), None);
+        push(&inbox, Priority::Gossip, 2);
+        assert!(matches!(inbox.take(Duration::ZERO).unwrap()[..], [Input::Event(Event::Connected(_))]));
+    }
+
+    #[test]
+    fn strangers_who_keep_connecting_do_not_starve_the_gossip_that_came_before_them() {
+        let inbox = Inbox::default();
+        push(&inbox, Priority::Gossip, 1);
+
+        let gets_its_turn = (0..10).any(|stranger| {
+            inbox.push(Priority::Urgent, Input::Event(Event::Connected(PeerId([stranger; 32]))), None);
+            marks(&inbox).contains(&1)
+        });
+        assert!(gets_its_turn);
+    }
+}

@@ -1,0 +1,101 @@
+//! Starts the network's thread, and gives the other threads a handle to it.
+
+#[cfg(feature = "faults")]
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::{io, thread};
+
+use tokio::sync::{mpsc, oneshot};
+use vault::SecretKey;
+
+use crate::command::Command;
+use crate::config::Config;
+use crate::event_loop::EventLoop;
+use crate::inbox::Inbox;
+#[cfg(feature = "faults")]
+use crate::peer_address::Identity;
+use crate::traffic::{Counters, Traffic};
+
+/// Batches of commands that may wait. The network never waits for the replica, so the reverse cannot deadlock.
+const MAX_BATCHES: usize = 256;
+
+/// The network's thread has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the network has stopped")]
+pub struct NetworkStopped;
+
+/// The network's thread.
+pub struct NetworkThread {
+    stop: oneshot::Sender<()>,
+    thread: thread::JoinHandle<()>,
+}
+
+/// The other threads' end of the network.
+#[derive(Clone)]
+pub struct Network {
+    commands: mpsc::Sender<Vec<Command>>,
+    counters: Arc<Counters>,
+}
+
+/// Listens, starts to dial, and feeds `inbox` from then on.
+pub fn start(
+    identity: &SecretKey,
+    config: &Config,
+    #[cfg(feature = "faults")] cut_off: BTreeSet<Identity>,
+    inbox: Inbox,
+) -> io::Result<(Network, NetworkThread)> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (commands, commanded) = mpsc::channel(MAX_BATCHES);
+    let counters = Arc::<Counters>::default();
+    let event_loop = {
+        let _context = runtime.enter();
+        EventLoop::listen(
+            identity,
+            config,
+            #[cfg(feature = "faults")]
+            cut_off,
+            inbox,
+            counters.clone(),
+        )?
+    };
+    // As a task, the loop shares the scheduler's queue with its connections instead of waking it from outside.
+    runtime.spawn(event_loop.run(commanded));
+    let (stop, stopped) = oneshot::channel();
+    let thread = thread::Builder::new().name("network".into()).spawn(move || {
+        runtime.block_on(stopped).ok();
+        runtime.shutdown_background();
+    })?;
+    Ok((Network { commands, counters }, NetworkThread { stop, thread }))
+}
+
+impl NetworkThread {
+    /// Returns once the port is free and every connection is closed.
+    pub fn stop(self) {
+        drop(self.stop);
+        drop(self.thread.join());
+    }
+}
+
+impl Network {
+    /// For the replica's thread. It waits only if the network's own thread is behind, never for a peer.
+    pub fn command(&self, batch: Vec<Command>) -> Result<(), NetworkStopped> {
+        if batch.is_empty() { Ok(()) } else { self.commands.blocking_send(batch).map_err(|_| NetworkStopped) }
+    }
+
+    /// Disconnects these peers and refuses them until the next call. An empty list heals the partition.
+    #[cfg(feature = "faults")]
+    pub async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), NetworkStopped> {
+        let (done, in_force) = oneshot::channel();
+        let command = Command::CutOff(peers.into_iter().collect(), done);
+        self.commands.send(vec![command]).await.map_err(|_| NetworkStopped)?;
+        in_force.await.map_err(|_| NetworkStopped)
+    }
+
+    /// What has crossed the network since the start.
+    pub fn traffic(&self) -> Traffic {
+        self.counters.read()
+    }
+}
+
+#[cfg(test)]
+mod tests;

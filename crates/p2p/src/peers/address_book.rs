@@ -1,0 +1,148 @@
+//! The addresses that a node knows, and when each may next be dialled.
+//!
+//! As in Bitcoin Core, addresses are kept in buckets by who told us of them, and a new one displaces only another of
+//! its own bucket. So no source can flush the book, however many addresses it invents.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use rand::Rng;
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use crate::peer_address::{Host, Identity, PeerAddress};
+use crate::timeouts;
+
+const BUCKET_SIZE: usize = 64;
+const MAX_LOST: usize = 8;
+
+/// A learned address that fails this often in a row is forgotten, unless it is that of a lost peer.
+const MAX_FAILURES: u32 = 5;
+
+/// Where an address came from, which names its bucket. From the least trusted to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Source {
+    /// Any of the federation's hosts told us of it. They count as one source, since they may act as one.
+    FromHosts,
+    /// Any other peer told us of it, or it dialled us. The number stands for the network group that this came from.
+    FromOtherPeer(u8),
+    /// This configured peer told us of it.
+    FromConfigured(Identity),
+    /// The operator listed it, and it is not one of the federation's hosts.
+    Configured,
+    /// The operator listed it as one of the federation's hosts.
+    Federation,
+}
+
+struct Entry {
+    address: PeerAddress,
+    source: Source,
+    failures: u32,
+    not_before: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct AddressBook {
+    entries: BTreeMap<Identity, Entry>,
+    /// Peers that we did not choose to leave, oldest first. They may be all that we know of a partition's far side.
+    lost: VecDeque<Identity>,
+}
+
+impl AddressBook {
+    /// Only a more trusted source changes an entry. It must be able to, or a liar could block a peer by naming it first.
+    pub(super) fn learn(&mut self, address: PeerAddress, source: Source, rng: &mut impl Rng) {
+        if self.source(&address.identity) >= Some(source) {
+            return;
+        }
+        let bucket =
+            || self.entries.iter().filter(|(peer, it)| it.source == source && self.is_evictable(peer, it));
+        if bucket().count() >= BUCKET_SIZE
+            && let Some((&evicted, _)) = bucket().choose(rng)
+        {
+            self.entries.remove(&evicted);
+        }
+        self.entries.insert(address.identity, Entry { address, source, failures: 0, not_before: None });
+    }
+
+    /// The peer itself dialled us from `address`, which beats hearsay but not the configuration.
+    pub(super) fn learn_from_inbound(&mut self, address: PeerAddress, source: Source, rng: &mut impl Rng) {
+        match self.entries.get_mut(&address.identity) {
+            Some(known) if known.source < Source::Configured => known.address = address,
+            _ => self.learn(address, source, rng),
+        }
+    }
+
+    pub(super) fn source(&self, peer: &Identity) -> Option<Source> {
+        self.entries.get(peer).map(|entry| entry.source)
+    }
+
+    /// The addresses that may be dialled now.
+    pub(super) fn due(&self, now: Instant) -> impl Iterator<Item = (&PeerAddress, Source)> {
+        let due = self.entries.values().filter(move |entry| entry.not_before.is_none_or(|time| time <= now));
+        due.map(|entry| (&entry.address, entry.source))
+    }
+
+    /// Some addresses to pass on, taken from each bucket in turn so that no source fills the answer. Names stay
+    /// private: a stranger's name is a lookup that we were told to make.
+    pub(super) fn sample(&self, count: usize, rng: &mut impl Rng) -> Vec<PeerAddress> {
+        let sound = |entry: &&Entry| entry.failures == 0 && matches!(entry.address.host, Host::Ip(_));
+        let mut entries: Vec<_> = self.entries.values().filter(sound).collect();
+        entries.shuffle(rng);
+        let mut taken = BTreeMap::<Source, usize>::new();
+        entries.sort_by_cached_key(|entry| *taken.entry(entry.source).and_modify(|n| *n += 1).or_default());
+        entries.into_iter().take(count).map(|entry| entry.address.clone()).collect()
+    }
+
+    pub(super) fn is_lost(&self, peer: &Identity) -> bool {
+        self.lost.contains(peer)
+    }
+
+    pub(super) fn mark_lost(&mut self, peer: Identity) {
+        if !self.is_lost(&peer) {
+            self.lost.push_back(peer);
+        }
+        if self.lost.len() > MAX_LOST {
+            self.lost.pop_front();
+        }
+    }
+
+    /// The peer has answered our hello. If it had no room, it is left alone for a while.
+    pub(super) fn reached(&mut self, peer: &Identity, full: bool, now: Instant) {
+        self.lost.retain(|lost| lost != peer);
+        if let Some(entry) = self.entries.get_mut(peer) {
+            entry.failures = 0;
+            let wait = if entry.source == Source::Configured {
+                timeouts::FULL_CONFIGURED_REDIAL
+            } else {
+                timeouts::MAX_REDIAL
+            };
+            entry.not_before = full.then(|| now + wait);
+        }
+    }
+
+    /// Backs off, and says whether this is the first failure in a row.
+    ///
+    /// The wait is random, so two nodes that dialled each other at once, and both refused the second connection,
+    /// do not do so again.
+    pub(super) fn failed(&mut self, peer: &Identity, now: Instant, rng: &mut impl Rng) -> bool {
+        let Some(entry) = self.entries.get_mut(peer) else { return false };
+        let longest = if entry.source == Source::Federation {
+            timeouts::MAX_FEDERATION_REDIAL
+        } else {
+            timeouts::MAX_REDIAL
+        };
+        let wait = timeouts::FIRST_REDIAL.saturating_mul(2_u32.saturating_pow(entry.failures)).min(longest);
+        entry.not_before = entry.not_before.max(Some(now + wait.mul_f64(rng.random_range(0.5..1.5))));
+        entry.failures = entry.failures.saturating_add(1);
+        let failures = entry.failures;
+        if failures >= MAX_FAILURES
+            && self.entries.get(peer).is_some_and(|entry| self.is_evictable(peer, entry))
+        {
+            self.entries.remove(peer);
+        }
+        failures == 1
+    }
+
+    fn is_evictable(&self, peer: &Identity, entry: &Entry) -> bool {
+        entry.source < Source::Configured && !self.is_lost(peer)
+    }
+}

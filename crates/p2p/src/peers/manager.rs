@@ -1,0 +1,412 @@
+//! Whom to dial, admit and leave. A plain state machine.
+//!
+//! Every node keeps [`OUTBOUND`] connections of its own choosing, so the average node has twice that. Two habits
+//! keep the graph in one piece. A peer that was lost is dialled until it is back, even after it has been replaced,
+//! which mends a partition within seconds of its end. And now and then a node swaps its oldest peer for a random
+//! one, which in time mends any split that nobody remembers.
+//!
+//! Whoever surrounds a producer keeps its blocks out of an election, and the federation's hosts are well placed to try:
+//! everyone knows them, and they can invent any number of other peers. So they hold none of a node's places, and what
+//! they say can win only half. The one thing that no crowd of invented peers can break is the link to a *configured
+//! peer*: an entry of `p2p.bootstrap` that is not a federation host. It is always dialled and always admitted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::Instant;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+
+use super::address_book::{AddressBook, Source};
+use super::netgroup::{NetGroup, NetGroups};
+use crate::config::Config;
+use crate::peer_address::{Host, Identity, PeerAddress};
+use crate::protocols::frame::{Control, Purpose};
+use crate::timeouts;
+use crate::traffic::IndependentPeers;
+
+const OUTBOUND: usize = 4;
+
+/// The outbound places that are kept for addresses which a configured peer told us of, while there are any.
+const OUTBOUND_RECOMMENDED: usize = 2;
+
+const MAX_INBOUND_GOSSIP: usize = 12;
+const MAX_INBOUND_FEDERATION: usize = 256;
+const ADDRESSES_SHARED: usize = 16;
+
+/// Something for the network's loop to do.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum PeerAction {
+    Dial(PeerAddress),
+    Send(Identity, Control),
+    Close(Identity),
+    /// Send every new block to this peer, since others could crowd it out of the mesh.
+    RelayBlocks(Identity),
+}
+
+/// What a peer is to this node, which decides the places that it competes for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PeerClass {
+    Host,
+    Configured,
+    /// A configured peer told us of it.
+    Recommended,
+    Other,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    AwaitingHello,
+    /// We told it that we are full, and give it a moment to read that and leave.
+    Rejected,
+    Admitted,
+    Closing,
+}
+
+struct Peer {
+    outbound: bool,
+    ip: IpAddr,
+    purpose: Purpose,
+    state: State,
+    since: Instant,
+}
+
+pub(crate) struct PeerManager {
+    me: Identity,
+    port: u16,
+    book: AddressBook,
+    groups: NetGroups,
+    dialling: BTreeMap<Identity, Instant>,
+    connections: BTreeMap<Identity, Peer>,
+    /// Whether this node must reach every one of the federation's hosts.
+    pub(crate) in_federation: bool,
+    /// Peers that have proved a signer's key. They never lose their place to a stranger.
+    pub(crate) signers: BTreeSet<Identity>,
+    next_swap: Instant,
+    rng: StdRng,
+}
+
+impl PeerManager {
+    pub(crate) fn new(me: Identity, config: &Config, now: Instant, mut rng: StdRng) -> Self {
+        let mut book = AddressBook::default();
+        for address in config.bootstrap.iter().filter(|address| address.identity != me) {
+            book.learn(address.clone(), Source::Configured, &mut rng);
+            // A node that starts during a partition has then lost something on the far side too.
+            book.mark_lost(address.identity);
+        }
+        for address in config.federation.iter().filter(|address| address.identity != me) {
+            book.learn(address.clone(), Source::Federation, &mut rng);
+        }
+        Self {
+            me,
+            port: config.listen.port(),
+            book,
+            groups: NetGroups::new(&config.federation, rng.random()),
+            dialling: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            in_federation: false,
+            signers: BTreeSet::new(),
+            next_swap: now + timeouts::PEER_ROTATION_INTERVAL.mul_f64(rng.random()),
+            rng,
+        }
+    }
+
+    /// What to do now. Peers that are `barred` are not dialled, but neither are they forgotten.
+    pub(crate) fn plan(&mut self, now: Instant, blocked: impl Fn(&Identity) -> bool) -> Vec<PeerAction> {
+        let mut actions = self.review_connections(now);
+        for address in self.choose_dials(now, blocked) {
+            self.dialling.insert(address.identity, now);
+            actions.push(PeerAction::Dial(address));
+        }
+        actions
+    }
+
+    pub(crate) fn independent(&self) -> IndependentPeers {
+        let admitted = || self.connections.iter().filter(|(_, it)| it.state == State::Admitted);
+        IndependentPeers {
+            peers: admitted().filter(|(peer, _)| self.class(peer) != PeerClass::Host).count(),
+            configured: admitted().filter(|(peer, _)| self.class(peer) == PeerClass::Configured).count(),
+        }
+    }
+
+    pub(crate) fn connected(
+        &mut self,
+        peer: Identity,
+        ip: IpAddr,
+        outbound: bool,
+        now: Instant,
+    ) -> Option<PeerAction> {
+        let purpose = if outbound && self.needs(&peer) { Purpose::Federation } else { Purpose::Gossip };
+        self.connections
+            .insert(peer, Peer { outbound, ip, purpose, state: State::AwaitingHello, since: now });
+        outbound.then(|| {
+            self.dialling.remove(&peer);
+            PeerAction::Send(peer, Control::Hello { port: self.port, purpose })
+        })
+    }
+
+    /// True if the operator should hear of it: the address is from the configuration, and has just begun to fail.
+    pub(crate) fn dial_failed(&mut self, peer: &Identity, now: Instant) -> bool {
+        self.dialling.remove(peer);
+        !self.connections.contains_key(peer)
+            && self.book.failed(peer, now, &mut self.rng)
+            && self.book.source(peer) >= Some(Source::Configured)
+    }
+
+    pub(crate) fn disconnected(&mut self, peer: &Identity, now: Instant) {
+        let Some(connection) = self.connections.remove(peer) else { return };
+        if connection.is_outbound_gossip() {
+            self.book.mark_lost(*peer);
+        }
+        self.book.failed(peer, now, &mut self.rng);
+    }
+
+    /// Control frames that come out of turn are ignored.
+    pub(crate) fn handle_control(
+        &mut self,
+        peer: Identity,
+        control: Control,
+        now: Instant,
+    ) -> Vec<PeerAction> {
+        let Some(connection) = self.connections.get_mut(&peer) else { return Vec::new() };
+        let (ip, outbound) = (connection.ip, connection.outbound);
+        match (connection.state, control) {
+            (State::AwaitingHello, Control::Hello { port, purpose }) if !outbound => {
+                self.handle_hello(PeerAddress { identity: peer, host: ip.into(), port }, ip, purpose, now)
+            }
+            (State::AwaitingHello, Control::Welcome { addresses, full }) if outbound => {
+                connection.state = if full { State::Closing } else { State::Admitted };
+                self.book.reached(&peer, full, now);
+                // An address on the teller's own loopback means something else here.
+                let usable = |address: &PeerAddress| {
+                    let routable =
+                        matches!(address.host, Host::Ip(at) if ip.is_loopback() || !at.is_loopback());
+                    routable && address.identity != self.me
+                };
+                let source = match self.class(&peer) {
+                    PeerClass::Host => Source::FromHosts,
+                    PeerClass::Configured => Source::FromConfigured(peer),
+                    PeerClass::Recommended | PeerClass::Other => {
+                        Source::FromOtherPeer(self.groups.bucket(ip))
+                    }
+                };
+                for address in addresses.into_iter().take(ADDRESSES_SHARED).filter(usable) {
+                    self.book.learn(address, source, &mut self.rng);
+                }
+                if full { vec![PeerAction::Close(peer)] } else { self.relay_if_configured(peer) }
+            }
+            (State::Admitted, Control::RelayBlocks) if connection.purpose == Purpose::Gossip => {
+                vec![PeerAction::RelayBlocks(peer)]
+            }
+            (State::Admitted, Control::UpgradeToFederation) if self.in_federation => {
+                connection.purpose = Purpose::Federation;
+                Vec::from_iter(self.evict_for_signer())
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn handle_hello(
+        &mut self,
+        address: PeerAddress,
+        ip: IpAddr,
+        purpose: Purpose,
+        now: Instant,
+    ) -> Vec<PeerAction> {
+        let peer = address.identity;
+        let purpose = if self.in_federation { purpose } else { Purpose::Gossip };
+        let crowded = purpose == Purpose::Gossip
+            && self.needs_slot(&peer)
+            && self.inbound_peers().count() >= MAX_INBOUND_GOSSIP;
+        let evicted = if crowded { self.evict_for_inbound(ip) } else { None };
+        let full = crowded && evicted.is_none();
+        let addresses = self.book.sample(ADDRESSES_SHARED, &mut self.rng);
+        self.book.learn_from_inbound(address, Source::FromOtherPeer(self.groups.bucket(ip)), &mut self.rng);
+        self.book.reached(&peer, false, now);
+        if let Some(connection) = self.connections.get_mut(&peer) {
+            connection.purpose = purpose;
+            connection.state = if full { State::Rejected } else { State::Admitted };
+        }
+        let mut actions = vec![PeerAction::Send(peer, Control::Welcome { addresses, full })];
+        actions.extend(self.relay_if_configured(peer));
+        actions.extend(evicted.into_iter().chain(self.evict_for_signer()));
+        actions
+    }
+
+    fn relay_if_configured(&self, peer: Identity) -> Vec<PeerAction> {
+        if self.class(&peer) == PeerClass::Configured {
+            vec![PeerAction::RelayBlocks(peer), PeerAction::Send(peer, Control::RelayBlocks)]
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// The connections that hold the inbound places.
+    fn inbound_peers(&self) -> impl Iterator<Item = (&Identity, &Peer)> {
+        let connections = self.connections.iter();
+        connections.filter(|(peer, it)| !it.outbound && it.serves(Purpose::Gossip) && self.needs_slot(peer))
+    }
+
+    /// The newest caller of the largest network group goes, if that spreads the places more evenly. So one group cannot
+    /// keep others out, and reconnecting never displaces anyone.
+    fn evict_for_inbound(&mut self, ip: IpAddr) -> Option<PeerAction> {
+        let held =
+            |group: NetGroup| self.inbound_peers().filter(|(_, it)| self.groups.of(it.ip) == group).count();
+        let inbound_peers =
+            self.inbound_peers().map(|(peer, it)| (held(self.groups.of(it.ip)), it.since, *peer));
+        let (most, _, newest) = inbound_peers.max()?;
+        if most > held(self.groups.of(ip)) + 1 { self.close(newest) } else { None }
+    }
+
+    /// Anyone can claim to be a signer, so when the places run out, one that has not proved it goes.
+    fn evict_for_signer(&mut self) -> Option<PeerAction> {
+        let claimed = || self.connections.iter().filter(|(_, c)| c.serves(Purpose::Federation));
+        if claimed().count() <= MAX_INBOUND_FEDERATION {
+            return None;
+        }
+        let unproven = claimed().filter(|(peer, _)| !self.signers.contains(peer) && !self.needs(peer));
+        let evicted =
+            unproven.map(|(peer, _)| *peer).collect::<Vec<_>>().into_iter().choose(&mut self.rng)?;
+        self.close(evicted)
+    }
+
+    /// Claims the connections that we have come to need, and closes those that have no more reason to exist.
+    fn review_connections(&mut self, now: Instant) -> Vec<PeerAction> {
+        let (mut actions, mut unwanted) = (Vec::new(), Vec::new());
+        for (&peer, connection) in &mut self.connections {
+            let needed = self.in_federation && self.book.source(&peer) == Some(Source::Federation);
+            match (connection.state, connection.purpose) {
+                (State::Admitted, Purpose::Gossip) if needed => {
+                    connection.purpose = Purpose::Federation;
+                    actions.push(PeerAction::Send(peer, Control::UpgradeToFederation));
+                }
+                (State::Admitted, Purpose::Federation) if !self.in_federation => unwanted.push(peer),
+                (State::AwaitingHello | State::Rejected, _)
+                    if now > connection.since + timeouts::ADMISSION =>
+                {
+                    unwanted.push(peer);
+                }
+                _ => {}
+            }
+        }
+        unwanted.extend(self.surplus());
+        actions.extend(unwanted.into_iter().filter_map(|peer| self.close(peer)));
+        actions
+    }
+
+    /// The oldest outbound connection of a kind of which there are too many. One link to a host may always stay, and
+    /// more only stand in for peers that the node has yet to find.
+    fn surplus(&self) -> Option<Identity> {
+        let chosen = |class: PeerClass| {
+            let ours = self
+                .connections
+                .iter()
+                .filter(move |(peer, it)| it.is_outbound_gossip() && self.class(peer) == class);
+            ours.map(|(peer, connection)| (connection.since, *peer))
+        };
+        let recommended = chosen(PeerClass::Recommended).count();
+        let taken = recommended + chosen(PeerClass::Other).count();
+        let oldest = if taken > OUTBOUND {
+            chosen(if recommended > OUTBOUND_RECOMMENDED { PeerClass::Recommended } else { PeerClass::Other })
+                .min()
+        } else {
+            chosen(PeerClass::Host)
+                .min()
+                .filter(|_| chosen(PeerClass::Host).count() > (OUTBOUND - taken).max(1))
+        };
+        oldest.map(|(_, peer)| peer)
+    }
+
+    fn choose_dials(&mut self, now: Instant, blocked: impl Fn(&Identity) -> bool) -> Vec<PeerAddress> {
+        let free = |peer: &Identity| {
+            !self.connections.contains_key(peer) && !self.dialling.contains_key(peer) && !blocked(peer)
+        };
+        let (mut dials, mut others): (Vec<_>, Vec<_>) = self
+            .book
+            .due(now)
+            .filter(|(address, _)| free(&address.identity))
+            .map(|(address, source)| (address, PeerClass::of(Some(source))))
+            .partition(|(address, _)| self.must_reach(&address.identity));
+        let [hosts, recommended, other_peers] = [PeerClass::Host, PeerClass::Recommended, PeerClass::Other]
+            .map(|class| self.outbound(class, now));
+
+        let mut draw = |count: usize, wanted: &[PeerClass]| {
+            let suitable = others.iter().copied().filter(|(_, class)| wanted.contains(class));
+            let drawn = suitable.choose_multiple(&mut self.rng, count);
+            others.retain(|(other, _)| drawn.iter().all(|(address, _)| address.identity != other.identity));
+            dials.extend(&drawn);
+            drawn.len()
+        };
+        let mut have = recommended + other_peers;
+        have += draw(OUTBOUND_RECOMMENDED.saturating_sub(recommended), &[PeerClass::Recommended]);
+        have += draw(OUTBOUND.saturating_sub(have), &[PeerClass::Recommended, PeerClass::Other]);
+        draw(OUTBOUND.saturating_sub(have + hosts), &[PeerClass::Host]);
+        if now >= self.next_swap {
+            draw(1, &[PeerClass::Recommended, PeerClass::Other]);
+            // Parts that know nothing of each other still share the hosts, which can tell each of the other.
+            draw(1, &[PeerClass::Host]);
+            self.next_swap = now + timeouts::PEER_ROTATION_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5));
+        }
+        dials.into_iter().map(|(address, _)| address.clone()).collect()
+    }
+
+    /// The outbound gossip connections of a class, with those that are on their way.
+    fn outbound(&self, class: PeerClass, now: Instant) -> usize {
+        let ours = |c: &Peer| c.outbound && c.purpose == Purpose::Gossip && c.state != State::Closing;
+        let made = self.connections.iter().filter(|(_, connection)| ours(connection)).map(|(peer, _)| peer);
+        let dials = self
+            .dialling
+            .iter()
+            .filter(|(peer, since)| !self.must_reach(peer) && now < **since + timeouts::SLOW_DIAL);
+        made.chain(dials.map(|(peer, _)| peer)).filter(|peer| self.class(peer) == class).count()
+    }
+
+    fn must_reach(&self, peer: &Identity) -> bool {
+        self.needs(peer) || self.book.is_lost(peer) || self.class(peer) == PeerClass::Configured
+    }
+
+    fn class(&self, peer: &Identity) -> PeerClass {
+        PeerClass::of(self.book.source(peer))
+    }
+
+    /// The configuration bounds how many hosts and configured peers there are, so they need no place.
+    fn needs_slot(&self, peer: &Identity) -> bool {
+        matches!(self.class(peer), PeerClass::Recommended | PeerClass::Other)
+    }
+
+    fn needs(&self, peer: &Identity) -> bool {
+        self.in_federation && self.book.source(peer) == Some(Source::Federation)
+    }
+
+    fn close(&mut self, peer: Identity) -> Option<PeerAction> {
+        self.connections.get_mut(&peer)?.state = State::Closing;
+        Some(PeerAction::Close(peer))
+    }
+}
+
+impl PeerClass {
+    fn of(source: Option<Source>) -> Self {
+        match source {
+            Some(Source::Federation) => Self::Host,
+            Some(Source::Configured) => Self::Configured,
+            Some(Source::FromConfigured(_)) => Self::Recommended,
+            Some(Source::FromHosts | Source::FromOtherPeer(_)) | None => Self::Other,
+        }
+    }
+}
+
+impl Peer {
+    fn serves(&self, purpose: Purpose) -> bool {
+        self.state == State::Admitted && self.purpose == purpose
+    }
+
+    fn is_outbound_gossip(&self) -> bool {
+        self.outbound && self.serves(Purpose::Gossip)
+    }
+}
+
+#[cfg(test)]
+mod eclipse_tests;
+#[cfg(test)]
+mod tests;

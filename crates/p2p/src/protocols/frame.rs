@@ -1,0 +1,126 @@
+//! What travels on a lane: a kind, a length of four bytes, and that many bytes.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use replica::{Bytes, MAX_DIRECT_BYTES};
+
+use crate::peer_address::PeerAddress;
+
+const MESSAGE: u8 = 0;
+const CONTROL: u8 = 1;
+const MAX_CONTROL_BYTES: usize = 4096;
+
+/// One unit of a lane's traffic.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Frame {
+    /// From one replica to another.
+    Message(Bytes),
+    /// About the connection itself.
+    Control(Control),
+}
+
+/// What two nodes say to each other about their connection.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Control {
+    /// The dialler's first word.
+    Hello {
+        /// Where it listens, on the address that it came from.
+        port: u16,
+        /// Why it dialled.
+        purpose: Purpose,
+    },
+    /// The answer to a hello.
+    Welcome {
+        /// Some other nodes.
+        addresses: Vec<PeerAddress>,
+        /// There is no room, so the dialler should try those instead.
+        full: bool,
+    },
+    /// From now on the sender needs this connection for [`Purpose::Federation`].
+    UpgradeToFederation,
+    /// Sent when there has been nothing else to say, so that silence means trouble.
+    KeepAlive,
+    /// The sender's operator listed the receiver. Both now send each other every new block, whatever their meshes are.
+    RelayBlocks,
+}
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Purpose {
+    /// An edge of the gossip graph. Any other node would do as well.
+    Gossip,
+    /// A signer's line to one of the federation's hosts.
+    Federation,
+}
+
+impl Frame {
+    /// Reads the next frame. One that breaks the format or its bounds is [`io::ErrorKind::InvalidData`].
+    pub async fn read(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        Self::read_reporting_length(reader, drop).await
+    }
+
+    /// The same, and tells `on_length` the length of a message before any memory is set aside for it.
+    pub(crate) async fn read_reporting_length(
+        reader: &mut (impl AsyncRead + Unpin),
+        on_length: impl FnOnce(usize),
+    ) -> io::Result<Self> {
+        let mut header = [0; 5];
+        reader.read_exact(&mut header).await?;
+        let [kind, length @ ..] = header;
+        let length = u32::from_be_bytes(length) as usize;
+        match kind {
+            MESSAGE if length <= MAX_DIRECT_BYTES => {
+                on_length(length);
+                Ok(Self::Message(body(reader, length).await?.into()))
+            }
+            CONTROL if length <= MAX_CONTROL_BYTES => borsh::from_slice(&body(reader, length).await?)
+                .map(Self::Control)
+                .map_err(|_| io::ErrorKind::InvalidData.into()),
+            _ => Err(io::ErrorKind::InvalidData.into()),
+        }
+    }
+
+    /// Writes the frame without flushing.
+    pub async fn write(&self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let (kind, body) = match self {
+            Self::Message(bytes) => (MESSAGE, &**bytes),
+            Self::Control(control) => (CONTROL, &*borsh::to_vec(control)?),
+        };
+        let [a, b, c, d] = u32::try_from(body.len()).map_err(io::Error::other)?.to_be_bytes();
+        writer.write_all(&[kind, a, b, c, d]).await?;
+        writer.write_all(body).await
+    }
+}
+
+/// A buffer that grew step by step would leave the allocator with as much again in holes, which no budget sees.
+async fn body(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Vec<u8>> {
+    let mut body = vec![0; length];
+    reader.read_exact(&mut body).await?;
+    Ok(body)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+
+    use super::*;
+
+    #[test]
+    fn frames_come_out_as_they_went_in() {
+        let frames = [Frame::Message(vec![7; 100_000].into()), Frame::Control(Control::UpgradeToFederation)];
+        let mut wire = Vec::new();
+        frames.iter().for_each(|frame| block_on(frame.write(&mut wire)).unwrap());
+
+        let mut wire = &wire[..];
+        frames.iter().for_each(|frame| assert_eq!(&block_on(Frame::read(&mut wire)).unwrap(), frame));
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_on_its_header_alone() {
+        let header = [&[MESSAGE][..], &(MAX_DIRECT_BYTES as u32 + 1).to_be_bytes()].concat();
+
+        assert_eq!(block_on(Frame::read(&mut &header[..])).unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+}

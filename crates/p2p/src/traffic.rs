@@ -1,0 +1,76 @@
+//! Counts of what crosses the peer-to-peer network.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+/// How many of the admitted peers are not the federation's hosts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IndependentPeers {
+    /// All of them. Anyone can make such a peer, the federation too.
+    pub peers: usize,
+    /// Those that the operator listed.
+    pub configured: usize,
+}
+
+/// What has crossed since the node started. Bytes are counted at the sockets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Bytes sent.
+    pub bytes_sent: u64,
+    /// Bytes received.
+    pub bytes_received: u64,
+    /// Messages lost because a queue was full, in either direction.
+    pub messages_dropped: u64,
+    /// Times that a peer was dropped for an offence.
+    pub peers_banned: u64,
+    /// The peers of the moment that are not the federation's hosts.
+    pub independent: IndependentPeers,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    bytes_sent: AtomicU64,
+    bytes_received: AtomicU64,
+    messages_dropped: AtomicU64,
+    peers_banned: AtomicU64,
+    independent_peers: AtomicUsize,
+    configured_peers: AtomicUsize,
+}
+
+impl Counters {
+    pub(crate) fn wrote_bytes(&self, bytes: usize) -> usize {
+        self.bytes_sent.fetch_add(bytes as u64, Relaxed);
+        bytes
+    }
+
+    pub(crate) fn read_bytes(&self, bytes: usize) -> usize {
+        self.bytes_received.fetch_add(bytes as u64, Relaxed);
+        bytes
+    }
+
+    pub(crate) fn dropped(&self) {
+        self.messages_dropped.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn banned(&self) {
+        self.peers_banned.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn set_independent(&self, IndependentPeers { peers, configured }: IndependentPeers) {
+        self.independent_peers.store(peers, Relaxed);
+        self.configured_peers.store(configured, Relaxed);
+    }
+
+    pub(crate) fn read(&self) -> Traffic {
+        Traffic {
+            bytes_sent: self.bytes_sent.load(Relaxed),
+            bytes_received: self.bytes_received.load(Relaxed),
+            messages_dropped: self.messages_dropped.load(Relaxed),
+            peers_banned: self.peers_banned.load(Relaxed),
+            independent: IndependentPeers {
+                peers: self.independent_peers.load(Relaxed),
+                configured: self.configured_peers.load(Relaxed),
+            },
+        }
+    }
+}
