@@ -1,10 +1,12 @@
-//! The queues in front of the replica's thread.
+//! The queues in front of the replica's thread. The network fills them, and the node adds API calls, Basalt's replies
+//! and finished jobs.
 //!
-//! The bound is on the senders: each has a [`QueueLimit`](crate::queue_limit::QueueLimit) of its own, so one that floods
-//! waits or loses its own messages, and takes no room from the others.
+//! The limits are on the senders. Each has a [`QueueLimit`](crate::queue_limit::QueueLimit) of its own, so one that
+//! floods the node waits or loses its own messages, and takes no room from the others.
 //!
-//! Users' requests are the one input that honest senders can bring faster than a machine checks it. They have a queue of
-//! their own, which gets a few milliseconds at a time, and [takes](Inbox::accepts) nothing more while it is behind.
+//! Users' requests are the only input that honest senders can deliver faster than a machine can check it. They have a
+//! queue of their own, which gets a few milliseconds at a time, and [accepts](Inbox::accepts) nothing more while it is
+//! behind.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -36,7 +38,7 @@ pub enum Input {
 /// Which queue an input waits in. Each queue keeps its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// What a withdrawal waits for: votes, signatures, Basalt's replies and finished jobs.
+    /// Everything that a withdrawal waits for: votes, signatures, Basalt's replies and finished jobs.
     Urgent,
     /// Gossip that is waiting to be validated.
     Gossip,
@@ -48,7 +50,7 @@ pub enum Priority {
     Requests,
 }
 
-/// Cheap to clone.
+/// The queues. Clones share them.
 #[derive(Clone, Default)]
 pub struct Inbox(Arc<(Mutex<Queues>, Condvar)>);
 
@@ -61,7 +63,7 @@ struct Queues {
 }
 
 struct Waiting {
-    /// Its place among all inputs, whichever queue they went to.
+    /// Its position among all inputs, whichever queue they went to.
     number: u64,
     since: Instant,
     input: Input,
@@ -69,7 +71,7 @@ struct Waiting {
 }
 
 impl Inbox {
-    /// Queues an input. Only a sender that is bounded in some other way may pass no charge.
+    /// Queues an input. Only a sender that is bounded in some other way may pass no permit.
     pub fn push(&self, priority: Priority, input: Input, permit: Option<Permit>) {
         let mut queues = self.lock();
         if !queues.closed {
@@ -86,7 +88,8 @@ impl Inbox {
         self.lock().waiting[priority as usize].len()
     }
 
-    /// Whether a queue is to be given more. Requests that are turned away come again, from their clients or in a peer's offer.
+    /// Whether a queue accepts more input. Requests that are refused come again, from their clients or in a peer's
+    /// offer.
     pub fn accepts(&self, priority: Priority, now: Instant) -> bool {
         priority != Priority::Requests
             || self.lock().waiting[priority as usize]
@@ -94,7 +97,8 @@ impl Inbox {
                 .is_none_or(|it| now < it.since + timeouts::MAX_REQUEST_BACKLOG)
     }
 
-    /// The next batch, which is empty if none came within `patience`. `None` once the inbox is closed.
+    /// Waits for the next batch, which is empty if nothing arrived within `max_wait`. Returns `None` once the inbox is
+    /// closed.
     pub fn take(&self, max_wait: Duration) -> Option<Vec<Input>> {
         let idle = |queues: &mut Queues| !queues.closed && queues.waiting.iter().all(VecDeque::is_empty);
         let (mut queues, _) =
@@ -102,7 +106,7 @@ impl Inbox {
         (!queues.closed).then(|| queues.next_batch())
     }
 
-    /// Drops everything that waits, now and from now on.
+    /// Drops every waiting input, and every input that is pushed from now on.
     pub fn close(&self) {
         *self.lock() = Queues { closed: true, ..Queues::default() };
         self.0.1.notify_one();
@@ -114,13 +118,13 @@ impl Inbox {
 }
 
 impl Queues {
-    /// Urgent inputs go first and in a batch of their own, so that their answers do not wait for the rest. They
-    /// never get two turns in a row while others can go, so they cannot starve the blocks that they depend on.
+    /// Urgent inputs go first and in a batch of their own, so that their answers do not wait for the rest. They never
+    /// get two turns in a row while other inputs are ready, so they cannot starve the blocks that they depend on.
     fn next_batch(&mut self) -> Vec<Input> {
         let [urgent, others @ ..] = &mut self.waiting;
         let mut batch = Vec::new();
         if urgent.is_empty() || self.last_batch_was_urgent {
-            // The replica ignores a peer that it has not been told of, so nothing may overtake the news of a connection.
+            // The replica ignores a peer that it has not been told of, so no input may overtake a `Connected` event.
             let connected = urgent.iter().find(|it| matches!(it.input, Input::Event(Event::Connected(_))));
             let barrier = connected.map_or(u64::MAX, |it| it.number);
             for (queue, &most) in others.iter_mut().zip(&BATCH[1..]) {
@@ -179,7 +183,7 @@ mod tests {
     }
 
     #[test]
-    fn gossip_never_overtakes_the_news_that_its_sender_has_connected() {
+    fn gossip_never_overtakes_the_event_that_its_sender_has_connected() {
         let inbox = Inbox::default();
         push(&inbox, Priority::Urgent, 1);
         assert_eq!(marks(&inbox), [1]);

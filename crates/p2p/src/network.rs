@@ -16,7 +16,8 @@ use crate::inbox::Inbox;
 use crate::peer_address::Identity;
 use crate::traffic::{Counters, Traffic};
 
-/// Batches of commands that may wait. The network never waits for the replica, so the reverse cannot deadlock.
+/// The most batches of commands that may wait. The replica blocks when the queue is full, which cannot deadlock because
+/// the network never waits for the replica.
 const MAX_BATCHES: usize = 256;
 
 /// The network's thread has ended.
@@ -30,14 +31,14 @@ pub struct NetworkThread {
     thread: thread::JoinHandle<()>,
 }
 
-/// The other threads' end of the network.
+/// A handle to the running network. It is cheap to clone.
 #[derive(Clone)]
 pub struct Network {
     commands: mpsc::Sender<Vec<Command>>,
     counters: Arc<Counters>,
 }
 
-/// Listens, starts to dial, and feeds `inbox` from then on.
+/// Starts to listen and to dial. Everything that arrives from then on is put in `inbox`.
 pub fn start(
     identity: &SecretKey,
     config: &Config,
@@ -58,7 +59,8 @@ pub fn start(
             counters.clone(),
         )?
     };
-    // As a task, the loop shares the scheduler's queue with its connections instead of waking it from outside.
+    // The event loop runs as a task so that it shares the scheduler's queue with its connections, which is cheaper than
+    // being woken from outside.
     runtime.spawn(event_loop.run(commanded));
     let (stop, stopped) = oneshot::channel();
     let thread = thread::Builder::new().name("network".into()).spawn(move || {
@@ -69,7 +71,7 @@ pub fn start(
 }
 
 impl NetworkThread {
-    /// Returns once the port is free and every connection is closed.
+    /// Stops the network, and returns once the port is free and every connection is closed.
     pub fn stop(self) {
         drop(self.stop);
         drop(self.thread.join());
@@ -77,7 +79,8 @@ impl NetworkThread {
 }
 
 impl Network {
-    /// For the replica's thread. It waits only if the network's own thread is behind, never for a peer.
+    /// Sends commands from the replica's thread. It blocks only if the network's own thread is behind, and never waits
+    /// for a peer.
     pub fn command(&self, batch: Vec<Command>) -> Result<(), NetworkStopped> {
         if batch.is_empty() { Ok(()) } else { self.commands.blocking_send(batch).map_err(|_| NetworkStopped) }
     }

@@ -1,4 +1,4 @@
-//! Who a peer is and where it listens, written `IDENTITY@HOST:PORT`.
+//! A peer's identity and the address at which it listens, written `IDENTITY@HOST:PORT`.
 
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
@@ -17,12 +17,12 @@ const MAX_NAME_BYTES: usize = 253;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Identity(pub [u8; 32]);
 
-/// A machine, by number or by name.
+/// An IP address or a host name.
 #[derive(Clone, Debug, PartialEq, Eq, derive_more::From, BorshSerialize, BorshDeserialize)]
 pub enum Host {
     /// An IPv4 or IPv6 address.
     Ip(IpAddr),
-    /// A name, looked up at every dial.
+    /// A host name, which is resolved at every dial.
     Name(String),
 }
 
@@ -30,9 +30,9 @@ pub enum Host {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct PeerAddress {
-    /// Who must answer.
+    /// The identity that the peer must prove.
     pub identity: Identity,
-    /// The machine.
+    /// The peer's host.
     pub host: Host,
     /// The TCP port.
     pub port: u16,
@@ -49,12 +49,12 @@ impl Identity {
         Self(derive(secret).public().to_bytes())
     }
 
-    /// libp2p's name for this identity, if the bytes are a key.
+    /// The libp2p peer ID of this identity, if its bytes are a valid key.
     pub fn to_libp2p(self) -> Option<libp2p::PeerId> {
         Some(PublicKey::from(ed25519::PublicKey::try_from_bytes(&self.0).ok()?).to_peer_id())
     }
 
-    /// The identity that libp2p has authenticated. Its name for an Ed25519 key is the key behind a fixed prefix.
+    /// The identity behind a libp2p peer ID. For an Ed25519 key, the ID is the key after a fixed prefix.
     pub fn from_libp2p(peer: &libp2p::PeerId) -> Option<Self> {
         const ED25519_PREFIX: [u8; 6] = [0x00, 0x24, 0x08, 0x01, 0x12, 0x20];
         peer.to_bytes().strip_prefix(&ED25519_PREFIX)?.try_into().ok().map(Self)
@@ -66,14 +66,14 @@ impl Identity {
     }
 }
 
-/// Hashing first lets every key file have one format without one secret being used on two curves.
+/// The secret is hashed first, so that all key files can share one format without any secret being used on two curves.
 fn derive(secret: &SecretKey) -> ed25519::Keypair {
     let seed = Digest::of("peer-identity", &secret.to_bytes()).0;
     ed25519::SecretKey::try_from_bytes(seed).expect("any 32 bytes are an Ed25519 secret").into()
 }
 
 impl PeerAddress {
-    /// The sockets to try, in order. None if the name does not resolve.
+    /// The socket addresses to try, in order. The list is empty if the name does not resolve.
     pub(crate) async fn resolve(&self) -> Vec<SocketAddr> {
         match &self.host {
             Host::Ip(ip) => vec![SocketAddr::new(*ip, self.port)],

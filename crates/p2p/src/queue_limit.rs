@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Limits both the bytes and the number of messages in flight, by giving each message a least cost.
+/// Limits both the bytes and the number of messages in a queue, by giving each message a minimum cost.
 #[derive(Clone)]
 pub struct QueueLimit {
     left: Arc<Semaphore>,
@@ -21,7 +21,7 @@ pub struct Capacity {
     pub messages: u32,
 }
 
-/// Travels with a message, and gives its cost back when it is dropped.
+/// Is kept with a queued message, and frees that message's share of the limit when it is dropped.
 pub type Permit = OwnedSemaphorePermit;
 
 impl QueueLimit {
@@ -35,12 +35,13 @@ impl QueueLimit {
         self.left.clone().acquire_many_owned(self.cost(length)).await.expect("the semaphore is never closed")
     }
 
-    /// Makes room for a message of this length, if there is any.
+    /// Reserves room for a message of this length, if there is any.
     pub fn try_acquire(&self, length: usize) -> Option<Permit> {
         self.left.clone().try_acquire_many_owned(self.cost(length)).ok()
     }
 
-    /// A message larger than the whole budget travels alone, rather than never.
+    /// A message that is larger than the whole limit costs exactly the limit, so it can still pass when the queue is
+    /// empty.
     fn cost(&self, length: usize) -> u32 {
         u32::try_from(length).unwrap_or(u32::MAX).clamp(self.min_cost, self.total)
     }

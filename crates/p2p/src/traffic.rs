@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 /// How many of the admitted peers are not the federation's hosts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct IndependentPeers {
-    /// All of them. Anyone can make such a peer, the federation too.
+    /// All such peers. Anyone can run one, including the federation.
     pub peers: usize,
     /// Those that the operator listed.
     pub configured: usize,
 }
 
-/// What has crossed since the node started. Bytes are counted at the sockets.
+/// The traffic since the node started. Bytes are counted at the sockets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
     /// Bytes sent.
@@ -21,9 +21,9 @@ pub struct Traffic {
     pub bytes_received: u64,
     /// Messages lost because a queue was full, in either direction.
     pub messages_dropped: u64,
-    /// Times that a peer was dropped for an offence.
+    /// The number of times that a peer was banned.
     pub peers_banned: u64,
-    /// The peers of the moment that are not the federation's hosts.
+    /// The current peers that are not the federation's hosts.
     pub independent: IndependentPeers,
 }
 

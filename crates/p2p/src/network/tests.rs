@@ -101,7 +101,7 @@ fn nodes_find_each_other_through_a_third_and_keep_their_messages_in_order() {
     let mut alice = Node::start("alice", &[&hub]);
     hub.meets(alice.id());
     let mut bob = Node::start("bob", &[&hub]);
-    // Two nodes that dial each other at once may have to start over, so wait for a word to get through.
+    // Two nodes that dial each other at once may have to start over, so wait for a message to get through.
     while bob.poll(Duration::from_millis(100), |e| matches!(e, Event::Direct { .. }).then_some(())).is_none()
     {
         alice.command(Command::Send { to: vec![bob.id()], kind: StreamKind::Urgent, bytes: [].into() });
@@ -119,7 +119,7 @@ fn nodes_find_each_other_through_a_third_and_keep_their_messages_in_order() {
 fn a_vote_gets_through_while_sync_data_is_backed_up_and_the_excess_is_dropped() {
     let mut slow = Node::start("slow", &[]);
     let mut sender = Node::start("sender", &[&slow]);
-    // It is the last news that a connection brings, so whatever comes next is the vote.
+    // It is the last event that a connection brings, so whatever comes next is the vote.
     let (slow_id, sender_id) = (slow.id(), sender.id());
     sender.sees(|event| matches!(event, Event::Neighbour(it) if *it == slow_id));
     slow.sees(|event| matches!(event, Event::Neighbour(it) if *it == sender_id));
@@ -131,7 +131,7 @@ fn a_vote_gets_through_while_sync_data_is_backed_up_and_the_excess_is_dropped() 
     (0..100).for_each(|_| send(StreamKind::Bulk, &data));
     send(StreamKind::Urgent, &vote);
 
-    // Nothing is taken from the inbox meanwhile, so the bulk lane stays blocked.
+    // Nothing is taken from the inbox meanwhile, so the bulk stream stays blocked.
     let deadline = Instant::now() + TIMEOUT;
     while slow.inbox.backlog(crate::inbox::Priority::Urgent) == 0 {
         assert!(Instant::now() < deadline);

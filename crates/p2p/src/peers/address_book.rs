@@ -1,7 +1,7 @@
 //! The addresses that a node knows, and when each may next be dialled.
 //!
-//! As in Bitcoin Core, addresses are kept in buckets by who told us of them, and a new one displaces only another of
-//! its own bucket. So no source can flush the book, however many addresses it invents.
+//! As in Bitcoin Core's address manager, addresses are kept in buckets by their source, and a new one can only evict
+//! another from its own bucket. No source can therefore flush the book, however many addresses it invents.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
@@ -18,12 +18,12 @@ const MAX_LOST: usize = 8;
 /// A learned address that fails this often in a row is forgotten, unless it is that of a lost peer.
 const MAX_FAILURES: u32 = 5;
 
-/// Where an address came from, which names its bucket. From the least trusted to the most.
+/// Where an address came from, which decides its bucket. The variants are ordered from the least trusted to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
     /// Any of the federation's hosts told us of it. They count as one source, since they may act as one.
     FromHosts,
-    /// Any other peer told us of it, or it dialled us. The number stands for the network group that this came from.
+    /// Some other peer told us of it, or it dialled us. The number is a hash of that peer's network group.
     FromOtherPeer(u8),
     /// This configured peer told us of it.
     FromConfigured(Identity),
@@ -43,12 +43,14 @@ struct Entry {
 #[derive(Default)]
 pub(super) struct AddressBook {
     entries: BTreeMap<Identity, Entry>,
-    /// Peers that we did not choose to leave, oldest first. They may be all that we know of a partition's far side.
+    /// The peers whose connections ended against our will, oldest first. They may be all that we know of the far side
+    /// of a partition.
     lost: VecDeque<Identity>,
 }
 
 impl AddressBook {
-    /// Only a more trusted source changes an entry. It must be able to, or a liar could block a peer by naming it first.
+    /// Adds an address. Only a more trusted source can replace an entry. Without that exception, an attacker could hide
+    /// a peer by being the first to give a false address for it.
     pub(super) fn learn(&mut self, address: PeerAddress, source: Source, rng: &mut impl Rng) {
         if self.source(&address.identity) >= Some(source) {
             return;
@@ -63,7 +65,8 @@ impl AddressBook {
         self.entries.insert(address.identity, Entry { address, source, failures: 0, not_before: None });
     }
 
-    /// The peer itself dialled us from `address`, which beats hearsay but not the configuration.
+    /// Records that the peer itself dialled us from `address`. That overrides what other peers said, but not the
+    /// configuration.
     pub(super) fn learn_from_inbound(&mut self, address: PeerAddress, source: Source, rng: &mut impl Rng) {
         match self.entries.get_mut(&address.identity) {
             Some(known) if known.source < Source::Configured => known.address = address,
@@ -81,8 +84,8 @@ impl AddressBook {
         due.map(|entry| (&entry.address, entry.source))
     }
 
-    /// Some addresses to pass on, taken from each bucket in turn so that no source fills the answer. Names stay
-    /// private: a stranger's name is a lookup that we were told to make.
+    /// Chooses addresses to share with a peer, from each bucket in turn so that no source dominates. Host names are
+    /// never shared, because a node must not make DNS lookups at a stranger's request.
     pub(super) fn sample(&self, count: usize, rng: &mut impl Rng) -> Vec<PeerAddress> {
         let sound = |entry: &&Entry| entry.failures == 0 && matches!(entry.address.host, Host::Ip(_));
         let mut entries: Vec<_> = self.entries.values().filter(sound).collect();
@@ -105,7 +108,7 @@ impl AddressBook {
         }
     }
 
-    /// The peer has answered our hello. If it had no room, it is left alone for a while.
+    /// Records that the peer has answered our hello. If it was full, it is not dialled again for a while.
     pub(super) fn reached(&mut self, peer: &Identity, full: bool, now: Instant) {
         self.lost.retain(|lost| lost != peer);
         if let Some(entry) = self.entries.get_mut(peer) {
@@ -119,10 +122,10 @@ impl AddressBook {
         }
     }
 
-    /// Backs off, and says whether this is the first failure in a row.
+    /// Records a failure and backs off. Returns true if this is the first failure in a row.
     ///
-    /// The wait is random, so two nodes that dialled each other at once, and both refused the second connection,
-    /// do not do so again.
+    /// The wait is random so that two nodes that dialled each other at once, and both refused the second connection, do
+    /// not collide again.
     pub(super) fn failed(&mut self, peer: &Identity, now: Instant, rng: &mut impl Rng) -> bool {
         let Some(entry) = self.entries.get_mut(peer) else { return false };
         let longest = if entry.source == Source::Federation {

@@ -1,4 +1,4 @@
-//! The peers that a node refuses: offenders for a while, and the far side of a test's partition.
+//! The peers that a node refuses: those that have misbehaved recently, and those on the far side of a test's partition.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
@@ -10,7 +10,7 @@ const MAX_BANNED: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct BanList {
-    /// Each with the end of its ban, the earliest first.
+    /// Each banned peer with the time at which its ban ends, the earliest first.
     banned: VecDeque<(Identity, Instant)>,
     cut_off: BTreeSet<Identity>,
 }
@@ -20,7 +20,7 @@ impl BanList {
         self.cut_off.contains(peer) || self.is_banned(peer)
     }
 
-    /// False if the peer was banned already.
+    /// Bans a peer. Returns false if it was banned already.
     pub(crate) fn ban(&mut self, peer: Identity, now: Instant) -> bool {
         let fresh = !self.is_banned(&peer);
         if fresh {
@@ -29,13 +29,13 @@ impl BanList {
         fresh
     }
 
-    /// Ends a ban that has run out, or that there is no room for, and names the peer.
+    /// Lifts the oldest ban if it has expired or the list is too long, and returns that peer.
     pub(crate) fn pop_expired(&mut self, now: Instant) -> Option<Identity> {
         let crowded = self.banned.len() > MAX_BANNED;
         self.banned.pop_front_if(|(_, end)| crowded || *end <= now).map(|(peer, _)| peer)
     }
 
-    /// Replaces the partition, and names the peers for which that changes something.
+    /// Replaces the partition, and returns the peers that have entered or left it.
     #[cfg(feature = "faults")]
     pub(crate) fn cut_off(&mut self, peers: BTreeSet<Identity>) -> Vec<Identity> {
         let changed = self.cut_off.symmetric_difference(&peers).copied().collect();

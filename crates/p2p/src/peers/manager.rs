@@ -1,14 +1,15 @@
-//! Whom to dial, admit and leave. A plain state machine.
+//! Decides which peers to dial, admit and disconnect. It is a state machine with no IO.
 //!
-//! Every node keeps [`OUTBOUND`] connections of its own choosing, so the average node has twice that. Two habits
-//! keep the graph in one piece. A peer that was lost is dialled until it is back, even after it has been replaced,
-//! which mends a partition within seconds of its end. And now and then a node swaps its oldest peer for a random
-//! one, which in time mends any split that nobody remembers.
+//! Every node keeps [`OUTBOUND`] connections of its own choosing, so the average node has twice that many. Two rules
+//! keep the graph connected. A lost peer is redialled until it is back, even after it has been replaced, which heals a
+//! partition within seconds of its end. A node also replaces its oldest peer with a random one from time to time, which
+//! eventually heals a split that no node remembers.
 //!
-//! Whoever surrounds a producer keeps its blocks out of an election, and the federation's hosts are well placed to try:
-//! everyone knows them, and they can invent any number of other peers. So they hold none of a node's places, and what
-//! they say can win only half. The one thing that no crowd of invented peers can break is the link to a *configured
-//! peer*: an entry of `p2p.bootstrap` that is not a federation host. It is always dialled and always admitted.
+//! An attacker who eclipses a producer keeps its blocks out of an election. The federation's hosts are well placed to
+//! try, because every node knows them and they can invent any number of other peers. So they hold none of a node's
+//! slots, and the addresses that they supply can fill only half of the outbound ones. No Sybil attack can break the
+//! connection to a *configured peer*, which is an entry of `p2p.bootstrap` that is not a federation host. Such a peer
+//! is always dialled and always admitted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -28,14 +29,14 @@ use crate::traffic::IndependentPeers;
 
 const OUTBOUND: usize = 4;
 
-/// The outbound places that are kept for addresses which a configured peer told us of, while there are any.
+/// The number of outbound slots that are reserved for addresses from a configured peer, as long as there are any.
 const OUTBOUND_RECOMMENDED: usize = 2;
 
 const MAX_INBOUND_GOSSIP: usize = 12;
 const MAX_INBOUND_FEDERATION: usize = 256;
 const ADDRESSES_SHARED: usize = 16;
 
-/// Something for the network's loop to do.
+/// Something for the event loop to do.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum PeerAction {
     Dial(PeerAddress),
@@ -45,10 +46,12 @@ pub(crate) enum PeerAction {
     RelayBlocks(Identity),
 }
 
-/// What a peer is to this node, which decides the places that it competes for.
+/// How this node knows a peer, which decides the slots that it competes for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PeerClass {
+    /// One of the federation's hosts.
     Host,
+    /// The operator listed it in `p2p.bootstrap`.
     Configured,
     /// A configured peer told us of it.
     Recommended,
@@ -58,7 +61,7 @@ enum PeerClass {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     AwaitingHello,
-    /// We told it that we are full, and give it a moment to read that and leave.
+    /// We have told the peer that we are full, and are giving it a moment to read that and disconnect.
     Rejected,
     Admitted,
     Closing,
@@ -81,7 +84,7 @@ pub(crate) struct PeerManager {
     connections: BTreeMap<Identity, Peer>,
     /// Whether this node must reach every one of the federation's hosts.
     pub(crate) in_federation: bool,
-    /// Peers that have proved a signer's key. They never lose their place to a stranger.
+    /// The peers that have proved that they hold a signer's key. They are never evicted for an unproven peer.
     pub(crate) signers: BTreeSet<Identity>,
     next_swap: Instant,
     rng: StdRng,
@@ -92,7 +95,7 @@ impl PeerManager {
         let mut book = AddressBook::default();
         for address in config.bootstrap.iter().filter(|address| address.identity != me) {
             book.learn(address.clone(), Source::Configured, &mut rng);
-            // A node that starts during a partition has then lost something on the far side too.
+            // Marking it as lost makes a node that starts during a partition keep dialling the far side too.
             book.mark_lost(address.identity);
         }
         for address in config.federation.iter().filter(|address| address.identity != me) {
@@ -112,7 +115,7 @@ impl PeerManager {
         }
     }
 
-    /// What to do now. Peers that are `barred` are not dialled, but neither are they forgotten.
+    /// Decides what to do now. Peers that are `blocked` are not dialled, but they stay in the address book.
     pub(crate) fn plan(&mut self, now: Instant, blocked: impl Fn(&Identity) -> bool) -> Vec<PeerAction> {
         let mut actions = self.review_connections(now);
         for address in self.choose_dials(now, blocked) {
@@ -146,7 +149,7 @@ impl PeerManager {
         })
     }
 
-    /// True if the operator should hear of it: the address is from the configuration, and has just begun to fail.
+    /// Returns true if the failure should be logged, which is when a configured address has just begun to fail.
     pub(crate) fn dial_failed(&mut self, peer: &Identity, now: Instant) -> bool {
         self.dialling.remove(peer);
         !self.connections.contains_key(peer)
@@ -162,7 +165,7 @@ impl PeerManager {
         self.book.failed(peer, now, &mut self.rng);
     }
 
-    /// Control frames that come out of turn are ignored.
+    /// Handles a control frame. One that does not fit the connection's state is ignored.
     pub(crate) fn handle_control(
         &mut self,
         peer: Identity,
@@ -178,7 +181,7 @@ impl PeerManager {
             (State::AwaitingHello, Control::Welcome { addresses, full }) if outbound => {
                 connection.state = if full { State::Closing } else { State::Admitted };
                 self.book.reached(&peer, full, now);
-                // An address on the teller's own loopback means something else here.
+                // A remote peer's loopback addresses would point at this machine, so they are dropped.
                 let usable = |address: &PeerAddress| {
                     let routable =
                         matches!(address.host, Host::Ip(at) if ip.is_loopback() || !at.is_loopback());
@@ -242,14 +245,14 @@ impl PeerManager {
         }
     }
 
-    /// The connections that hold the inbound places.
+    /// The connections that hold the inbound slots.
     fn inbound_peers(&self) -> impl Iterator<Item = (&Identity, &Peer)> {
         let connections = self.connections.iter();
         connections.filter(|(peer, it)| !it.outbound && it.serves(Purpose::Gossip) && self.needs_slot(peer))
     }
 
-    /// The newest caller of the largest network group goes, if that spreads the places more evenly. So one group cannot
-    /// keep others out, and reconnecting never displaces anyone.
+    /// Evicts the newest inbound peer of the largest network group, if that spreads the slots more evenly. One group
+    /// therefore cannot keep others out, and reconnecting never displaces anyone.
     fn evict_for_inbound(&mut self, ip: IpAddr) -> Option<PeerAction> {
         let held =
             |group: NetGroup| self.inbound_peers().filter(|(_, it)| self.groups.of(it.ip) == group).count();
@@ -259,7 +262,8 @@ impl PeerManager {
         if most > held(self.groups.of(ip)) + 1 { self.close(newest) } else { None }
     }
 
-    /// Anyone can claim to be a signer, so when the places run out, one that has not proved it goes.
+    /// Anyone can claim to be a signer, so when the signers' slots run out, a peer that has not proved its claim is
+    /// evicted.
     fn evict_for_signer(&mut self) -> Option<PeerAction> {
         let claimed = || self.connections.iter().filter(|(_, c)| c.serves(Purpose::Federation));
         if claimed().count() <= MAX_INBOUND_FEDERATION {
@@ -271,7 +275,7 @@ impl PeerManager {
         self.close(evicted)
     }
 
-    /// Claims the connections that we have come to need, and closes those that have no more reason to exist.
+    /// Upgrades the connections that we now need as a signer, and closes those that no longer have a purpose.
     fn review_connections(&mut self, now: Instant) -> Vec<PeerAction> {
         let (mut actions, mut unwanted) = (Vec::new(), Vec::new());
         for (&peer, connection) in &mut self.connections {
@@ -295,8 +299,8 @@ impl PeerManager {
         actions
     }
 
-    /// The oldest outbound connection of a kind of which there are too many. One link to a host may always stay, and
-    /// more only stand in for peers that the node has yet to find.
+    /// Finds the oldest outbound connection of a class that has too many. One connection to a federation host may
+    /// always stay. Further ones only stand in for peers that the node has yet to find.
     fn surplus(&self) -> Option<Identity> {
         let chosen = |class: PeerClass| {
             let ours = self
@@ -344,14 +348,14 @@ impl PeerManager {
         draw(OUTBOUND.saturating_sub(have + hosts), &[PeerClass::Host]);
         if now >= self.next_swap {
             draw(1, &[PeerClass::Recommended, PeerClass::Other]);
-            // Parts that know nothing of each other still share the hosts, which can tell each of the other.
+            // Two halves of a split network still share the federation's hosts, which can introduce them to each other.
             draw(1, &[PeerClass::Host]);
             self.next_swap = now + timeouts::PEER_ROTATION_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5));
         }
         dials.into_iter().map(|(address, _)| address.clone()).collect()
     }
 
-    /// The outbound gossip connections of a class, with those that are on their way.
+    /// Counts the outbound gossip connections of a class, including dials in progress.
     fn outbound(&self, class: PeerClass, now: Instant) -> usize {
         let ours = |c: &Peer| c.outbound && c.purpose == Purpose::Gossip && c.state != State::Closing;
         let made = self.connections.iter().filter(|(_, connection)| ours(connection)).map(|(peer, _)| peer);
@@ -370,7 +374,7 @@ impl PeerManager {
         PeerClass::of(self.book.source(peer))
     }
 
-    /// The configuration bounds how many hosts and configured peers there are, so they need no place.
+    /// The configuration already bounds the number of hosts and configured peers, so they need no slot.
     fn needs_slot(&self, peer: &Identity) -> bool {
         matches!(self.class(peer), PeerClass::Recommended | PeerClass::Other)
     }

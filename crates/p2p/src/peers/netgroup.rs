@@ -1,4 +1,5 @@
-//! Network groups. Identities are free, but addresses in many different networks are not.
+//! Network groups, as in Bitcoin Core. Identities cost an attacker nothing, but addresses in many different networks
+//! are expensive.
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -6,10 +7,10 @@ use std::net::IpAddr;
 
 use crate::peer_address::{Host, PeerAddress};
 
-/// How many buckets of the address book strangers share.
+/// The number of address book buckets that are shared by all peers which the operator did not list.
 const OTHER_PEER_BUCKETS: u64 = 8;
 
-/// Addresses that one party may well hold all of. The prefixes are Bitcoin Core's.
+/// A range of addresses that a single party may well control. The prefix lengths are Bitcoin Core's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum NetGroup {
     /// Every network in which the federation has a host.
@@ -22,7 +23,7 @@ pub(super) enum NetGroup {
 
 pub(super) struct NetGroups {
     federation: BTreeSet<NetGroup>,
-    /// So that a stranger cannot choose its bucket.
+    /// A random salt, which stops an attacker from choosing its bucket.
     salt: u64,
 }
 
@@ -36,7 +37,7 @@ impl NetGroups {
         Some(prefix(ip)).filter(|group| !self.federation.contains(group)).unwrap_or(NetGroup::Federation)
     }
 
-    /// The bucket for what a stranger at `ip` tells us.
+    /// The bucket for the addresses that we learn from an unlisted peer at `ip`.
     pub(super) fn bucket(&self, ip: IpAddr) -> u8 {
         let mut hasher = DefaultHasher::new();
         (self.salt, self.of(ip)).hash(&mut hasher);

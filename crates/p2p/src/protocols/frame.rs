@@ -1,4 +1,4 @@
-//! What travels on a lane: a kind, a length of four bytes, and that many bytes.
+//! The frames on a stream. Each is a type byte, a length of four bytes, and that many bytes.
 
 use std::io;
 
@@ -12,35 +12,35 @@ const MESSAGE: u8 = 0;
 const CONTROL: u8 = 1;
 const MAX_CONTROL_BYTES: usize = 4096;
 
-/// One unit of a lane's traffic.
+/// One frame on a stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
-    /// From one replica to another.
+    /// A message from one replica to another.
     Message(Bytes),
-    /// About the connection itself.
+    /// A message about the connection itself.
     Control(Control),
 }
 
-/// What two nodes say to each other about their connection.
+/// A message between two nodes about their connection.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Control {
-    /// The dialler's first word.
+    /// The dialler's first message.
     Hello {
-        /// Where it listens, on the address that it came from.
+        /// The port on which the dialler listens, at the IP address that it dialled from.
         port: u16,
         /// Why it dialled.
         purpose: Purpose,
     },
     /// The answer to a hello.
     Welcome {
-        /// Some other nodes.
+        /// The addresses of some other nodes.
         addresses: Vec<PeerAddress>,
-        /// There is no room, so the dialler should try those instead.
+        /// Whether the listener has no free slot, in which case the dialler should try those addresses instead.
         full: bool,
     },
     /// From now on the sender needs this connection for [`Purpose::Federation`].
     UpgradeToFederation,
-    /// Sent when there has been nothing else to say, so that silence means trouble.
+    /// A frame that is sent on an idle connection, so that a dead peer can be detected.
     KeepAlive,
     /// The sender's operator listed the receiver. Both now send each other every new block, whatever their meshes are.
     RelayBlocks,
@@ -51,7 +51,7 @@ pub enum Control {
 pub enum Purpose {
     /// An edge of the gossip graph. Any other node would do as well.
     Gossip,
-    /// A signer's line to one of the federation's hosts.
+    /// A signer's connection to one of the federation's hosts.
     Federation,
 }
 
@@ -61,7 +61,7 @@ impl Frame {
         Self::read_reporting_length(reader, drop).await
     }
 
-    /// The same, and tells `on_length` the length of a message before any memory is set aside for it.
+    /// Reads the next frame, and passes a message's length to `on_length` before allocating memory for it.
     pub(crate) async fn read_reporting_length(
         reader: &mut (impl AsyncRead + Unpin),
         on_length: impl FnOnce(usize),
@@ -94,7 +94,8 @@ impl Frame {
     }
 }
 
-/// A buffer that grew step by step would leave the allocator with as much again in holes, which no budget sees.
+/// The buffer is allocated at its full size. One that grew in steps would fragment the heap with memory that no limit
+/// accounts for.
 async fn body(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Vec<u8>> {
     let mut body = vec![0; length];
     reader.read_exact(&mut body).await?;

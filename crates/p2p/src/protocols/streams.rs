@@ -17,7 +17,7 @@ use libp2p::swarm::{
 };
 use libp2p::{Multiaddr, PeerId, Stream};
 
-/// One of a connection's two streams. Each has its own flow control, so neither can wedge the other.
+/// One of a connection's two streams. Each has its own flow control, so neither can block the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StreamKind {
     /// Votes, signatures and everything else that a withdrawal waits for.
@@ -35,29 +35,29 @@ impl AsRef<str> for StreamKind {
     }
 }
 
-/// A lane that is ready for use, in both directions.
+/// A stream that is ready for use in both directions.
 #[derive(Debug)]
 pub struct StreamOpened {
     /// The other end.
     pub peer: PeerId,
-    /// Which lane it is.
+    /// Which of the two streams it is.
     pub kind: StreamKind,
-    /// The lane itself.
+    /// The stream itself.
     pub stream: Stream,
 }
 
-/// Yields at most one [`StreamOpened`] for each lane of each connection. The side that dialled opens them.
+/// Yields at most one [`StreamOpened`] of each kind for each connection. The side that dialled opens the streams.
 #[derive(Default)]
 pub struct Streams(VecDeque<StreamOpened>);
 
-/// [`Streams`] on one connection.
+/// The handler of [`Streams`] for one connection.
 pub struct Handler {
     to_open: Vec<StreamKind>,
     to_accept: Vec<StreamKind>,
     opened: VecDeque<(StreamKind, Stream)>,
 }
 
-/// The lanes that a new stream may become.
+/// Negotiates a new stream as one of these kinds.
 pub struct StreamUpgrade(Vec<StreamKind>);
 
 impl NetworkBehaviour for Streams {
@@ -121,7 +121,7 @@ impl ConnectionHandler for Handler {
         SubstreamProtocol::new(StreamUpgrade(self.to_accept.clone()), ())
     }
 
-    /// The roster decides when a connection ends.
+    /// The peer manager decides when a connection ends.
     fn connection_keep_alive(&self) -> bool {
         true
     }

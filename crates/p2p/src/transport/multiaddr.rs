@@ -1,11 +1,11 @@
-//! Between sockets and libp2p's names for them.
+//! Conversions between socket addresses and libp2p's multiaddrs.
 
 use std::net::SocketAddr;
 
 use libp2p::Multiaddr;
 use libp2p::multiaddr::Protocol;
 
-/// A socket, as libp2p names it.
+/// The multiaddr of a TCP socket address.
 pub fn multiaddr(socket: SocketAddr) -> Multiaddr {
     Multiaddr::from(socket.ip()).with(Protocol::Tcp(socket.port()))
 }

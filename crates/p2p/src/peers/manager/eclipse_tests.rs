@@ -1,4 +1,5 @@
-//! One producer's roster, against hosts that invent peers, name only those, and reconnect at will.
+//! Eclipse attacks on one producer, by hosts that invent peers, share only those peers' addresses, and reconnect at
+//! will.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -36,7 +37,8 @@ impl Producer {
         self.next_sybil - count..self.next_sybil
     }
 
-    /// Everyone answers a dial. The honest name the friend's friends, and the hostile name new sybils.
+    /// Every peer answers a dial. Honest peers share the addresses of the friend's friends, and hostile ones share new
+    /// Sybils.
     fn run(&mut self, seconds: u32) {
         for _ in 0..seconds * 4 {
             self.now += Duration::from_millis(250);
@@ -66,7 +68,7 @@ impl Producer {
         }
     }
 
-    /// Whether the caller is admitted.
+    /// Connects an inbound peer, and returns whether it is admitted.
     fn accepts_inbound(&mut self, caller: usize, ip: [u8; 4]) -> bool {
         self.now += Duration::from_millis(1);
         self.manager.connected(id(caller), ip.into(), false, self.now);
@@ -83,7 +85,7 @@ impl Producer {
         admitted
     }
 
-    /// Every hostile peer hangs up, so that it is dialled again and can name more sybils. New ones call.
+    /// Every hostile peer disconnects, so that it is dialled again and can share more Sybils. New ones connect too.
     fn churn(&mut self) {
         for peer in self.peers().into_iter().filter(|&peer| !is_honest(peer)) {
             self.manager.disconnected(&id(peer), self.now);
@@ -107,7 +109,7 @@ fn is_honest(peer: usize) -> bool {
 }
 
 #[test]
-fn the_hosts_hold_none_of_the_outbound_places() {
+fn the_hosts_hold_none_of_the_outbound_slots() {
     let mut producer = Producer::new();
     producer.run(600);
 
