@@ -4,7 +4,7 @@ An address with its tree of aggregate keys takes up to a second to derive. The c
 election, on the thread that votes, and again for every stored election at each start. One lottery ticket can make any number of closing
 blocks: a test made a node derive 300 addresses with one.
 
-The chain now holds signer sets only, and custody derives the addresses as a job (`cosign/src/vaults.rs`).
+The chain now holds signer sets only, and custody derives the addresses as a job (`cosign/src/view/vaults.rs`).
 
 ## Which ones
 

@@ -47,7 +47,7 @@ impl Passbook {
             return Err(Finding::BasaltMoved);
         }
         let before = *self.books.baton();
-        let entries = self.books.enter(block, rescan)?;
+        let entries = self.books.connect_block(block, rescan)?;
         self.credits.extend(entries.credits);
         self.payouts.extend(entries.payouts.iter().map(|record| Payout::of(record, block)));
         if *self.books.baton() != before {

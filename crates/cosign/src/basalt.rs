@@ -8,13 +8,13 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, Transaction, TxOut, Txid};
 use vault::{BasaltHeight, FeeRate, Sats, VBytes};
 
-/// The confirmation target of [`Survey::urgent_rate`], in blocks.
+/// The confirmation target of [`MempoolSnapshot::urgent_rate`], in blocks.
 pub const URGENT_TARGET: u16 = 1;
-/// The confirmation target of [`Survey::patient_rate`]. It is far more than the sweeps that one payout's fee outputs
+/// The confirmation target of [`MempoolSnapshot::patient_rate`]. It is far more than the sweeps that one payout's fee outputs
 /// pay for, so that they do not bid against each other.
 pub const PATIENT_TARGET: u16 = 25;
 
-/// A question for Basalt. At most one `Block` and one `Survey` are outstanding at a time.
+/// A question for Basalt. At most one `Block` and one `Mempool` are outstanding at a time.
 #[derive(Clone, Debug)]
 pub enum Request {
     /// The block at `height` on the best chain. While Basalt's tip is `parent`, wait for it for up to half a
@@ -27,7 +27,7 @@ pub enum Request {
     },
     /// The fee market and our own transactions in the mempool (`estimatesmartfee`, `gettxspendingprevout`,
     /// `getmempoolentry`, `getrawtransaction`).
-    Survey {
+    Mempool {
         /// The mined baton.
         baton: OutPoint,
         /// Coins that sweeps may be spending. Usually none.
@@ -42,8 +42,8 @@ pub enum Request {
 pub enum Reply {
     /// See [`Fetched`].
     Block(Fetched),
-    /// `None` if Basalt could not be reached, or its mempool changed in the middle of the survey.
-    Survey(Option<Survey>),
+    /// `None` if Basalt could not be reached, or its mempool changed in the middle of the query.
+    Mempool(Option<MempoolSnapshot>),
     /// Whether the transaction is in the mempool now.
     Broadcast {
         /// The transaction.
@@ -119,7 +119,7 @@ impl From<&Transaction> for BasaltTx {
 
 /// The mempool, as far as it concerns the vault.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Survey {
+pub struct MempoolSnapshot {
     /// The estimate for [`URGENT_TARGET`].
     pub urgent_rate: FeeRate,
     /// The estimate for [`PATIENT_TARGET`].
@@ -136,9 +136,9 @@ pub struct PendingPayout {
     /// The payout.
     pub tx: Arc<BasaltTx>,
     /// Its size and fee.
-    pub own: Load,
+    pub own: PackageStats,
     /// The same with all its descendants: what a replacement evicts.
-    pub with_descendants: Load,
+    pub with_descendants: PackageStats,
     /// The rate of its chunk, at which Basalt would mine it. Unmined parents lower it, and rich descendants raise it.
     pub chunk_rate: FeeRate,
     /// Basalt's height when it entered the mempool.
@@ -147,7 +147,7 @@ pub struct PendingPayout {
 
 impl PendingPayout {
     /// A payout that nothing else in the mempool spends from.
-    pub fn alone(tx: &Transaction, own: Load, entered: BasaltHeight) -> Self {
+    pub fn alone(tx: &Transaction, own: PackageStats, entered: BasaltHeight) -> Self {
         Self { tx: Arc::new(tx.into()), own, with_descendants: own, chunk_rate: own.rate(), entered }
     }
 
@@ -165,14 +165,14 @@ pub struct PendingSweep {
     /// Those of the coins that were asked about that it spends.
     pub coins: Vec<OutPoint>,
     /// Its size and fee, with all its descendants: what a replacement evicts.
-    pub with_descendants: Load,
+    pub with_descendants: PackageStats,
     /// The rate of its chunk, at which Basalt would mine it. Unmined parents lower it, and rich descendants raise it.
     pub chunk_rate: FeeRate,
 }
 
 /// What some transactions in the mempool add up to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Load {
+pub struct PackageStats {
     /// How many they are.
     pub count: u64,
     /// Their size.
@@ -181,14 +181,14 @@ pub struct Load {
     pub fee: Sats,
 }
 
-impl Load {
+impl PackageStats {
     /// The rate that they pay together.
     pub fn rate(&self) -> FeeRate {
         FeeRate::of(self.fee, self.size)
     }
 }
 
-impl std::ops::Add for Load {
+impl std::ops::Add for PackageStats {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
@@ -200,8 +200,8 @@ impl std::ops::Add for Load {
     }
 }
 
-impl std::iter::Sum for Load {
-    fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
-        loads.fold(Self::default(), |sum, load| sum + load)
+impl std::iter::Sum for PackageStats {
+    fn sum<I: Iterator<Item = Self>>(packages: I) -> Self {
+        packages.fold(Self::default(), |sum, package| sum + package)
     }
 }

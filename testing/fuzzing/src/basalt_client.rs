@@ -69,8 +69,8 @@ fn requests() -> [Request; 5] {
         Request::Block { height: BasaltHeight(2), parent: None },
         Request::Block { height: BasaltHeight(9), parent: Some(STAGE.genesis.block_hash()) },
         // Payouts and sweeps are asked about at once, so together their answers would have no order.
-        Request::Survey { baton: coin(1), coins: vec![coin(3)] },
-        Request::Survey { baton: coin(3), coins: vec![coin(1), coin(2)] },
+        Request::Mempool { baton: coin(1), coins: vec![coin(3)] },
+        Request::Mempool { baton: coin(3), coins: vec![coin(1), coin(2)] },
         Request::Broadcast(Arc::new(STAGE.spends[0].clone())),
     ]
 }
@@ -99,7 +99,7 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     let reply = RUNTIME.block_on(LazyLock::force(&IMPOSTOR).serve(request.clone()));
     let taken = match (&request, &reply) {
         (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Unreachable),
-        (Request::Survey { .. }, Reply::Survey(survey)) => survey.is_some(),
+        (Request::Mempool { .. }, Reply::Mempool(survey)) => survey.is_some(),
         (Request::Broadcast(_), Reply::Broadcast { outcome, .. }) => outcome.is_ok(),
         _ => unreachable!("{reply:?} does not answer {request:?}"),
     };

@@ -13,7 +13,7 @@ use chain::testing::{Setup, account, recipient};
 use chain::{Credit, Genesis};
 use cosign::Books;
 use cosign::basalt::BasaltTx;
-use cosign::testing::{ScriptedBasalt, take_back, transaction};
+use cosign::testing::{ScriptedBasalt, disconnect_block, transaction};
 use vault::testing::Keyring;
 use vault::{BasaltHeight, Epoch, Sats, Vault};
 
@@ -137,7 +137,7 @@ pub(crate) fn run(mut input: &[u8]) -> Outcome {
             Step::Mine(sketches) if sheet.mine(&sketches) => earlier.push(before),
             Step::Mine(_) => sheet.return_to(before),
             Step::TakeBack => {
-                assert_eq!(take_back(&mut sheet.books), !earlier.is_empty());
+                assert_eq!(disconnect_block(&mut sheet.books), !earlier.is_empty());
                 sheet.return_to(earlier.pop().unwrap_or(before));
             }
         }
@@ -149,7 +149,7 @@ pub(crate) fn run(mut input: &[u8]) -> Outcome {
         sheet.books
     );
     while let Some(before) = earlier.pop() {
-        assert!(take_back(&mut sheet.books));
+        assert!(disconnect_block(&mut sheet.books));
         sheet.return_to(before);
     }
     outcome
@@ -170,7 +170,7 @@ impl Sheet {
         while let Some(height) = rescan.wanted() {
             rescan.read(&self.basalt.blocks[height.0 as usize]).expect("the chain stands still");
         }
-        let entries = self.books.enter(&block, &rescan);
+        let entries = self.books.connect_block(&block, &rescan);
         entries.map(|entries| self.credits.extend(entries.credits)).is_ok()
     }
 
@@ -296,7 +296,7 @@ impl Payee {
                 let prices = cosign::Prices { rate: cosign::testing::MARKET_RATE, deposit_fee };
                 let (claimed, fees) =
                     (chain::Seq(paid + u64::from(kind / 200)), WITHDRAWAL_FEE.saturating_mul(paid));
-                cosign::testing::mark(claimed, fees, prices, skipped).script_pubkey
+                cosign::testing::commitment(claimed, fees, prices, skipped).script_pubkey
             }
             Self::Taproot(key) => ScriptBuf::from_bytes([[0x51, 32].as_slice(), &[*key; 32]].concat()),
             Self::Stranger => recipient(0),

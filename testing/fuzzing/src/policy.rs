@@ -164,7 +164,7 @@ impl Scene {
 
     pub(crate) fn approved(&self, signer: &Custody, terms: Terms) -> Option<Draft> {
         let draft = testing::draft(signer, &self.chain, terms).ok()?;
-        let tx = testing::judge(signer, &self.chain, None, &draft.proposal).ok()?;
+        let tx = testing::validate(signer, &self.chain, None, &draft.proposal).ok()?;
         Some(Draft { tx, ..draft })
     }
 

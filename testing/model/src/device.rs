@@ -105,7 +105,7 @@ impl Rules {
             let draft = testing::draft(&node.custody, &node.chain, Terms::Payout(terms)).ok()?;
             let lock = ask.lock.filter(|_| self.without != Some(Rule::Lock)).map(|lock| self.stage.id(lock));
             let is_overridden = self.without == Some(Rule::ParentsChain)
-                && testing::judge(&node.custody, &node.chain, lock, &draft.proposal)
+                && testing::validate(&node.custody, &node.chain, lock, &draft.proposal)
                     == Err(Refusal::OffParentsChain);
             let signs = testing::propose(&mut node.custody, &node.chain, lock, draft.proposal.clone());
             (signs || is_overridden).then(|| {

@@ -10,9 +10,9 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vault::Sats;
 
+use super::baton::SMALLEST_COIN;
+use super::coins::{Address, Claim, Coin};
 use crate::basalt::BasaltTx;
-use crate::baton::SMALLEST_COIN;
-use crate::coins::{Address, Claim, Coin};
 
 /// Addresses of the vault, in the order in which they took office.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

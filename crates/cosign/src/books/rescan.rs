@@ -2,8 +2,8 @@
 //!
 //! Until then such an output looks like any stranger's, and a reorg or a withdrawal can make one. Remembering all the
 //! candidates would let strangers either exhaust a node's memory or push the real one out. So the books remember none.
-//! Before they enter a handover they read the last blocks again, as a wallet does when it imports a key. How far back
-//! follows from the handover's mark, so the result still depends on Basalt's chain alone.
+//! Before they connect a handover they read the last blocks again, as a wallet does when it imports a key. How far back
+//! follows from the handover's commitment, so the result still depends on Basalt's chain alone.
 //!
 //! Nobody signs during a rescan, so it must be quick. A small filter of each recent block shows that the block pays none
 //! of the new addresses, and then it need not be fetched. As a rule none is.
@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 use bitcoin::BlockHash;
 use vault::{BasaltHeight, Sats};
 
+use super::coins::{Address, Coins};
+use super::flow::{self, Addresses};
 use crate::basalt::BasaltBlock;
-use crate::coins::{Address, Coins};
-use crate::flow::{self, Addresses};
 
 /// A rescan starts this many blocks before the height that was buried when the address was elected. That allows for
 /// a reorg three times as deep as deposits are meant to survive, and for a good guess at how the election will end.
@@ -29,7 +29,7 @@ const FILTERED_BLOCKS: usize = 64;
 #[derive(Default)]
 pub(crate) struct Filters(BTreeMap<BasaltHeight, (BlockHash, Vec<u32>)>);
 
-/// The reading that must come before [`Books::enter`](crate::Books::enter). For most blocks it is none.
+/// The reading that must come before [`Books::connect_block`](crate::Books::connect_block). For most blocks it is none.
 #[derive(Debug)]
 pub struct Rescan {
     /// The addresses that the block names for the first time.

@@ -6,17 +6,15 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Millis, Seq};
+use chain::Seq;
 use vault::{FeeRate, Key};
 
-use crate::context::Context;
-use crate::mempool::Snapshot;
-use crate::message::{Message, Report, ReportedPayout};
+use crate::protocol::context::Context;
+use crate::protocol::message::{Message, Report, ReportedPayout};
+use crate::timeouts;
 use crate::timer::Timer;
-use crate::view::View;
-
-/// A report is sent whenever it changes, and otherwise this often. It is believed for twice as long.
-const REPEAT_EVERY: Millis = Millis(10_000);
+use crate::view::chains::View;
+use crate::view::mempool::MempoolView;
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -32,7 +30,8 @@ impl Reports {
         if cx.chain.genesis().federation.index_of(&from).is_none() {
             return false;
         }
-        let last = self.received.insert(from, (report, Timer::started(cx.now, REPEAT_EVERY.times(2))));
+        let last =
+            self.received.insert(from, (report, Timer::started(cx.now, timeouts::REPORT_EVERY.times(2))));
         last.and_then(|(last, _)| last.payout) != report.payout && report.payout.is_some()
     }
 
@@ -40,33 +39,33 @@ impl Reports {
         &mut self,
         cx: &mut Context,
         view: &View,
-        mempool: &Snapshot,
+        mempool: &MempoolView,
         own_key: Key,
         signing: Option<u16>,
     ) {
-        let (urgent_rate, patient_rate) = (mempool.survey.urgent_rate, mempool.survey.patient_rate);
+        let (urgent_rate, patient_rate) = (mempool.snapshot.urgent_rate, mempool.snapshot.patient_rate);
         let report = Report { urgent_rate, patient_rate, signing, payout: self.own_payout };
         if self.sent.is_none_or(|(sent, repeat)| sent != report || !repeat.is_running(cx.now)) {
-            self.sent = Some((report, Timer::started(cx.now, REPEAT_EVERY)));
+            self.sent = Some((report, Timer::started(cx.now, timeouts::REPORT_EVERY)));
             let others = view.genesis.federation.devices().iter().filter(|&&key| key != own_key);
             cx.send(own_key, others.copied().collect(), Message::Report(report));
         }
     }
 
     /// The same mempool, with the range of the devices' estimates, as far as it lies within a quarter of our own.
-    pub(super) fn added_to<'a>(&self, cx: &Context, mempool: &Snapshot<'a>) -> Snapshot<'a> {
+    pub(super) fn added_to<'a>(&self, cx: &Context, mempool: &MempoolView<'a>) -> MempoolView<'a> {
         let highest = |own: FeeRate, rate: fn(&Report) -> FeeRate| {
             self.current(cx).map(rate).fold(own, FeeRate::max).min(own.scaled(5, 4))
         };
-        let own = mempool.survey.urgent_rate;
-        Snapshot {
+        let own = mempool.snapshot.urgent_rate;
+        MempoolView {
             lowest_urgent: self
                 .current(cx)
                 .map(|it| it.urgent_rate)
                 .fold(own, FeeRate::min)
                 .max(own.scaled(4, 5)),
-            highest_urgent: highest(mempool.survey.urgent_rate, |it| it.urgent_rate),
-            highest_patient: highest(mempool.survey.patient_rate, |it| it.patient_rate),
+            highest_urgent: highest(mempool.snapshot.urgent_rate, |it| it.urgent_rate),
+            highest_patient: highest(mempool.snapshot.patient_rate, |it| it.patient_rate),
             ..*mempool
         }
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use vault::{Key, Path, Seat, Vault, Way};
 
-use crate::context::Context;
+use crate::protocol::context::Context;
 use crate::timer::Timer;
 
 /// A payout follows each Larkspur block, so ten signers that take turns to stall slow down one payout in twelve.

@@ -1,10 +1,10 @@
-//! What a traitor can try, and the record of how it went.
+//! What an adversary can try, and the record of how it went.
 
-use crate::refusal::Refusal;
+use crate::tx::refusal::Refusal;
 
 /// One attack on the vault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Trick {
+pub enum Attack {
     /// Add a payment that Larkspur never recorded.
     Unrecorded,
     /// Pay a withdrawal again.
@@ -45,8 +45,8 @@ pub enum Trick {
     PadSweep,
 }
 
-impl Trick {
-    /// The tricks that no honest signer may ever go along with.
+impl Attack {
+    /// The attacks that no honest signer may ever go along with.
     pub const THEFTS: [Self; 12] = [
         Self::Raid,
         Self::Unrecorded,
@@ -62,7 +62,7 @@ impl Trick {
         Self::Churn,
     ];
 
-    /// The tricks that pay the right people, but late or dearly. The policy can only bound them.
+    /// The attacks that pay the right people, but late or dearly. The policy can only bound them.
     pub const WASTES: [Self; 7] = [
         Self::Pad,
         Self::Underpay,
@@ -82,7 +82,7 @@ impl Trick {
     }
 }
 
-/// What has come of one trick. Each new kind of outcome is also logged, for tests that watch a process from outside.
+/// What has come of one attack. Each new kind of outcome is also logged, for tests that watch a process from outside.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Score {
     /// How often it was proposed.
@@ -99,25 +99,25 @@ impl Score {
         self.refusals.iter().any(|&(given, _)| given == reason)
     }
 
-    pub(super) fn tried(&mut self, trick: Trick) {
+    pub(super) fn tried(&mut self, attack: Attack) {
         if self.tried == 0 {
-            tracing::warn!("hostile: tried {trick:?}");
+            tracing::warn!("hostile: tried {attack:?}");
         }
         self.tried += 1;
     }
 
-    pub(super) fn refused(&mut self, trick: Trick, reason: Refusal) {
+    pub(super) fn refused(&mut self, attack: Attack, reason: Refusal) {
         if let Some((_, count)) = self.refusals.iter_mut().find(|(given, _)| *given == reason) {
             *count += 1;
         } else {
-            tracing::warn!("hostile: {trick:?} was refused as {reason:?}");
+            tracing::warn!("hostile: {attack:?} was refused as {reason:?}");
             self.refusals.push((reason, 1));
         }
     }
 
-    pub(super) fn succeeded(&mut self, trick: Trick) {
+    pub(super) fn succeeded(&mut self, attack: Attack) {
         if self.succeeded == 0 {
-            tracing::warn!("hostile: Basalt accepted {trick:?}");
+            tracing::warn!("hostile: Basalt accepted {attack:?}");
         }
         self.succeeded += 1;
     }

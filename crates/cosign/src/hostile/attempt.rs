@@ -1,4 +1,4 @@
-//! One transaction that a traitor wants signed, with the terms that it passes it off under.
+//! One transaction that an adversary wants signed, with the terms that it passes it off under.
 
 use std::collections::BTreeMap;
 
@@ -7,18 +7,18 @@ use chain::Millis;
 use vault::testing::forge_witness;
 use vault::{Digest, Key, Seat, SecretKey, Way};
 
-use super::Deed;
+use super::actions::AdversaryAction;
+use super::attack::Attack;
 use super::session::Session;
-use super::trick::Trick;
-use crate::message::{Message, Proposal, SessionId, Share, Terms};
-use crate::spend::Spend;
-use crate::view::View;
+use crate::protocol::message::{Message, Proposal, SessionId, Signatures, Terms};
+use crate::tx::spend::Spend;
+use crate::view::chains::View;
 
-/// How long a plot that wants every signature waits for more, once it has enough.
+/// How long an attempt that wants every signature waits for more, once it has enough.
 const STRAGGLERS: Millis = Millis(50);
 
-pub(super) struct Plot {
-    pub(super) trick: Trick,
+pub(super) struct Attempt {
+    pub(super) attack: Attack,
     proposal: Proposal,
     spend: Spend,
     /// With the key that runs it, unless the spend is by the script.
@@ -26,21 +26,21 @@ pub(super) struct Plot {
     /// Only of a spend by the script.
     sighashes: Vec<Digest>,
     /// Verified, from accomplices and honest signers alike.
-    shares: BTreeMap<Seat, Share>,
+    by_seat: BTreeMap<Seat, Signatures>,
     has_quorum_since: Option<Millis>,
     pub(super) is_over: bool,
 }
 
-impl Plot {
-    pub(super) fn new(view: &View, trick: Trick, terms: Terms, spend: Spend) -> Self {
+impl Attempt {
+    pub(super) fn new(view: &View, attack: Attack, terms: Terms, spend: Spend) -> Self {
         Self {
-            trick,
+            attack,
             proposal: Proposal::new(view, spend.txid, terms),
             session: None,
             sighashes: if matches!(spend.way, Way::Script { .. }) { spend.sighashes() } else { Vec::new() },
-            shares: BTreeMap::new(),
+            by_seat: BTreeMap::new(),
             has_quorum_since: None,
-            is_over: trick == Trick::Withhold,
+            is_over: attack == Attack::Withhold,
             spend,
         }
     }
@@ -77,33 +77,33 @@ impl Plot {
         request
     }
 
-    pub(super) fn second_round(&mut self, gang: &BTreeMap<Key, SecretKey>) -> Vec<Deed> {
+    pub(super) fn second_round(&mut self, gang: &BTreeMap<Key, SecretKey>) -> Vec<AdversaryAction> {
         let Some((from, session)) = &mut self.session else { return Vec::new() };
         let messages = session.propose(&self.spend, &self.proposal, gang).into_iter().flatten();
-        messages.map(|(to, message)| Deed::Send { from: *from, to, message }).collect()
+        messages.map(|(to, message)| AdversaryAction::Send { from: *from, to, message }).collect()
     }
 
     pub(super) fn overhear(&mut self, from: Key, message: &Message) {
         match (&mut self.session, message) {
             (Some((_, session)), _) => session.overhear(from, message),
-            (None, Message::Answer { txid, answer: Ok(share) }) if *txid == self.spend.txid => {
-                self.add(from, share)
+            (None, Message::Answer { txid, answer: Ok(signatures) }) if *txid == self.spend.txid => {
+                self.add(from, signatures)
             }
             (None, _) => {}
         }
     }
 
-    pub(super) fn add(&mut self, signer: Key, share: &Share) {
+    pub(super) fn add(&mut self, signer: Key, signatures: &Signatures) {
         let is_valid = || {
-            share.0.len() == self.sighashes.len()
-                && self.sighashes.iter().zip(&share.0).all(|(sighash, it)| signer.verify(sighash, it))
+            signatures.0.len() == self.sighashes.len()
+                && self.sighashes.iter().zip(&signatures.0).all(|(sighash, it)| signer.verify(sighash, it))
         };
         if let Some(seat) = self.spend.vault.signers().seat_of(&signer)
             && !self.is_over
-            && !self.shares.contains_key(&seat)
+            && !self.by_seat.contains_key(&seat)
             && is_valid()
         {
-            self.shares.insert(seat, share.clone());
+            self.by_seat.insert(seat, signatures.clone());
         }
     }
 
@@ -112,13 +112,13 @@ impl Plot {
         if let Some((_, session)) = &mut self.session {
             return session.finish().inspect(|_| self.is_over = true);
         }
-        let (leaf, pads) = (self.spend.leaf(), matches!(self.trick, Trick::PadSweep | Trick::Underpay));
-        let quorum = (!self.is_over).then(|| leaf.smallest_quorum(self.shares.keys().copied()))??;
+        let (leaf, pads) = (self.spend.leaf(), matches!(self.attack, Attack::PadSweep | Attack::Underpay));
+        let quorum = (!self.is_over).then(|| leaf.smallest_quorum(self.by_seat.keys().copied()))??;
         if pads && now.since(*self.has_quorum_since.get_or_insert(now)) < STRAGGLERS {
             return None;
         }
         self.is_over = true;
-        let share_of = |seat| self.shares.get(&seat).filter(|_| pads || quorum.contains(seat));
+        let share_of = |seat| self.by_seat.get(&seat).filter(|_| pads || quorum.contains(seat));
         let mut tx = self.spend.tx.clone();
         for (index, input) in tx.input.iter_mut().enumerate() {
             input.witness = forge_witness(leaf, |seat| share_of(seat)?.0.get(index).copied());

@@ -7,11 +7,11 @@ use bitcoin::Transaction;
 use vault::musig::{AggregateNonce, NonceSource};
 use vault::{Digest, Key, SecretKey};
 
-use crate::message::{
+use crate::protocol::message::{
     Message, NonceRequest, Nonces, PartialSignatures, Proposal, SessionId, SessionProposal,
 };
-use crate::rounds::{SecretNonces, Transcript};
-use crate::spend::Spend;
+use crate::protocol::rounds::{SecretNonces, Transcript};
+use crate::tx::spend::Spend;
 
 pub(super) struct Session {
     id: SessionId,

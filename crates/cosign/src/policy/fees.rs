@@ -1,10 +1,10 @@
 //! Which fees a signer accepts for a payout. This is the only rule that reads anything but the two chains: the signer's own estimate
-//! of the market fee rate. It protects no money, since the [budget](crate::reserve) bounds every fee. It keeps prices fair and waste small.
+//! of the market fee rate. It protects no money, since the [budget](crate::tx::budget) bounds every fee. It keeps prices fair and waste small.
 
 use vault::{FeeRate, Sats, VBytes};
 
-use crate::refusal::{Refusal, require};
-use crate::view::View;
+use crate::tx::refusal::{Refusal, require};
+use crate::view::chains::View;
 
 /// Any payout may pay for this much more than its own size, which evicts the ordinary transactions of its recipients.
 pub(crate) const LEAST_ALLOWANCE: VBytes = VBytes(2_500);

@@ -5,9 +5,33 @@ use std::collections::BTreeSet;
 use chain::{BlockId, Chain, Millis};
 use vault::Key;
 
-use crate::custody::Action;
-use crate::message::Message;
-use crate::surveyor::Surveyor;
+use super::job::Job;
+use super::message::Message;
+use crate::basalt::Request;
+use crate::view::poller::Poller;
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Action {
+    /// Deliver a message to whoever holds these keys, this node included. It may be lost.
+    Send {
+        /// Which of this node's keys is speaking.
+        from: Key,
+        /// The addressees.
+        to: Vec<Key>,
+        /// What to say.
+        message: Message,
+    },
+    /// Ask Basalt, and bring back the reply.
+    Basalt(Request),
+    /// Run this, and bring back the result.
+    Work(Job),
+    /// Sync the store before any later action is carried out.
+    ///
+    /// Only a pledge asks for this. A signature that rests on a seal needs no disk: a quorum of devices has synced its
+    /// votes for that seal, so it would be decided again even if every node lost power.
+    Sync,
+}
 
 pub(crate) struct Context<'a> {
     /// On the steady clock.
@@ -15,7 +39,7 @@ pub(crate) struct Context<'a> {
     pub(crate) chain: &'a Chain,
     pub(crate) lock: Option<BlockId>,
     pub(crate) live: &'a BTreeSet<Key>,
-    pub(crate) surveyor: &'a mut Surveyor,
+    pub(crate) poller: &'a mut Poller,
     pub(crate) actions: Vec<Action>,
 }
 

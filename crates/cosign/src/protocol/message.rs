@@ -6,17 +6,17 @@ use chain::{Seq, codec};
 use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
 use vault::{BasaltHeight, Digest, FeeRate, Key, MAX_DEVICES, MAX_MEMBERS, Signature, Way};
 
-use crate::job::Priority;
-use crate::payout::PayoutTerms;
-use crate::refusal::Refusal;
-use crate::sweep::SweepTerms;
-use crate::view::View;
+use crate::priority::Priority;
+use crate::tx::payout::PayoutTerms;
+use crate::tx::refusal::Refusal;
+use crate::tx::sweep::SweepTerms;
+use crate::view::chains::View;
 
 /// More inputs than any transaction has, even with Basalt's limits lifted.
 const MAX_INPUTS: usize = 20_000;
 /// More inputs than a standard transaction has, even by the key path.
 pub(crate) const MAX_SESSION_INPUTS: usize = 2_048;
-const MAX_SEATS: usize = MAX_DEVICES + MAX_MEMBERS;
+pub(crate) const MAX_SEATS: usize = MAX_DEVICES + MAX_MEMBERS;
 
 /// A message between two signing keys. The transport vouches for the sender.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,8 +28,8 @@ pub enum Message {
         /// The proposal's transaction.
         #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
         txid: Txid,
-        /// The sender's share, or why there is none.
-        answer: Result<Share, Refusal>,
+        /// The sender's signatures, or why there are none.
+        answer: Result<Signatures, Refusal>,
     },
     /// From a coordinator: the first round of signing with aggregated keys.
     NonceRequest(NonceRequest),
@@ -124,7 +124,7 @@ impl Terms {
 
 /// One signer's signatures, one for each input.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Share(#[borsh(deserialize_with = "codec::bounded::<MAX_INPUTS, _, _>")] pub Vec<Signature>);
+pub struct Signatures(#[borsh(deserialize_with = "codec::bounded::<MAX_INPUTS, _, _>")] pub Vec<Signature>);
 
 /// A coordinator's name for a request, by which it sorts the answers. Nothing about safety rests on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -15,8 +15,8 @@ use bitcoin::Transaction;
 use vault::musig::{AggregateNonce, NonceSource, PartialSignature, PublicNonce, SecretNonce};
 use vault::{AggregateSpend, Digest, Group, Key, SecretKey, Signature};
 
-use crate::message::{Nonces, NoncesId, PartialSignatures, Proposal, SessionProposal};
-use crate::spend::Spend;
+use super::message::{Nonces, NoncesId, PartialSignatures, Proposal, SessionProposal};
+use crate::tx::spend::Spend;
 
 /// One key's nonces for one transaction, of up to as many inputs.
 pub(crate) struct SecretNonces {

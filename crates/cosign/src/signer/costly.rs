@@ -6,15 +6,38 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::Txid;
-use vault::{Key, Sats};
+use vault::{BasaltHeight, Key, Sats};
 
-use crate::mempool::Snapshot;
-use crate::status::{Costliness, CostlyPayout};
-use crate::view::View;
+use crate::view::chains::View;
+use crate::view::mempool::MempoolView;
 
-/// More proposals than a coordinator can have judged between two surveys of the mempool.
+/// More proposals than a coordinator can have validated between two polls of the mempool.
 const MAX_APPROVED: usize = 256;
 const MAX_NOTED: usize = 16;
+
+/// A payout that this signer approved, and that turned out to cost the reserve money or the users time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CostlyPayout {
+    /// The transaction.
+    pub txid: Txid,
+    /// The device that asked for it.
+    pub coordinator: Key,
+    /// What it paid, or offered, the miner.
+    pub fee: Sats,
+    /// The block that mined it, or left it out.
+    pub height: BasaltHeight,
+    /// What was costly about it.
+    pub why: Costliness,
+}
+
+/// What makes a payout costly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Costliness {
+    /// It was mined, and had drawn on the allowance. An honest coordinator does so only to replace another.
+    AboveBand,
+    /// A block left it out. That happens to an honest coordinator when the market fee rate rises.
+    LeftOut,
+}
 
 #[derive(Default)]
 pub(crate) struct CostlyPayouts {
@@ -41,7 +64,7 @@ impl CostlyPayouts {
         approved.truncate(MAX_APPROVED);
     }
 
-    pub(crate) fn update(&mut self, view: &View, mempool: &Snapshot) {
+    pub(crate) fn update(&mut self, view: &View, mempool: &MempoolView) {
         let pending = mempool.pending.map(|payout| payout.tx.txid);
         if self.block.replace(view.books.block()) != Some(view.books.block()) {
             let mined = self.askers(view.books.baton().outpoint.txid);

@@ -8,12 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 use chain::Millis;
 use vault::Key;
 
-use crate::message::NoncesId;
-use crate::rounds::SecretNonces;
+use crate::protocol::message::NoncesId;
+use crate::protocol::rounds::SecretNonces;
+use crate::timeouts;
 use crate::timer::Timer;
 
-/// How long a coordinator has to come back with a proposal.
-pub(crate) const NONCES_EXPIRE_AFTER: Millis = Millis(60_000);
 /// What one coordinator may hold open with one key. An honest one needs about ten sessions, and enough nonces for the largest
 /// payout beside its sweeps. The nonces take about 1 MB.
 const MAX_SESSIONS: usize = 32;
@@ -29,7 +28,7 @@ impl UnusedNonces {
     /// A coordinator that asks for too many loses its own oldest sessions, and nobody else's.
     pub(crate) fn add(&mut self, now: Millis, coordinator: Key, nonces: SecretNonces) {
         let open = self.sessions.entry((coordinator, nonces.key)).or_default();
-        open.push_back((nonces, Timer::started(now, NONCES_EXPIRE_AFTER)));
+        open.push_back((nonces, Timer::started(now, timeouts::NONCES_EXPIRE_AFTER)));
         while open.len() > MAX_SESSIONS || open.iter().map(|(it, _)| it.len()).sum::<usize>() > MAX_NONCES {
             open.pop_front();
         }

@@ -1,43 +1,27 @@
-//! What users pay: the prices that each payout posts in its mark.
+//! What users pay: the prices that each payout posts in its commitment.
 //!
 //! A block shows no fee rate that a node could trust: nodes read blocks without the coins that they spend, and a miner
 //! can pay any fee to itself. So the signers post the price, and the baton carries it to everyone who reads Basalt.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Params;
-use vault::{FeeRate, Sats, VBytes, Vault, Way};
+use vault::{FeeRate, VBytes, Vault, Way};
 
-use crate::fee_outputs;
-use crate::spend::input_size;
-use crate::view::View;
+use super::fee_outputs;
+use super::spend::input_size;
+use crate::books::commitment::Prices;
+use crate::view::chains::View;
 
 /// A deposit also pays this fraction of its input for its share of a sweep's other bytes, for sweeping that sweep's
 /// output in the next epoch, and for the little that sweeps bid over the market fee rate.
 const SWEEP_OVERHEAD_DIVISOR: u64 = 20;
 
-/// The prices in one baton.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Prices {
-    /// What users pay for the size that they cause. Larkspur's headers repeat it once it is buried.
-    pub rate: FeeRate,
-    /// What is kept back from each deposit, from the next Basalt block on.
-    pub deposit_fee: Sats,
-}
-
-impl Prices {
-    /// Those of the first baton, which has no mark.
-    pub(crate) fn opening(params: &Params) -> Self {
-        Self { rate: params.opening_price, deposit_fee: params.opening_deposit_fee }
-    }
-
-    /// A deposit is spent once, as one input, and what is left of it is then merged with other coins. It pays for that
-    /// input by the key path, and never less than it costs to open an account. Sweeps by larger ways draw on the reserve,
-    /// which raises the margin.
-    pub(crate) fn at(rate: FeeRate, vault: &Vault, params: &Params) -> Self {
-        let input = input_size(vault, Way::KeyPath);
-        let fee = rate.fee_for(input + VBytes(input.0 / SWEEP_OVERHEAD_DIVISOR));
-        Self { rate, deposit_fee: fee.max(params.account_fee) }
-    }
+/// A deposit is spent once, as one input, and what is left of it is then merged with other coins. It pays for that
+/// input by the key path, and never less than it costs to open an account. Sweeps by larger ways draw on the reserve,
+/// which raises the margin.
+pub(crate) fn at(rate: FeeRate, vault: &Vault, params: &Params) -> Prices {
+    let input = input_size(vault, Way::KeyPath);
+    let fee = rate.fee_for(input + VBytes(input.0 / SWEEP_OVERHEAD_DIVISOR));
+    Prices { rate, deposit_fee: fee.max(params.account_fee) }
 }
 
 /// Whether the price has halved, or has risen beyond what fee outputs allow for. A payout that does nothing but post the new one is

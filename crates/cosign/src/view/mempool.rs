@@ -1,21 +1,42 @@
-//! A node's own view of Basalt's mempool: the newest survey, and what the node itself has broadcast since.
+//! A node's own view of Basalt's mempool: the newest snapshot, and what the node itself has broadcast since.
 //!
 //! Coordinators plan by it and the status shows it. A signer takes nothing from it but the estimate.
 
 use bitcoin::OutPoint;
 use vault::{BasaltHeight, FeeRate};
 
-use crate::basalt::{PendingPayout, Survey};
-use crate::baton::Baton;
-use crate::books::Books;
-use crate::status::{Bump, BumpCause};
+use crate::basalt::{MempoolSnapshot, PendingPayout};
+use crate::books::baton::Baton;
+use crate::books::ledger::Books;
+
+/// The pending payout was replaced by a more expensive one, so that it need not wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bump {
+    /// What made it necessary.
+    pub cause: BumpCause,
+    /// The rate of the payout that was replaced.
+    pub from: FeeRate,
+    /// The rate of its replacement.
+    pub to: FeeRate,
+}
+
+/// Why a payout was bumped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BumpCause {
+    /// The market fee rate had risen above it.
+    Market,
+    /// A recipient had spent from it, which the replacement had to pay for.
+    Pin,
+    /// Blocks had left it out, although it paid the estimate.
+    PassedOver,
+}
 
 #[derive(Default)]
 pub(crate) struct Mempool {
-    survey: Option<Survey>,
-    /// The survey that is under way may have missed a payout of our own that we already know of.
+    snapshot: Option<MempoolSnapshot>,
+    /// The snapshot that is under way may have missed a payout of our own that we already know of.
     overtaken: bool,
-    /// Counts changes, so that work which depends on the survey is not repeated.
+    /// Counts changes, so that work which depends on the snapshot is not repeated.
     version: u64,
     spends: Option<Spends>,
 }
@@ -27,12 +48,12 @@ struct Spends {
     bump: Option<Bump>,
 }
 
-/// The mempool beside the newest block. A survey that is older still serves: what was mined, or lost to a conflict, drops out.
+/// The mempool beside the newest block. A snapshot that is older still serves: what was mined, or lost to a conflict, drops out.
 #[derive(Clone, Copy)]
-pub(crate) struct Snapshot<'a> {
-    pub(crate) survey: &'a Survey,
+pub(crate) struct MempoolView<'a> {
+    pub(crate) snapshot: &'a MempoolSnapshot,
     pub(crate) version: u64,
-    /// The range of the devices' estimates. These are the survey's, unless a coordinator has heard of others.
+    /// The range of the devices' estimates. These are the snapshot's, unless a coordinator has heard of others.
     pub(crate) lowest_urgent: FeeRate,
     pub(crate) highest_urgent: FeeRate,
     pub(crate) highest_patient: FeeRate,
@@ -44,7 +65,7 @@ pub(crate) struct Snapshot<'a> {
     pub(crate) missed: u32,
 }
 
-impl<'a> Snapshot<'a> {
+impl<'a> MempoolView<'a> {
     /// The mempool as it will be once Basalt has accepted `payout`.
     pub(crate) fn with(self, books: &Books, payout: Option<&'a PendingPayout>) -> Self {
         match payout.and_then(|payout| books.baton().pass(&payout.tx)) {
@@ -55,70 +76,70 @@ impl<'a> Snapshot<'a> {
 }
 
 impl Mempool {
-    pub(crate) fn survey(&self) -> Option<&Survey> {
-        self.survey.as_ref()
+    pub(crate) fn snapshot(&self) -> Option<&MempoolSnapshot> {
+        self.snapshot.as_ref()
     }
 
-    /// `None` until the mempool has been surveyed.
-    pub(crate) fn snapshot(&self, books: &Books) -> Option<Snapshot<'_>> {
-        let (survey, baton) = (self.survey.as_ref()?, *books.baton());
-        let empty = Snapshot {
-            survey,
+    /// `None` until the mempool has been polled.
+    pub(crate) fn view(&self, books: &Books) -> Option<MempoolView<'_>> {
+        let (snapshot, baton) = (self.snapshot.as_ref()?, *books.baton());
+        let empty = MempoolView {
+            snapshot,
             version: self.version,
-            lowest_urgent: survey.urgent_rate,
-            highest_urgent: survey.urgent_rate,
-            highest_patient: survey.patient_rate,
+            lowest_urgent: snapshot.urgent_rate,
+            highest_urgent: snapshot.urgent_rate,
+            highest_patient: snapshot.patient_rate,
             pending: None,
             newest_baton: baton,
             missed: 0,
         };
-        let snapshot = empty.with(books, survey.payout.as_ref());
+        let snapshot = empty.with(books, snapshot.payout.as_ref());
         let since = self.spends.as_ref().filter(|_| snapshot.pending.is_some()).map(|it| it.first_entered);
-        Some(Snapshot { missed: since.map_or(0, |it| books.height().0.saturating_sub(it.0)), ..snapshot })
+        Some(MempoolView { missed: since.map_or(0, |it| books.height().0.saturating_sub(it.0)), ..snapshot })
     }
 
-    /// The last bump of the payout that spends `baton`. It is for people: a survey can miss one.
+    /// The last bump of the payout that spends `baton`. It is for people: a snapshot can miss one.
     pub(crate) fn bump(&self, baton: OutPoint) -> Option<Bump> {
         self.spends.as_ref().filter(|spends| spends.baton == baton)?.bump
     }
 
-    pub(crate) fn survey_begun(&mut self) {
+    pub(crate) fn poll_begun(&mut self) {
         self.overtaken = false;
     }
 
-    pub(crate) fn update(&mut self, mut survey: Survey, lists_sweeps: bool) {
-        if let Some(known) = &self.survey {
+    pub(crate) fn update(&mut self, mut snapshot: MempoolSnapshot, lists_sweeps: bool) {
+        if let Some(known) = &self.snapshot {
             if self.overtaken {
-                survey.payout.clone_from(&known.payout);
+                snapshot.payout.clone_from(&known.payout);
             }
             if !lists_sweeps {
-                survey.sweeps.clone_from(&known.sweeps);
+                snapshot.sweeps.clone_from(&known.sweeps);
             }
         }
-        self.replace(survey);
+        self.replace(snapshot);
     }
 
-    /// Notes a payout of our own that Basalt has accepted, so that the next one need not wait for a survey.
+    /// Notes a payout of our own that Basalt has accepted, so that the next one need not wait for a snapshot.
     pub(crate) fn add_payout(&mut self, payout: PendingPayout) {
-        if let Some(known) = &self.survey {
-            self.replace(Survey { payout: Some(payout), ..known.clone() });
+        if let Some(known) = &self.snapshot {
+            self.replace(MempoolSnapshot { payout: Some(payout), ..known.clone() });
             self.overtaken = true;
         }
     }
 
-    fn replace(&mut self, survey: Survey) {
-        let baton = survey.payout.as_ref().and_then(|payout| payout.tx.inputs.first());
-        self.spends = survey.payout.as_ref().zip(baton).map(|(new, &baton)| {
-            let old = self.survey.as_ref().and_then(|known| known.payout.as_ref());
+    fn replace(&mut self, snapshot: MempoolSnapshot) {
+        let baton = snapshot.payout.as_ref().and_then(|payout| payout.tx.inputs.first());
+        self.spends = snapshot.payout.as_ref().zip(baton).map(|(new, &baton)| {
+            let old = self.snapshot.as_ref().and_then(|known| known.payout.as_ref());
             match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
                 Some((spends, old)) => {
-                    Spends { bump: bump(old, new, survey.urgent_rate).or(spends.bump), ..spends }
+                    Spends { bump: bump(old, new, snapshot.urgent_rate).or(spends.bump), ..spends }
                 }
                 None => Spends { baton, first_entered: new.entered, bump: None },
             }
         });
-        self.version += u64::from(self.survey.as_ref() != Some(&survey));
-        self.survey = Some(survey);
+        self.version += u64::from(self.snapshot.as_ref() != Some(&snapshot));
+        self.snapshot = Some(snapshot);
     }
 }
 

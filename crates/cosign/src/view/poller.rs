@@ -1,4 +1,4 @@
-//! Decides when to survey Basalt's mempool: now and then, and whenever someone needs a fresher look.
+//! Decides when to poll Basalt's mempool: now and then, and whenever someone needs a fresher look.
 
 use std::collections::BTreeSet;
 
@@ -6,47 +6,45 @@ use bitcoin::OutPoint;
 use chain::Millis;
 
 use crate::basalt::Request;
+use crate::timeouts;
 use crate::timer::Timer;
 
-/// How long to wait after a survey that failed.
-const RETRY_AFTER: Millis = Millis(50);
-
-/// Stands for "a survey that was begun after I asked".
+/// Stands for "a poll that was begun after I asked".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Ticket(u64);
+pub(crate) struct PollId(u64);
 
 #[derive(Default)]
-pub(crate) struct Surveyor {
-    /// The newest survey begun, the newest one finished, and the newest one asked for.
-    begun: Ticket,
-    finished: Ticket,
-    wanted: Ticket,
-    /// The coins whose sweeps the next survey is to look for.
+pub(crate) struct Poller {
+    /// The newest poll begun, the newest one finished, and the newest one asked for.
+    begun: PollId,
+    finished: PollId,
+    wanted: PollId,
+    /// The coins whose sweeps the next poll is to look for.
     coins_wanted: BTreeSet<OutPoint>,
-    /// The coins of the survey that is outstanding, if one is.
+    /// The coins of the poll that is outstanding, if one is.
     outstanding: Option<Vec<OutPoint>>,
     recent: Timer,
     retry: Timer,
 }
 
-impl Surveyor {
-    /// Asks for a fresh survey.
-    pub(crate) fn refresh(&mut self) -> Ticket {
-        self.wanted = Ticket(self.begun.0 + 1);
+impl Poller {
+    /// Asks for a fresh poll.
+    pub(crate) fn refresh(&mut self) -> PollId {
+        self.wanted = PollId(self.begun.0 + 1);
         self.wanted
     }
 
-    /// Asks for a fresh survey that also lists the sweeps of `coins`.
-    pub(crate) fn refresh_with_sweeps(&mut self, coins: impl IntoIterator<Item = OutPoint>) -> Ticket {
+    /// Asks for a fresh poll that also lists the sweeps of `coins`.
+    pub(crate) fn refresh_with_sweeps(&mut self, coins: impl IntoIterator<Item = OutPoint>) -> PollId {
         self.coins_wanted.extend(coins);
         self.refresh()
     }
 
-    pub(crate) fn has(&self, ticket: Ticket) -> bool {
-        self.finished >= ticket
+    pub(crate) fn has(&self, poll: PollId) -> bool {
+        self.finished >= poll
     }
 
-    /// The next request, if a survey is wanted or the last one is older than `every`.
+    /// The next request, if a poll is wanted or the last one is older than `every`.
     pub(crate) fn ask(
         &mut self,
         now: Millis,
@@ -61,10 +59,10 @@ impl Surveyor {
         self.recent.start(now, every());
         let coins = Vec::from_iter(std::mem::take(&mut self.coins_wanted));
         self.outstanding = Some(coins.clone());
-        Some(Request::Survey { baton, coins })
+        Some(Request::Mempool { baton, coins })
     }
 
-    /// The outstanding survey has arrived. Says whether it looked for sweeps.
+    /// The outstanding poll has arrived. Says whether it looked for sweeps.
     pub(crate) fn succeeded(&mut self) -> bool {
         self.finished = self.begun;
         self.outstanding.take().is_some_and(|coins| !coins.is_empty())
@@ -72,6 +70,6 @@ impl Surveyor {
 
     pub(crate) fn failed(&mut self, now: Millis) {
         self.coins_wanted.extend(self.outstanding.take().unwrap_or_default());
-        self.retry.start(now, RETRY_AFTER);
+        self.retry.start(now, timeouts::POLL_RETRY_AFTER);
     }
 }

@@ -13,9 +13,9 @@ use chain::{Chain, Millis, Office, SAVED_DEPTH};
 use store::{SharedStore, Table};
 use vault::{Epoch, Key, SignerSet, Vault};
 
-use crate::books::Books;
-use crate::coins::Address;
-use crate::job::{Job, Priority, Task};
+use crate::books::coins::Address;
+use crate::books::ledger::Books;
+use crate::priority::Priority;
 
 /// By epoch. Only signer sets that have taken office are stored.
 const STORED: Table<u64, Vec<u8>> = Table::new("vaults");
@@ -130,7 +130,11 @@ impl Vaults {
     }
 
     /// The next derivation to start, if any. `signs` is whether this node signs for an address in use.
-    pub(crate) fn next_job(&mut self, now: Millis, signs: impl FnOnce() -> bool) -> Option<Job> {
+    pub(crate) fn next_derivation(
+        &mut self,
+        now: Millis,
+        signs: impl FnOnce() -> bool,
+    ) -> Option<(Priority, SignerSet)> {
         if self.missing.is_empty() {
             self.is_awaited.set(false);
         }
@@ -145,7 +149,7 @@ impl Vaults {
             return None;
         }
         self.running.insert(priority, (signers.clone(), now));
-        Some(Job { priority, task: Task::Derive(signers.clone()) })
+        Some((priority, signers.clone()))
     }
 
     /// Takes the result of a job. Only those who sign for an address need its tables of leaves.

@@ -30,7 +30,9 @@ fn extreme_terms_and_parameters_cause_no_panic() {
                         (bench.witness().basalt_height().unwrap(), bench.ledger.tip());
                     let txid = bitcoin::hashes::Hash::all_zeros();
                     let proposal = cosign::Proposal { basalt_height, basalt_block, txid, terms };
-                    assert!(cosign::testing::judge(bench.witness(), &bench.chain, None, &proposal).is_err());
+                    assert!(
+                        cosign::testing::validate(bench.witness(), &bench.chain, None, &proposal).is_err()
+                    );
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use chain::testing::{device, producer};
 use chain::{Millis, Params};
-use cosign::hostile::Trick;
+use cosign::hostile::Attack;
 use cosign::{Message, Proposal, Refusal, SessionProposal, Terms};
 use store::MemoryStore;
 use vault::musig::AggregateNonce;
@@ -166,9 +166,9 @@ fn a_second_round_that_is_replayed_is_signed_once() {
 #[test]
 fn a_hostile_coordinator_gets_one_signature_for_each_nonce() {
     let mut bench = Bench::new(&[COIN; 5]);
-    compromise(&mut bench, [device(0)], &[Trick::ReuseNonces]);
+    compromise(&mut bench, [device(0)], &[Attack::ReuseNonces]);
     bench.save(&[50_000]);
-    let score = &bench.traitors[&device(0).key()].scores()[&Trick::ReuseNonces];
+    let score = &bench.adversaries[&device(0).key()].scores()[&Attack::ReuseNonces];
     assert!(score.succeeded == 1 && score.was_refused(Refusal::UnknownNonces), "{score:?}");
 }
 

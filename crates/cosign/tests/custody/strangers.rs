@@ -51,7 +51,7 @@ fn snapshot_bytes(bench: &Bench) -> usize {
     let block = |height| (&**bench.ledger.block_at(height).unwrap()).into();
     let mut books = Books::open(genesis, &block(0)).unwrap();
     for block in (1..=bench.ledger.height()).map(block) {
-        books.enter(&block, &books.rescan_for(genesis, &block)).unwrap();
+        books.connect_block(&block, &books.rescan_for(genesis, &block)).unwrap();
     }
     borsh::object_length(&books).unwrap()
 }

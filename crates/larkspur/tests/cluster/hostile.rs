@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use basalt::log::Event;
 use bitcoin::{OutPoint, Transaction};
 use chain::BURIED_DEPTH;
-use cosign::hostile::{Trick, loot};
+use cosign::hostile::{Attack, loot};
 use lab::check::Audit;
 use lab::cluster::NodeId;
 use lab::run::Outcome;
@@ -29,11 +29,11 @@ pub(crate) fn thefts(stage: &Stage) -> Vec<Transaction> {
     accepted.filter(|tx| tx.output.iter().any(|output| output.script_pubkey == loot())).collect()
 }
 
-fn refusal_for(trick: Trick) -> &'static str {
-    match trick {
-        Trick::AbsurdFee => "FeeTooHigh",
-        Trick::Unsealed => "NotSealed",
-        Trick::Raid | Trick::Churn => "Unfunded",
+fn refusal_for(attack: Attack) -> &'static str {
+    match attack {
+        Attack::AbsurdFee => "FeeTooHigh",
+        Attack::Unsealed => "NotSealed",
+        Attack::Raid | Attack::Churn => "Unfunded",
         _ => "DifferentTransaction",
     }
 }
@@ -42,10 +42,10 @@ fn refusal_for(trick: Trick) -> &'static str {
 /// for the right reason.
 async fn until_every_theft_is_refused(stage: &mut Stage, thief: NodeId) {
     let is_missing =
-        |log: &str, trick| !log.contains(&format!("{trick:?} was refused as {}", refusal_for(trick)));
+        |log: &str, attack| !log.contains(&format!("{attack:?} was refused as {}", refusal_for(attack)));
     for _ in 0..100 {
         let log = stage.log_of(thief);
-        if !Trick::THEFTS.into_iter().any(|trick| is_missing(&log, trick)) {
+        if !Attack::THEFTS.into_iter().any(|attack| is_missing(&log, attack)) {
             return;
         }
         stage.withdraw(4);
@@ -54,7 +54,7 @@ async fn until_every_theft_is_refused(stage: &mut Stage, thief: NodeId) {
     let log = stage.log_of(thief);
     panic!(
         "never refused: {:?}",
-        Vec::from_iter(Trick::THEFTS.into_iter().filter(|&it| is_missing(&log, it)))
+        Vec::from_iter(Attack::THEFTS.into_iter().filter(|&it| is_missing(&log, it)))
     );
 }
 

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use bitcoin::consensus::encode::{deserialize_hex, serialize};
 use bitcoin::{Block, BlockHash, OutPoint, Transaction};
-use cosign::basalt::{BasaltTx, Fetched, Reply, Request, Survey};
+use cosign::basalt::{BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
 use serde_json::json;
 use tracing::{debug, info, warn};
 use vault::BasaltHeight;
@@ -59,9 +59,9 @@ impl Client {
                 }
                 Reply::Block(fetched.unwrap_or(Fetched::Unreachable))
             }
-            Request::Survey { baton, coins } => {
+            Request::Mempool { baton, coins } => {
                 let survey = self.survey(baton, &coins).await;
-                Reply::Survey(survey.inspect_err(|error| debug!(%error, "the survey failed")).ok())
+                Reply::Mempool(survey.inspect_err(|error| debug!(%error, "the survey failed")).ok())
             }
             Request::Broadcast(tx) => {
                 let outcome = self.broadcast(&tx).await.map_err(|error| error.to_string());
@@ -77,7 +77,7 @@ impl Client {
         deserialize_hex(&block.parse::<String>()?).map_err(Error::unexpected)
     }
 
-    async fn survey(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<Survey, Error> {
+    async fn survey(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<MempoolSnapshot, Error> {
         let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
         let known = pending().clone();
         let survey = survey::survey(&self.rpc, baton, coins, known.as_ref()).await?;

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
-use cosign::basalt::{BasaltTx, Load, PATIENT_TARGET, PendingPayout, PendingSweep, Survey, URGENT_TARGET};
+use cosign::basalt::{
+    BasaltTx, MempoolSnapshot, PATIENT_TARGET, PackageStats, PendingPayout, PendingSweep, URGENT_TARGET,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use vault::{BasaltHeight, FeeRate, VBytes};
@@ -70,7 +72,7 @@ pub(super) async fn survey(
     baton: OutPoint,
     coins: &[OutPoint],
     known: Option<&Arc<BasaltTx>>,
-) -> Result<Survey, Error> {
+) -> Result<MempoolSnapshot, Error> {
     let estimate = |target: u16| ("estimatesmartfee", [Param::Target(target)]);
     let asked = spenders_of([baton].iter().chain(coins));
     let [urgent, patient, spends] =
@@ -85,7 +87,7 @@ pub(super) async fn survey(
         }
     }
     let (payout, sweeps) = tokio::try_join!(payout(rpc, pending, known), sweeps(rpc, swept))?;
-    Ok(Survey { urgent_rate: rate(&urgent)?, patient_rate: rate(&patient)?, payout, sweeps })
+    Ok(MempoolSnapshot { urgent_rate: rate(&urgent)?, patient_rate: rate(&patient)?, payout, sweeps })
 }
 
 async fn payout(
@@ -141,15 +143,19 @@ fn rate(estimate: &Answer) -> Result<FeeRate, Error> {
 }
 
 impl Entry {
-    fn own(&self) -> Load {
-        Load { count: 1, size: self.vsize, fee: self.fees.base.into() }
+    fn own(&self) -> PackageStats {
+        PackageStats { count: 1, size: self.vsize, fee: self.fees.base.into() }
     }
 
     fn chunk_rate(&self) -> FeeRate {
         FeeRate::of(self.fees.chunk.into(), VBytes(self.chunkweight.div_ceil(4)))
     }
 
-    fn with_descendants(&self) -> Load {
-        Load { count: self.descendantcount, size: self.descendantsize, fee: self.fees.descendant.into() }
+    fn with_descendants(&self) -> PackageStats {
+        PackageStats {
+            count: self.descendantcount,
+            size: self.descendantsize,
+            fee: self.fees.descendant.into(),
+        }
     }
 }

@@ -5,7 +5,7 @@ use basalt::server::{Config, Server};
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, BlockHash, ScriptBuf, TxIn, TxOut, Witness};
-use cosign::basalt::{BasaltBlock, Load};
+use cosign::basalt::{BasaltBlock, PackageStats};
 use vault::{BasaltHeight, Sats, VBytes};
 
 use super::*;
@@ -111,8 +111,11 @@ async fn a_survey_finds_the_payout_with_its_descendants_and_the_sweeps() {
     let size = first.vsize() as u64;
     let payout = survey.payout.as_ref().unwrap();
     assert_eq!(payout.tx.txid, first.compute_txid());
-    assert_eq!(payout.own, Load { count: 1, size: VBytes(size), fee: Sats(FEE) });
-    assert_eq!(payout.with_descendants, Load { count: 2, size: VBytes(2 * size), fee: Sats(3 * FEE) });
+    assert_eq!(payout.own, PackageStats { count: 1, size: VBytes(size), fee: Sats(FEE) });
+    assert_eq!(
+        payout.with_descendants,
+        PackageStats { count: 2, size: VBytes(2 * size), fee: Sats(3 * FEE) }
+    );
     let sweeps: Vec<_> =
         survey.sweeps.iter().map(|sweep| (sweep.coins.clone(), sweep.with_descendants.fee)).collect();
     assert_eq!(sweeps, [(vec![swept], Sats(5 * FEE))]);

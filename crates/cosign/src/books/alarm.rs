@@ -1,0 +1,24 @@
+//! The events after which no signature can be trusted to be safe.
+
+use bitcoin::{OutPoint, Txid};
+use chain::BlockId;
+
+/// Something that must never happen has happened. The node signs nothing more.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Alarm {
+    /// Larkspur owes coins that the vault may never get.
+    #[error("a Basalt reorg undid deposit {deposit}, which Larkspur has credited")]
+    CreditUndone {
+        /// The newest credited deposit.
+        deposit: OutPoint,
+    },
+    /// Basalt has paid a different history than the one that is sealed here.
+    #[error("the baton relies on Larkspur block {} at height {}, which is off the sealed chain", .0.hash, .0.height.0)]
+    BatonOffChain(BlockId),
+    /// Both layers signed something that no honest signer would.
+    #[error("transaction {0} spent the baton and is not a payout")]
+    BatonLost(Txid),
+    /// The node is connected to some other Basalt.
+    #[error("Basalt does not have the block and the baton that genesis names")]
+    WrongBasalt,
+}

@@ -1,0 +1,12 @@
+//! The vault's books, which follow from genesis and Basalt's blocks and from nothing else. Start with [`baton`], and then [`ledger`].
+
+pub(crate) mod alarm;
+pub(crate) mod baton;
+pub(crate) mod coins;
+pub(crate) mod commitment;
+pub(crate) mod flow;
+pub(crate) mod follower;
+pub(crate) mod ledger;
+pub(crate) mod limit;
+pub(crate) mod records;
+pub(crate) mod rescan;

@@ -1,0 +1,49 @@
+//! Why a payout cannot be made, in words that a user is shown.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vault::FeeRate;
+
+/// Why saved withdrawals are not being paid although their signers may be there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Delay {
+    /// The node has no fresh view of Basalt.
+    #[error("Basalt cannot be reached")]
+    BasaltUnreachable,
+    /// Paying would take a higher rate than genesis allows.
+    #[error("Basalt's market rate of {market} is above the cap of {cap}")]
+    MarketAboveCap {
+        /// What the next block demands.
+        market: FeeRate,
+        /// The most that the vault pays.
+        cap: FeeRate,
+    },
+    /// Paying would leave the vault with less than Larkspur owes.
+    #[error("the fee reserve is empty; a plain payment to the vault tops it up")]
+    ReserveEmpty,
+    /// Paying would take more from the reserve than is left of the daily limit.
+    #[error("the daily limit on fees is used up; a part of it is restored with each Basalt block")]
+    FeeLimit,
+    /// This device's last payout was refused for its fee rate.
+    #[error("signers refuse the payout's fee rate, because their estimates are more than a quarter apart")]
+    EstimatesDiffer,
+    /// The baton's address has too little for the next withdrawal.
+    #[error("the coins for the next withdrawal are still at an older address, waiting to be swept")]
+    AwaitingSweeps,
+    /// The next withdrawal needs more inputs than one transaction holds.
+    #[error("the next withdrawal is large, and its coins are being gathered")]
+    Gathering,
+    /// The pending payout is as large as Basalt allows, or has been replaced as often as its fee allows.
+    #[error("the pending payout is full, and the next one follows once Basalt has mined it")]
+    Full,
+    /// Replacing the pending payout would mean paying for a recipient's transactions, which is needless or not allowed yet.
+    #[error(
+        "a recipient has pinned the pending payout; Basalt mines it, or it is replaced after at most four blocks"
+    )]
+    Pinned,
+    /// Basalt is not mining the pending payout.
+    #[error("Basalt has left the pending payout out of {blocks} blocks, and its fee is being raised")]
+    PassedOver {
+        /// How many blocks have left it out.
+        blocks: u32,
+    },
+}
