@@ -2,7 +2,7 @@
 
 A node with an old or empty disk must catch up before it votes, signs or answers. It cannot know that it has: the newest block
 may be one that nobody near it has seen. So readiness is a judgement from what peers say, and peers lag, hang and lie. The rules
-are in `crates/replica/src/readiness.rs`. All times below are simulated ones unless they say otherwise.
+are in `crates/replica/src/sync/quorum.rs`. All times below are simulated ones unless they say otherwise.
 
 ## What counts as a peer's word
 

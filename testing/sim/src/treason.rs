@@ -6,7 +6,7 @@
 
 use chain::{Block, Now};
 use rand::Rng;
-use replica::{Replica, Standing};
+use replica::{Replica, SyncState};
 
 use crate::{Blueprint, Cluster, Dice, HostId, Violation, forgery};
 
@@ -63,6 +63,6 @@ impl Victim<'_> {
         if replica.chain().sealed() != told {
             return Some(Violation::SavedTakenBack { host, theirs, told });
         }
-        (!matches!(replica.standing(now), Standing::Halted(_))).then_some(Violation::IgnoredConflict(host))
+        (replica.sync_state(now) != SyncState::Halted).then_some(Violation::IgnoredConflict(host))
     }
 }

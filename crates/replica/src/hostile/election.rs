@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 use chain::{Attestation, BlockId, Millis, Statement};
 use vault::{Path, SignerSet};
 
-use super::Scene;
-use super::forgery::{self, Endorsement, Forgery};
+use super::context::AttackContext;
+use super::forgery::{self, Forgery};
+use super::message::Endorsement;
 use crate::wire::{Direct, Gossip};
 
-const STEP_EVERY: Millis = Millis(250);
+const STEP_INTERVAL: Millis = Millis(250);
 
 /// How long the polka is given to move the miners before the seal follows.
 const POLKA_LASTS: Millis = Millis(2_000);
@@ -27,7 +28,7 @@ pub(super) struct Rigging {
 }
 
 impl Rigging {
-    pub(super) fn overhear(&mut self, attestation: Attestation) {
+    pub(super) fn observe(&mut self, attestation: Attestation) {
         let held = self.attestations.entry(attestation.block).or_default();
         held.retain(|old| old.key != attestation.key);
         held.push(attestation);
@@ -37,73 +38,73 @@ impl Rigging {
         self.forgery.iter_mut().for_each(|(forgery, _)| forgery.add(endorsement));
     }
 
-    pub(super) fn step(&mut self, scene: &mut Scene) {
-        if scene.now.steady < self.step_at {
+    pub(super) fn step(&mut self, cx: &mut AttackContext) {
+        if cx.now.steady < self.step_at {
             return;
         }
-        self.step_at = scene.now.steady + STEP_EVERY;
-        let chain = &scene.node.chain;
+        self.step_at = cx.now.steady + STEP_INTERVAL;
+        let chain = &cx.node.chain;
         self.attestations.retain(|block, _| block.height > chain.sealed().height);
         self.forgery = match self.forgery.take() {
-            Some((forgery, due)) => show(scene, &forgery, due).map(|()| (forgery, due)),
-            None if scene.is_ringleader() => self.choose(scene),
+            Some((forgery, due)) => show(cx, &forgery, due).map(|()| (forgery, due)),
+            None if cx.is_leader() => self.choose(cx),
             None => None,
         };
     }
 
-    fn choose(&mut self, scene: &mut Scene) -> Option<(Forgery, Millis)> {
-        let chain = &scene.node.chain;
+    fn choose(&mut self, cx: &mut AttackContext) -> Option<(Forgery, Millis)> {
+        let chain = &cx.node.chain;
         let sitting = &chain.office().signers;
         let (statement, attestations) =
             self.attestations.iter().rev().find_map(|(&block, attestations)| {
                 let elected = chain.newest_election(block)?;
-                let seating = forgery::statement(scene, block);
-                let is_a_gain = seating.changes_office() && share(scene, elected) > share(scene, sitting);
-                if is_a_gain && is_backed(scene, &seating, attestations, &[sitting, elected]) {
+                let seating = forgery::statement(cx, block);
+                let is_a_gain = seating.changes_office() && share(cx, elected) > share(cx, sitting);
+                if is_a_gain && is_backed(cx, &seating, attestations, &[sitting, elected]) {
                     return Some((seating, attestations));
                 }
                 let late = Statement { office: seating.sitting, ..seating };
-                (!chain.on_best_chain(block) && is_backed(scene, &late, attestations, &[sitting]))
+                (!chain.on_best_chain(block) && is_backed(cx, &late, attestations, &[sitting]))
                     .then_some((late, attestations))
             })?;
         let wait = if chain.on_best_chain(statement.block) { Millis::ZERO } else { POLKA_LASTS };
-        Some((Forgery::start(scene, statement, attestations), scene.now.steady + wait))
+        Some((Forgery::start(cx, statement, attestations), cx.now.steady + wait))
     }
 }
 
 /// `None` once there is no more to do with the forgery.
-fn show(scene: &mut Scene, forgery: &Forgery, due: Millis) -> Option<()> {
-    let (seal, lock) = forgery.finish(scene)?;
-    scene.node.chain.check_statement(&seal.statement, &seal.attestations).ok()?;
-    if scene.now.steady < due {
-        scene.outbox.publish(&Gossip::Polka { salt: scene.node.stamp(scene.now), lock: lock.into() });
+fn show(cx: &mut AttackContext, forgery: &Forgery, due: Millis) -> Option<()> {
+    let (seal, lock) = forgery.finish(cx)?;
+    cx.node.chain.check_statement(&seal.statement, &seal.attestations).ok()?;
+    if cx.now.steady < due {
+        cx.outbox.publish(&Gossip::Polka { salt: cx.node.timestamp(cx.now), lock: lock.into() });
         return Some(());
     }
     match seal.statement.incoming() {
         Some(epoch) => tracing::warn!("hostile: chose to seat {epoch}"),
         None => tracing::warn!("hostile: sealed {} late, on old attestations", seal.block()),
     }
-    scene.outbox.send(scene.node.peers.keys().copied(), &Direct::Seal(seal));
+    cx.outbox.send(cx.node.peers.keys().copied(), &Direct::Seal(seal));
     None
 }
 
 /// Whether these attestations and the accomplices' own would be a quorum of each of `sets`.
 fn is_backed(
-    scene: &Scene,
+    cx: &AttackContext,
     statement: &Statement,
     attestations: &[Attestation],
     sets: &[&SignerSet],
 ) -> bool {
     let counted = attestations.iter().filter(|it| it.counts_for(statement.number));
     sets.iter().all(|set| {
-        let backs = |key| scene.is_accomplice(&key) || counted.clone().any(|it| it.key == key);
+        let backs = |key| cx.is_accomplice(&key) || counted.clone().any(|it| it.key == key);
         let backers = set.members().iter().filter(|member| backs(member.key));
         backers.map(|member| member.weight).sum::<vault::Weight>() >= set.weight_needed(Path::Normal)
     })
 }
 
 /// The accomplices' share of the set's weight.
-fn share(scene: &Scene, set: &SignerSet) -> f64 {
-    let theirs = set.members().iter().filter(|member| scene.is_accomplice(&member.key));
+fn share(cx: &AttackContext, set: &SignerSet) -> f64 {
+    let theirs = set.members().iter().filter(|member| cx.is_accomplice(&member.key));
     theirs.map(|member| f64::from(member.weight.0)).sum::<f64>() / f64::from(set.total_weight().0)
 }

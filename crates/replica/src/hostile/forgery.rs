@@ -2,31 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Attestation, BlockId, MAX_ATTESTATIONS, Seal, Statement, StatementId, codec};
+use chain::{Attestation, BlockId, MAX_ATTESTATIONS, Seal, Statement};
 use seal::{Candidate, Lock, Phase, Polka, Vote};
 use vault::{Key, Signature, SignerSet};
 
-use super::Scene;
+use super::context::AttackContext;
+use super::message::{AdversaryMessage, Endorsement, ForgeryMessage};
 use crate::PeerId;
 use crate::wire::Direct;
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Whisper {
-    /// From a device: sign whatever this needs.
-    Endorse(Statement),
-    Endorsed(Endorsement),
-}
-
-/// All that one accomplice can sign for a statement.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Endorsement {
-    statement: StatementId,
-    /// A device's number, its prevote and its precommit.
-    votes: Option<(u8, Signature, Signature)>,
-    #[borsh(deserialize_with = "codec::bounded::<MAX_ATTESTATIONS, _, _>")]
-    attestations: Vec<Attestation>,
-}
 
 /// A seal in the making.
 pub(super) struct Forgery {
@@ -37,9 +20,9 @@ pub(super) struct Forgery {
 
 impl Forgery {
     /// Asks the accomplices to add their signatures to the attestations that are at hand.
-    pub(super) fn start(scene: &mut Scene, statement: Statement, at_hand: &[Attestation]) -> Self {
-        scene.whisper(super::Whisper::Forgery(Whisper::Endorse(statement.clone())));
-        let own = endorse(scene, &statement);
+    pub(super) fn start(cx: &mut AttackContext, statement: Statement, at_hand: &[Attestation]) -> Self {
+        cx.tell_accomplices(AdversaryMessage::Forgery(ForgeryMessage::Endorse(statement.clone())));
+        let own = endorse(cx, &statement);
         let attestations = at_hand.iter().map(|it| (it.key, *it)).collect();
         let mut forgery = Self { statement, votes: BTreeMap::new(), attestations };
         forgery.add(&own);
@@ -60,8 +43,8 @@ impl Forgery {
     }
 
     /// The seal and the polka before it, if a quorum of devices has signed. The attestations may still fall short.
-    pub(super) fn finish(&self, scene: &Scene) -> Option<(Seal, Lock)> {
-        let threshold = scene.node.genesis.federation.threshold();
+    pub(super) fn finish(&self, cx: &AttackContext) -> Option<(Seal, Lock)> {
+        let threshold = cx.node.genesis.federation.threshold();
         let votes = self.votes.iter().take(threshold);
         let (prevotes, commit): (Vec<_>, Vec<_>) =
             votes.map(|(&device, &(prevote, precommit))| ((device, prevote), (device, precommit))).unzip();
@@ -72,15 +55,15 @@ impl Forgery {
     }
 }
 
-/// Answers a [`Whisper::Endorse`].
-pub(super) fn answer(scene: &mut Scene, to: PeerId, statement: &Statement) {
-    let answer = Whisper::Endorsed(endorse(scene, statement));
-    scene.outbox.send([to], &Direct::Whisper(super::Whisper::Forgery(answer)));
+/// Answers a [`ForgeryMessage::Endorse`].
+pub(super) fn answer(cx: &mut AttackContext, to: PeerId, statement: &Statement) {
+    let answer = ForgeryMessage::Endorsed(endorse(cx, statement));
+    cx.outbox.send([to], &Direct::Adversary(AdversaryMessage::Forgery(answer)));
 }
 
 /// The next statement, for `block`. It seats the newest election there, if that is not in office yet.
-pub(super) fn statement(scene: &Scene, block: BlockId) -> Statement {
-    let chain = &scene.node.chain;
+pub(super) fn statement(cx: &AttackContext, block: BlockId) -> Statement {
+    let chain = &cx.node.chain;
     let sitting = chain.office().epoch();
     Statement {
         number: chain.last_seal_number().next(),
@@ -88,26 +71,26 @@ pub(super) fn statement(scene: &Scene, block: BlockId) -> Statement {
         sitting,
         office: chain.newest_election(block).map_or(sitting, SignerSet::epoch).max(sitting),
         proposer_order: chain.proposer_order(),
-        basalt_height: scene.node.custody.basalt_height().unwrap_or_default(),
+        basalt_height: cx.node.custody.basalt_height().unwrap_or_default(),
     }
 }
 
 /// With each key that sits in office, or that the block would put there.
-pub(super) fn attest(scene: &Scene, block: BlockId) -> Vec<Attestation> {
-    let chain = &scene.node.chain;
+pub(super) fn attest(cx: &AttackContext, block: BlockId) -> Vec<Attestation> {
+    let chain = &cx.node.chain;
     let Some(elected) = chain.newest_election(block) else { return Vec::new() };
     let members = || [&chain.office().signers, elected].into_iter().flat_map(SignerSet::members);
-    let secrets = scene.node.presence.secrets().iter();
+    let secrets = cx.node.keys.secrets().iter();
     let seated = secrets.filter(|it| members().any(|member| member.key == it.key()));
     let after_seal = chain.last_seal_number();
     seated.map(|secret| Attestation::sign(chain.network(), secret, block, after_seal)).collect()
 }
 
-fn endorse(scene: &Scene, statement: &Statement) -> Endorsement {
-    let (network, id) = (scene.node.chain.network(), statement.id());
-    let votes = scene.device().map(|signer| {
+fn endorse(cx: &AttackContext, statement: &Statement) -> Endorsement {
+    let (network, id) = (cx.node.chain.network(), statement.id());
+    let votes = cx.device().map(|signer| {
         let vote = |phase| Vote::sign(network, signer, (statement.number, 0, phase), Some(id)).signature;
         (signer.0, vote(Phase::Prevote), vote(Phase::Precommit))
     });
-    Endorsement { statement: id, votes, attestations: attest(scene, statement.block) }
+    Endorsement { statement: id, votes, attestations: attest(cx, statement.block) }
 }

@@ -8,13 +8,15 @@
 use chain::{BlockId, Header, Millis, Slot};
 use vault::{Path, SignerSet};
 
-use super::forgery::{self, Endorsement, Forgery};
-use super::{Scene, Whisper};
+use super::context::AttackContext;
+use super::forgery::{self, Forgery};
+use super::message::{AdversaryMessage, Endorsement};
+use crate::Rig;
 use crate::wire::Direct;
 
-const MINE_EVERY: Millis = Millis(500);
+const MINE_INTERVAL: Millis = Millis(500);
 /// Bounds the work of one step.
-const MOST_SLOTS: u64 = 2_000;
+const MAX_SLOTS: u64 = 2_000;
 
 #[derive(Default)]
 pub(super) struct Forks {
@@ -33,39 +35,39 @@ struct Branch {
 
 impl Forks {
     /// Whether the accomplices can try for an election. They then hold back every seal that is not their own choice.
-    pub(super) fn can_rig(&self, scene: &Scene) -> bool {
-        self.has_a_miner && scene.holds_the_federation()
+    pub(super) fn can_rig(&self, cx: &AttackContext) -> bool {
+        self.has_a_miner && cx.holds_the_federation()
     }
 
-    pub(super) fn step(&mut self, scene: &mut Scene) {
-        if scene.now.steady < self.mine_at {
+    pub(super) fn step(&mut self, cx: &mut AttackContext, rigs: &[Rig]) {
+        if cx.now.steady < self.mine_at {
             return;
         }
-        self.mine_at = scene.now.steady + MINE_EVERY;
-        if let Some(end) = self.mine(scene) {
+        self.mine_at = cx.now.steady + MINE_INTERVAL;
+        if let Some(end) = self.mine(cx, rigs) {
             // The tip too, since a block that may yet lose is as good as a fork.
-            for block in [end, scene.node.chain.tip()] {
-                forgery::attest(scene, block)
+            for block in [end, cx.node.chain.tip()] {
+                forgery::attest(cx, block)
                     .into_iter()
-                    .for_each(|it| scene.tell_devices(seal::Message::Attestation(it)));
+                    .for_each(|it| cx.tell_devices(seal::Message::Attestation(it)));
             }
-            scene.whisper(Whisper::Mined(end));
+            cx.tell_accomplices(AdversaryMessage::Mined(end));
         }
         // An accomplice has had a whole period to answer.
         if let Some(forgery) = self.forgery.take() {
-            show(scene, &forgery);
+            show(cx, &forgery);
         }
     }
 
     /// Uses each ticket that has won since the sealed block a second time. Returns the branch's end, if it has one.
-    fn mine(&mut self, scene: &mut Scene) -> Option<BlockId> {
-        let (node, base) = (scene.node, scene.node.chain.sealed());
+    fn mine(&mut self, cx: &mut AttackContext, rigs: &[Rig]) -> Option<BlockId> {
+        let (node, base) = (cx.node, cx.node.chain.sealed());
         self.branch.take_if(|branch| branch.base != base);
         let start = node.chain.header(base)?;
         let branch = self.branch.get_or_insert(Branch { base, end: start, drawn: start.slot });
-        let last = node.chain.tip_header().slot.min(branch.drawn.plus(MOST_SLOTS));
+        let last = node.chain.tip_header().slot.min(branch.drawn.plus(MAX_SLOTS));
         let mut wins = Vec::new();
-        for rig in node.rigs() {
+        for rig in rigs {
             let mut from = branch.drawn.next();
             while let Some(ticket) = node.chain.lottery().next_win(rig.id, rig.throttle, from..=last) {
                 wins.push((ticket, rig));
@@ -79,23 +81,23 @@ impl Forks {
             if ticket.slot > branch.end.slot && branch.end.height.next() < node.chain.tip().height {
                 let block = node.chain.lottery().mine(&branch.end, ticket, rig.target, &rig.owner);
                 branch.end = block.header;
-                scene.outbox.send(node.devices(), &Direct::Block(block));
+                cx.outbox.send(node.peers.devices(), &Direct::Block(block));
             }
         }
         Some(branch.end.id()).filter(|&end| end != base)
     }
 
     /// An accomplice's branch ends at `block`.
-    pub(super) fn hear_of(&mut self, scene: &mut Scene, block: BlockId) {
+    pub(super) fn handle_private_tip(&mut self, cx: &mut AttackContext, block: BlockId) {
         self.has_a_miner = true;
-        let chain = &scene.node.chain;
+        let chain = &cx.node.chain;
         if self.forgery.is_none()
-            && scene.device().is_some()
+            && cx.device().is_some()
             && chain.knows(block)
             && !chain.on_best_chain(block)
         {
-            let statement = forgery::statement(scene, block);
-            self.forgery = Some(Forgery::start(scene, statement, &[]));
+            let statement = forgery::statement(cx, block);
+            self.forgery = Some(Forgery::start(cx, statement, &[]));
         }
     }
 
@@ -104,19 +106,19 @@ impl Forks {
     }
 }
 
-fn show(scene: &mut Scene, forgery: &Forgery) {
-    let Some((seal, _)) = forgery.finish(scene) else {
+fn show(cx: &mut AttackContext, forgery: &Forgery) {
+    let Some((seal, _)) = forgery.finish(cx) else {
         let attestations = forgery.attestations().into_iter();
-        return attestations.for_each(|it| scene.tell_devices(seal::Message::Attestation(it)));
+        return attestations.for_each(|it| cx.tell_devices(seal::Message::Attestation(it)));
     };
-    let elected = scene.node.chain.newest_election(seal.block());
+    let elected = cx.node.chain.newest_election(seal.block());
     let is_theirs = |set: &SignerSet| {
         let seats = seal.attestations.iter().filter_map(|it| set.seat_of(&it.key));
         set.weight_of(seats) >= set.weight_needed(Path::Normal)
     };
     if seal.statement.changes_office() && elected.is_some_and(is_theirs) {
         tracing::warn!("hostile: sealed a private fork that elects {}", seal.statement.office);
-        let honest = scene.node.peers_where(|peer, _| !scene.accomplices.contains(peer));
-        scene.outbox.send(honest, &Direct::Seal(seal));
+        let honest = cx.node.peers.ids_where(|peer, _| !cx.accomplices.contains(peer));
+        cx.outbox.send(honest, &Direct::Seal(seal));
     }
 }

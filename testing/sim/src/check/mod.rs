@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Script, Txid};
 use chain::{Block, BlockId, Chain, Height, RequestId};
-use replica::Standing;
+use replica::SyncState;
 use vault::{Epoch, Key, Sats, Vault, Weight};
 
 pub(crate) use self::elections::Accomplice;
@@ -187,8 +187,8 @@ impl Checker {
         let uncredited = users.mined_deposits(cluster).count().abs_diff(credits);
         let unready = cluster
             .honest_hosts()
-            .filter_map(|host| cluster.standing(host))
-            .filter(|it| *it != Standing::Ready)
+            .filter_map(|host| cluster.sync_state(host))
+            .filter(|it| *it != SyncState::Ready)
             .count();
         // A seal takes a moment to reach every host, and the audit reads the balances at all of them.
         let moves_money = |block: &&Block| !block.body.credits.is_empty() || !block.body.requests.is_empty();

@@ -27,7 +27,7 @@ impl View<'_> {
 
     /// Such a replica stays ready too, so that Larkspur records while the devices are down. It cannot say what is saved.
     pub(in crate::http) fn out_of_touch(&self) -> Option<Unready> {
-        (!self.replica.is_in_touch(self.now)).then(|| Unready {
+        (!self.replica.has_lease(self.now)).then(|| Unready {
             standing: Standing::CutOff,
             reason: "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them".into(),
         })
@@ -36,11 +36,14 @@ impl View<'_> {
     pub(in crate::http) fn unready_on_larkspur(&self) -> Option<Unready> {
         let unready =
             |standing, reason: &str| Some(Unready { standing, reason: format!("this node {reason}") });
-        match self.replica.standing(self.now) {
-            replica::Standing::Ready => None,
-            replica::Standing::Halted(why) => unready(Standing::Halted, &format!("has halted: {why}")),
-            replica::Standing::CutOff => unready(Standing::CutOff, "hears too few of its peers"),
-            replica::Standing::CatchingUp => self
+        match self.replica.sync_state(self.now) {
+            replica::SyncState::Ready => None,
+            replica::SyncState::Halted => unready(
+                Standing::Halted,
+                &format!("has halted: {}", self.replica.halt_reason().unwrap_or_default()),
+            ),
+            replica::SyncState::CutOff => unready(Standing::CutOff, "hears too few of its peers"),
+            replica::SyncState::CatchingUp | replica::SyncState::Behind => self
                 .behind_basalt()
                 .or_else(|| unready(Standing::CatchingUp, "is catching up with its peers")),
         }

@@ -9,13 +9,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{BlockId, Genesis, Hashrate, RigId, SealNumber};
 use vault::{Epoch, Key, SecretKey};
 
+use crate::SyncState;
+
 /// The longest gossip message. A driver should refuse a longer one before it buffers it.
 pub const MAX_GOSSIP_BYTES: usize = 2 << 20;
 
 /// The longest direct message. A driver should refuse a longer one before it buffers it.
 pub const MAX_DIRECT_BYTES: usize = 4 << 20;
 
-/// An encoded message. Cheap to clone.
+/// An encoded message. It is cheap to clone.
 pub type Bytes = Arc<[u8]>;
 
 /// A process on the network. The driver must have authenticated it: presence proofs are bound to it.
@@ -51,7 +53,7 @@ pub struct Config {
     pub rigs: Vec<Rig>,
     /// How long elections must have been void before this node votes to lower the usual rate. `None` turns that off.
     pub self_vote_seconds: Option<u64>,
-    /// Must differ at every start. It tells this run's answers from those meant for an earlier one.
+    /// It must differ at every start. It tells this run's answers from those meant for an earlier one.
     pub entropy: u64,
 }
 
@@ -60,7 +62,7 @@ pub struct Config {
 pub struct Rig {
     /// Its place in the genesis file's list.
     pub id: RigId,
-    /// Signs its blocks.
+    /// The key that signs its blocks.
     pub owner: SecretKey,
     /// The key that its blocks earn weight for. If the node holds it, the node advertises it.
     pub target: Key,
@@ -81,7 +83,7 @@ pub enum Event {
     Gossip {
         /// The peer that relayed it.
         from: PeerId,
-        /// Names it in the verdict.
+        /// The id that the verdict will carry.
         id: GossipId,
         /// The message.
         bytes: Bytes,
@@ -117,13 +119,13 @@ pub enum Action {
     },
     /// Disconnect this peer, and refuse it for a while.
     Drop(PeerId, Offence),
-    /// Whether to stay connected to every one of the federation's hosts from now on. At the start, no.
+    /// Whether to stay connected to every one of the federation's hosts from now on. A node starts without.
     JoinFederation(bool),
     /// Ask Basalt.
     Basalt(cosign::basalt::Request),
     /// Run this on another thread.
     Work(cosign::Job),
-    /// For the log and for subscribers.
+    /// Tell the log and any subscribers.
     Report(Report),
 }
 
@@ -132,22 +134,22 @@ pub enum Action {
 pub enum Verdict {
     /// Pass it on.
     Forward,
-    /// Let it rest. An honest peer may have sent it.
+    /// Do not pass it on, but blame nobody. An honest peer may have sent it.
     Ignore,
     /// No honest peer sends this. An [`Action::Drop`] follows.
     Reject,
 }
 
-/// What a dropped peer did. None of these can come from a race, a fork or a skewed clock.
+/// What a banned peer did. None of these can come from a race, a fork or a skewed clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Offence {
-    /// Too long, or not a message.
+    /// It sent something that is too long, or is not a message.
     #[error("it sent a malformed message")]
     Malformed,
-    /// A signature, ticket or proof that cannot be right on any chain.
+    /// It sent a signature, ticket or proof that cannot be right on any chain.
     #[error("it sent a forgery")]
     Forged,
-    /// Far more than any honest node sends.
+    /// It sent far more than any honest node sends.
     #[error("it floods")]
     Flooding,
     /// Its genesis file is not ours.
@@ -178,19 +180,8 @@ pub enum Report {
         /// The epoch in office.
         office: Epoch,
     },
-    /// The node's standing changed.
-    Standing(Standing),
-}
-
-/// Whether a node may speak. Only one that is [`Ready`](Self::Ready) attests, votes, signs or answers.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Standing {
-    /// It has lately heard from enough peers, and none of them is provably ahead.
-    Ready,
-    /// It knows that it is behind, on Larkspur or on Basalt.
-    CatchingUp,
-    /// It has heard from too few peers to tell.
-    CutOff,
-    /// It saw what must never happen, and waits for its operator.
+    /// The node became ready or cut off, or began to catch up.
+    SyncState(SyncState),
+    /// The node [halted](SyncState::Halted), for this reason.
     Halted(String),
 }

@@ -1,19 +1,16 @@
-//! When this node's rigs win.
+//! When this node's rigs win, and the blocks that they make.
 //!
 //! Tickets are drawn a little ahead, so that the driver can sleep until the very moment of the next win.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use chain::{Genesis, Hashrate, Lottery, Millis, RigId, Slot, Ticket};
-use vault::Key;
+use chain::{Genesis, Hashrate, Lottery, Millis, Now, RigId, Slot, Ticket};
+use vault::{Key, SecretKey};
 
-use crate::Rig;
-
-const LOOK_AHEAD: Millis = Millis(250);
-
-/// A rig that stood still found nothing, so a ticket whose slot began longer ago than this is void.
-const TOO_LATE: Millis = Millis(500);
+use crate::context::Context;
+use crate::timeouts::{MINING_LOOK_AHEAD, TICKET_MAX_AGE};
+use crate::{Report, Rig};
 
 /// The node's rigs, and their wins in the near future. All times here are wall times.
 pub(crate) struct Miner {
@@ -48,7 +45,7 @@ impl Miner {
         self.rigs.iter().find(|rig| rig.id == id)
     }
 
-    /// Changes a rig from the next slot on. False if it is not ours.
+    /// Changes a rig from the next slot on. Returns false if it is not ours.
     pub(crate) fn steer(&mut self, id: RigId, throttle: Option<Hashrate>, target: Option<Key>) -> bool {
         let Some(rig) = self.rigs.iter_mut().find(|rig| rig.id == id) else { return false };
         rig.throttle = throttle.unwrap_or(rig.throttle);
@@ -58,11 +55,31 @@ impl Miner {
         true
     }
 
-    /// Voids every ticket up to now, since the process has stood still.
+    /// Discards every ticket up to now, since the process was paused.
     pub(crate) fn skip_to(&mut self, wall: Millis) {
         self.wins.clear();
         self.present = self.genesis.slot_at(wall);
         self.drawn = self.present;
+    }
+
+    /// Makes a block for each ticket that has just won, on the best chain that the node holds.
+    ///
+    /// Funds are lost if this ever depends on the node's sync state. Peers and devices can make a node believe that it is
+    /// behind, and could then choose who mines and so who is elected. A block on a stale tip is only an orphan.
+    pub(crate) fn mine(&mut self, cx: &mut Context, now: Now) {
+        for ticket in self.due(now.wall) {
+            let Some(rig) = self.rig(ticket.rig) else { continue };
+            // An advertisement needs a block. If every rig waited for its new key's, there would never be one.
+            let mut keys = [rig.target].into_iter().chain(cx.keys.secrets().iter().map(SecretKey::key));
+            let Some(producer) = keys.find(|&key| cx.chain.can_produce_for(key)) else { continue };
+            // A ticket is lost if its slot is taken.
+            if let Ok(block) = cx.chain.build_block(ticket, producer, &rig.owner, cx.custody.peg()) {
+                let id = block.id();
+                if cx.submit_block(block, now).is_ok() {
+                    cx.outbox.report(Report::Mined(id));
+                }
+            }
+        }
     }
 
     /// The winning tickets whose slots have begun since the last call, oldest first.
@@ -74,10 +91,10 @@ impl Miner {
             self.drawn = present;
         }
         self.present = present;
-        let oldest = self.genesis.slot_at(wall.since(TOO_LATE));
+        let oldest = self.genesis.slot_at(wall.since(TICKET_MAX_AGE));
         if self.drawn <= present {
             let first = self.drawn.next().max(oldest);
-            self.draw(first, self.genesis.slot_at(wall + LOOK_AHEAD).next());
+            self.draw(first, self.genesis.slot_at(wall + MINING_LOOK_AHEAD).next());
         }
         let later = self.wins.split_off(&Ticket { slot: present.next(), rig: RigId(0) });
         std::mem::replace(&mut self.wins, later).into_iter().filter(|ticket| ticket.slot >= oldest).collect()

@@ -4,8 +4,8 @@
 use chain::{Millis, SealNumber};
 use seal::{Message, Phase, Proposal, Vote};
 
-use super::Scene;
-use crate::Replica;
+use super::context::AttackContext;
+use crate::context::Context;
 
 /// Well inside the time that the others give a leader.
 const HOLD: Millis = Millis(250);
@@ -15,7 +15,7 @@ const HOLD: Millis = Millis(250);
 const ATTEST_EVERY: u64 = 3;
 
 #[derive(Default)]
-pub(super) struct Ballots {
+pub(super) struct SlowVoter {
     /// The last number and round in which the honest voter wanted to propose.
     proposed: Option<(SealNumber, u32)>,
     held: Option<(Millis, Proposal)>,
@@ -23,12 +23,12 @@ pub(super) struct Ballots {
     kept_back: [Option<Vote>; 2],
 }
 
-impl Ballots {
-    pub(super) fn censor(&mut self, scene: &Scene, message: Message) -> Option<Message> {
+impl SlowVoter {
+    pub(super) fn censor(&mut self, cx: &AttackContext, message: Message) -> Option<Message> {
         match &message {
             Message::Attestation(it) => (it.block.height.0 % ATTEST_EVERY == 0).then_some(message),
             // With the whole federation, every proposal is an accomplice's.
-            Message::Vote(vote) if vote.statement.is_none() || scene.holds_the_federation() => Some(message),
+            Message::Vote(vote) if vote.statement.is_none() || cx.holds_the_federation() => Some(message),
             Message::Vote(vote) => {
                 self.kept_back = [self.kept_back[1].take(), Some(*vote)];
                 None
@@ -37,49 +37,49 @@ impl Ballots {
             Message::Proposal(proposal) => {
                 let place = Some((proposal.candidate.statement.number, proposal.round));
                 if std::mem::replace(&mut self.proposed, place) != place {
-                    self.held = rig(scene, proposal).map(|rigged| (scene.now.steady + HOLD, rigged));
+                    self.held = rig(cx, proposal).map(|rigged| (cx.now.steady + HOLD, rigged));
                 }
                 None
             }
         }
     }
 
-    pub(super) fn step(&mut self, scene: &mut Scene) {
+    pub(super) fn step(&mut self, cx: &mut AttackContext) {
         // A federation that was compromised in the middle of a round could otherwise never finish it.
-        if scene.holds_the_federation() {
+        if cx.holds_the_federation() {
             let votes = std::mem::take(&mut self.kept_back).into_iter().flatten();
-            votes.for_each(|vote| scene.tell_devices(Message::Vote(vote)));
+            votes.for_each(|vote| cx.tell_devices(Message::Vote(vote)));
         }
-        if let Some((_, proposal)) = self.held.take_if(|(until, _)| *until <= scene.now.steady) {
-            scene.tell_devices(Message::Proposal(proposal.clone().into()));
-            second(scene, &proposal);
+        if let Some((_, proposal)) = self.held.take_if(|(until, _)| *until <= cx.now.steady) {
+            cx.tell_devices(Message::Proposal(proposal.clone().into()));
+            vote_for(cx, &proposal);
         }
     }
 }
 
 /// Puts the accomplices next in line, both to lead and to coordinate.
-fn rig(scene: &Scene, proposal: &Proposal) -> Option<Proposal> {
-    let (mut candidate, gang) = (proposal.candidate.clone(), scene.hostile_devices());
+fn rig(cx: &AttackContext, proposal: &Proposal) -> Option<Proposal> {
+    let (mut candidate, hostile_devices) = (proposal.candidate.clone(), cx.hostile_devices());
     if proposal.polka.is_none() {
-        candidate.statement.proposer_order.sort_by_key(|device| !gang.contains(device));
+        candidate.statement.proposer_order.sort_by_key(|device| !hostile_devices.contains(device));
     }
-    let network = scene.node.chain.network();
-    Some(Proposal::sign(network, scene.device()?, proposal.round, candidate, proposal.polka.clone()))
+    let network = cx.node.chain.network();
+    Some(Proposal::sign(network, cx.device()?, proposal.round, candidate, proposal.polka.clone()))
 }
 
 /// Casts both votes for an accomplice's proposal, unread.
-pub(super) fn second(scene: &mut Scene, proposal: &Proposal) {
-    let (network, statement) = (scene.node.chain.network(), &proposal.candidate.statement);
+pub(super) fn vote_for(cx: &mut AttackContext, proposal: &Proposal) {
+    let (network, statement) = (cx.node.chain.network(), &proposal.candidate.statement);
     for phase in [Phase::Prevote, Phase::Precommit] {
-        let Some(signer) = scene.device() else { return };
+        let Some(signer) = cx.device() else { return };
         let vote =
             Vote::sign(network, signer, (statement.number, proposal.round, phase), Some(statement.id()));
-        scene.tell_devices(Message::Vote(vote));
+        cx.tell_devices(Message::Vote(vote));
     }
 }
 
 /// How many devices the federation can do without.
-pub(super) fn most_faulty(node: &Replica) -> usize {
+pub(super) fn max_faulty(node: &Context) -> usize {
     let federation = &node.genesis.federation;
     federation.devices().len() - federation.threshold()
 }

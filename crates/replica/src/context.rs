@@ -1,0 +1,161 @@
+//! What all the parts of a replica work on, and the operations on it that several of them need.
+//!
+//! Every block and seal enters the chain through this file, so that each change of tip is reported.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use chain::{
+    Added, Block, BlockError, BlockId, Chain, Genesis, Now, OpenError, Relation, Seal, SealError, Update,
+};
+use cosign::Custody;
+use seal::PreferredPolka;
+use store::SharedStore;
+use vault::{Key, SecretKey};
+
+use crate::keys::Keys;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::wire::{Direct, Gossip, Timestamp};
+use crate::{PeerId, Report};
+
+pub(crate) struct Context {
+    pub(crate) genesis: Arc<Genesis>,
+    /// A number that differs at every start of the process.
+    pub(crate) run: u64,
+    pub(crate) keys: Keys,
+    pub(crate) chain: Chain,
+    pub(crate) custody: Custody,
+    pub(crate) peers: Peers,
+    pub(crate) outbox: Outbox,
+    /// The accounts and nonces of the requests that reorgs have returned to the mempool.
+    requeued: BTreeSet<(Key, u64)>,
+}
+
+impl Context {
+    pub(crate) fn open(
+        genesis: Arc<Genesis>,
+        store: &SharedStore,
+        secrets: Vec<SecretKey>,
+        run: u64,
+    ) -> Result<Self, OpenError> {
+        Ok(Self {
+            chain: Chain::open(genesis.clone(), store.clone())?,
+            custody: Custody::open(genesis.clone(), store.clone(), secrets.clone()),
+            keys: Keys::new(secrets, &genesis.federation),
+            peers: Peers::default(),
+            outbox: Outbox::default(),
+            requeued: BTreeSet::new(),
+            genesis,
+            run,
+        })
+    }
+
+    pub(crate) fn timestamp(&self, now: Now) -> Timestamp {
+        Timestamp { run: self.run, at: now.steady }
+    }
+
+    /// Whether the block is unknown, and could still join our chain.
+    pub(crate) fn lacks(&self, block: BlockId) -> bool {
+        !self.chain.knows(block) && self.chain.relation(block, self.chain.sealed()) != Relation::Conflicting
+    }
+
+    /// Records that `peer` has named a block, and so can be asked for it if this node lacks it.
+    pub(crate) fn want(&mut self, peer: PeerId, block: BlockId) {
+        if self.lacks(block) {
+            self.peers.entry(peer).and_modify(|peer| peer.download.wanted = Some(block));
+        }
+    }
+
+    /// The block that the mined baton relies on, if this node lacks it. Both layers have signed for it, so it exists.
+    pub(crate) fn missing_payout_block(&self) -> Option<BlockId> {
+        let is_missing = |&block: &BlockId| block.height > self.chain.sealed().height && self.lacks(block);
+        self.custody.preferred().filter(is_missing)
+    }
+
+    /// Adds a block to the chain, and returns whether it was new.
+    pub(crate) fn add_block(&mut self, block: Block, now: Now) -> Result<bool, BlockError> {
+        let slot = block.header.slot;
+        match self.chain.add_block(block, now, self.custody.peg())? {
+            Added::Known => return Ok(false),
+            Added::Parked => {}
+            Added::Accepted(update) => self.report_update(update),
+        }
+        self.outbox.report(Report::Seen(slot));
+        Ok(true)
+    }
+
+    /// Adds a block that no peer has yet, and sends it to everyone.
+    pub(crate) fn submit_block(&mut self, block: Block, now: Now) -> Result<(), BlockError> {
+        if self.add_block(block.clone(), now)? {
+            // It goes to all peers, since those in the gossip mesh may be the ones that would keep it out of an election.
+            self.outbox.send(self.peers.keys().copied(), &Direct::Block(block.clone()));
+            self.outbox.publish(&Gossip::Block(block));
+        }
+        Ok(())
+    }
+
+    /// Adds a seal to the chain. It is not passed on, unless it conflicts with one of ours.
+    pub(crate) fn add_seal(&mut self, seal: Seal) -> Result<(), SealError> {
+        let knew_of_conflict = self.chain.conflict().is_some();
+        let office = self.chain.office().epoch();
+        let outcome = self.chain.add_seal(seal).map(|update| self.report_update(update));
+        // If a power cut took this seal from everyone who had signed the handover, and too few devices came back to
+        // decide it again, nobody would know the baton's address, and even the emergency path would be closed.
+        if self.chain.office().epoch() != office {
+            self.outbox.hold_for_sync();
+        }
+        // Nodes on either side of a conflict must stop, so both seals are shown to everyone.
+        if let Some(conflict) = self.chain.conflict().filter(|_| !knew_of_conflict) {
+            self.outbox.hold_for_sync();
+            for seal in [&conflict.theirs].into_iter().chain(self.chain.last_seal()) {
+                self.outbox.publish(&Gossip::Seal(seal.clone()));
+            }
+        }
+        outcome
+    }
+
+    /// Sends the newest seal to those of `peers` that may lack it.
+    pub(crate) fn push_seal(&mut self, peers: &[PeerId]) {
+        let Some(seal) = self.chain.last_seal() else { return };
+        let mut lacking = Vec::new();
+        for id in peers {
+            if let Some(peer) = self.peers.get_mut(id).filter(|peer| peer.seal < seal.number()) {
+                peer.seal = seal.number();
+                lacking.push(*id);
+            }
+        }
+        if !lacking.is_empty() {
+            self.outbox.send(lacking, &Direct::Seal(seal.clone()));
+        }
+    }
+
+    /// Chooses the best chain again, given what custody has read on Basalt, the preferred polka and the time.
+    pub(crate) fn update_best_chain(&mut self, polka: &PreferredPolka, now: Now) {
+        let update = self.chain.retry(now, self.custody.peg());
+        self.report_update(update);
+        let basalt_height = self.custody.basalt_height().unwrap_or_default();
+        let preferred = polka.block_to_prefer(self.custody.preferred(), basalt_height, &self.chain);
+        let update = self.chain.prefer(preferred);
+        self.report_update(update);
+        // A settled block that is unknown gets downloaded, and one that conflicts raises custody's alarm.
+        if let Some(block) = self.custody.settled().filter(|block| block.height > self.chain.sealed().height)
+            && let Ok(update) = self.chain.settle(block)
+        {
+            self.report_update(update);
+        }
+    }
+
+    /// The accounts and nonces of the requests that have lost their block since the last call.
+    pub(crate) fn take_requeued(&mut self) -> BTreeSet<(Key, u64)> {
+        std::mem::take(&mut self.requeued)
+    }
+
+    fn report_update(&mut self, update: Update) {
+        if !update.is_empty() {
+            let Update { disconnected, connected, requeued } = update;
+            self.requeued.extend(requeued.iter().map(|request| (request.account, request.nonce)));
+            self.outbox.report(Report::Tip { disconnected, connected });
+        }
+    }
+}

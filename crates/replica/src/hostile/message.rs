@@ -1,0 +1,32 @@
+//! What compromised processes say to each other. An honest one ignores it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{Attestation, BlockId, MAX_ATTESTATIONS, Statement, StatementId, codec};
+use vault::Signature;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum AdversaryMessage {
+    /// The sender is one of them.
+    Hello,
+    Vault(cosign::hostile::AccompliceMessage),
+    /// From a producer: its private branch ends here.
+    Mined(BlockId),
+    Forgery(ForgeryMessage),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ForgeryMessage {
+    /// From a device: sign whatever this needs.
+    Endorse(Statement),
+    Endorsed(Endorsement),
+}
+
+/// All that one accomplice can sign for a statement.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Endorsement {
+    pub(super) statement: StatementId,
+    /// A device's number, its prevote and its precommit.
+    pub(super) votes: Option<(u8, Signature, Signature)>,
+    #[borsh(deserialize_with = "codec::bounded::<MAX_ATTESTATIONS, _, _>")]
+    pub(super) attestations: Vec<Attestation>,
+}

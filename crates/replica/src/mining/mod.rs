@@ -1,0 +1,8 @@
+//! What a producer does: it makes blocks, and votes to lower the usual rate once hashrate has left for good.
+
+mod miner;
+mod self_vote;
+
+pub(crate) use miner::Miner;
+pub(crate) use self_vote::SelfVote;
+pub use self_vote::VoteError;

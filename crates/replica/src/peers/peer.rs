@@ -1,0 +1,166 @@
+//! What a node remembers about one connected peer. All times here are steady times.
+
+use std::collections::BTreeSet;
+
+use chain::{BlockId, Height, Millis, SealNumber};
+use vault::{Epoch, Key};
+
+use super::rate_limit::RateLimit;
+use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE};
+use crate::wire::{Status, Timestamp};
+use crate::{PeerId, SyncState};
+
+/// Silence costs us far more than an empty answer, so a timeout backs off as if this many failures had come before it.
+const FAILURES_PER_TIMEOUT: u32 = 5;
+
+/// A connected peer, as an operator sees it. Only its keys are proved; the rest is the peer's own claim.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerView {
+    /// Who it is.
+    pub id: PeerId,
+    /// Its best block, once it has sent a status.
+    pub tip: Option<BlockId>,
+    /// Its newest seal.
+    pub seal: SealNumber,
+    /// The keys that it has proved.
+    pub keys: Vec<Key>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peer {
+    pub(crate) rate_limit: RateLimit,
+    /// The keys that it has proved, once it has sent its presence.
+    pub(crate) keys: Option<BTreeSet<Key>>,
+    /// Its number in the federation, if it has proved a device's key.
+    pub(crate) device: Option<u8>,
+    /// See [`Event::Neighbour`](crate::Event::Neighbour).
+    pub(crate) is_neighbour: bool,
+    /// When its last direct message came.
+    pub(crate) last_received: Millis,
+    /// Its newest status.
+    pub(crate) status: Option<Status>,
+    /// Whether that status names something that we lack.
+    pub(crate) is_ahead: bool,
+    /// The newest of our timestamps that it has echoed.
+    pub(crate) echoed: Option<Millis>,
+    /// The newest that it echoed along with a claim that we have since matched.
+    pub(crate) matched: Option<Millis>,
+    /// The newest of those at which it was ready, and had precommitted no block that we have not seen sealed.
+    pub(crate) ruled_out: Option<Millis>,
+    /// The end of the lease that came with the newest claim that we have matched.
+    pub(crate) lease_ends: Millis,
+    /// When we last sent it a status, unless one is due at once.
+    pub(crate) status_sent: Option<Millis>,
+    /// The newest seal that it has, as far as we can tell.
+    pub(crate) seal: SealNumber,
+    pub(crate) download: PeerDownload,
+}
+
+/// The state of our downloads from one peer.
+#[derive(Debug, Default)]
+pub(crate) struct PeerDownload {
+    /// A block that we lack and that the peer should have. It is asked for that block once.
+    pub(crate) wanted: Option<BlockId>,
+    /// The last block of its last batch. On a long fork our own best chain does not show how far we have got.
+    pub(crate) cursor: Option<BlockId>,
+    pub(crate) in_flight: Option<InFlight>,
+    failures: u32,
+    retry_at: Millis,
+}
+
+/// A request for blocks that a peer has yet to answer.
+#[derive(Debug)]
+pub(crate) struct InFlight {
+    pub(crate) timestamp: Timestamp,
+    pub(crate) toward: Option<BlockId>,
+    pub(crate) has_timed_out: bool,
+}
+
+impl Peer {
+    pub(crate) fn holds(&self, key: &Key) -> bool {
+        self.keys.as_ref().is_some_and(|keys| keys.contains(key))
+    }
+
+    /// Whether it says that it is a signer, and has proved some key.
+    pub(crate) fn is_signer(&self) -> bool {
+        self.keys.is_some() && self.status.is_some_and(|status| status.is_signer)
+    }
+
+    /// The state that it claims. Until its first status, it counts as behind.
+    pub(crate) fn sync_state(&self) -> SyncState {
+        self.status.map_or(SyncState::Behind, |status| status.sync_state)
+    }
+
+    /// The newest epoch whose address it says that it has derived.
+    pub(crate) fn derived(&self) -> Option<Epoch> {
+        self.status?.derived
+    }
+
+    /// Whether we have not matched its newest claim, and no download has failed to bear that claim out.
+    pub(crate) fn seems_ahead(&self) -> bool {
+        self.is_ahead && self.download.failures == 0
+    }
+
+    /// Records that we hold all that it claimed in its newest status.
+    pub(crate) fn match_claim(&mut self) {
+        self.is_ahead = false;
+        self.matched = self.echoed;
+        if let (Some(asked), Some(status)) = (self.echoed, self.status) {
+            self.lease_ends = self.lease_ends.max(asked + status.lease.min(LEASE));
+        }
+    }
+
+    /// Records whether its newest status shows that it has signed no seal beyond the block at `sealed`.
+    pub(crate) fn rule_out_newer_seal(&mut self, sealed: Height) {
+        let does = |it: Status| it.sync_state == SyncState::Ready && it.precommitted <= Some(sealed);
+        if !self.is_ahead && self.status.is_some_and(does) {
+            self.ruled_out = self.matched;
+        }
+    }
+
+    /// Whether there is a reason to download from it now.
+    pub(crate) fn is_download_candidate(&self, now: Millis) -> bool {
+        let PeerDownload { wanted, in_flight, retry_at, .. } = &self.download;
+        let is_free = now >= *retry_at && in_flight.as_ref().is_none_or(|request| request.has_timed_out);
+        is_free && (self.is_ahead || wanted.is_some()) && self.rate_limit.has_room_for_download(now)
+    }
+
+    /// This node was paused, so the peer is not to blame for any timeout, and is owed a status.
+    pub(crate) fn reset_after_pause(&mut self) {
+        self.status_sent = None;
+        let download = &mut self.download;
+        (download.in_flight, download.failures, download.retry_at) = (None, 0, Millis::ZERO);
+    }
+
+    pub(crate) fn view(&self, id: PeerId) -> PeerView {
+        PeerView {
+            id,
+            tip: self.status.map(|status| status.tip),
+            seal: self.seal,
+            keys: self.keys.iter().flatten().copied().collect(),
+        }
+    }
+}
+
+impl PeerDownload {
+    pub(crate) fn record_success(&mut self) {
+        self.failures = 0;
+    }
+
+    /// A download brought nothing that we needed, so the peer is not asked again for a while.
+    pub(crate) fn record_failure(&mut self, now: Millis) {
+        self.retry_at = now + DOWNLOAD_BACKOFF.delay(self.failures).into();
+        self.failures = self.failures.saturating_add(1);
+    }
+
+    pub(crate) fn check_timeout(&mut self, now: Millis) {
+        if let Some(request) = &mut self.in_flight
+            && !request.has_timed_out
+            && now >= request.timestamp.at + DOWNLOAD_TIMEOUT
+        {
+            request.has_timed_out = true;
+            self.failures = self.failures.max(FAILURES_PER_TIMEOUT);
+            self.record_failure(now);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Getting a user's request from the node that took it to whoever mines next.
+//!
+//! A request is gossiped once, in a batch. Gossip does not come back for a node that was cut off or down, so every
+//! node also rebroadcasts the requests that linger in its mempool, to one peer after another. That peer gossips
+//! those that were new to it.
+
+use std::collections::BTreeSet;
+
+use chain::{Millis, Now, Request, RequestError, Submitted};
+use vault::Key;
+
+use crate::context::Context;
+use crate::timeouts::{REQUEST_BATCH_INTERVAL, REQUEST_REBROADCAST_INTERVAL};
+use crate::wire::{Direct, Gossip, MAX_REQUESTS};
+use crate::{Offence, PeerId, Rig, Verdict};
+
+/// The most requests in one rebroadcast.
+const REBROADCAST_SIZE: usize = 1_000;
+
+/// All times here are steady times.
+#[derive(Debug, Default)]
+pub(crate) struct RequestRelay {
+    /// Requests in the mempool that gossip has not seen. The mempool's bound is theirs too.
+    unsent: Vec<Request>,
+    send_at: Millis,
+    /// The accounts and nonces that were in the mempool at the last rebroadcast.
+    seen: BTreeSet<(Key, u64)>,
+    rebroadcast_at: Millis,
+    /// Counts rebroadcasts, to take the peers and the parts of a large mempool in turn.
+    round: usize,
+}
+
+impl RequestRelay {
+    pub(crate) fn next_wake(&self) -> Option<Millis> {
+        (!self.unsent.is_empty()).then_some(self.send_at)
+    }
+
+    /// Takes a client's request into the mempool, and gossips it soon.
+    pub(crate) fn submit(
+        &mut self,
+        cx: &mut Context,
+        rigs: &[Rig],
+        request: Request,
+    ) -> Result<Submitted, RequestError> {
+        let error = match cx.chain.submit(request.clone()) {
+            Ok(submitted) => {
+                self.unsent.extend((submitted == Submitted::New).then_some(request));
+                return Ok(submitted);
+            }
+            Err(error) => error,
+        };
+        // An advertisement that cannot pay, or finds the mempool full, can still go in its producer's own block.
+        let mut targets = rigs.iter().map(|rig| rig.target);
+        let producer = targets.find(|&target| request.advertises(target)).ok_or(error)?;
+        cx.chain.submit_for_own_block(producer, request).map(|()| Submitted::New)
+    }
+
+    pub(crate) fn handle_gossip(
+        &mut self,
+        cx: &mut Context,
+        from: PeerId,
+        requests: Vec<Request>,
+        now: Now,
+    ) -> Result<Verdict, Offence> {
+        let count = requests.len();
+        let new = accept_to_mempool(cx, from, requests, now)?;
+        // Our peers charge us for every request that we forward. If one new request could carry a thousand useless
+        // ones, a stranger could cheaply make honest nodes ignore each other.
+        if 2 * new.len() >= count.max(1) {
+            return Ok(Verdict::Forward);
+        }
+        self.unsent.extend(new);
+        Ok(Verdict::Ignore)
+    }
+
+    pub(crate) fn handle_rebroadcast(
+        &mut self,
+        cx: &mut Context,
+        from: PeerId,
+        requests: Vec<Request>,
+        now: Now,
+    ) -> Result<(), Offence> {
+        self.unsent.extend(accept_to_mempool(cx, from, requests, now)?);
+        Ok(())
+    }
+
+    pub(crate) fn step(&mut self, cx: &mut Context, rigs: &[Rig], now: Now) {
+        if now.steady >= self.rebroadcast_at {
+            self.rebroadcast_at = now.steady + REQUEST_REBROADCAST_INTERVAL;
+            advertise(cx, rigs);
+            self.rebroadcast(cx);
+        }
+        if now.steady >= self.send_at && !self.unsent.is_empty() {
+            self.send_at = now.steady + REQUEST_BATCH_INTERVAL;
+            let salt = cx.timestamp(now);
+            for batch in std::mem::take(&mut self.unsent).chunks(MAX_REQUESTS) {
+                cx.outbox.publish(&Gossip::Requests { salt, requests: batch.to_vec() });
+            }
+        }
+    }
+
+    fn rebroadcast(&mut self, cx: &mut Context) {
+        let place = |request: &Request| (request.account, request.nonce);
+        let mut seen = std::mem::replace(&mut self.seen, cx.chain.pending().map(place).collect());
+        // Requests that lost their block count as lingering at once. Every node on the losing side has them, so
+        // gossiping them from here would send each many times over.
+        seen.extend(cx.take_requeued());
+        let lingering: Vec<&Request> =
+            cx.chain.pending().filter(|&request| seen.contains(&place(request))).collect();
+        if lingering.is_empty() || cx.peers.is_empty() {
+            return;
+        }
+        let (round, peers, parts) = (self.round, cx.peers.len(), lingering.len().div_ceil(REBROADCAST_SIZE));
+        self.round = round.wrapping_add(1);
+        // Each lap of the peers starts one part further on, so that every peer is sent every part in the end.
+        let part = lingering
+            .chunks(REBROADCAST_SIZE)
+            .nth((round % peers + round / peers) % parts)
+            .unwrap_or_default();
+        for batch in part.chunks(MAX_REQUESTS) {
+            let requests = batch.iter().map(|&request| request.clone()).collect();
+            cx.outbox.send(cx.peers.keys().nth(round % peers).copied(), &Direct::Requests(requests));
+        }
+    }
+}
+
+/// Adds a peer's requests to the mempool, and returns those that were new.
+fn accept_to_mempool(
+    cx: &mut Context,
+    from: PeerId,
+    requests: Vec<Request>,
+    now: Now,
+) -> Result<Vec<Request>, Offence> {
+    if !cx.peers.get(&from).is_some_and(|peer| peer.rate_limit.has_room_for_requests(now.steady)) {
+        return Ok(Vec::new());
+    }
+    cx.peers.charge(from, requests.len(), now);
+    let mut new = Vec::new();
+    for request in requests {
+        match cx.chain.submit(request.clone()) {
+            Ok(Submitted::New) => new.push(request),
+            Err(error) if error.is_forgery() => return Err(Offence::Forged),
+            Ok(Submitted::Known) | Err(_) => {}
+        }
+    }
+    Ok(new)
+}
+
+/// Prepares the advertisement of each key that a rig is pointed at, if this node holds the key.
+fn advertise(Context { chain, keys, .. }: &mut Context, rigs: &[Rig]) {
+    for key in rigs.iter().map(|rig| rig.target) {
+        if !chain.can_produce_for(key)
+            && let Some(secret) = keys.secrets().iter().find(|secret| secret.key() == key)
+        {
+            let request = Request::advertise(chain.network(), secret, chain.account(key).nonce, None);
+            // Only a device's key is refused.
+            _ = chain.submit_for_own_block(key, request);
+        }
+    }
+}

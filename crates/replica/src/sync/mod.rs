@@ -1,0 +1,15 @@
+//! Finding out whether this node is in sync, and catching up when it is not.
+//!
+//! Peers exchange statuses (`heartbeat.rs`). A node downloads what their statuses show it to lack (`download.rs`,
+//! `serve.rs`). The statuses are also the evidence (`quorum.rs`) from which it decides its sync state (`tracker.rs`).
+
+mod download;
+mod heartbeat;
+mod quorum;
+mod serve;
+mod tracker;
+
+pub(crate) use download::Downloader;
+pub(crate) use heartbeat::{Heartbeat, LocalStatus, match_claims, record_status};
+pub(crate) use serve::serve;
+pub(crate) use tracker::SyncTracker;
