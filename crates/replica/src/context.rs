@@ -81,7 +81,7 @@ impl Context {
             Added::Parked => {}
             Added::Accepted(update) => self.report_update(update),
         }
-        self.outbox.report(Report::Seen(slot));
+        self.outbox.report(Report::BlockSeen(slot));
         Ok(true)
     }
 

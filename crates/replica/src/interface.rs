@@ -118,7 +118,7 @@ pub enum Action {
         bulk: bool,
     },
     /// Disconnect this peer, and refuse it for a while.
-    Drop(PeerId, Offence),
+    Ban(PeerId, Misbehaviour),
     /// Whether to stay connected to every one of the federation's hosts from now on. A node starts without.
     JoinFederation(bool),
     /// Ask Basalt.
@@ -133,16 +133,16 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Pass it on.
-    Forward,
+    Accept,
     /// Do not pass it on, but blame nobody. An honest peer may have sent it.
     Ignore,
-    /// No honest peer sends this. An [`Action::Drop`] follows.
+    /// No honest peer sends this. An [`Action::Ban`] follows.
     Reject,
 }
 
 /// What a banned peer did. None of these can come from a race, a fork or a skewed clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Offence {
+pub enum Misbehaviour {
     /// It sent something that is too long, or is not a message.
     #[error("it sent a malformed message")]
     Malformed,
@@ -163,7 +163,7 @@ pub enum Report {
     /// This node produced a block.
     Mined(BlockId),
     /// A block of this slot was new to this node. It may be on any branch.
-    Seen(chain::Slot),
+    BlockSeen(chain::Slot),
     /// The best chain changed.
     Tip {
         /// The blocks that left it, newest first.

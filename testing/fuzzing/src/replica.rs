@@ -71,7 +71,7 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     past.iter().for_each(|line| drop(host.hear(&STORY, line)));
     let actions: Vec<_> = lines.iter().flat_map(|line| host.hear(&STORY, line)).collect();
     future.iter().skip(1).take(SEQUEL).for_each(|line| drop(host.hear(&STORY, line)));
-    Outcome::taken_if(!actions.iter().any(|action| matches!(action, Action::Drop(..))))
+    Outcome::taken_if(!actions.iter().any(|action| matches!(action, Action::Ban(..))))
 }
 
 impl Story {

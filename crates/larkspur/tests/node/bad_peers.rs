@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use chain::{Block, Request};
 use lab::cluster::NodeId;
 use p2p::{Control, Frame, Versions, WIRE_VERSION};
-use replica::{MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Offence};
+use replica::{MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Misbehaviour};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use vault::{Key, Signature};
@@ -60,7 +60,7 @@ impl Trial {
     }
 
     /// The stranger must be dropped for `offence`, and refused when it calls again.
-    async fn convicts(&mut self, name: &str, offence: Offence, act: impl AsyncFnOnce(&mut Stranger)) {
+    async fn convicts(&mut self, name: &str, offence: Misbehaviour, act: impl AsyncFnOnce(&mut Stranger)) {
         let victim = self.network.config(VICTIM);
         let mut stranger = Stranger::call(name, &victim).await.unwrap();
         let verdict = format!("peer={:?} offence={offence}", stranger.identity);
@@ -98,7 +98,7 @@ impl Trial {
 #[tokio::test]
 async fn a_peer_that_sends_nonsense_or_too_much_at_once_is_dropped() {
     let mut trial = Trial::start().await;
-    let malformed = Offence::Malformed;
+    let malformed = Misbehaviour::Malformed;
 
     trial.convicts("no frame", malformed, async |it| _ = it.write(b"GET / HTTP/1.1\r\n").await).await;
     let nonsense = || vec![0xee; 100];
@@ -147,16 +147,18 @@ async fn a_peer_that_forges_a_block_a_request_or_a_key_is_dropped() {
     let mut block = trial.a_real_block().await;
     block.header.producer = trial.network.cluster.keyring().bystander().key();
     trial
-        .convicts("block", Offence::Forged, async |it| _ = it.gossip(encode(GOSSIP_BLOCK, block)).await)
+        .convicts("block", Misbehaviour::Forged, async |it| _ = it.gossip(encode(GOSSIP_BLOCK, block)).await)
         .await;
 
     // It has the id of the true withdrawal, which must still go through afterwards.
     let request = Request { signature: Signature([1; 64]), ..trial.network.withdrawal() };
-    trial.convicts("request", Offence::Forged, async |it| _ = it.gossip(requests(0, &[request])).await).await;
+    trial
+        .convicts("request", Misbehaviour::Forged, async |it| _ = it.gossip(requests(0, &[request])).await)
+        .await;
 
     let device = trial.network.cluster.keyring().device(3).key();
     let claim = presence(&[(device, Signature([1; 64]))]);
-    trial.convicts("device", Offence::Forged, async |it| _ = it.send(claim).await).await;
+    trial.convicts("device", Misbehaviour::Forged, async |it| _ = it.send(claim).await).await;
 
     trial.nothing_else_happened().await;
 }
@@ -169,16 +171,16 @@ async fn a_peer_that_floods_with_harmless_messages_is_dropped() {
     for _ in 0..1000 {
         presence(&[]).write(&mut burst).await.unwrap();
     }
-    trial.convicts("direct", Offence::Flooding, async |it| while it.write(&burst).await {}).await;
+    trial.convicts("direct", Misbehaviour::Flooding, async |it| while it.write(&burst).await {}).await;
 
     let still_here = || Frame::Control(Control::KeepAlive);
-    trial.convicts("control", Offence::Flooding, async |it| while it.send(still_here()).await {}).await;
+    trial.convicts("control", Misbehaviour::Flooding, async |it| while it.send(still_here()).await {}).await;
 
     let gossip = async |it: &Stranger, salt| it.gossip(requests(salt, &[])).await;
-    trial.convicts("gossip", Offence::Flooding, async |it| keep_up(it, gossip).await).await;
+    trial.convicts("gossip", Misbehaviour::Flooding, async |it| keep_up(it, gossip).await).await;
 
     let resubscribe = async |it: &Stranger, _| it.resubscribe().await;
-    trial.convicts("subscriptions", Offence::Flooding, async |it| keep_up(it, resubscribe).await).await;
+    trial.convicts("subscriptions", Misbehaviour::Flooding, async |it| keep_up(it, resubscribe).await).await;
 
     trial.nothing_else_happened().await;
 }

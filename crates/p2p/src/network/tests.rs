@@ -153,10 +153,8 @@ fn gossip_travels_on_only_after_a_good_verdict() {
         first.command(Command::Publish([0, round].into()));
         first.command(Command::Publish([1, round].into()));
         while let Some((id, bytes)) = middle.next_gossip(Duration::from_millis(100)) {
-            middle.command(Command::Verdict(
-                id,
-                if bytes[0] == 1 { Verdict::Forward } else { Verdict::Ignore },
-            ));
+            middle
+                .command(Command::Verdict(id, if bytes[0] == 1 { Verdict::Accept } else { Verdict::Ignore }));
         }
         if let Some((_, bytes)) = last.next_gossip(Duration::from_millis(100)) {
             return assert_eq!(bytes[0], 1);

@@ -12,7 +12,7 @@ use super::route::Route;
 use crate::context::Context;
 use crate::presence::Presence;
 use crate::wire::{Direct, Gossip};
-use crate::{Offence, PeerId, Verdict};
+use crate::{Misbehaviour, PeerId, Verdict};
 
 /// This is more than one, because two live copies of a rig make two blocks of each ticket.
 const BLOCKS_PER_TICKET: usize = 4;
@@ -31,7 +31,7 @@ impl BlockRelay {
         route: Route,
         block: Block,
         now: Now,
-    ) -> Result<Verdict, Offence> {
+    ) -> Result<Verdict, Misbehaviour> {
         let (from, ticket, id) = (route.peer(), block.header.ticket(), block.id());
         let relayed = self.relayed.get(&ticket).map_or(&[][..], Vec::as_slice);
         let was_relayed = relayed.contains(&id);
@@ -40,7 +40,7 @@ impl BlockRelay {
             return Ok(Verdict::Ignore);
         }
         let verdict = validate(cx, from, &block, now)?;
-        if verdict == Verdict::Forward && !was_relayed {
+        if verdict == Verdict::Accept && !was_relayed {
             if let Some(sealed) = cx.chain.header(cx.chain.sealed()) {
                 self.record(ticket, id, sealed.slot);
             }
@@ -65,22 +65,22 @@ impl BlockRelay {
 }
 
 /// Adds the block to the chain if it is new, and says whether it is fit to relay.
-fn validate(cx: &mut Context, from: PeerId, block: &Block, now: Now) -> Result<Verdict, Offence> {
+fn validate(cx: &mut Context, from: PeerId, block: &Block, now: Now) -> Result<Verdict, Misbehaviour> {
     let id = block.id();
     if cx.chain.knows(id) {
         // It came directly or in a download, and others may still be waiting for it.
         let is_unsealed = id.height > cx.chain.sealed().height;
         let is_identical = is_unsealed && cx.chain.block(id).is_some_and(|ours| ours == *block);
-        return Ok(if is_identical { Verdict::Forward } else { Verdict::Ignore });
+        return Ok(if is_identical { Verdict::Accept } else { Verdict::Ignore });
     }
     cx.peers.charge(from, 1 + block.body.orphans.len() + block.body.requests.len() / 4, now);
     match cx.add_block(block.clone(), now) {
-        Ok(_) => Ok(Verdict::Forward),
+        Ok(_) => Ok(Verdict::Accept),
         Err(BlockError::UnknownParent(_)) => {
             cx.want(from, id);
             Ok(Verdict::Ignore)
         }
         Err(BlockError::BelowSeal | BlockError::FromTheFuture) => Ok(Verdict::Ignore),
-        Err(BlockError::Invalid(_)) => Err(Offence::Forged),
+        Err(BlockError::Invalid(_)) => Err(Misbehaviour::Forged),
     }
 }

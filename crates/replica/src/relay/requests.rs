@@ -12,7 +12,7 @@ use vault::Key;
 use crate::context::Context;
 use crate::timeouts::{REQUEST_BATCH_INTERVAL, REQUEST_REBROADCAST_INTERVAL};
 use crate::wire::{Direct, Gossip, MAX_REQUESTS};
-use crate::{Offence, PeerId, Rig, Verdict};
+use crate::{Misbehaviour, PeerId, Rig, Verdict};
 
 /// The most requests in one rebroadcast.
 const REBROADCAST_SIZE: usize = 1_000;
@@ -61,13 +61,13 @@ impl RequestRelay {
         from: PeerId,
         requests: Vec<Request>,
         now: Now,
-    ) -> Result<Verdict, Offence> {
+    ) -> Result<Verdict, Misbehaviour> {
         let count = requests.len();
         let new = accept_to_mempool(cx, from, requests, now)?;
         // Our peers charge us for every request that we forward. If one new request could carry a thousand useless
         // ones, a stranger could cheaply make honest nodes ignore each other.
         if 2 * new.len() >= count.max(1) {
-            return Ok(Verdict::Forward);
+            return Ok(Verdict::Accept);
         }
         self.unsent.extend(new);
         Ok(Verdict::Ignore)
@@ -79,7 +79,7 @@ impl RequestRelay {
         from: PeerId,
         requests: Vec<Request>,
         now: Now,
-    ) -> Result<(), Offence> {
+    ) -> Result<(), Misbehaviour> {
         self.unsent.extend(accept_to_mempool(cx, from, requests, now)?);
         Ok(())
     }
@@ -130,7 +130,7 @@ fn accept_to_mempool(
     from: PeerId,
     requests: Vec<Request>,
     now: Now,
-) -> Result<Vec<Request>, Offence> {
+) -> Result<Vec<Request>, Misbehaviour> {
     if !cx.peers.get(&from).is_some_and(|peer| peer.rate_limit.has_room_for_requests(now.steady)) {
         return Ok(Vec::new());
     }
@@ -139,7 +139,7 @@ fn accept_to_mempool(
     for request in requests {
         match cx.chain.submit(request.clone()) {
             Ok(Submitted::New) => new.push(request),
-            Err(error) if error.is_forgery() => return Err(Offence::Forged),
+            Err(error) if error.is_forgery() => return Err(Misbehaviour::Forged),
             Ok(Submitted::Known) | Err(_) => {}
         }
     }

@@ -12,7 +12,7 @@ use crate::presence::Presence;
 use crate::sync::SyncTracker;
 use crate::timeouts::SEAL_GOSSIP_DELAY;
 use crate::wire::Gossip;
-use crate::{Offence, Verdict};
+use crate::{Misbehaviour, Verdict};
 
 #[derive(Default)]
 pub(crate) struct SealRelay {
@@ -29,13 +29,13 @@ impl SealRelay {
         route: Route,
         seal: Seal,
         now: Now,
-    ) -> Result<Verdict, Offence> {
+    ) -> Result<Verdict, Misbehaviour> {
         // Gossip would take our own copy of the same bytes for a duplicate, so this one must go on in its place.
         if !route.is_direct()
             && let Some(place) = self.queue.iter().position(|(_, ours)| *ours == seal)
         {
             self.queue.remove(place);
-            return Ok(Verdict::Forward);
+            return Ok(Verdict::Accept);
         }
         let (from, number, block) = (route.peer(), seal.number(), seal.block());
         let outcome = cx.add_seal(seal.clone());
@@ -49,7 +49,7 @@ impl SealRelay {
                 if route.is_direct() {
                     self.enqueue(seal, now);
                 }
-                Ok(Verdict::Forward)
+                Ok(Verdict::Accept)
             }
             // Its commit is valid, so this node really has missed something.
             Err(SealError::NotYet(_)) => {
@@ -59,7 +59,7 @@ impl SealRelay {
             }
             Err(error) if error.is_forgery() => {
                 tracing::warn!(%from, %block, %error, "refused a seal");
-                Err(Offence::Forged)
+                Err(Misbehaviour::Forged)
             }
             Err(_) => Ok(Verdict::Ignore),
         }

@@ -13,7 +13,7 @@ use bitcoin::{Transaction, Txid};
 use chain::{Genesis, Millis, Seq};
 use cosign::testing::NonceWatch;
 use rand::{Rng, SeedableRng};
-use replica::{Action, Event, Offence};
+use replica::{Action, Event, Misbehaviour};
 
 use self::basalt::{Basalt, Caller};
 use self::host::Host;
@@ -63,7 +63,7 @@ pub(crate) struct Signed {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Incident {
     #[error("{0} dropped the honest {1}: {2}")]
-    Dropped(HostId, HostId, Offence),
+    Dropped(HostId, HostId, Misbehaviour),
     #[error("{0} halted: {1}")]
     Halted(HostId, String),
     #[error("{0} stopped: {1}")]
@@ -219,7 +219,7 @@ impl Cluster {
                 (self.now, host, &bytes).hash(&mut self.fingerprint);
                 to.into_iter().for_each(|peer| self.send(host, peer, bytes.clone(), bulk));
             }
-            Action::Drop(peer, offence) => self.drop_peer(host, peer, offence),
+            Action::Ban(peer, offence) => self.drop_peer(host, peer, offence),
             Action::JoinFederation(joins) => self.network.join_federation(host, joins),
             Action::Basalt(request) => {
                 if let cosign::basalt::Request::Broadcast(tx) = &request {
