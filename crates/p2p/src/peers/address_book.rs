@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
+use primitives::Backoff;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -128,12 +129,12 @@ impl AddressBook {
     /// not collide again.
     pub(super) fn failed(&mut self, peer: &Identity, now: Instant, rng: &mut impl Rng) -> bool {
         let Some(entry) = self.entries.get_mut(peer) else { return false };
-        let longest = if entry.source == Source::Federation {
+        let max = if entry.source == Source::Federation {
             timeouts::MAX_FEDERATION_REDIAL
         } else {
             timeouts::MAX_REDIAL
         };
-        let wait = timeouts::FIRST_REDIAL.saturating_mul(2_u32.saturating_pow(entry.failures)).min(longest);
+        let wait = Backoff { first: timeouts::FIRST_REDIAL, max }.delay(entry.failures);
         entry.not_before = entry.not_before.max(Some(now + wait.mul_f64(rng.random_range(0.5..1.5))));
         entry.failures = entry.failures.saturating_add(1);
         let failures = entry.failures;

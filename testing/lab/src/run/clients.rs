@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use api::{ErrorCode, Outcome, State};
 use bitcoin::TxOut;
 use chain::{Action, Request, RequestId, Seq};
+use primitives::Backoff;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use vault::{Bech32Key, Sats, SecretKey};
@@ -340,7 +341,7 @@ impl Desk {
         let Some(open) = self.open.get_mut(&id) else { return };
         open.setbacks = if open.taken == taken { open.setbacks + 1 } else { 0 };
         open.taken = taken;
-        let wait = first.saturating_mul(2u32.saturating_pow(open.setbacks)).min(longest);
+        let wait = Backoff { first, max: longest }.delay(open.setbacks);
         self.schedules[usize::from(open.request.is_withdrawal())].later.push(Reverse((
             Instant::now() + wait,
             open.event,
