@@ -4,14 +4,13 @@
 mod shared;
 
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use vault::{SignerSet, Vault};
 
 use crate::Config;
+use crate::timeouts;
 
-/// A yield that lasts this long has cost a whole time slice, so the other thread was no short task.
-const WHOLE_SLICE: Duration = Duration::from_millis(2);
 /// A derivation gives up this many slices, and then one for every [`STEPS_PER_SLICE`] steps. Beside threads that always take a whole
 /// slice, it would otherwise be several times slower.
 const FREE_SLICES: u32 = 8;
@@ -42,7 +41,7 @@ impl Deriver {
     #[cfg(feature = "faults")]
     pub(crate) fn derive(&self, signers: &SignerSet, priority: cosign::Priority) -> Vault {
         if let Some(seconds) = self.faults.derive_seconds.filter(|_| signers.epoch() > vault::Epoch::ZERO) {
-            thread::sleep(Duration::from_secs(seconds));
+            thread::sleep(std::time::Duration::from_secs(seconds));
         }
         let dir = self.faults.share_derivations_in.as_deref();
         dir.and_then(|dir| shared::fetch(dir, signers, priority)).unwrap_or_else(|| derive(signers))
@@ -58,7 +57,7 @@ fn derive(signers: &SignerSet) -> Vault {
         if slices_lost < FREE_SLICES + steps / STEPS_PER_SLICE {
             let offered = Instant::now();
             thread::yield_now();
-            slices_lost += u32::from(offered.elapsed() > WHOLE_SLICE);
+            slices_lost += u32::from(offered.elapsed() > timeouts::WHOLE_TIME_SLICE);
         }
     })
 }

@@ -13,7 +13,7 @@ use replica::{Replica, Report};
 use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::Identity;
-use crate::arrivals::Arrivals;
+use crate::block_metrics::BlockMetrics;
 use crate::clock::Clock;
 
 /// A running node. Cheap to clone.
@@ -29,7 +29,7 @@ pub(crate) struct Handle {
     pub(crate) seen: watch::Sender<Seen>,
     pub(crate) network: Network,
     pub(crate) clock: Clock,
-    pub(crate) arrivals: Arrivals,
+    pub(crate) block_metrics: BlockMetrics,
 }
 
 /// The node is shutting down, or its disk has failed. The call may or may not have taken effect.
@@ -69,7 +69,7 @@ impl Handle {
 
     /// Reads the replica without waiting for the disk. What it saw may leave the process only after a later
     /// [`call`](Self::call) has succeeded.
-    pub(crate) async fn glance<T: Send + 'static>(
+    pub(crate) async fn read_unsynced<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Replica, Now) -> T + Send + 'static,
     ) -> Result<T, Stopped> {

@@ -4,23 +4,26 @@
 //! [`run()`] lends the third, for the API and for [`basalt`]. They meet only in bounded queues, so none of them
 //! can hold up another for longer than its own work takes. A signer adds a few threads for signatures.
 
-mod arrivals;
 pub mod basalt;
+mod block_metrics;
 mod clock;
 pub mod config;
 mod deriver;
 pub mod disk;
 mod driver;
+mod error;
 mod handle;
 mod http;
 pub mod keys;
-mod pool;
 mod run;
+mod timeouts;
 mod turnout;
 mod usage;
+mod worker_pool;
 
 pub use config::Config;
+pub use error::Error;
 use handle::{Handle, Stopped};
 pub use p2p::{Host, Identity, InvalidPeerAddress, PeerAddress};
-pub use run::{Error, run};
+pub use run::run;
 pub use usage::Usage;

@@ -36,7 +36,7 @@ impl<V: BorshSerialize + BorshDeserialize> Paged<V> {
     /// The value, if there is one.
     pub fn get(&self, store: &dyn Store) -> Option<V> {
         let mut pages = self.pages(store);
-        pages.turn()?;
+        pages.next_page()?;
         let fail = |error| store.fail(StoreError::Unreadable(format!("the value in {}: {error}", self.name)));
         borsh::from_reader(&mut pages).map_err(fail).ok()
     }
@@ -63,7 +63,7 @@ impl<V: BorshSerialize + BorshDeserialize> Paged<V> {
 
 impl Pages<'_> {
     /// Loads the next page, and returns its key.
-    fn turn(&mut self) -> Option<Vec<u8>> {
+    fn next_page(&mut self) -> Option<Vec<u8>> {
         let key = self.next.to_key_bytes();
         self.page = io::Cursor::new(self.store.get(self.name, &key)?);
         self.next += 1;
@@ -76,7 +76,7 @@ impl Pages<'_> {
     }
 
     fn remove_the_rest(mut self) {
-        while let Some(key) = self.turn() {
+        while let Some(key) = self.next_page() {
             self.store.put(self.name, key, None);
         }
     }
@@ -85,7 +85,7 @@ impl Pages<'_> {
 impl io::Read for Pages<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match self.page.read(buffer)? {
-            0 if !buffer.is_empty() && self.turn().is_some() => self.page.read(buffer),
+            0 if !buffer.is_empty() && self.next_page().is_some() => self.page.read(buffer),
             read => Ok(read),
         }
     }

@@ -9,7 +9,7 @@ use bitcoin::p2p::message_blockdata::Inventory;
 use bitcoin::p2p::message_network::VersionMessage;
 use bitcoin::p2p::{Address, Magic, ServiceFlags};
 use cosign::basalt::BasaltBlock;
-use node::basalt::Link;
+use node::basalt::PeerConnection;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, join, sink};
 use tokio::net::TcpStream;
 
@@ -41,7 +41,8 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
         let mut answers = Vec::new();
         _ = socket.read_to_end(&mut answers).await;
 
-        let asking = async { Link::open(join(&said[..], sink())).await?.block(genesis.block_hash()).await };
+        let asking =
+            async { PeerConnection::open(join(&said[..], sink())).await?.block(genesis.block_hash()).await };
         if let Ok(Some(block)) = asking.await {
             assert_eq!(block, BasaltBlock::from(genesis));
         }

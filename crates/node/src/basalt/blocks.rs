@@ -13,8 +13,7 @@ use vault::BasaltHeight;
 use super::decoder::Decoder;
 use super::peer::Peer;
 use super::rpc::{Error, Rpc};
-
-const WAIT_MS: u32 = 500;
+use crate::timeouts;
 
 /// Core's code for a height above the tip.
 const OUT_OF_RANGE: i64 = -8;
@@ -35,7 +34,7 @@ pub(super) async fn fetch(
     parent: Option<BlockHash>,
 ) -> Result<Fetched, Error> {
     let tip = match parent {
-        Some(parent) => ("waitfornewblock", json!([WAIT_MS, parent])),
+        Some(parent) => ("waitfornewblock", json!([timeouts::BASALT_LONG_POLL.as_millis(), parent])),
         None => ("getblockchaininfo", json!([])),
     };
     // The tip is read first. The other way round, a block that came in between would look like a reorg.

@@ -2,10 +2,10 @@
 
 mod blocks;
 mod decoder;
-mod link;
+mod mempool;
 mod peer;
+mod peer_connection;
 mod rpc;
-mod survey;
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,8 +18,8 @@ use serde_json::json;
 use tracing::{debug, info, warn};
 use vault::BasaltHeight;
 
-pub use link::Link;
 use peer::Peer;
+pub use peer_connection::PeerConnection;
 pub use rpc::Error;
 use rpc::Rpc;
 
@@ -80,7 +80,7 @@ impl Client {
     async fn survey(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<MempoolSnapshot, Error> {
         let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
         let known = pending().clone();
-        let survey = survey::survey(&self.rpc, baton, coins, known.as_ref()).await?;
+        let survey = mempool::survey(&self.rpc, baton, coins, known.as_ref()).await?;
         *pending() = survey.payout.as_ref().map(|payout| payout.tx.clone());
         Ok(survey)
     }

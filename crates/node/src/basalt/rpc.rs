@@ -1,7 +1,5 @@
 //! Bitcoin Core's JSON-RPC and REST, with a bound on every answer's size and time.
 
-use std::time::Duration;
-
 use bitcoin::BlockHash;
 use reqwest::{RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
@@ -9,11 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// A server that stays silent this long is hung. A slow one that keeps sending is given longer.
-const SILENCE: Duration = Duration::from_secs(10);
-const TIMEOUT: Duration = Duration::from_secs(120);
+use crate::timeouts;
 
 /// Far above a full block, which is 4 MB.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
@@ -47,7 +41,7 @@ pub enum Error {
 pub(super) type Call<P = Value> = (&'static str, P);
 
 #[derive(Serialize)]
-struct Framed<P> {
+struct RpcRequest<P> {
     id: usize,
     method: &'static str,
     params: P,
@@ -58,11 +52,11 @@ struct Framed<P> {
 pub(super) struct Answer {
     id: usize,
     result: Option<Box<RawValue>>,
-    error: Option<Refusal>,
+    error: Option<RpcError>,
 }
 
 #[derive(Deserialize)]
-struct Refusal {
+struct RpcError {
     code: i64,
     message: String,
 }
@@ -77,16 +71,16 @@ impl Rpc {
         let url = Url::parse(url).ok().filter(|url| url.scheme() == "http").ok_or(Error::BadUrl)?;
         let http = reqwest::Client::builder()
             .no_proxy()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .read_timeout(SILENCE)
-            .timeout(TIMEOUT)
+            .connect_timeout(timeouts::BASALT_RPC_CONNECT)
+            .read_timeout(timeouts::BASALT_RPC_READ)
+            .timeout(timeouts::BASALT_RPC_TOTAL)
             .pool_max_idle_per_host(4);
         Ok(Self { http: http.build()?, url })
     }
 
     /// Makes the calls in one round trip. The server runs them in order, and the answers are in that order too.
     pub(super) async fn batch(&self, calls: Vec<Call<impl Serialize>>) -> Result<Vec<Answer>, Error> {
-        let framed = |(id, (method, params))| Framed { id, method, params };
+        let framed = |(id, (method, params))| RpcRequest { id, method, params };
         let calls: Vec<_> = calls.into_iter().enumerate().map(framed).collect();
         let mut body = Vec::new();
         let keep = |bytes: &[u8]| {
@@ -142,7 +136,7 @@ async fn fetch(
 
 impl Answer {
     pub(super) fn parse<T: DeserializeOwned>(&self) -> Result<T, Error> {
-        if let Some(Refusal { code, message }) = &self.error {
+        if let Some(RpcError { code, message }) = &self.error {
             return Err(Error::Refused { code: *code, message: message.clone() });
         }
         serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get)).map_err(Error::unexpected)

@@ -3,14 +3,12 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use cosign::Priority;
 use vault::{Digest, SignerSet, Vault};
 
-/// A test may have paused the node that is deriving.
-const TIMEOUT: Duration = Duration::from_secs(10);
-const POLL: Duration = Duration::from_millis(20);
+use crate::timeouts;
 
 /// Reads the vault from `dir`, or derives it and leaves it there if no other node is doing so. `None` if neither works in time.
 pub(super) fn fetch(dir: &Path, signers: &SignerSet, priority: Priority) -> Option<Vault> {
@@ -18,7 +16,7 @@ pub(super) fn fetch(dir: &Path, signers: &SignerSet, priority: Priority) -> Opti
     let read = || Vault::from_bytes(&fs::read(&file).ok()?).ok();
     fs::create_dir_all(dir).ok()?;
     let (lock, began) = (File::create(file.with_extension("lock")).ok()?, Instant::now());
-    while began.elapsed() < TIMEOUT {
+    while began.elapsed() < timeouts::SHARED_DERIVATION {
         // Signers must not wait for a thread that runs only when the machine is idle.
         let is_ours = priority != Priority::Idle && lock.try_lock().is_ok();
         // A file that is half written fails its checksum.
@@ -30,7 +28,7 @@ pub(super) fn fetch(dir: &Path, signers: &SignerSet, priority: Priority) -> Opti
             _ = fs::write(&file, vault.to_bytes());
             return Some(vault);
         }
-        thread::sleep(POLL);
+        thread::sleep(timeouts::SHARED_DERIVATION_POLL_INTERVAL);
     }
     None
 }

@@ -67,7 +67,11 @@ impl DataDir {
         if !directory.try_exists()? || fs::read_dir(&directory)?.next().is_none() {
             version::create(&directory)?;
         }
-        version::check(&directory)?;
+        match version::read(&directory)? {
+            Some(STORE_VERSION) => {}
+            Some(other) => return Err(DataDirError::OtherVersion(other)),
+            None => return Err(DataDirError::NoVersion),
+        }
         let store = DiskStore::open(&directory)?;
         match GENESIS.get(&store, &()) {
             Some(other) if other != genesis => return Err(DataDirError::OtherGenesis(other)),

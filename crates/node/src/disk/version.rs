@@ -7,8 +7,6 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use super::DataDirError;
-
 /// It covers the files, every table's name, and the encoding of every key and value. Raise it whenever one of
 /// these changes. The `golden` crate records the names and the encodings.
 pub const STORE_VERSION: u32 = 1;
@@ -18,25 +16,21 @@ const MAX_FILE_BYTES: u64 = 32;
 
 /// Makes `store` an empty store of this version, in one step, so that no crash leaves a store without a version.
 pub(super) fn create(store: &Path) -> io::Result<()> {
-    let draft = store.with_extension("new");
-    fs::create_dir_all(&draft)?;
-    let mut file = File::create(draft.join(FILE))?;
+    let temporary = store.with_extension("new");
+    fs::create_dir_all(&temporary)?;
+    let mut file = File::create(temporary.join(FILE))?;
     writeln!(file, "{STORE_VERSION}")?;
     file.sync_all()?;
-    File::open(&draft)?.sync_all()?;
-    fs::rename(draft, store)
+    File::open(&temporary)?.sync_all()?;
+    fs::rename(temporary, store)
 }
 
-/// Refuses a store of any other version, or of none. It writes nothing.
-pub(super) fn check(store: &Path) -> Result<(), DataDirError> {
+/// Reads a store's version, without writing anything. Returns `None` if the file is missing or holds no number.
+pub(super) fn read(store: &Path) -> io::Result<Option<u32>> {
     let mut bytes = Vec::new();
     match File::open(store.join(FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(DataDirError::NoVersion),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?.take(MAX_FILE_BYTES).read_to_end(&mut bytes)?,
     };
-    match String::from_utf8_lossy(&bytes).trim().parse() {
-        Ok(STORE_VERSION) => Ok(()),
-        Ok(other) => Err(DataDirError::OtherVersion(other)),
-        Err(_) => Err(DataDirError::NoVersion),
-    }
+    Ok(String::from_utf8_lossy(&bytes).trim().parse().ok())
 }

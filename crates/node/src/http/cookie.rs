@@ -16,7 +16,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use subtle::ConstantTimeEq;
 
-use super::failure::Failure;
+use super::error::HttpError;
 
 /// Every route under one of these needs the cookie. The path decides, so that a new handler cannot forget to ask.
 const OPERATOR_PATHS: [&str; 2] = ["/v1/operator/", "/test/"];
@@ -60,7 +60,7 @@ pub(super) async fn require(
     next: Next,
 ) -> Response {
     if OPERATOR_PATHS.iter().any(|prefix| route.as_str().starts_with(prefix)) && !cookie.is_in(&request) {
-        let failure = Failure::new(ErrorCode::Unauthorized, "only the node's operator may call this");
+        let failure = HttpError::new(ErrorCode::Unauthorized, "only the node's operator may call this");
         return ([(WWW_AUTHENTICATE, "Bearer")], failure).into_response();
     }
     next.run(request).await

@@ -4,7 +4,6 @@ use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::time::Duration;
 
 use axum::extract::ConnectInfo;
 use axum::{Extension, Router};
@@ -17,13 +16,8 @@ use tokio::task::JoinSet;
 use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
-use super::limits::{CLIENT_TIMEOUT, MAX_HEAD_BYTES, SOCKET_BUFFER_BYTES};
-
-/// Even an event stream is closed in the end. Its reader resumes from its cursor.
-const LIFETIME: Duration = Duration::from_secs(3600);
-
-/// After a failed `accept`, which usually means that the process is out of file descriptors.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+use super::limits::{MAX_HEAD_BYTES, SOCKET_BUFFER_BYTES};
+use crate::timeouts;
 
 const BACKLOG: u32 = 1024;
 
@@ -41,7 +35,7 @@ pub(super) async fn accept(listener: TcpListener, router: Router, limiter: Conne
     let mut connections = JoinSet::new();
     loop {
         let Ok((socket, client)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_PAUSE).await;
+            tokio::time::sleep(timeouts::HTTP_ACCEPT_RETRY).await;
             continue;
         };
         while connections.try_join_next().is_some() {}
@@ -55,13 +49,13 @@ async fn serve(mut socket: TcpStream, client: SocketAddr, slot: Slot, router: Ro
     let mut http = http1::Builder::new();
     // With vectored writes hyper holds on to an answer's own bytes, and so to their charge, instead of copying them.
     http.timer(TokioTimer::new())
-        .header_read_timeout(CLIENT_TIMEOUT)
+        .header_read_timeout(timeouts::HTTP_CLIENT)
         .max_buf_size(MAX_HEAD_BYTES)
         .writev(true);
 
     let abandoned = {
         let mut stream = TimeoutWriter::new(&mut socket);
-        stream.set_timeout(Some(CLIENT_TIMEOUT));
+        stream.set_timeout(Some(timeouts::HTTP_CLIENT));
         let stream = pin!(stream);
         tokio::select! {
             biased;
@@ -69,7 +63,7 @@ async fn serve(mut socket: TcpStream, client: SocketAddr, slot: Slot, router: Ro
             ended = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(service)) => {
                 ended.is_err_and(|error| is_stalled_write(&error))
             }
-            () = tokio::time::sleep(LIFETIME) => false,
+            () = tokio::time::sleep(timeouts::HTTP_CONNECTION_LIFETIME) => false,
         }
     };
     if abandoned {

@@ -15,8 +15,9 @@ use p2p::connection_limiter::{Charge, Connection};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::failure::{Failure, Result};
-use super::limits::{CLIENT_TIMEOUT, MAX_BODY_BYTES};
+use super::error::{HttpError, Result};
+use super::limits::MAX_BODY_BYTES;
+use crate::timeouts;
 
 /// A chunk's place in the list and the allocator's header, which matter if a body comes a byte at a time.
 const CHUNK_OVERHEAD_BYTES: usize = 80;
@@ -42,8 +43,8 @@ pub(super) async fn charge(
     connection.touch();
     let (head, body) = request.into_parts();
     let mut charge = connection.charge(0);
-    let body = timeout(CLIENT_TIMEOUT, read(body, &connection, &mut charge)).await;
-    let body = body.map_err(|_| Failure::new(ErrorCode::Busy, "the body took too long to arrive"))??;
+    let body = timeout(timeouts::HTTP_CLIENT, read(body, &connection, &mut charge)).await;
+    let body = body.map_err(|_| HttpError::new(ErrorCode::Busy, "the body took too long to arrive"))??;
 
     let (head, answer) = next.run(Request::from_parts(head, body)).await.into_parts();
     drop(charge);
@@ -51,7 +52,7 @@ pub(super) async fn charge(
     if answer.size_hint().exact().is_none() {
         return Ok(Response::from_parts(head, answer));
     }
-    let bytes = to_bytes(answer, usize::MAX).await.map_err(|why| Failure::new(ErrorCode::Other, why))?;
+    let bytes = to_bytes(answer, usize::MAX).await.map_err(|why| HttpError::new(ErrorCode::Other, why))?;
     let answer = Charged { _charge: connection.charge(bytes.len()), bytes };
     Ok(Response::from_parts(head, Bytes::from_owner(answer).into()))
 }
@@ -61,10 +62,10 @@ pub(super) async fn charge(
 async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Result<Body> {
     let (mut arriving, mut chunks, mut length) = (body.into_data_stream(), Vec::new(), 0);
     while let Some(chunk) = arriving.next().await {
-        let chunk = chunk.map_err(|why| Failure::new(ErrorCode::Malformed, why))?;
+        let chunk = chunk.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?;
         length += chunk.len();
         if length > MAX_BODY_BYTES {
-            return Err(Failure::new(ErrorCode::TooLarge, "the body is too large"));
+            return Err(HttpError::new(ErrorCode::TooLarge, "the body is too large"));
         }
         // Without the copy, a chunk of one byte would keep hyper's whole buffer alive.
         chunks.push(chunk.to_vec());
@@ -76,11 +77,11 @@ async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Resul
 
 /// An answer can be charged only once it exists, so the routes with long answers take turns to make theirs. A turn
 /// never waits for the client.
-pub(super) async fn take_turns(
-    State(turns): State<Arc<Semaphore>>,
+pub(super) async fn limit_concurrency(
+    State(permits): State<Arc<Semaphore>>,
     request: Request,
     next: Next,
 ) -> Response {
-    let _turn = turns.acquire().await;
+    let _permit = permits.acquire().await;
     next.run(request).await
 }

@@ -7,15 +7,13 @@ use api::{Sample, Status};
 use chain::{Genesis, Millis};
 use tokio::sync::watch;
 
-use super::App;
+use super::error::Result;
 use super::view::View;
-
-/// How often to look while an event stream is open.
-const PULSE: Duration = Duration::from_millis(100);
+use crate::Handle;
+use crate::timeouts;
 
 const SAMPLES_KEPT: usize = 360;
 const SAMPLES_PER_BASALT_BLOCK: u64 = 20;
-const SHORTEST_SAMPLE_GAP: Millis = Millis(1_000);
 
 pub(super) struct Monitor {
     status: watch::Sender<Option<Status>>,
@@ -29,7 +27,7 @@ impl Monitor {
         Self {
             status: Default::default(),
             samples: Default::default(),
-            sample_gap: gap.max(SHORTEST_SAMPLE_GAP).into(),
+            sample_gap: Duration::from(gap).max(timeouts::MIN_SAMPLE_INTERVAL),
         }
     }
 
@@ -43,16 +41,16 @@ impl Monitor {
         self.samples.borrow().iter().filter(|sample| sample.at_ms > after).copied().collect()
     }
 
-    pub(super) async fn watch(&self, app: &App) {
-        tokio::join!(self.watch_status(app), self.take_samples(app));
+    pub(super) async fn watch(&self, node: &Handle) {
+        tokio::join!(self.watch_status(node), self.take_samples(node));
     }
 
-    async fn watch_status(&self, app: &App) {
+    async fn watch_status(&self, node: &Handle) {
         loop {
-            tokio::time::sleep(PULSE).await;
+            tokio::time::sleep(timeouts::STATUS_POLL_INTERVAL).await;
             if self.status.receiver_count() == 0 {
                 self.status.send_replace(None);
-            } else if let Ok(fresh) = app.status().await {
+            } else if let Ok(fresh) = read_status(node).await {
                 self.status.send_if_modified(|status| {
                     let old = status.take().map(|old| Status { now_ms: fresh.now_ms, ..old });
                     old.as_ref() != Some(status.insert(fresh))
@@ -61,14 +59,14 @@ impl Monitor {
         }
     }
 
-    async fn take_samples(&self, app: &App) {
+    async fn take_samples(&self, node: &Handle) {
         loop {
-            let sample = app.node.glance(|replica, now| {
+            let sample = node.read_unsynced(|replica, now| {
                 let view = View::new(replica, now);
                 view.unready().is_none().then(|| view.sample())
             });
             let Ok(Some(sample)) = sample.await else {
-                tokio::time::sleep(SHORTEST_SAMPLE_GAP.into()).await;
+                tokio::time::sleep(timeouts::MIN_SAMPLE_INTERVAL).await;
                 continue;
             };
             self.samples.send_modify(|samples| {
@@ -80,4 +78,10 @@ impl Monitor {
             tokio::time::sleep(self.sample_gap).await;
         }
     }
+}
+
+/// Reads the node's status, which is available whether or not the node is ready.
+pub(super) async fn read_status(node: &Handle) -> Result<Status> {
+    let (identity, independent) = (node.identity(), node.traffic().independent);
+    Ok(node.call(move |replica, now| View::new(replica, now).status(identity, independent)).await?)
 }

@@ -38,8 +38,8 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     panel.enable_steady_tick(Duration::from_millis(120));
     let doors = progress.wait_for(|now| now.doors.is_some()).await.ok().and_then(|now| now.doors.clone());
     if let Some((api, basalt)) = doors {
-        panel.suspend(|| show_doors(&api, &basalt));
-        let mut story = Story {
+        panel.suspend(|| show_endpoints(&api, &basalt));
+        let mut narration = Narration {
             began: Instant::now(),
             paid: 0,
             office: Epoch::ZERO,
@@ -51,11 +51,11 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
             if let (Ok(status), Ok(vault), Ok(election)) =
                 tokio::join!(api.status(), api.vault(), api.election())
             {
-                for line in story.news(&api, &status, &vault).await {
-                    let seconds = story.began.elapsed().as_secs();
+                for line in narration.new_lines(&api, &status, &vault).await {
+                    let seconds = narration.began.elapsed().as_secs();
                     panel.suspend(|| println!("{:>3}:{:02}  {line}", seconds / 60, seconds % 60));
                 }
-                panel.set_message(story.standing(&status, &vault, &election));
+                panel.set_message(narration.panel_text(&status, &vault, &election));
             }
             tokio::time::sleep(REFRESH).await;
         }
@@ -64,7 +64,7 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     Ok(())
 }
 
-fn show_doors(api: &Client, basalt: &basalt::control::Client) {
+fn show_endpoints(api: &Client, basalt: &basalt::control::Client) {
     let (url, credential, basalt) = (api.url(), basalt.credential(), basalt.address());
     println!("Dashboard  {url}/\nAPI        {url}/v1/openapi.json\n");
     println!("To try `larkspur wallet` and `larkspur audit`, paste this into another terminal:");
@@ -77,7 +77,7 @@ fn show_doors(api: &Client, basalt: &basalt::control::Client) {
 }
 
 /// What has been told so far.
-struct Story {
+struct Narration {
     began: Instant,
     paid: u64,
     office: Epoch,
@@ -88,14 +88,14 @@ struct Story {
     left: usize,
 }
 
-impl Story {
-    async fn news(&mut self, api: &Client, status: &Status, vault: &VaultSummary) -> Vec<String> {
-        let mut news = Vec::new();
+impl Narration {
+    async fn new_lines(&mut self, api: &Client, status: &Status, vault: &VaultSummary) -> Vec<String> {
+        let mut new_lines = Vec::new();
         let paid = status.withdrawals.paid;
         if paid > self.paid {
             let block = status.basalt_height.unwrap_or_default().0;
             let (first, last) = (self.paid, paid - 1);
-            news.push(match paid - first {
+            new_lines.push(match paid - first {
                 1 => format!("Basalt block {block} pays withdrawal number {first}."),
                 many => format!("Basalt block {block} pays {many} withdrawals, numbers {first} to {last}."),
             });
@@ -111,36 +111,36 @@ impl Story {
                     signers.fewest_members
                 )
             });
-            news.push(format!("The committee of {} takes office{committee}.", self.office));
+            new_lines.push(format!("The committee of {} takes office{committee}.", self.office));
         }
         let home = vault.addresses.iter().find(|address| address.role == AddressRole::Current);
         let left = old_coins(vault);
         if let Some(home) = home.filter(|home| home.epoch > self.home) {
             (self.home, self.to_sweep) = (home.epoch, left);
             let address = home.address.get(..20).unwrap_or_default();
-            news.push(format!(
+            new_lines.push(format!(
                 "The baton is handed over to {address}…, and {} coins are to follow.",
                 count(left)
             ));
         } else if self.to_sweep > 0 && left == 0 {
-            news.push(format!(
+            new_lines.push(format!(
                 "The recycle is done: {} is at the address of {}.",
                 btc(vault.holdings),
                 self.home
             ));
             self.to_sweep = 0;
         } else if self.to_sweep > 0 && left < self.left {
-            news.push(format!(
+            new_lines.push(format!(
                 "Sweeps bring the coins at old addresses from {} down to {}.",
                 count(self.left),
                 count(left)
             ));
         }
         self.left = left;
-        news
+        new_lines
     }
 
-    fn standing(&self, status: &Status, vault: &VaultSummary, election: &api::Election) -> String {
+    fn panel_text(&self, status: &Status, vault: &VaultSummary, election: &api::Election) -> String {
         let counts = status.withdrawals;
         let between = |later: u64, earlier| HumanCount(later.saturating_sub(earlier));
         let left = old_coins(vault);

@@ -40,7 +40,7 @@ impl Wallet {
             return Err(advise(format!("the deposit fee is {}", to.fee), "Deposit more than that.").into());
         }
         if let Some((_, credential)) = args.faucet.zip(args.credential) {
-            return self.tap(&basalt::control::Client::new(args.basalt, credential)?, to).await;
+            return self.use_faucet(&basalt::control::Client::new(args.basalt, credential)?, to).await;
         }
         let rows = [
             ("", "Send one Basalt transaction with these two outputs, in any order:\n".into()),
@@ -57,7 +57,7 @@ impl Wallet {
         self.output.show(&to, &rows)
     }
 
-    async fn tap(&self, basalt: &basalt::control::Client, to: DepositAddress) -> anyhow::Result<()> {
+    async fn use_faucet(&self, basalt: &basalt::control::Client, to: DepositAddress) -> anyhow::Result<()> {
         let before = self.node.account(to.account).await?.latest.balance;
         let output = |value: Sats, script_pubkey| TxOut { value: value.into(), script_pubkey };
         let outputs = vec![output(to.amount, to.script), output(Sats::ZERO, to.memo)];

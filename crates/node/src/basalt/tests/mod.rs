@@ -10,7 +10,7 @@ use vault::{BasaltHeight, Sats, VBytes};
 
 use super::*;
 
-mod short_cut;
+mod peer_port;
 
 const COIN: u64 = 1_000_000;
 const FEE: u64 = 1000;

@@ -6,18 +6,18 @@ use axum::{Extension, Json};
 use chain::Block;
 
 use crate::http::App;
-use crate::http::failure::{Failure, Result};
-use crate::http::limits::Allowance;
+use crate::http::error::{HttpError, Result};
+use crate::http::limits::ClientQuota;
 use crate::http::view::summarize;
 
 /// The best chain's headers and request ids, by height from 1.
 #[utoipa::path(get, path = "/blocks", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<BlockSummary>)))]
 pub(super) async fn blocks(
     State(app): State<App>,
-    Extension(allowance): Extension<Allowance>,
+    Extension(quota): Extension<ClientQuota>,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<BlockSummary>>> {
-    allowance.spend_on(page.length())?;
+    quota.spend_on(page.length())?;
     let (blocks, sealed) = app.read_larkspur(move |view| (view.blocks(page), view.sealed())).await?;
     Ok(Json(blocks.map(|block| summarize(&block, app.node.genesis(), sealed))))
 }
@@ -26,10 +26,10 @@ pub(super) async fn blocks(
 #[utoipa::path(get, path = "/blocks/raw", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<Encoded>)))]
 pub(super) async fn raw_blocks(
     State(app): State<App>,
-    Extension(allowance): Extension<Allowance>,
+    Extension(quota): Extension<ClientQuota>,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Encoded>>> {
-    allowance.spend_on(page.length())?;
+    quota.spend_on(page.length())?;
     Ok(Json(app.read_larkspur(move |view| view.blocks(page)).await?.map(|block| Encoded::of(&block))))
 }
 
@@ -37,10 +37,10 @@ pub(super) async fn raw_blocks(
 #[utoipa::path(get, path = "/seals/raw", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<Encoded>)))]
 pub(super) async fn raw_seals(
     State(app): State<App>,
-    Extension(allowance): Extension<Allowance>,
+    Extension(quota): Extension<ClientQuota>,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Encoded>>> {
-    allowance.spend_on(page.length())?;
+    quota.spend_on(page.length())?;
     Ok(Json(app.read_larkspur(move |view| view.seals(page)).await?.map(|seal| Encoded::of(&seal))))
 }
 
@@ -50,11 +50,11 @@ pub(super) async fn raw_seals(
 #[utoipa::path(post, path = "/blocks", tag = "blocks", request_body = Encoded, responses((status = OK, body = BlockRef)))]
 pub(super) async fn submit_block(
     State(app): State<App>,
-    Extension(allowance): Extension<Allowance>,
+    Extension(quota): Extension<ClientQuota>,
     Json(block): Json<Encoded>,
 ) -> Result<Json<BlockRef>> {
-    let block: Block = block.decode().map_err(|why| Failure::new(ErrorCode::Malformed, why))?;
-    allowance.spend_on(block.body.requests.len().min(api::MAX_PAGE))?;
+    let block: Block = block.decode().map_err(|why| HttpError::new(ErrorCode::Malformed, why))?;
+    quota.spend_on(block.body.requests.len().min(api::MAX_PAGE))?;
     let id = block.id();
     app.node.call(|replica, now| replica.submit_block(block, now)).await??;
     Ok(Json(id.into()))

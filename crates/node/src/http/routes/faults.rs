@@ -5,19 +5,19 @@ use axum::Json;
 use axum::extract::State;
 
 use crate::http::App;
-use crate::http::failure::{Failure, Result};
+use crate::http::error::{HttpError, Result};
 
 pub(super) async fn inject(State(app): State<App>, Json(fault): Json<Fault>) -> Result<()> {
     let controls =
-        app.node.controls().ok_or_else(|| Failure::new(ErrorCode::NoSuchRoute, "this is no test node"))?;
+        app.node.controls().ok_or_else(|| HttpError::new(ErrorCode::NoSuchRoute, "this is no test node"))?;
     match fault {
         Fault::Partition { blocked } => {
             let peers = blocked.iter().map(|peer| peer.parse()).collect::<std::result::Result<_, _>>();
-            controls.cut_off(peers.map_err(|why| Failure::new(ErrorCode::Malformed, why))?).await?;
+            controls.cut_off(peers.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?).await?;
         }
         Fault::Steer { rig, hashrate, target } => {
             if !controls.steer(rig, hashrate, target).await? {
-                return Err(Failure::new(ErrorCode::NotFound, format!("this node does not run rig {rig}")));
+                return Err(HttpError::new(ErrorCode::NotFound, format!("this node does not run rig {rig}")));
             }
         }
         Fault::SkewClock { millis } => controls.set_clock_offset(millis).await?,

@@ -13,37 +13,37 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use crate::Usage;
-use crate::arrivals::Arrivals;
+use crate::block_metrics::BlockMetrics;
 use crate::http::App;
-use crate::http::failure::{Failure, Result};
+use crate::http::error::{HttpError, Result};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// A node that is not ready reports only on itself, so that no alert is raised or cleared from the past.
 pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse> {
-    let mut sheet = Sheet(Registry::with_prefix("larkspur"));
+    let mut metrics = Metrics(Registry::with_prefix("larkspur"));
     let status = app.status().await?;
-    sheet.node(&status);
-    sheet.traffic(app.node.traffic());
-    Usage::of(std::process::id()).inspect(|&usage| sheet.usage(usage));
-    sheet.arrivals(app.node.arrivals.clone());
+    metrics.node(&status);
+    metrics.traffic(app.node.traffic());
+    Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
+    metrics.block_metrics(app.node.block_metrics.clone());
     if let Ok((sample, signers, election, vault)) =
         app.read(|view| (view.sample(), view.signers(), view.election(), view.vault())).await
     {
-        sheet.queue(&status, &sample);
-        sheet.elections(&election);
-        sheet.signers(&signers);
-        vault.inspect(|vault| sheet.vault(vault, &status));
+        metrics.queue(&status, &sample);
+        metrics.elections(&election);
+        metrics.signers(&signers);
+        vault.inspect(|vault| metrics.vault(vault, &status));
     }
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &sheet.0)
-        .map_err(|why| Failure::new(ErrorCode::Other, why))?;
+    prometheus_client::encoding::text::encode(&mut text, &metrics.0)
+        .map_err(|why| HttpError::new(ErrorCode::Other, why))?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
 }
 
-struct Sheet(Registry);
+struct Metrics(Registry);
 
-impl Sheet {
+impl Metrics {
     fn node(&mut self, status: &Status) {
         self.gauge(
             "ready",
@@ -98,7 +98,7 @@ impl Sheet {
         }
     }
 
-    fn arrivals(&mut self, Arrivals { blocks, delays }: Arrivals) {
+    fn block_metrics(&mut self, BlockMetrics { blocks, delays }: BlockMetrics) {
         self.0.register("blocks_seen", "Blocks that were new to this node, on any branch", blocks);
         self.0.register("block_delay_seconds", "From a block's slot to its arrival here", delays);
     }

@@ -36,7 +36,7 @@ use super::{App, memory};
 struct Document;
 
 pub(super) fn all(testing: bool) -> Router<App> {
-    let turns = Arc::new(Semaphore::new(LONG_ANSWERS_AT_ONCE));
+    let permits = Arc::new(Semaphore::new(LONG_ANSWERS_AT_ONCE));
     let long_answers = OpenApiRouter::new()
         .routes(routes!(requests::lookup))
         .routes(routes!(requests::withdrawals))
@@ -46,7 +46,7 @@ pub(super) fn all(testing: bool) -> Router<App> {
         .routes(routes!(blocks::blocks, blocks::submit_block))
         .routes(routes!(blocks::raw_blocks))
         .routes(routes!(blocks::raw_seals))
-        .route_layer(middleware::from_fn_with_state(turns, memory::take_turns));
+        .route_layer(middleware::from_fn_with_state(permits, memory::limit_concurrency));
     let v1 = OpenApiRouter::new()
         .merge(long_answers)
         .routes(routes!(status::status))

@@ -11,18 +11,16 @@ use replica::Report;
 use tokio::time::{Instant, timeout_at};
 
 use crate::http::App;
-use crate::http::failure::Result;
-
-const DEFAULT_WAIT_MS: u64 = 10_000;
-const MAX_WAIT_MS: u64 = 30_000;
+use crate::http::error::Result;
+use crate::timeouts;
 
 /// Where this node stands.
 ///
 /// It answers even when it is not ready, and can wait for a new tip.
 #[utoipa::path(get, path = "/status", tag = "node", params(StatusQuery), responses((status = OK, body = Status)))]
 pub(super) async fn status(State(app): State<App>, Query(query): Query<StatusQuery>) -> Result<Json<Status>> {
-    let deadline =
-        Instant::now() + Duration::from_millis(query.wait.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS));
+    let deadline = Instant::now()
+        + query.wait.map_or(timeouts::DEFAULT_LONG_POLL, Duration::from_millis).min(timeouts::MAX_LONG_POLL);
     let mut reports = app.node.subscribe();
     loop {
         let status = app.status().await?;
@@ -42,7 +40,7 @@ pub(super) async fn history(
 ) -> Result<Json<Vec<Sample>>> {
     let samples = app.monitor.samples_after(query.after_ms.unwrap_or_default());
     // Samples are taken without waiting for the disk, so that a node which nobody asks never has to.
-    app.peek(|_| ()).await?;
+    app.read_unchecked(|_| ()).await?;
     Ok(Json(samples))
 }
 
@@ -55,7 +53,7 @@ pub(super) async fn genesis(State(app): State<App>) -> impl IntoResponse {
 
 /// The replica's thread is turning and its disk works.
 pub(super) async fn health(State(app): State<App>) -> Result<&'static str> {
-    app.peek(|_| "ok\n").await
+    app.read_unchecked(|_| "ok\n").await
 }
 
 /// The node is up to date, and may be sent clients.

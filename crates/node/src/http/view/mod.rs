@@ -14,7 +14,6 @@ use replica::Replica;
 use vault::Key;
 
 pub(super) use self::blocks::summarize;
-pub(super) use self::status::Unready;
 
 pub(super) struct View<'a> {
     replica: &'a Replica,

@@ -13,7 +13,7 @@ use cosign::Address;
 use vault::{Epoch, Key, Sats, Vault};
 
 use super::View;
-use crate::http::failure::Failure;
+use crate::http::error::HttpError;
 
 /// The dust limit of P2PKH, which is the highest.
 const ENOUGH_FOR_ANY_RECIPIENT: Sats = Sats(546);
@@ -63,15 +63,15 @@ impl View<'_> {
     }
 
     /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve.
-    pub(in crate::http) fn check_recipient(&self, script: &Script) -> Result<(), Failure> {
+    pub(in crate::http) fn check_recipient(&self, script: &Script) -> Result<(), HttpError> {
         let Some(address) = Address::of(script) else { return Ok(()) };
         if self.custody.is_vault(self.chain, address) {
-            return Err(Failure::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
+            return Err(HttpError::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
         Ok(())
     }
 
-    pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, Failure> {
+    pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, HttpError> {
         let minimum = script.as_deref().map_or(Some(ENOUGH_FOR_ANY_RECIPIENT), chain::dust_limit);
         let minimum = minimum.ok_or(RequestError::NonStandardRecipient)?;
         if amount < minimum {
@@ -137,12 +137,12 @@ impl View<'_> {
         })
     }
 
-    pub(in crate::http) fn coins(&self, epoch: Epoch, page: PageQuery) -> Result<Page<Coin>, Failure> {
+    pub(in crate::http) fn coins(&self, epoch: Epoch, page: PageQuery) -> Result<Page<Coin>, HttpError> {
         let place = self.chain.offices().iter().position(|office| office.epoch() == epoch);
         let place = place
-            .ok_or_else(|| Failure::new(ErrorCode::NotFound, format!("{epoch} has not been in office")))?;
+            .ok_or_else(|| HttpError::new(ErrorCode::NotFound, format!("{epoch} has not been in office")))?;
         let address = self.or_hurry(self.custody.office_addresses(self.chain).get(place).copied());
-        let coins = self.custody.coins(address.ok_or_else(Failure::no_address)?);
+        let coins = self.custody.coins(address.ok_or_else(HttpError::no_address)?);
         Ok(Page::cut(coins, page).map(|(outpoint, value)| Coin { outpoint, value }))
     }
 

@@ -1,14 +1,13 @@
 //! Where the node stands, why payments are late, and what an operator must look at.
 
-use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, Sample, Standing, Status};
+use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, ErrorCode, Sample, Standing, Status};
 use chain::{BURIED_DEPTH, Header, Millis, SAVED_DEPTH, Seq};
 use p2p::IndependentPeers;
 
 use super::View;
+use crate::http::error::HttpError;
+use crate::timeouts;
 use crate::{Identity, turnout};
-
-/// A seal and a payout take a few message delays. Only a wait longer than this needs a reason.
-const GRACE: Millis = Millis(3_000);
 
 /// A payout that arrives just before a Basalt block can miss it. Missing this many needs a reason.
 const BLOCKS_OF_GRACE: u32 = 2;
@@ -17,6 +16,12 @@ const BLOCKS_OF_GRACE: u32 = 2;
 pub(in crate::http) struct Unready {
     standing: Standing,
     pub(in crate::http) reason: String,
+}
+
+impl From<Unready> for HttpError {
+    fn from(unready: Unready) -> Self {
+        Self::new(ErrorCode::NotReady, unready.reason)
+    }
 }
 
 impl View<'_> {
@@ -96,7 +101,7 @@ impl View<'_> {
 
     pub(in crate::http) fn sample(&self) -> Sample {
         let withdrawals = self.counts();
-        let oldest = self.deepened(withdrawals.paid);
+        let oldest = self.header_at_saved_depth(withdrawals.paid);
         Sample {
             at_ms: self.now.wall,
             office: self.chain.office().epoch(),
@@ -113,9 +118,9 @@ impl View<'_> {
     }
 
     pub(super) fn missing_seal(&self) -> Option<Delay> {
-        let deepened = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))?;
+        let header_at_saved_depth = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))?;
         // In an emergency, payments do not wait for seals.
-        (self.age(&deepened) > GRACE && !self.is_emergency()).then(|| Delay {
+        (self.age(&header_at_saved_depth) > timeouts::DELAY_GRACE && !self.is_emergency()).then(|| Delay {
             cause: DelayCause::AwaitingSeal,
             message: format!(
                 "the seal is {} blocks behind: too few signers may be online, or this node cannot reach them",
@@ -126,9 +131,12 @@ impl View<'_> {
 
     /// Custody finds the reason by planning a payout, which is too much work to do while all is well.
     fn missing_payout(&self, counts: Counts) -> Option<Delay> {
-        let unsigned = self.deepened(counts.accepted).is_some_and(|since| self.age(&since) > GRACE);
-        let unmined =
-            self.deepened(counts.paid).is_some_and(|it| self.basalt_blocks_since(&it) >= BLOCKS_OF_GRACE);
+        let unsigned = self
+            .header_at_saved_depth(counts.accepted)
+            .is_some_and(|since| self.age(&since) > timeouts::DELAY_GRACE);
+        let unmined = self
+            .header_at_saved_depth(counts.paid)
+            .is_some_and(|it| self.basalt_blocks_since(&it) >= BLOCKS_OF_GRACE);
         if !unsigned && !unmined {
             return None;
         }
@@ -187,7 +195,7 @@ impl View<'_> {
     }
 
     /// The header that put withdrawal `seq` at depth 12. A wait is counted from it, so no restart resets one.
-    fn deepened(&self, seq: u64) -> Option<Header> {
+    fn header_at_saved_depth(&self, seq: u64) -> Option<Header> {
         let withdrawal = self.chain.withdrawals(Seq(seq), 1).pop()?;
         self.chain.header_at(withdrawal.height.plus(SAVED_DEPTH - 1))
     }

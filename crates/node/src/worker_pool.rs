@@ -11,9 +11,9 @@ use tokio::runtime::{Builder, Runtime};
 /// Runs tasks in the order given. Its queue is as long as the jobs that the replica has open, which that bounds.
 ///
 /// It is a Tokio runtime of which only the blocking threads are used.
-pub(crate) struct Pool(Option<Runtime>);
+pub(crate) struct WorkerPool(Option<Runtime>);
 
-impl Pool {
+impl WorkerPool {
     /// A pool of up to `most_threads`, and no more than the machine has cores.
     pub(crate) fn new(name: &'static str, most_threads: usize) -> io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
@@ -45,7 +45,7 @@ impl Pool {
 }
 
 /// A node that stops does not wait for its jobs, since an idle one can take any time on a busy machine.
-impl Drop for Pool {
+impl Drop for WorkerPool {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();

@@ -6,20 +6,20 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
 /// Clones share their counts.
 #[derive(Clone)]
-pub(crate) struct Arrivals {
+pub(crate) struct BlockMetrics {
     /// Every block since the start, on any branch. Those beyond the chain's growth lost a fork.
     pub(crate) blocks: Counter,
     /// Seconds from the start of a block's slot, so an error in either clock shows here too.
     pub(crate) delays: Histogram,
 }
 
-impl Arrivals {
+impl BlockMetrics {
     pub(crate) fn new() -> Self {
         Self { blocks: Counter::default(), delays: Histogram::new(exponential_buckets(0.001, 1.5, 24)) }
     }
 
     /// A block that a node fetches while it catches up has no `delay`, since its age says nothing about the network.
-    pub(crate) fn note(&self, delay: Option<Millis>) {
+    pub(crate) fn record(&self, delay: Option<Millis>) {
         self.blocks.inc();
         delay.inspect(|delay| self.delays.observe(delay.0 as f64 / 1000.0));
     }

@@ -11,14 +11,14 @@ use vault::BasaltHeight;
 const PAYOUTS_KEPT: usize = 64;
 
 #[derive(Clone)]
-pub(super) struct Bookmark {
+pub(super) struct StreamPosition {
     /// After the last event that was sent.
     cursor: Cursor,
     /// How far there was to read at the last review.
     end: Cursor,
     basalt_height: Option<BasaltHeight>,
     /// The newest payouts that the reader was told of, each with the first payment of it that was told.
-    told: VecDeque<(Seq, Mined)>,
+    sent: VecDeque<(Seq, Mined)>,
 }
 
 /// A payout, and where it was mined.
@@ -30,9 +30,9 @@ pub(super) fn end(counts: Counts) -> Cursor {
     Cursor { saved: counts.saved, paid: counts.paid.min(counts.saved) }
 }
 
-impl Bookmark {
+impl StreamPosition {
     pub(super) fn new(cursor: Cursor, end: Cursor) -> Self {
-        Self { cursor, end, basalt_height: None, told: VecDeque::new() }
+        Self { cursor, end, basalt_height: None, sent: VecDeque::new() }
     }
 
     pub(super) fn cursor(&self) -> Cursor {
@@ -40,34 +40,36 @@ impl Bookmark {
     }
 
     /// Whether a node with this status has nothing to tell.
-    pub(super) fn is_level_with(&self, status: &Status) -> bool {
+    pub(super) fn is_up_to_date(&self, status: &Status) -> bool {
         let has_read_all = self.cursor.saved >= self.end.saved && self.cursor.paid >= self.end.paid;
         has_read_all && end(status.withdrawals) == self.end && status.basalt_height == self.basalt_height
     }
 
     /// Moves past an event that is being sent.
-    pub(super) fn pass(&mut self, event: &Event) {
+    pub(super) fn advance(&mut self, event: &Event) {
         match event {
             Event::Status(_) => {}
             Event::Saved(_) => self.cursor.saved += 1,
-            Event::Paid(request) => self.pass_payment(request.withdrawal.as_ref().and_then(|it| it.payment)),
+            Event::Paid(request) => {
+                self.advance_past_payment(request.withdrawal.as_ref().and_then(|it| it.payment))
+            }
         }
     }
 
-    fn pass_payment(&mut self, payment: Option<Payment>) {
-        let is_new = |payout: &Mined| self.told.back().is_none_or(|(_, last)| last != payout);
+    fn advance_past_payment(&mut self, payment: Option<Payment>) {
+        let is_new = |payout: &Mined| self.sent.back().is_none_or(|(_, last)| last != payout);
         if let Some(payout) = payment.map(Mined::from).filter(is_new) {
-            self.told.push_back((Seq(self.cursor.paid), payout));
+            self.sent.push_back((Seq(self.cursor.paid), payout));
         }
-        if self.told.len() > PAYOUTS_KEPT {
-            self.told.pop_front();
+        if self.sent.len() > PAYOUTS_KEPT {
+            self.sent.pop_front();
         }
         self.cursor.paid += 1;
     }
 
     /// Goes back to the first payment that Basalt has undone since the last review. It may be mined again by now,
     /// so the count alone does not tell. Each payout spends the one before, so one that stands vouches for the rest.
-    pub(super) fn review(
+    pub(super) fn rewind_after_reorg(
         &mut self,
         end: Cursor,
         basalt_height: Option<BasaltHeight>,
@@ -77,7 +79,7 @@ impl Bookmark {
             self.cursor.paid = self.cursor.paid.min(end.paid);
         }
         let is_undone = |(seq, payout): &mut (Seq, Mined)| payment(*seq).map(Mined::from) != Some(*payout);
-        while let Some((seq, _)) = self.told.pop_back_if(is_undone) {
+        while let Some((seq, _)) = self.sent.pop_back_if(is_undone) {
             self.cursor.paid = self.cursor.paid.min(seq.0);
         }
         (self.end, self.basalt_height) = (end, basalt_height);
@@ -108,22 +110,22 @@ mod tests {
 
     #[test]
     fn payments_that_a_reorg_has_moved_to_another_payout_are_told_again_though_their_count_never_fell() {
-        let mut bookmark = Bookmark::new(Cursor { saved: 4, paid: 0 }, ALL);
-        (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| bookmark.pass_payment(payment));
+        let mut position = StreamPosition::new(Cursor { saved: 4, paid: 0 }, ALL);
+        (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
 
-        bookmark.review(ALL, None, paid_by([1, 2, 2, 3]));
-        assert_eq!(bookmark.cursor(), ALL);
-        bookmark.review(ALL, None, paid_by([1, 7, 7, 7]));
-        assert_eq!(bookmark.cursor().paid, 1);
+        position.rewind_after_reorg(ALL, None, paid_by([1, 2, 2, 3]));
+        assert_eq!(position.cursor(), ALL);
+        position.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]));
+        assert_eq!(position.cursor().paid, 1);
     }
 
     #[test]
     fn a_cursor_goes_back_when_the_count_falls_but_not_because_this_node_lags_the_last() {
-        let mut bookmark = Bookmark::new(ALL, Cursor { saved: 4, paid: 3 });
+        let mut position = StreamPosition::new(ALL, Cursor { saved: 4, paid: 3 });
 
-        bookmark.review(Cursor { saved: 4, paid: 3 }, None, |_| None);
-        assert_eq!(bookmark.cursor(), ALL);
-        bookmark.review(Cursor { saved: 4, paid: 2 }, None, |_| None);
-        assert_eq!(bookmark.cursor().paid, 2);
+        position.rewind_after_reorg(Cursor { saved: 4, paid: 3 }, None, |_| None);
+        assert_eq!(position.cursor(), ALL);
+        position.rewind_after_reorg(Cursor { saved: 4, paid: 2 }, None, |_| None);
+        assert_eq!(position.cursor().paid, 2);
     }
 }

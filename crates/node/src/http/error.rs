@@ -7,18 +7,17 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use chain::{BlockError, RequestError};
 
-use super::view::Unready;
 use crate::Stopped;
 
 /// The router's own complaints can quote what the client sent.
-const MAX_COMPLAINT_BYTES: usize = 2048;
+const MAX_REJECTION_BYTES: usize = 2048;
 
-pub(super) type Result<T> = std::result::Result<T, Failure>;
+pub(super) type Result<T> = std::result::Result<T, HttpError>;
 
 #[derive(Debug)]
-pub(super) struct Failure(pub(super) Error);
+pub(super) struct HttpError(pub(super) Error);
 
-impl Failure {
+impl HttpError {
     /// For an answer that needs one of the vault's addresses.
     pub(super) fn no_address() -> Self {
         let message =
@@ -31,25 +30,19 @@ impl Failure {
     }
 }
 
-impl From<Error> for Failure {
+impl From<Error> for HttpError {
     fn from(error: Error) -> Self {
         Self(error)
     }
 }
 
-impl From<Stopped> for Failure {
+impl From<Stopped> for HttpError {
     fn from(stopped: Stopped) -> Self {
         Self::new(ErrorCode::NotReady, stopped)
     }
 }
 
-impl From<Unready> for Failure {
-    fn from(unready: Unready) -> Self {
-        Self::new(ErrorCode::NotReady, unready.reason)
-    }
-}
-
-impl From<RequestError> for Failure {
+impl From<RequestError> for HttpError {
     fn from(refusal: RequestError) -> Self {
         let code = match refusal {
             RequestError::BadSignature => ErrorCode::BadSignature,
@@ -76,7 +69,7 @@ impl From<RequestError> for Failure {
     }
 }
 
-impl From<BlockError> for Failure {
+impl From<BlockError> for HttpError {
     fn from(error: BlockError) -> Self {
         let code = match error {
             BlockError::UnknownParent(_) | BlockError::FromTheFuture => ErrorCode::BlockTooEarly,
@@ -86,7 +79,7 @@ impl From<BlockError> for Failure {
     }
 }
 
-impl IntoResponse for Failure {
+impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let status =
             StatusCode::from_u16(self.0.code.http_status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
@@ -96,21 +89,21 @@ impl IntoResponse for Failure {
 }
 
 /// Rewrites what the router and its extractors refuse in plain text.
-pub(super) async fn in_one_format(response: Response) -> Response {
+pub(super) async fn into_json_error(response: Response) -> Response {
     let is_ours = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
     let status = response.status();
     if is_ours || !(status.is_client_error() || status.is_server_error()) {
         return response;
     }
-    let complaint = axum::body::to_bytes(response.into_body(), MAX_COMPLAINT_BYTES).await.unwrap_or_default();
-    let (code, message) = match (status, String::from_utf8_lossy(&complaint).as_ref()) {
+    let rejection = axum::body::to_bytes(response.into_body(), MAX_REJECTION_BYTES).await.unwrap_or_default();
+    let (code, message) = match (status, String::from_utf8_lossy(&rejection).as_ref()) {
         (StatusCode::NOT_FOUND, _) => (ErrorCode::NoSuchRoute, "there is nothing at this path".into()),
         (StatusCode::METHOD_NOT_ALLOWED, _) => {
             (ErrorCode::NoSuchRoute, "this path takes another method".into())
         }
         (StatusCode::PAYLOAD_TOO_LARGE, _) => (ErrorCode::TooLarge, "the body is too large".into()),
         (_, "") => (ErrorCode::Malformed, "the call cannot be read".into()),
-        (_, complaint) => (ErrorCode::Malformed, complaint.to_owned()),
+        (_, rejection) => (ErrorCode::Malformed, rejection.to_owned()),
     };
-    Failure::new(code, message).into_response()
+    HttpError::new(code, message).into_response()
 }

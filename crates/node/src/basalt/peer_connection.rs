@@ -23,25 +23,25 @@ const HEADER_BYTES: usize = 4 + 12 + 4 + 4;
 
 /// A connection whose handshake is over. It has no time limits of its own, and is of no more use once a call has
 /// failed or was given up.
-pub struct Link<S> {
+pub struct PeerConnection<S> {
     socket: BufReader<S>,
     /// Each `ping` carries its number, so an old `pong` is never taken for a new one.
     pings: u64,
 }
 
 /// What we listen for. Core also announces blocks, addresses, fee filters and features.
-enum Heard {
+enum Incoming {
     Verack,
     Pong(u64),
     Block(Vec<u8>),
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Link<S> {
+impl<S: AsyncRead + AsyncWrite + Unpin> PeerConnection<S> {
     /// Shakes hands, as a peer that offers nothing and wants no transactions.
     pub async fn open(socket: S) -> io::Result<Self> {
         let mut link = Self { socket: BufReader::new(socket), pings: 0 };
         link.send([NetworkMessage::Version(version())]).await?;
-        while !matches!(link.hear().await?, Heard::Verack) {}
+        while !matches!(link.next_incoming().await?, Incoming::Verack) {}
         link.send([NetworkMessage::Verack]).await?;
         Ok(link)
     }
@@ -74,22 +74,22 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Link<S> {
 
     async fn block_before_pong(&mut self) -> io::Result<Option<Vec<u8>>> {
         loop {
-            match self.hear().await? {
-                Heard::Block(bytes) => return Ok(Some(bytes)),
-                Heard::Pong(number) if number == self.pings => return Ok(None),
-                Heard::Pong(_) | Heard::Verack => {}
+            match self.next_incoming().await? {
+                Incoming::Block(bytes) => return Ok(Some(bytes)),
+                Incoming::Pong(number) if number == self.pings => return Ok(None),
+                Incoming::Pong(_) | Incoming::Verack => {}
             }
         }
     }
 
-    async fn hear(&mut self) -> io::Result<Heard> {
+    async fn next_incoming(&mut self) -> io::Result<Incoming> {
         loop {
             let (command, payload) = self.receive().await?;
             let nonce = || deserialize(&payload).map_err(io::Error::other);
             match command.as_ref() {
-                "verack" => return Ok(Heard::Verack),
-                "block" => return Ok(Heard::Block(payload)),
-                "pong" => return Ok(Heard::Pong(nonce()?)),
+                "verack" => return Ok(Incoming::Verack),
+                "block" => return Ok(Incoming::Block(payload)),
+                "pong" => return Ok(Incoming::Pong(nonce()?)),
                 "ping" => self.send([NetworkMessage::Pong(nonce()?)]).await?,
                 _ => {}
             }
@@ -149,13 +149,14 @@ mod tests {
     /// Asks for `block(1)` of a server that says `said`. Also gives all that we sent.
     async fn ask(said: &[u8]) -> (io::Result<Option<BasaltBlock>>, Vec<u8>) {
         let mut sent = Vec::new();
-        let asking =
-            async { Link::open(tokio::io::join(said, &mut sent)).await?.block(block(1).block_hash()).await };
+        let asking = async {
+            PeerConnection::open(tokio::io::join(said, &mut sent)).await?.block(block(1).block_hash()).await
+        };
         (asking.await, sent)
     }
 
     #[tokio::test]
-    async fn a_block_is_heard_through_all_else_that_core_says_and_its_ping_is_answered() {
+    async fn a_block_is_found_among_the_other_messages_of_core_and_its_ping_is_answered() {
         let (heard, sent) = ask(&framed([
             NetworkMessage::Version(version()),
             NetworkMessage::WtxidRelay,

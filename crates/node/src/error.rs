@@ -1,0 +1,64 @@
+//! The reasons for which a node fails to start or has to stop.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use replica::OpenError;
+use store::StoreError;
+
+use crate::basalt;
+use crate::disk::DataDirError;
+use crate::keys::KeyFileError;
+
+/// Why a node did not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The genesis file cannot be read, or describes no network.
+    #[error("genesis file {}: {reason}", path.display())]
+    Genesis {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A key file cannot be used.
+    #[error(transparent)]
+    Keys(#[from] KeyFileError),
+    /// The settings name a rig that this node cannot run.
+    #[error("rig {0} is not in the genesis file, or its owner's key is in none of `keys.rig_owners`")]
+    Rig(u32),
+    /// The data directory cannot be used.
+    #[error("data directory {}: {reason}", path.display())]
+    DataDir {
+        /// The directory.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: DataDirError,
+    },
+    /// A port cannot be had.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// Basalt's URL is of no use.
+    #[error(transparent)]
+    Basalt(#[from] basalt::Error),
+    /// The replica refused its settings.
+    #[error(transparent)]
+    Replica(OpenError),
+    /// The store failed. Nothing that depended on the failed write has left the node.
+    #[error("{0}; {advice}", advice = advice(.0))]
+    Store(#[from] StoreError),
+    /// The operating system refused a thread or a socket.
+    #[error(transparent)]
+    System(io::Error),
+    /// A bug.
+    #[error("the {0} stopped unexpectedly; the log above says why")]
+    Crashed(&'static str),
+}
+
+fn advice(error: &StoreError) -> &'static str {
+    match error {
+        StoreError::Corrupt(_) | StoreError::Disk(_) => "mend the disk and start the node again",
+        StoreError::Unreadable(_) => "keep the data directory, and run the build that wrote it",
+    }
+}
