@@ -1,11 +1,11 @@
-//! Between the addresses that people use and the scripts that requests name.
+//! Conversions between the addresses that people use and the scripts in requests.
 
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Network, Script, ScriptBuf};
 
 use crate::{Error, ErrorCode};
 
-/// Addresses are written as on Bitcoin's regtest, so that no wallet sends real coins to one.
+/// Addresses are written as on Bitcoin's regtest, so that no wallet sends real BTC to one.
 pub const NETWORK: Network = Network::Regtest;
 
 /// The output script that pays `address`.

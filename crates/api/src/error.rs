@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}. {what_to_do}")]
 pub struct Error {
-    /// For programs.
+    /// A fixed code for programs to match on.
     pub code: ErrorCode,
     /// What went wrong, for people.
     pub message: String,
@@ -38,7 +38,7 @@ pub enum ErrorCode {
     TooLarge,
     /// This client calls too often.
     RateLimited,
-    /// The node is catching up, cut off or halted, and will not answer from the past.
+    /// The node is catching up, cut off or halted, and will not give stale answers.
     NotReady,
     /// The node has no room for more work just now.
     Busy,

@@ -7,7 +7,7 @@ use vault::Key;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case")]
 pub enum Fault {
-    /// Lose touch with exactly these peers. An empty list heals.
+    /// Disconnect from exactly these peers. An empty list heals the partition.
     Partition {
         /// Each as its [`Status::node`](crate::Status::node).
         blocked: Vec<String>,

@@ -17,7 +17,7 @@ pub struct Account {
     pub latest: Balance,
     /// At the sealed block.
     pub saved: Balance,
-    /// The nonce for a new request, past those that wait in this node's pool. Other nodes may hold requests that this
+    /// The nonce for a new request, past those that wait in this node's mempool. Other nodes may hold requests that this
     /// one has not seen, and asking reserves nothing.
     pub next_nonce: u64,
 }
@@ -118,7 +118,7 @@ pub struct DepositAddress {
 /// The books, as of Basalt's best chain and Larkspur's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VaultSummary {
-    /// The value of the mined coins at all the vault's addresses.
+    /// The value of the mined UTXOs at all the vault's addresses.
     pub holdings: Sats,
     /// Balances, unpaid withdrawals, and deposits that are yet to be credited.
     pub owed: Sats,
@@ -140,7 +140,7 @@ pub struct VaultSummary {
     pub baton: OutPoint,
     /// How many payouts wait in Basalt's mempool: none or one.
     pub pending_payouts: usize,
-    /// Every address that holds a coin or is in office, oldest first.
+    /// Every address that holds a UTXO or is in office, oldest first.
     pub addresses: Vec<VaultAddress>,
 }
 
@@ -149,7 +149,7 @@ pub struct VaultSummary {
 pub struct SafeToForget {
     /// Those of all earlier epochs.
     pub before: Epoch,
-    /// But not these.
+    /// The earlier epochs that must still keep their keys.
     pub except: Vec<AtRisk>,
 }
 
@@ -165,7 +165,7 @@ pub struct AtRisk {
 /// One epoch's address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VaultAddress {
-    /// Whose it is.
+    /// The epoch that the address belongs to.
     pub epoch: Epoch,
     /// What it is for now.
     pub role: AddressRole,
@@ -173,7 +173,7 @@ pub struct VaultAddress {
     pub address: String,
     /// The same, as an output script.
     pub script: ScriptBuf,
-    /// How many mined coins it holds.
+    /// How many mined UTXOs it holds.
     pub coins: usize,
     /// Their value.
     pub value: Sats,
@@ -187,7 +187,7 @@ pub struct VaultAddress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AddressRole {
-    /// The baton has left it, and its coins are being swept.
+    /// The baton has left it, and its UTXOs are being swept.
     Retired,
     /// The mined baton stands here, and deposits go here.
     Current,

@@ -12,7 +12,7 @@ use crate::{Delay, Error};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
-    /// In the node's pool, waiting for a block. Keep the signed request: a pool is not durable.
+    /// In the node's mempool, waiting for a block. Keep the signed request: a mempool is not durable.
     Submitted,
     /// In a block that a reorg may still undo. If one does, the request is recorded again, unless another takes its nonce.
     Recorded,
@@ -37,7 +37,7 @@ pub struct Submitted {
 pub enum Outcome {
     /// The node has taken it.
     Submitted(Submitted),
-    /// It has not. Unless the error is `final`, the request may still be recorded.
+    /// The node has refused it. Unless the error is `final`, the request may still be recorded.
     Refused(Error),
 }
 
@@ -78,9 +78,9 @@ impl RequestStatus {
 /// Why a submitted request is not being recorded. None of these is final.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Waiting {
-    /// For programs.
+    /// A fixed code for programs to match on.
     pub cause: WaitingCause,
-    /// For people, with the figures.
+    /// An explanation for people, with the figures.
     pub message: String,
     /// The maximum fee that would be enough just now, if the cause is `fee_too_low`.
     pub fee: Option<Sats>,
@@ -108,7 +108,7 @@ pub enum WaitingCause {
 pub struct WithdrawalStatus {
     /// Its place in the order of all withdrawals, from 0. A reorg can change it until it is saved.
     pub seq: Seq,
-    /// Who asked.
+    /// The account that signed the request.
     #[serde(with = "vault::as_bech32")]
     pub account: Key,
     /// The reference that the request was signed with, if any.

@@ -1,4 +1,5 @@
-//! How far the answers that a client has had reach, so that no node gives it an older one.
+//! Monotonic reads: a client records the heights that its answers have reached, so that no node gives it an older
+//! answer.
 //!
 //! A node cannot know what another has just said: a seal takes time to reach it, and one that is cut off needs some
 //! seconds to notice. The client can, so it carries that knowledge from call to call.
@@ -12,7 +13,7 @@ use vault::BasaltHeight;
 /// The header in which every answer carries a [`Seen`], and in which a call may send one back.
 pub const SEEN_HEADER: &str = "larkspur-seen";
 
-/// A place on each chain, written `SEALED-BASALT`.
+/// A height on each chain, written `SEALED-BASALT`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Seen {
     /// The height of the sealed block.

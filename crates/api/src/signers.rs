@@ -17,7 +17,7 @@ pub struct Committee {
     pub script: ScriptBuf,
     /// Heaviest first.
     pub members: Vec<Candidate>,
-    /// The Basalt height from which the emergency thresholds apply to its coins.
+    /// The Basalt height from which the emergency thresholds apply to its UTXOs.
     pub deadline: BasaltHeight,
     /// Basalt's height when it took office, according to the seal.
     pub in_office_basalt_height: BasaltHeight,
@@ -93,7 +93,7 @@ pub struct Layer {
 pub struct Signer {
     /// Its key.
     pub key: Key,
-    /// Its say within its layer.
+    /// Its weight within its layer.
     pub weight: Weight,
     /// Whether it was heard from lately.
     pub live: bool,

@@ -1,4 +1,4 @@
-//! Where a node stands, and what it is worried about.
+//! A node's sync state, its progress on both chains, and its alarms.
 
 use bitcoin::Txid;
 use chain::{BlockHash, GenesisHash, Millis, SealNumber};
@@ -8,7 +8,7 @@ use vault::{BasaltHeight, Epoch, Key, Sats};
 
 use crate::{BlockRef, Prices, Turnouts};
 
-/// A node's view at one instant. It is given in any standing, so read `standing` before the rest.
+/// A node's view at one instant. It is given even when the node is not in sync, so read `standing` before the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// The network's name.
@@ -17,7 +17,7 @@ pub struct Status {
     pub genesis: GenesisHash,
     /// This node's name among its peers.
     pub node: String,
-    /// Whether the rest is the present.
+    /// Whether the node is in sync, and so whether the other fields are current.
     pub standing: Standing,
     /// Why the node is not ready, for people.
     pub reason: Option<String>,
@@ -52,13 +52,13 @@ pub struct Status {
     pub peers: usize,
     /// How many of them are not the federation's hosts. Anyone can make such a peer, the federation too.
     pub independent_peers: usize,
-    /// How many of those the operator listed. A producer with none can be surrounded.
+    /// How many of those the operator listed. A producer with none can be eclipsed.
     pub configured_peers: usize,
     /// The node's clock.
     pub now_ms: Millis,
 }
 
-/// Whether a node may answer.
+/// A node's sync state, which decides whether it may answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
@@ -66,7 +66,7 @@ pub enum Standing {
     Ready,
     /// It is behind its peers or Basalt, or cannot reach Basalt.
     CatchingUp,
-    /// It hears too few peers to tell.
+    /// It is in contact with too few peers to know whether it is in sync.
     CutOff,
     /// It saw something that must never happen, and waits for its operator.
     Halted,
@@ -89,9 +89,9 @@ pub struct Counts {
 /// Why payments are late.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Delay {
-    /// For programs.
+    /// A fixed code for programs to match on.
     pub cause: DelayCause,
-    /// For people, with the figures.
+    /// An explanation for people, with the figures.
     pub message: String,
 }
 
@@ -111,9 +111,9 @@ pub enum DelayCause {
     FeeLimit,
     /// Signers refuse the fee rate of this device's payouts, because their estimates are more than a quarter apart.
     EstimatesDiffer,
-    /// Basalt's market rate is above the fee cap.
+    /// Basalt's market fee rate is above the fee cap.
     FeesTooHigh,
-    /// The coins for the next payment are still on their way from an old address, or are being gathered.
+    /// The UTXOs for the next payment are still on their way from an old address, or are being gathered.
     AwaitingCoins,
     /// The next payout cannot be made until Basalt has mined the pending one, which is full, or Basalt cannot be reached.
     AwaitingBasalt,
@@ -128,12 +128,12 @@ pub enum DelayCause {
     Other,
 }
 
-/// The pending payout was replaced by a dearer one, so that it need not wait. The reserve pays the difference.
+/// The pending payout was replaced by a more expensive one, so that it need not wait. The reserve pays the difference.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Bump {
-    /// For programs.
+    /// A fixed code for programs to match on.
     pub cause: BumpCause,
-    /// For people, with the figures.
+    /// An explanation for people, with the figures.
     pub message: String,
 }
 
@@ -141,11 +141,11 @@ pub struct Bump {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum BumpCause {
-    /// Basalt's market rate rose above what it paid.
+    /// Basalt's market fee rate rose above what it paid.
     MarketRose,
-    /// A recipient hung a transaction on it, which the replacement had to pay for.
+    /// A recipient spent one of its outputs, which the replacement had to pay for.
     Pinned,
-    /// Blocks left it out, although it paid the estimated market rate.
+    /// Blocks left it out, although it paid the estimated market fee rate.
     PassedOver,
 }
 
@@ -172,7 +172,7 @@ pub struct CostlyPayout {
 pub struct Alarm {
     /// A fixed name, which `docs/runbook.md` explains.
     pub name: String,
-    /// For people, with the figures.
+    /// An explanation for people, with the figures.
     pub message: String,
     /// Whether the node has stopped signing because of it.
     pub stops_signing: bool,
@@ -185,7 +185,7 @@ pub struct StatusQuery {
     /// Wait until the tip is another block than this.
     #[param(value_type = Option<String>)]
     pub after_tip: Option<BlockHash>,
-    /// But no longer than this many milliseconds: 10,000 by default, and never more than 30,000.
+    /// The longest wait, in milliseconds: 10,000 by default, and never more than 30,000.
     pub wait: Option<u64>,
 }
 
@@ -201,7 +201,7 @@ pub struct HistoryQuery {
 /// The queue at one moment of the node's recent past.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Sample {
-    /// When.
+    /// When the sample was taken.
     pub at_ms: Millis,
     /// The epoch in office.
     pub office: Epoch,
@@ -211,6 +211,6 @@ pub struct Sample {
     pub oldest_wait_seconds: f64,
     /// How many Basalt blocks it had missed. This can be one too many, if the producer was behind on Basalt.
     pub oldest_wait_blocks: u32,
-    /// How many coins worth sweeping lay at retired addresses.
+    /// How many UTXOs worth sweeping lay at retired addresses.
     pub coins_to_sweep: usize,
 }

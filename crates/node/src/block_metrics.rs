@@ -4,12 +4,12 @@ use chain::Millis;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
-/// Clones share their counts.
+/// The metrics on arriving blocks. Clones share their counts.
 #[derive(Clone)]
 pub(crate) struct BlockMetrics {
-    /// Every block since the start, on any branch. Those beyond the chain's growth lost a fork.
+    /// Every block since the start, on any branch. Any excess over the chain's growth is the number of stale blocks.
     pub(crate) blocks: Counter,
-    /// Seconds from the start of a block's slot, so an error in either clock shows here too.
+    /// The seconds from the start of a block's slot to its arrival. An error in either node's clock shows here too.
     pub(crate) delays: Histogram,
 }
 

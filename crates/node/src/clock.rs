@@ -1,4 +1,4 @@
-//! The two clocks that the replica is shown.
+//! The wall clock and the monotonic clock that the replica is given.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -7,14 +7,14 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use chain::{Millis, Now};
 use rustix::time::{ClockId, clock_gettime};
 
-/// A clock that goes on while the machine is suspended. [`std::time::Instant`] does not, so a node would wake after
-/// hours with its peers' word still fresh, and answer from the past.
+/// A monotonic clock that keeps running while the machine is suspended. [`std::time::Instant`] does not, so a node
+/// would wake after hours believing that its peers' last messages were recent, and would give stale answers.
 #[cfg(target_os = "linux")]
 const STEADY: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const STEADY: ClockId = ClockId::Monotonic;
 
-/// The machine's clocks, with the wall clock shifted if a test says so. Clones share the shift.
+/// The machine's clocks. A test can add an offset to the wall clock, which clones share.
 #[derive(Clone)]
 pub(crate) struct Clock {
     started: Duration,

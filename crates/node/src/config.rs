@@ -10,10 +10,10 @@ use vault::{Bech32Key, Key};
 
 pub use p2p::Config as P2p;
 
-/// Enough for a dozen dashboards behind one address.
+/// The default rate limit, which is enough for a dozen dashboards behind one address.
 const CALLS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
 
-/// All that a node starts from. Relative paths are taken from the directory of the file.
+/// A node's settings. Relative paths are resolved against the directory of the file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -41,9 +41,9 @@ pub struct Config {
     /// The HTTP API and the dashboard.
     #[serde(default)]
     pub api: Api,
-    /// Its own view of Basalt.
+    /// The node's own source of Basalt's blocks and mempool.
     pub basalt: Basalt,
-    /// Faults that hold from the first instant. They need `testing`.
+    /// Faults that apply from startup. They need `testing`.
     #[cfg(feature = "faults")]
     #[serde(default, skip_serializing_if = "Faults::is_none")]
     pub faults: Faults,
@@ -80,7 +80,7 @@ pub struct RigConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Elections {
-    /// Without it, only the operator votes.
+    /// Whether the node votes by itself. If not, only the operator votes.
     pub self_vote: bool,
     /// How long elections must have been void first, in chain time. An attacker who can silence other producers for
     /// this long gains weight, so do not shorten it on a network that holds money.
@@ -101,13 +101,13 @@ pub struct Api {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Basalt {
-    /// Such as `http://127.0.0.1:8332`. It may carry `user:password@`.
+    /// The RPC URL, such as `http://127.0.0.1:8332`. It may include `user:password@`.
     pub url: String,
     /// The same server's port for peers. Blocks are fetched there without their witnesses, which is far quicker.
     pub p2p: Option<SocketAddr>,
 }
 
-/// What a test has done to this node.
+/// The faults that a test has injected into this node.
 #[cfg(feature = "faults")]
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]

@@ -1,4 +1,4 @@
-//! Deriving an address without keeping the processor from signing.
+//! Derives a vault's address without starving the signing threads of CPU time.
 
 #[cfg(feature = "faults")]
 mod shared;
@@ -16,7 +16,7 @@ use crate::timeouts;
 const FREE_SLICES: u32 = 8;
 const STEPS_PER_SLICE: u32 = 16;
 
-/// How this node comes by an address. Outside tests there is only one way.
+/// Obtains a signer set's address. Outside tests it always derives the address itself.
 #[derive(Clone)]
 pub(crate) struct Deriver {
     #[cfg(feature = "faults")]

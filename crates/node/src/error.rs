@@ -36,10 +36,10 @@ pub enum Error {
         /// What is wrong with it.
         reason: DataDirError,
     },
-    /// A port cannot be had.
+    /// A port cannot be bound.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
-    /// Basalt's URL is of no use.
+    /// Basalt's URL is invalid.
     #[error(transparent)]
     Basalt(#[from] basalt::Error),
     /// The replica refused its settings.
@@ -51,7 +51,7 @@ pub enum Error {
     /// The operating system refused a thread or a socket.
     #[error(transparent)]
     System(io::Error),
-    /// A bug.
+    /// A thread or task ended unexpectedly, which is a bug.
     #[error("the {0} stopped unexpectedly; the log above says why")]
     Crashed(&'static str),
 }

@@ -1,4 +1,4 @@
-//! What the HTTP API may do with a running node.
+//! A handle to a running node, through which the HTTP API reaches the replica and the network.
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use crate::Identity;
 use crate::block_metrics::BlockMetrics;
 use crate::clock::Clock;
 
-/// A running node. Cheap to clone.
+/// A handle to a running node. It is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Handle {
     pub(crate) genesis: Arc<Genesis>,
@@ -25,7 +25,7 @@ pub(crate) struct Handle {
     pub(crate) calls: QueueLimit,
     pub(crate) inbox: Inbox,
     pub(crate) reports: broadcast::Sender<Report>,
-    /// At least as far as any answer that has been given.
+    /// The node's progress on both chains, which is at least as far as any answer that it has given.
     pub(crate) seen: watch::Sender<Seen>,
     pub(crate) network: Network,
     pub(crate) clock: Clock,
@@ -52,7 +52,7 @@ impl Handle {
         self.call_at(Priority::Client, call).await
     }
 
-    /// The same, by way of the queue for `priority`.
+    /// Like [`call`](Self::call), but through the queue for `priority`.
     pub(crate) async fn call_at<T: Send + 'static>(
         &self,
         priority: Priority,
@@ -60,7 +60,8 @@ impl Handle {
     ) -> Result<T, Stopped> {
         let (reply, answer) = oneshot::channel();
         let call: Call = Box::new(move |replica, now| {
-            // The caller may have hung up while it waited. Its answer would take memory that nobody is charged for.
+            // The call is skipped if its client has disconnected, because the answer's memory could not be charged to
+            // anyone.
             let value = (!reply.is_closed()).then(|| call(replica, now))?;
             Some(Box::new(move || drop(reply.send(value))))
         });
@@ -91,12 +92,13 @@ impl Handle {
         answer.await.map_err(|_| Stopped)
     }
 
-    /// Changes of tip, seal and standing from now on. A receiver that falls behind is told how many it missed.
+    /// Subscribes to changes of the tip, the seal and the sync state. A receiver that falls behind is told how many it
+    /// missed.
     pub(crate) fn subscribe(&self) -> broadcast::Receiver<Report> {
         self.reports.subscribe()
     }
 
-    /// The network.
+    /// The network's genesis.
     pub(crate) fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
@@ -125,7 +127,7 @@ impl Handle {
 
 #[cfg(feature = "faults")]
 impl Controls<'_> {
-    /// Drops these peers and refuses them until the next call. An empty list heals.
+    /// Disconnects these peers and refuses them until the next call. An empty list heals the partition.
     pub(crate) async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), Stopped> {
         self.0.network.cut_off(peers).await.map_err(|_| Stopped)
     }

@@ -1,9 +1,9 @@
-//! What a process has cost, as Linux reports it. Elsewhere there are no figures.
+//! The memory and CPU time that a process has used, as Linux reports them. Other systems give no figures.
 
 use std::fs;
 use std::time::Duration;
 
-/// The memory and CPU of one process, or of several lives of one node.
+/// The memory and CPU time of one process, or of several runs of one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     /// The most memory that was ever resident, in KiB.
@@ -27,7 +27,7 @@ impl Usage {
         })
     }
 
-    /// This, followed by a later life of the same node.
+    /// Adds the usage of a later run of the same node.
     pub fn then(self, later: Self) -> Self {
         Self { peak_kib: self.peak_kib.max(later.peak_kib), cpu: self.cpu + later.cpu }
     }

@@ -8,7 +8,8 @@ use std::{io, thread};
 
 use tokio::runtime::{Builder, Runtime};
 
-/// Runs tasks in the order given. Its queue is as long as the jobs that the replica has open, which that bounds.
+/// Runs tasks in the order given. Its queue holds only the jobs that the replica has open, and the replica bounds
+/// those.
 ///
 /// It is a Tokio runtime of which only the blocking threads are used.
 pub(crate) struct WorkerPool(Option<Runtime>);

@@ -12,7 +12,7 @@ use crate::peer_address::PeerAddress;
 pub struct Config {
     /// Where to accept peers. Only the federation's hosts and bootstrap nodes must be reachable.
     pub listen: SocketAddr,
-    /// A few nodes to ask for others. The node keeps a link to each that is not a federation host, and always has room
+    /// A few nodes to ask for others. The node stays connected to each that is not a federation host, and always has room
     /// for it. A producer should list other producers that list it in turn, so that nobody can eclipse it.
     pub bootstrap: Vec<PeerAddress>,
     /// All the federation's hosts. The list may include this node.

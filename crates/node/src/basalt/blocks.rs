@@ -18,7 +18,7 @@ use crate::timeouts;
 /// Core's code for a height above the tip.
 const OUT_OF_RANGE: i64 = -8;
 
-/// As `waitfornewblock` or `getblockchaininfo` gives it.
+/// The tip, as `waitfornewblock` or `getblockchaininfo` returns it.
 #[derive(Deserialize)]
 struct Tip {
     #[serde(alias = "bestblockhash")]
@@ -50,7 +50,7 @@ pub(super) async fn fetch(
     Ok(Fetched::Block { block, tip: tip.height.max(height) })
 }
 
-/// By the cheapest way that works. The RPC alone is enough.
+/// Downloads a block from the peer-to-peer port, or else over REST, or else over the RPC.
 async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) -> Result<BasaltBlock, Error> {
     if let Some(peer) = peer
         && let Some(block) = peer.block(hash).await

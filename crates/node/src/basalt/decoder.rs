@@ -19,7 +19,7 @@ pub(super) struct Decoder {
     unread: Vec<u8>,
     /// A part that was cut short is tried again once there is twice as much, so the work stays linear.
     retry_at: usize,
-    /// With the number of transactions.
+    /// The header, with the number of transactions.
     header: Option<(Header, u64)>,
     transactions: Vec<BasaltTx>,
 }

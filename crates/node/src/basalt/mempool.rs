@@ -33,7 +33,7 @@ struct Prevout {
 
 #[derive(Deserialize)]
 struct Estimate {
-    /// For 1,000 vB.
+    /// The fee for 1,000 vB.
     #[serde(with = "bitcoin::amount::serde::as_btc")]
     feerate: Amount,
 }

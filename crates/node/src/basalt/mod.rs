@@ -1,4 +1,4 @@
-//! The node's own view of Basalt, through nothing but what Bitcoin Core offers.
+//! The node's client for Basalt. It uses only interfaces that Bitcoin Core offers.
 
 mod blocks;
 mod decoder;
@@ -32,7 +32,7 @@ pub struct Client {
     peer: Option<Peer>,
     /// The payout that the last survey found. It can be 100 kB, and most surveys find the same one.
     pending: Mutex<Option<Arc<BasaltTx>>>,
-    /// So that an outage is logged once, and not at every retry.
+    /// Whether the last fetch failed, so that an outage is logged once and not at every retry.
     failing: AtomicBool,
 }
 
@@ -47,7 +47,7 @@ impl Client {
         })
     }
 
-    /// Every request gets its reply, within a bounded time.
+    /// Serves one request. It always returns a reply, within a bounded time.
     pub async fn serve(&self, request: Request) -> Reply {
         match request {
             Request::Block { height, parent } => {

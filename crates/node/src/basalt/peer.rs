@@ -1,7 +1,8 @@
-//! Keeps a connection to Basalt's port for peers, where a block of sweeps is a fortieth of its size over REST.
+//! Keeps a connection to Basalt's peer-to-peer port, which serves blocks without witnesses. A block of sweeps is then a
+//! fortieth of its size over REST.
 //!
-//! It is only a short cut. Connecting happens in the background, and while there is no connection the answer is an
-//! immediate "no", so a port that is closed, filtered or hung never stops the node from following Basalt.
+//! This is only an optimization. It connects in the background, and declines requests at once while there is no
+//! connection, so a port that is closed, filtered or hung never stops the node from following Basalt.
 
 use std::io;
 use std::net::SocketAddr;
@@ -22,7 +23,7 @@ struct BlockRequest {
     answer: oneshot::Sender<Option<BasaltBlock>>,
 }
 
-/// Where the present connection takes orders. It is closed once that connection has ended.
+/// The channel to the current connection, if there has been one. It is closed once that connection has ended.
 type RequestSender = Option<mpsc::Sender<BlockRequest>>;
 
 pub(super) struct Peer {
@@ -35,7 +36,7 @@ impl Peer {
         Self { address, sender: OnceLock::new() }
     }
 
-    /// `None` if the block must be fetched some other way.
+    /// Fetches a block. Returns `None` if it must be fetched some other way.
     pub(super) async fn block(&self, hash: BlockHash) -> Option<BasaltBlock> {
         let sender = self.sender().borrow().clone()?;
         let (answer, answered) = oneshot::channel();

@@ -21,15 +21,15 @@ const MAX_PAYLOAD_BYTES: u32 = 4_000_000;
 /// The network, the command, the payload's length and its checksum.
 const HEADER_BYTES: usize = 4 + 12 + 4 + 4;
 
-/// A connection whose handshake is over. It has no time limits of its own, and is of no more use once a call has
-/// failed or was given up.
+/// A connection that has completed its handshake. It has no timeouts of its own, and must be dropped once a call has
+/// failed or been cancelled.
 pub struct PeerConnection<S> {
     socket: BufReader<S>,
     /// Each `ping` carries its number, so an old `pong` is never taken for a new one.
     pings: u64,
 }
 
-/// What we listen for. Core also announces blocks, addresses, fee filters and features.
+/// The messages that we act on. Core also announces blocks, addresses, fee filters and features.
 enum Incoming {
     Verack,
     Pong(u64),
@@ -37,7 +37,7 @@ enum Incoming {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> PeerConnection<S> {
-    /// Shakes hands, as a peer that offers nothing and wants no transactions.
+    /// Performs the handshake, as a peer that offers no services and wants no transactions.
     pub async fn open(socket: S) -> io::Result<Self> {
         let mut link = Self { socket: BufReader::new(socket), pings: 0 };
         link.send([NetworkMessage::Version(version())]).await?;
@@ -48,7 +48,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PeerConnection<S> {
 
     /// The block with this hash, or `None` if the server will not send it.
     ///
-    /// Core is silent about a block that it lacks. But it answers in order, so a `ping` makes that silence audible.
+    /// Core does not reply to a request for a block that it lacks. It does answer in order, so a `ping` is sent after
+    /// the request, and a `pong` that arrives first means that no block will.
     pub async fn block(&mut self, hash: BlockHash) -> io::Result<Option<BasaltBlock>> {
         let ping = self.next_ping();
         self.send([NetworkMessage::GetData(vec![Inventory::Block(hash)]), ping]).await?;

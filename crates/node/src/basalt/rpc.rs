@@ -9,19 +9,19 @@ use serde_json::value::RawValue;
 
 use crate::timeouts;
 
-/// Far above a full block, which is 4 MB.
+/// The limit on a response, which is far above the 4 MB of a full block.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// Why Basalt gave no usable answer.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The URL in the configuration is of no use.
+    /// The URL in the configuration is invalid.
     #[error("Basalt's URL must look like http://HOST:PORT")]
     BadUrl,
     /// No answer came. The error holds no URL, since that may hold a password.
     #[error("no answer from Basalt: {0}")]
     Unreachable(reqwest::Error),
-    /// The server turned the request away.
+    /// The server rejected the request with this HTTP status.
     #[error("Basalt answered {0}; check the URL's credentials")]
     Status(StatusCode),
     /// The server refused one call.
@@ -47,7 +47,7 @@ struct RpcRequest<P> {
     params: P,
 }
 
-/// What the server said to one call.
+/// The server's response to one call.
 #[derive(Deserialize)]
 pub(super) struct Answer {
     id: usize,

@@ -49,7 +49,7 @@ impl CheckedFile {
 impl redb::StorageBackend for CheckedFile {
     fn len(&self) -> io::Result<u64> {
         let pages = self.0.metadata()?.len().div_ceil(PAGE as u64);
-        // The stump of a file must not pass for a new one.
+        // A truncated file must not be mistaken for a new one.
         if pages == 1 { Err(damaged(0)) } else { Ok((pages - pages.div_ceil(GROUP_PAGES + 1)) * PAGE as u64) }
     }
 

@@ -99,7 +99,7 @@ fn guarded<T>(call: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StoreE
         Io(cause) => StoreError::Disk(cause.to_string()),
         PreviousIo | ValueTooLarge(_) => StoreError::Disk(error.to_string()),
         Corrupted(_) => StoreError::Corrupt(error.to_string()),
-        // Such as a file format that is older than this redb.
+        // One example is a file format that is older than this version of redb.
         _ => StoreError::Unreadable(error.to_string()),
     })
 }

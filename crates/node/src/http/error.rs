@@ -1,4 +1,4 @@
-//! Every failure leaves in the one format, whoever noticed it.
+//! Turns every error into the API's one JSON format, wherever it arose.
 
 use api::{Error, ErrorCode};
 use axum::Json;
@@ -9,7 +9,7 @@ use chain::{BlockError, RequestError};
 
 use crate::Stopped;
 
-/// The router's own complaints can quote what the client sent.
+/// The limit on the router's own error messages, which can quote what the client sent.
 const MAX_REJECTION_BYTES: usize = 2048;
 
 pub(super) type Result<T> = std::result::Result<T, HttpError>;
@@ -18,7 +18,7 @@ pub(super) type Result<T> = std::result::Result<T, HttpError>;
 pub(super) struct HttpError(pub(super) Error);
 
 impl HttpError {
-    /// For an answer that needs one of the vault's addresses.
+    /// The error for a call that needs one of the vault's addresses before the node has it.
     pub(super) fn no_address() -> Self {
         let message =
             "this node has not yet derived the vault's address, or seen the seal that put it in office";
@@ -88,7 +88,7 @@ impl IntoResponse for HttpError {
     }
 }
 
-/// Rewrites what the router and its extractors refuse in plain text.
+/// Rewrites the plain-text errors of the router and its extractors in the API's format.
 pub(super) async fn into_json_error(response: Response) -> Response {
     let is_ours = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
     let status = response.status();

@@ -1,4 +1,4 @@
-//! How much one client may take. Every answer costs time on the replica's thread, which signing needs too.
+//! The limits on each client. Every answer costs time on the replica's thread, which signing needs too.
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
@@ -16,19 +16,20 @@ use crate::timeouts;
 
 /// The largest block, in hex.
 pub(super) const MAX_BODY_BYTES: usize = 2 * chain::MAX_BLOCK_BYTES + 1024;
-/// It is also the size of a connection's buffers for reading and for writing.
+/// The limit on a request's headers. It is also the size of a connection's read and write buffers.
 pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
 
-/// For all request bodies, answers and unsent events together.
+/// The memory for all request bodies, responses and unsent events together.
 const MAX_MEMORY_BYTES: usize = 64 << 20;
 const MAX_CONNECTIONS: usize = 512;
-/// A lab plays thousands of clients from one address.
+/// A test cluster simulates thousands of clients from one address.
 const MAX_TEST_CONNECTIONS: usize = 4096;
 
-/// Left to itself, Linux keeps several megabytes for each socket whose other end does not read. It doubles this figure.
+/// By default Linux buffers several megabytes for each socket whose other end does not read. The kernel doubles this
+/// figure.
 pub(super) const SOCKET_BUFFER_BYTES: u32 = 128 << 10;
 
-/// How many long answers may be in the making, and so not yet charged to the budget.
+/// How many long responses may be under construction, and so not yet charged to a connection.
 pub(super) const LONG_ANSWERS_AT_ONCE: usize = 16;
 
 /// A page or a batch costs one more call for every so many items.
@@ -36,10 +37,10 @@ const ITEMS_PER_CALL: usize = 20;
 /// However low the rate, a client that has been quiet can afford the largest page.
 const MIN_BURST: NonZeroU32 = NonZeroU32::new(2 * (MAX_PAGE / ITEMS_PER_CALL) as u32).unwrap();
 
-/// Each client's rate of calls.
+/// The rate limit of each client address. A test node has none.
 pub(super) struct ClientRateLimits(Option<DefaultKeyedRateLimiter<IpAddr>>);
 
-/// The caller's share of the [`Rates`], for routes whose cost depends on what is asked.
+/// One client's quota in the [`ClientRateLimits`], for routes whose cost depends on what is asked.
 #[derive(Clone)]
 pub(super) struct ClientQuota {
     rates: Arc<ClientRateLimits>,
@@ -63,7 +64,7 @@ impl ClientRateLimits {
 }
 
 impl ClientQuota {
-    /// Pays for a page or a batch.
+    /// Charges for a page or a batch of this many items.
     pub(super) fn spend_on(&self, items: usize) -> Result<()> {
         if items > MAX_PAGE {
             return Err(HttpError::new(

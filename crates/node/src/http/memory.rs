@@ -22,7 +22,7 @@ use crate::timeouts;
 /// A chunk's place in the list and the allocator's header, which matter if a body comes a byte at a time.
 const CHUNK_OVERHEAD_BYTES: usize = 80;
 
-/// An answer that pays for itself until its last byte has gone to the socket.
+/// A response body that stays charged to its connection until its last byte has been written to the socket.
 struct Charged {
     bytes: Bytes,
     _charge: Charge,
@@ -57,8 +57,8 @@ pub(super) async fn charge(
     Ok(Response::from_parts(head, Bytes::from_owner(answer).into()))
 }
 
-/// Memory is taken as the bytes arrive, so a length alone takes nothing from other clients. The chunks are kept apart,
-/// because buffers that grow leave holes in the heap that no budget sees.
+/// Memory is charged as the bytes arrive, so a declared length alone takes nothing from other clients. The chunks are
+/// kept separate, because a growing buffer would fragment the heap with memory that no limit accounts for.
 async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Result<Body> {
     let (mut arriving, mut chunks, mut length) = (body.into_data_stream(), Vec::new(), 0);
     while let Some(chunk) = arriving.next().await {
@@ -75,8 +75,8 @@ async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Resul
     Ok(Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>)))
 }
 
-/// An answer can be charged only once it exists, so the routes with long answers take turns to make theirs. A turn
-/// never waits for the client.
+/// A response can be charged only once it exists, so the routes with long responses may build only a few at once. A
+/// permit is never held while waiting for the client.
 pub(super) async fn limit_concurrency(
     State(permits): State<Arc<Semaphore>>,
     request: Request,

@@ -1,4 +1,5 @@
-//! The HTTP API and the dashboard. `view` reads the replica, `routes` speaks HTTP, and the rest guards the door.
+//! The HTTP API and the dashboard. `view` turns the replica's state into the API's types, `routes` serves them, and the
+//! other modules authenticate and limit clients.
 
 mod app;
 mod cookie;

@@ -1,4 +1,4 @@
-//! Reads the replica on everyone's behalf, so that a thousand event streams cost it no more than one.
+//! Polls the replica once for all clients, so that a thousand event streams cost it no more than one.
 
 use std::collections::VecDeque;
 use std::time::Duration;

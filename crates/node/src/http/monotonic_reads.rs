@@ -1,4 +1,5 @@
-//! Holds a call until the node has come as far as its client, and says with each answer how far that is.
+//! Gives clients monotonic reads across nodes. A call waits until this node has reached the heights that its client has
+//! already seen, and every response states the node's own heights.
 
 use api::{ErrorCode, SEEN_HEADER, Seen};
 use axum::extract::{Request, State};
@@ -10,7 +11,8 @@ use tokio::time::timeout;
 use super::error::{HttpError, Result};
 use crate::timeouts;
 
-/// A node only moves forward, Basalt's reorgs aside. So the answer lies between what it had seen before and after.
+/// A node only moves forward, apart from Basalt's reorgs, so the answer reflects a state between the heights before the
+/// call and those after it.
 pub(super) async fn enforce(
     State(mut ours): State<watch::Receiver<Seen>>,
     request: Request,

@@ -1,4 +1,4 @@
-//! How far an event stream has come, and how far back a Basalt reorg sends it.
+//! An event stream's position in the queue, and how a Basalt reorg rewinds it.
 
 use std::collections::VecDeque;
 
@@ -7,17 +7,17 @@ use bitcoin::Txid;
 use chain::Seq;
 use vault::BasaltHeight;
 
-/// Far more than the blocks that a reorg may undo usually hold.
+/// How many payouts are remembered. It is far more than a reorg is expected to undo.
 const PAYOUTS_KEPT: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct StreamPosition {
-    /// After the last event that was sent.
+    /// The cursor after the last event that was sent.
     cursor: Cursor,
-    /// How far there was to read at the last review.
+    /// The end of the queue when it was last read.
     end: Cursor,
     basalt_height: Option<BasaltHeight>,
-    /// The newest payouts that the reader was told of, each with the first payment of it that was told.
+    /// The newest payouts that the subscriber was told of, each with the first of its payments that was sent.
     sent: VecDeque<(Seq, Mined)>,
 }
 
@@ -25,7 +25,8 @@ pub(super) struct StreamPosition {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Mined(Txid, Option<BasaltHeight>);
 
-/// In an emergency a payout is mined before it makes its withdrawals saved. A reader still hears `saved` first.
+/// The furthest that a stream may advance. In an emergency a payout is mined before its withdrawals are saved, but a
+/// subscriber still gets `saved` before `paid`.
 pub(super) fn end(counts: Counts) -> Cursor {
     Cursor { saved: counts.saved, paid: counts.paid.min(counts.saved) }
 }
@@ -39,7 +40,7 @@ impl StreamPosition {
         self.cursor
     }
 
-    /// Whether a node with this status has nothing to tell.
+    /// Whether a node with this status has no further events for this stream.
     pub(super) fn is_up_to_date(&self, status: &Status) -> bool {
         let has_read_all = self.cursor.saved >= self.end.saved && self.cursor.paid >= self.end.paid;
         has_read_all && end(status.withdrawals) == self.end && status.basalt_height == self.basalt_height
@@ -67,8 +68,9 @@ impl StreamPosition {
         self.cursor.paid += 1;
     }
 
-    /// Goes back to the first payment that Basalt has undone since the last review. It may be mined again by now,
-    /// so the count alone does not tell. Each payout spends the one before, so one that stands vouches for the rest.
+    /// Rewinds to the first payment that Basalt has undone since the last call. The payment may have been mined again
+    /// by now, so the count alone does not show a reorg. Each payout spends the one before it, so if one is still
+    /// mined, all earlier ones are too.
     pub(super) fn rewind_after_reorg(
         &mut self,
         end: Cursor,

@@ -76,7 +76,7 @@ fn show_endpoints(api: &Client, basalt: &basalt::control::Client) {
     );
 }
 
-/// What has been told so far.
+/// What the demo has printed so far.
 struct Narration {
     began: Instant,
     paid: u64,

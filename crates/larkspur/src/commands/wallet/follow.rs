@@ -1,4 +1,4 @@
-//! Telling someone where a request is, once or until it has arrived.
+//! Shows a request's progress, either once or until it has arrived.
 
 use std::str::FromStr;
 use std::time::Duration;

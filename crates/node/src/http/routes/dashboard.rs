@@ -6,7 +6,7 @@ use axum::routing::get;
 
 use crate::http::App;
 
-/// The browser itself sees to it that nothing is loaded from anywhere else.
+/// The content security policy, with which the browser refuses to load anything from another origin.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 macro_rules! asset {

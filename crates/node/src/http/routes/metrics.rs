@@ -19,7 +19,7 @@ use crate::http::error::{HttpError, Result};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// A node that is not ready reports only on itself, so that no alert is raised or cleared from the past.
+/// A node that is not ready reports only on itself, so that stale data neither raises nor clears an alert.
 pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse> {
     let mut metrics = Metrics(Registry::with_prefix("larkspur"));
     let status = app.status().await?;
@@ -180,7 +180,8 @@ impl Metrics {
         );
     }
 
-    /// Only the federation's hosts hear every signer. Anyone else would raise false alarms.
+    /// Only the federation's hosts are connected to every signer. On any other node these metrics would raise false
+    /// alarms.
     fn signers(&mut self, signers: &Signers) {
         if !signers.hears_all {
             return;

@@ -80,7 +80,7 @@ pub(super) fn all(testing: bool) -> Router<App> {
     }
 }
 
-/// What is the same for every call: success needs no words of its own, and all fail alike.
+/// Adds the responses that all calls share: a plain description of success, and the one error format.
 fn describe_outcomes(document: &mut openapi::OpenApi) {
     let body = Content::new(Some(Ref::from_schema_name("Error")));
     let failure = ResponseBuilder::new().description("Any failure").content("application/json", body).build();

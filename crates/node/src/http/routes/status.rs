@@ -1,4 +1,4 @@
-//! The routes that answer in any standing, because they say what it is or do not depend on it.
+//! The routes that answer even when the node is not ready, because they report that state or do not depend on it.
 
 use std::time::Duration;
 
@@ -51,12 +51,12 @@ pub(super) async fn genesis(State(app): State<App>) -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/json")], app.genesis_json.get_or_init(write).clone())
 }
 
-/// The replica's thread is turning and its disk works.
+/// Succeeds if the replica's thread is running and its disk works.
 pub(super) async fn health(State(app): State<App>) -> Result<&'static str> {
     app.read_unchecked(|_| "ok\n").await
 }
 
-/// The node is up to date, and may be sent clients.
+/// Succeeds if the node is up to date, so that a load balancer may send it clients.
 pub(super) async fn readiness(State(app): State<App>) -> Result<&'static str> {
     app.read(|_| "ready\n").await
 }

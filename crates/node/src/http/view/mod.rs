@@ -1,4 +1,4 @@
-//! The replica at one instant, in the API's words. All of this runs on the replica's thread and changes nothing.
+//! A read-only view of the replica at one instant, in the API's types. All of this runs on the replica's thread.
 
 mod blocks;
 mod money;

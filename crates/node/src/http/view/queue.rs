@@ -53,7 +53,7 @@ impl View<'_> {
         Queue { view: self, counts, delay: self.delay(counts), last_payout: RefCell::default() }
     }
 
-    /// Both chains' blocks come without memory, so the time since the last one does not matter.
+    /// Block arrivals on both chains are memoryless, so the time since the last block does not matter.
     pub(super) fn expected_seconds(&self, depth: u64, ahead: u64) -> f64 {
         let params = &self.genesis.params;
         let payments_per_block = (params.max_cluster_size.0 / TYPICAL_PAYMENT_VBYTES).max(1);
@@ -154,7 +154,7 @@ fn waiting(obstacle: Obstacle) -> Waiting {
     Waiting { cause, message: obstacle.to_string(), fee }
 }
 
-/// A payout that Basalt has accepted needs nothing more from the signers, unless the market has outbid it.
+/// A payout that Basalt has accepted needs nothing more from the signers, unless the market fee rate has risen above its own.
 fn holds_up(delay: &Delay, state: State) -> bool {
     match state {
         State::Paid => false,
