@@ -67,7 +67,7 @@ struct Fees {
 }
 
 /// The payout is not fetched again if it is `known`.
-pub(super) async fn survey(
+pub(super) async fn snapshot(
     rpc: &Rpc,
     baton: OutPoint,
     coins: &[OutPoint],

@@ -30,7 +30,7 @@ const ALREADY_MINED: i64 = -27;
 pub struct Client {
     rpc: Rpc,
     peer: Option<Peer>,
-    /// The payout that the last survey found. It can be 100 kB, and most surveys find the same one.
+    /// The payout that the last snapshot found. It can be 100 kB, and most snapshots find the same one.
     pending: Mutex<Option<Arc<BasaltTx>>>,
     /// Whether the last fetch failed, so that an outage is logged once and not at every retry.
     failing: AtomicBool,
@@ -60,8 +60,10 @@ impl Client {
                 Reply::Block(fetched.unwrap_or(Fetched::Unreachable))
             }
             Request::Mempool { baton, coins } => {
-                let survey = self.survey(baton, &coins).await;
-                Reply::Mempool(survey.inspect_err(|error| debug!(%error, "the survey failed")).ok())
+                let snapshot = self.snapshot(baton, &coins).await;
+                Reply::Mempool(
+                    snapshot.inspect_err(|error| debug!(%error, "could not read the mempool")).ok(),
+                )
             }
             Request::Broadcast(tx) => {
                 let outcome = self.broadcast(&tx).await.map_err(|error| error.to_string());
@@ -77,12 +79,12 @@ impl Client {
         deserialize_hex(&block.parse::<String>()?).map_err(Error::unexpected)
     }
 
-    async fn survey(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<MempoolSnapshot, Error> {
+    async fn snapshot(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<MempoolSnapshot, Error> {
         let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
         let known = pending().clone();
-        let survey = mempool::survey(&self.rpc, baton, coins, known.as_ref()).await?;
-        *pending() = survey.payout.as_ref().map(|payout| payout.tx.clone());
-        Ok(survey)
+        let snapshot = mempool::snapshot(&self.rpc, baton, coins, known.as_ref()).await?;
+        *pending() = snapshot.payout.as_ref().map(|payout| payout.tx.clone());
+        Ok(snapshot)
     }
 
     async fn broadcast(&self, tx: &Transaction) -> Result<(), Error> {

@@ -98,7 +98,7 @@ async fn a_basalt_that_offers_nothing_but_the_rpc_can_be_followed() {
 }
 
 #[tokio::test]
-async fn a_survey_finds_the_payout_with_its_descendants_and_the_sweeps() {
+async fn a_mempool_snapshot_finds_the_payout_with_its_descendants_and_the_sweeps() {
     let directory = tempfile::tempdir().unwrap();
     let (_, client, [baton, swept, untouched]) = start(&directory).await;
     let first = spend(baton, COIN - FEE);
@@ -107,9 +107,9 @@ async fn a_survey_finds_the_payout_with_its_descendants_and_the_sweeps() {
         broadcast(&client, tx).await.unwrap();
     }
 
-    let survey = client.survey(baton, &[swept, untouched]).await.unwrap();
+    let snapshot = client.snapshot(baton, &[swept, untouched]).await.unwrap();
     let size = first.vsize() as u64;
-    let payout = survey.payout.as_ref().unwrap();
+    let payout = snapshot.payout.as_ref().unwrap();
     assert_eq!(payout.tx.txid, first.compute_txid());
     assert_eq!(payout.own, PackageStats { count: 1, size: VBytes(size), fee: Sats(FEE) });
     assert_eq!(
@@ -117,9 +117,9 @@ async fn a_survey_finds_the_payout_with_its_descendants_and_the_sweeps() {
         PackageStats { count: 2, size: VBytes(2 * size), fee: Sats(3 * FEE) }
     );
     let sweeps: Vec<_> =
-        survey.sweeps.iter().map(|sweep| (sweep.coins.clone(), sweep.with_descendants.fee)).collect();
+        snapshot.sweeps.iter().map(|sweep| (sweep.coins.clone(), sweep.with_descendants.fee)).collect();
     assert_eq!(sweeps, [(vec![swept], Sats(5 * FEE))]);
-    assert_eq!(client.survey(baton, &[swept, untouched]).await.unwrap(), survey);
+    assert_eq!(client.snapshot(baton, &[swept, untouched]).await.unwrap(), snapshot);
 }
 
 #[tokio::test]

@@ -154,7 +154,8 @@ fn waiting(obstacle: Obstacle) -> Waiting {
     Waiting { cause, message: obstacle.to_string(), fee }
 }
 
-/// A payout that Basalt has accepted needs nothing more from the signers, unless the market fee rate has risen above its own.
+/// A payout that Basalt has accepted needs nothing more from the signers, unless the market fee rate has risen above
+/// its own.
 fn holds_up(delay: &Delay, state: State) -> bool {
     match state {
         State::Paid => false,

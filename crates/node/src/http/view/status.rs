@@ -1,4 +1,4 @@
-//! Where the node stands, why payments are late, and what an operator must look at.
+//! The node's sync state, the reason why payments are late, and the alarms.
 
 use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, ErrorCode, Sample, Standing, Status};
 use chain::{BURIED_DEPTH, Header, Millis, SAVED_DEPTH, Seq};
@@ -12,7 +12,7 @@ use crate::{Identity, turnout};
 /// A payout that arrives just before a Basalt block can miss it. Missing this many needs a reason.
 const BLOCKS_OF_GRACE: u32 = 2;
 
-/// Why a node may not answer.
+/// The reason why a node may not answer, because its answer could be stale.
 pub(in crate::http) struct Unready {
     standing: Standing,
     pub(in crate::http) reason: String,
@@ -25,13 +25,15 @@ impl From<Unready> for HttpError {
 }
 
 impl View<'_> {
-    /// A replica that loses Basalt stays ready, so that Larkspur goes on. Its books are then a thing of the past.
+    /// Checks both chains and the federation. A replica that cannot reach Basalt stays ready so that Larkspur keeps
+    /// running, but its view of the vault is then stale.
     pub(in crate::http) fn unready(&self) -> Option<Unready> {
-        self.unready_on_larkspur().or_else(|| self.behind_basalt()).or_else(|| self.out_of_touch())
+        self.unready_on_larkspur().or_else(|| self.behind_basalt()).or_else(|| self.lacks_lease())
     }
 
-    /// Such a replica stays ready too, so that Larkspur records while the devices are down. It cannot say what is saved.
-    pub(in crate::http) fn out_of_touch(&self) -> Option<Unready> {
+    /// A replica without a lease from the federation also stays ready, so that Larkspur keeps recording requests while
+    /// the devices are down. It cannot tell which of them are saved.
+    pub(in crate::http) fn lacks_lease(&self) -> Option<Unready> {
         (!self.replica.has_lease(self.now)).then(|| Unready {
             standing: Standing::CutOff,
             reason: "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them".into(),
@@ -61,11 +63,11 @@ impl View<'_> {
         })
     }
 
-    /// A device hears the signers for itself. If they fell below quorum in the middle of a seal it cannot say what is
-    /// saved, and that is just when people ask what is wrong.
+    /// A device is connected to the signers itself. If they fall below quorum in the middle of a seal, it cannot tell
+    /// what is saved, but it can still report the cause, and that is when people need it.
     fn knows_why_it_is_late(&self) -> bool {
         self.unready_on_larkspur().or_else(|| self.behind_basalt()).is_none()
-            && (self.replica.is_device() || self.out_of_touch().is_none())
+            && (self.replica.is_device() || self.lacks_lease().is_none())
     }
 
     pub(in crate::http) fn status(&self, node: Identity, independent: IndependentPeers) -> Status {
