@@ -63,7 +63,10 @@ fn a_request_behind_a_gap_is_given_up_after_a_day() {
 
     net.grow(&mut chain, run(0, 2_880));
     assert_eq!(chain.pending_count(), 1);
-    net.grow(&mut chain, run(0, 64));
+    // The mempool is searched only at every 64th block.
+    net.grow(&mut chain, run(0, 63));
+    assert_eq!(chain.pending_count(), 1);
+    net.grow(&mut chain, [0]);
     assert_eq!(chain.pending_count(), 0);
 }
 
