@@ -1,15 +1,17 @@
 //! The limits on each client. Every answer costs time on the replica's thread, which signing needs too.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use api::{ErrorCode, MAX_PAGE};
 use axum::extract::{ConnectInfo, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use governor::{DefaultKeyedRateLimiter, Quota};
 use p2p::connection_limiter::{Limits, subscriber};
+use primitives::RateLimiter;
 
 use super::error::{HttpError, Result};
 use crate::timeouts;
@@ -38,7 +40,11 @@ const ITEMS_PER_CALL: usize = 20;
 const MIN_BURST: NonZeroU32 = NonZeroU32::new(2 * (MAX_PAGE / ITEMS_PER_CALL) as u32).unwrap();
 
 /// The rate limit of each client address. A test node has none.
-pub(super) struct ClientRateLimits(Option<DefaultKeyedRateLimiter<IpAddr>>);
+pub(super) struct ClientRateLimits {
+    per_second: Option<NonZeroU32>,
+    clients: Mutex<BTreeMap<IpAddr, RateLimiter>>,
+    started: Instant,
+}
 
 /// One client's quota in the [`ClientRateLimits`], for routes whose cost depends on what is asked.
 #[derive(Clone)]
@@ -49,17 +55,28 @@ pub(super) struct ClientQuota {
 
 impl ClientRateLimits {
     pub(super) fn new(per_second: Option<NonZeroU32>) -> Self {
-        let quota = |rate: NonZeroU32| Quota::per_second(rate).allow_burst(rate.max(MIN_BURST));
-        Self(per_second.map(quota).map(DefaultKeyedRateLimiter::keyed))
+        Self { per_second, clients: Mutex::default(), started: Instant::now() }
     }
 
     /// Keeps the table as small as the number of recent clients.
     pub(super) async fn prune_idle(&self) {
-        while let Some(limiter) = &self.0 {
+        while self.per_second.is_some() {
             tokio::time::sleep(timeouts::RATE_LIMIT_PRUNE_INTERVAL).await;
-            limiter.retain_recent();
-            limiter.shrink_to_fit();
+            let now = self.started.elapsed();
+            self.clients().retain(|_, limiter| limiter.debt(now) > 0);
         }
+    }
+
+    /// Charges a client for these calls, unless that would take it over its limit.
+    fn try_charge(&self, client: IpAddr, calls: u32, now: Duration) -> bool {
+        let Some(rate) = self.per_second.filter(|_| calls > 0) else { return true };
+        let mut clients = self.clients();
+        let limiter = clients.entry(client).or_insert(RateLimiter::new(Duration::from_secs(1) / rate.get()));
+        limiter.try_charge(calls.into(), rate.max(MIN_BURST).get().into(), now)
+    }
+
+    fn clients(&self) -> MutexGuard<'_, BTreeMap<IpAddr, RateLimiter>> {
+        self.clients.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -76,11 +93,10 @@ impl ClientQuota {
     }
 
     fn spend(&self, calls: u32) -> Result<()> {
-        let (Some(limiter), Some(calls)) = (&self.rates.0, NonZeroU32::new(calls)) else { return Ok(()) };
-        match limiter.check_key_n(&self.client, calls) {
-            Ok(Ok(())) => Ok(()),
-            _ => Err(HttpError::new(ErrorCode::RateLimited, "this address has made too many calls")),
+        if self.rates.try_charge(self.client, calls, self.rates.started.elapsed()) {
+            return Ok(());
         }
+        Err(HttpError::new(ErrorCode::RateLimited, "this address has made too many calls"))
     }
 }
 
@@ -102,5 +118,21 @@ pub(super) fn limits(testing: bool) -> Limits {
     Limits {
         connections: if testing { MAX_TEST_CONNECTIONS } else { MAX_CONNECTIONS },
         bytes: MAX_MEMORY_BYTES,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_client_has_a_burst_of_its_own_which_refills_at_the_configured_rate() {
+        let limits = ClientRateLimits::new(NonZeroU32::new(1_000));
+        let charge =
+            |host, calls, at| limits.try_charge([10, 0, 0, host].into(), calls, Duration::from_millis(at));
+
+        assert!(charge(1, 1_000, 0) && !charge(1, 1, 0));
+        assert!(charge(2, 1, 0));
+        assert!(!charge(1, 6, 5) && charge(1, 5, 5));
     }
 }
