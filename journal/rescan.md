@@ -46,4 +46,4 @@ No block rule needs to know the vault's addresses any more, so the rule against 
 - A sweep that gets ahead of its handover is still kept at an unnamed address, because its claims must not be lost. Only the
   vault's signers can make one.
 
-[docs/security.md](../docs/security.md#what-a-basalt-block-can-make-a-node-keep) states the bound on memory.
+[docs/security.md](../docs/security.md#resource-limits) states the bound on memory.
