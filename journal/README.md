@@ -59,4 +59,5 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [simulation](simulation.md), [model](model.md) and [fuzzing](fuzzing.md): the rare orderings and the odd inputs.
 - [hostile-parties](hostile-parties.md): attacks that can succeed.
 - [baseline](baseline.md): the first version that did the whole job.
+- [long-runs](long-runs.md): the results of the longest test runs.
 - [bugs](bugs.md): what tests, runs and reading found.

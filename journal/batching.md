@@ -1,5 +1,7 @@
 # Batching: replace the pending payout
 
+The chains of pending payouts in this entry have been deleted: [fee-limit](fee-limit.md) replaced them with one pending payout.
+
 ## The problem
 
 A seal comes about twenty times for each Basalt block. A withdrawal should make the very next block, and a payout costs

@@ -1,5 +1,7 @@
 # Bugs
 
+Some of these fixes were to rules for fees and for slow elections that have been deleted: [fee-limit](fee-limit.md) and [election](election.md#lock-2-again-a-slow-election-is-void) replaced them.
+
 What a test, a run or a second reading found in committed code: what was wrong, how it was found, and the fix.
 
 **A lost vote was repeated just too late.** With exactly 11 devices and 2% of messages lost, 544 of 756 seals needed another

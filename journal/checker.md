@@ -68,7 +68,7 @@ That blamed the wrong party. Two more failures showed that no client could tell 
 (`bugs.md`). Answers now say when they are `provisional`. The checker holds every other one to be a "saved", and both excuses are gone: this
 one, and the older one for a status's `accepted`.
 
-Two of the new checks asked more than is promised, which showed in the last runs (`docs/testing.md`). One wanted every buried deposit credited
+Two of the new checks asked more than is promised, which showed in the [last runs](long-runs.md). One wanted every buried deposit credited
 by the block that first names its Basalt height; a block holds 500 credits, which no document said, and the check now counts them off at that
 rate. The other wanted a header to cover a `paid` even when a Basalt reorg came between the two. It took a reorg within one call, and we saw it in
 5 of 212 runs. Only a height that was really undone is excused.

@@ -40,7 +40,7 @@ blocks are 2.4 s, and payouts stopped for 5 to 20 s at each boundary. We weighed
 | Let an attestation say that its member has the address. | It changes the rules on seals for a matter of speed, and says nothing of the devices, which must sign too. |
 | **Signers say in their heartbeats what they have derived, and a leader proposes the change of office once quorums have.** | No rule of the chain changes, and the signing policy loses its exception: the baton always goes to the set in office. |
 
-The quorums are those that the seal needs anyway: the devices, the sitting members and the incoming members (`replica/src/seating.rs`). So a lie
+The quorums are those that the seal needs anyway: the devices, the sitting members and the incoming members (`replica/src/signing/seating.rs`). So a lie
 gains nothing that silence would not. A device that has seen them for 800 ms refuses a leader that leaves the change out, as it did before, and that
 also replaces a leader which is itself still deriving. A signer without the address in office does not count as live, so it spoils no session.
 

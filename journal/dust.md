@@ -1,5 +1,7 @@
 # Paying for dust
 
+The way of paying for dust in this entry has been deleted: the fee outputs of [fee-limit](fee-limit.md) replaced it.
+
 A coin that is worth less than the fee for its input could be swept only beside a larger coin at the same address, since a transaction
 spends from one address. After a recycle there is no such coin, so small late deposits stayed for ever, against promise 4. The budget also
 priced every dust coin at the largest script, which let about 150 through in a block at 10 sat/vB, whatever they really cost.

@@ -1,5 +1,7 @@
 # The election: the devices must have no say in it
 
+The pace, its acceptance by operators and paying in place have been deleted: the section [Lock 2 again](#lock-2-again-a-slow-election-is-void) replaced them.
+
 ## The problem
 
 The vault has two layers only if neither can choose the other. An outside review showed that the devices could choose the

@@ -1,5 +1,7 @@
 # Exactly once: a baton, and proposals that are recipes
 
+A proposed sweep no longer names its own inputs, as it does in this entry: [fee-limit](fee-limit.md) replaced that with batches that every signer derives.
+
 ## The problem
 
 A withdrawal is signed many times over: at each seal, at each fee bump, by two coordinators after a partition, and again

@@ -26,7 +26,7 @@ A rule that protects money now reads only the two chains. That took two changes 
 
 **A payout spends only the mined baton.** No other payout can then be mined between its signing and its block, so the books at its signing still hold.
 
-With those, the limit is two counters in the books, and the policy needs no mempool. `cosign` went from 7,986 lines and 32 refusals to LINES and 22.
+With those, the limit is two counters in the books, and the policy needs no mempool. `cosign` went from 7,986 lines and 32 refusals to 7,463 and 22.
 
 ## The choices that were left
 

@@ -33,7 +33,7 @@ on a false topic would hide the true one. And the replica never sees duplicates 
 counts them.
 
 Gossipsub also keeps quiet about a frame that is too long or does not parse: it ends the stream and waits for another. No event tells
-of it, so we wrap its connection handler and read the inbound stream ourselves, with its codec (`network/reader.rs`). Such a frame,
+of it, so we wrap its connection handler and read the inbound stream ourselves, with its codec (`p2p/src/protocols/gossip_handler.rs`). Such a frame,
 or a message with an author or a signature, now drops the peer. A frame that is merely cut short does not, since a crash can do that.
 
 ## What a node costs

@@ -1,5 +1,7 @@
 # Hostile parties: attacks that can succeed, and what they found
 
+The fee rules that this entry attacks have been deleted: [fee-limit](fee-limit.md) replaced them.
+
 ## The problem
 
 A test in which a thief fails proves little, since a thief that is broken fails too. And "it signs anything" is not an attack on

@@ -28,7 +28,7 @@ rival, there is no quorum for a seal on either fork or for a payout on the best 
 
 The survivors cannot learn whether B was sealed, so the lock cannot be dropped and B has to win. A polka that stays undecided for
 two seconds is now gossiped, and every node's fork choice prefers its block, unless the mined baton relies on a rival
-(`seal/src/favourite.rs`). A later polka takes the place of a device's own lock when it judges a payout, so devices locked in
+(`seal/src/bft/preferred_polka.rs`). A later polka takes the place of a device's own lock when it judges a payout, so devices locked in
 different rounds agree. A healthy seal sends nothing new.
 
 **A pledge outlived its payout.** It was released when a baton with its payout's number was buried. If that payout built on

@@ -1,5 +1,7 @@
 # Pins: one allowance in place of a budget and its exceptions
 
+The count of missed blocks and the bans for padding in this entry have been deleted: [fee-limit](fee-limit.md) replaced them.
+
 ## The problem
 
 A recipient can spend its output of the pending payout in a transaction of 100,000 vB, and whoever replaces the payout must pay that fee

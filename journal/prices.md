@@ -43,4 +43,4 @@ cannot tell such a block from one that cheated, because Basalt keeps no trace of
 - We expected a jump during a flood to be a problem of loss. The loss was 2.5 BTC, and the gain that followed was over 200, because the
   surcharge for the backlog multiplies the new price as well as the old one.
 
-[docs/performance.md](../docs/performance.md#the-reserve-and-what-users-pay) has the figures.
+[docs/performance.md](../docs/performance.md) has the figures.

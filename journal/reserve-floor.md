@@ -1,5 +1,7 @@
 # Sharing the reserve between sweeps and payouts
 
+The floor remains, but the budgets for sweeps in this entry have been deleted: [fee-limit](fee-limit.md) replaced them.
+
 ## The problem
 
 A signer does not know which other sweeps are pending, so it applies a budget to an address's coins as a whole. That budget was half the

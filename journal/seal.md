@@ -17,7 +17,7 @@ Malachite has two layers without IO. We read the source of the driver and of wha
 
 What we wanted to be unusual all lies in what the upper layer adds: no timers on an idle network, no signature checks
 that cannot matter, a proposal that waits for its block, no gossip. So we took the driver. Everything that safety rests
-on is Malachite's; `pace.rs` and `leadership.rs` decide only when to stop waiting and who leads, and Tendermint is safe
+on is Malachite's; `pacemaker.rs`, `proposer_order.rs` and `reputation.rs` decide only when to stop waiting and who leads, and Tendermint is safe
 whatever they answer. The harness also makes the proposals, since it may know a polka that the driver never saw.
 
 Malachite's default quorum is more than two thirds. That happens to be 11 of 15, but it is 7 of 9 where a genesis may

@@ -1,6 +1,6 @@
 # Stuck transactions: paying again for what will never be mined
 
-The rules for payouts that are described here have since been replaced: see [pins.md](pins.md).
+The rules in this entry have been deleted: [fee-limit](fee-limit.md) replaced them.
 
 ## The problem
 
