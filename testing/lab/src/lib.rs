@@ -1,11 +1,11 @@
 //! The laboratory: whole networks of real processes, on one machine or [spread](cluster::Layout) over several.
 //!
 //! A [`Scenario`] comes from a file or from [`generate`]. [`run`](run::run) starts a [`Cluster`] for it, plays its
-//! events against the public API, gathers the [evidence](check::Evidence), [checks](check) the promises against the
+//! events against the public API, gathers the [evidence](evidence::Evidence), has the [`oracle`] check the promises against the
 //! two chains and writes the [report]. A test that wants to steer by hand uses a [`Cluster`] directly.
 
-pub mod check;
 pub mod cluster;
+pub mod evidence;
 pub mod generate;
 pub mod report;
 pub mod run;

@@ -8,7 +8,7 @@ use bitcoin::script::{Builder, PushBytesBuf};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use chain::testing::account;
 use chain::{Action, GenesisHash, Request};
-use vault::{Epoch, Key, Sats, Vault};
+use vault::{Key, Sats, Vault};
 
 use crate::blueprint::{ACCOUNTS, OPENING_BALANCE};
 use crate::{Cluster, HostId};
@@ -46,7 +46,6 @@ pub(crate) struct Withdrawal {
 /// Each is for an account of its own.
 pub(crate) struct Deposit {
     pub(crate) coin: OutPoint,
-    pub(crate) epoch: Epoch,
     pub(crate) account: Key,
     pub(crate) amount: Sats,
 }
@@ -98,12 +97,7 @@ impl Users {
         let vout = self.deposits.len() % outputs.len();
         outputs.rotate_right(vout);
         if let Some(txid) = self.pay_the_vault(cluster, &outputs) {
-            self.deposits.push(Deposit {
-                coin: OutPoint::new(txid, vout as u32),
-                epoch: vault.epoch(),
-                account,
-                amount,
-            });
+            self.deposits.push(Deposit { coin: OutPoint::new(txid, vout as u32), account, amount });
         }
     }
 
@@ -187,9 +181,10 @@ impl Users {
         self.deposits.iter().filter(|deposit| cluster.ledger().locate(&deposit.coin.txid).is_some())
     }
 
-    /// What each opening account must hold once every request is recorded, before its fees.
-    pub(crate) fn balances(&self) -> impl Iterator<Item = (Key, Sats)> {
-        self.accounts.iter().enumerate().map(|(index, &(_, balance))| (account(index).key(), balance))
+    /// The opening accounts, and those of the depositors.
+    pub(crate) fn accounts(&self) -> impl Iterator<Item = Key> {
+        let opening = (0..self.accounts.len()).map(|index| account(index).key());
+        opening.chain(self.deposits.iter().map(|deposit| deposit.account))
     }
 }
 

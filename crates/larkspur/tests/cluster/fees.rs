@@ -85,8 +85,8 @@ async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_a
     stage.pays_in_the_next_block().await;
 
     // The market stays where it is, so the sweeps that were left have to be bumped too.
-    let trail = stage.close().await.audit.trail;
-    assert!(trail.unspent().all(|coin| coin.epoch == epoch));
+    let history = stage.close().await.analysis.audit.history;
+    assert!(history.unspent().all(|coin| coin.epoch == epoch));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -202,8 +202,8 @@ async fn a_recycle_that_the_reserve_cannot_pay_for_stops_at_the_floor_and_payout
     stage.pays(10).await;
 
     stage.deposit(&stage.committees().await[1].script, None, COIN).await;
-    let trail = stage.close().await.audit.trail;
-    assert!(trail.unspent().all(|coin| coin.epoch == epoch));
+    let history = stage.close().await.analysis.audit.history;
+    assert!(history.unspent().all(|coin| coin.epoch == epoch));
 }
 
 #[tokio::test(flavor = "multi_thread")]

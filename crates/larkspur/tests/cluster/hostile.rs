@@ -6,7 +6,6 @@ use basalt::log::Event;
 use bitcoin::{OutPoint, Transaction};
 use chain::BURIED_DEPTH;
 use cosign::hostile::{Attack, loot};
-use lab::check::Audit;
 use lab::cluster::NodeId;
 use lab::run::Outcome;
 use lab::scenario::OPENING_MARKET_RATE;
@@ -161,24 +160,26 @@ async fn hostile_coordinators_and_two_fifths_of_the_weight_stop_neither_payouts_
 
 /// The bound of `docs/security.md`: the top of the band on what had to be sent, and on one empty payout a seal, and each
 /// payout's allowance at the market fee rate.
-fn assert_fees_are_within_the_bound(Outcome { audit: Audit { trail, fates, .. }, .. }: &Outcome) {
+fn assert_fees_are_within_the_bound(Outcome { analysis, .. }: &Outcome) {
+    let (history, outcomes) = (&analysis.audit.history, &analysis.outcomes);
     let top_of_band = FeeRate::from_sat_per_kvb((OPENING_MARKET_RATE * 1_250.0) as u64 + 1_000);
     let size = |vault: &Vault, inputs, outputs: usize| {
         let leaf = vault.leaf(Path::Normal);
         leaf.spend_size(inputs, leaf.most_members(), outputs, 43 * outputs as u64)
     };
-    let largest = |inputs, outputs| trail.vaults.values().map(|it| size(it, inputs, outputs)).max().unwrap();
+    let largest =
+        |inputs, outputs| history.vaults.values().map(|it| size(it, inputs, outputs)).max().unwrap();
     // Only a seal that saves a withdrawal or changes the office gives cause for a payout.
-    let saving: BTreeSet<_> = fates.iter().filter_map(|fate| Some(fate.recorded?.1)).collect();
-    let causes = (saving.len() + trail.vaults.len() - 1) as u64;
-    let by_payout = |spend: usize| trail.spends[spend].baton_to.is_some();
-    let payouts = (0..trail.spends.len()).filter(|&spend| by_payout(spend)).count();
-    let moved = trail.coins.values().filter(|coin| coin.spent_by.is_some_and(by_payout)).count();
+    let saving: BTreeSet<_> = outcomes.iter().filter_map(|outcome| Some(outcome.recorded?.1)).collect();
+    let causes = (saving.len() + history.vaults.len() - 1) as u64;
+    let by_payout = |spend: usize| history.spends[spend].baton_to.is_some();
+    let payouts = (0..history.spends.len()).filter(|&spend| by_payout(spend)).count();
+    let moved = history.coins.values().filter(|coin| coin.spent_by.is_some_and(by_payout)).count();
 
     let empty_payout = largest(1, 3);
-    let allowed = largest(moved - payouts, fates.len()) + VBytes(empty_payout.0 * causes);
-    let fees: Sats = trail.spends.iter().filter(|it| it.baton_to.is_some()).map(|it| it.fee).sum();
-    let heights = trail.spends.iter().filter(|it| it.baton_to.is_some()).map(|it| it.height.0);
+    let allowed = largest(moved - payouts, outcomes.len()) + VBytes(empty_payout.0 * causes);
+    let fees: Sats = history.spends.iter().filter(|it| it.baton_to.is_some()).map(|it| it.fee).sum();
+    let heights = history.spends.iter().filter(|it| it.baton_to.is_some()).map(|it| it.height.0);
     let allowances = heights.scan(0, |last, height| {
         let blocks_without = (height - 1).saturating_sub(std::mem::replace(last, height));
         Some((25_250 * u64::from(blocks_without.min(4))).max(2_500))

@@ -2,8 +2,8 @@
 
 use api::{ErrorCode, PageQuery, State};
 use chain::{Height, Request, SAVED_DEPTH};
-use lab::check::Evidence;
 use lab::cluster::NodeId;
+use lab::evidence::Evidence;
 use vault::Sats;
 
 use crate::stage::{Play, Stage, devices, pools};
@@ -84,7 +84,7 @@ async fn heal(stage: &mut Stage, sent_once: &[Request]) {
 /// The lab's check has already counted the withdrawals.
 fn assert_recorded_once(evidence: &Evidence, requests: &[Request]) {
     for request in requests {
-        let recorded = evidence.larkspur.iter().flat_map(|block| &block.requests);
+        let recorded = evidence.records.larkspur.iter().flat_map(|block| &block.requests);
         assert_eq!(recorded.filter(|recorded| recorded.id == request.id()).count(), 1);
     }
 }

@@ -1,7 +1,5 @@
 //! From a scenario to the two chains' starting points: the rigs, the first committee and the balances.
 
-use std::collections::BTreeMap;
-
 use anyhow::Context;
 use bitcoin::{Amount, OutPoint, TxOut};
 use chain::{BasaltStart, Genesis, Hashrate, Millis, Params, Rig, RigId};
@@ -9,7 +7,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use vault::{BasaltHeight, Federation, Key, Member, Sats, VBytes, Weight};
+use vault::{BasaltHeight, Federation, Key, Member, Sats, VBytes};
 
 use super::Keyring;
 use crate::scenario::{BLOCK_SECONDS, Scenario};
@@ -87,22 +85,10 @@ impl Founding {
 /// Elects epoch 0's committee from one epoch of blocks drawn at the opening shares.
 fn warm_up(scenario: &Scenario, keys: &[Key], params: &Params, seed: u64) -> anyhow::Result<Vec<Member>> {
     let winners = ChaCha8Rng::seed_from_u64(seed).sample_iter(WeightedIndex::new(&scenario.producers)?);
-    Ok(elect(
+    Ok(oracle::elect(
         winners.take(scenario.epoch_blocks as usize).filter_map(|winner| keys.get(winner).copied()),
         params,
     ))
-}
-
-/// The committee that the producers of one epoch's blocks elect.
-pub(crate) fn elect(producers: impl IntoIterator<Item = Key>, params: &Params) -> Vec<Member> {
-    let mut tally = BTreeMap::<Key, Weight>::new();
-    for key in producers {
-        *tally.entry(key).or_default() += Weight(1);
-    }
-    let mut members: Vec<Member> = tally.into_iter().map(|(key, weight)| Member { key, weight }).collect();
-    members.sort_by_key(Member::rank_order);
-    members.truncate(params.committee_size);
-    members
 }
 
 /// A rig for each key, and a spare that wins every slot, so that a staged branch can outgrow any other at once.

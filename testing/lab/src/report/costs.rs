@@ -9,8 +9,8 @@ use vault::{Digest, Epoch, SecretKey, Way};
 
 use super::roles::Roles;
 use super::{Recycle, Spread};
-use crate::check::{Audit, Evidence, Fate, Reading};
 use crate::cluster::Usage;
+use crate::evidence::{Analysis, Evidence, Reading, WithdrawalOutcome};
 
 /// How many readings before a recycle show what the network costs without one.
 const IDLE_READINGS: usize = 20;
@@ -45,11 +45,13 @@ pub struct RecycleCpu {
     pub bare_seconds: f64,
 }
 
-pub(super) fn terms(evidence: &Evidence, audit: &Audit, roles: &Roles) -> Vec<Term> {
+pub(super) fn terms(evidence: &Evidence, analysis: &Analysis, roles: &Roles) -> Vec<Term> {
     let term = |readings: &[Reading]| {
         let (first, last) = (readings.first()?, readings.last()?);
         let blocks = Some(last.height.since(first.height)).filter(|&blocks| blocks > 0)?;
-        let is_within = |fate: &&Fate| fate.depth12.is_some_and(|(at, _)| (first.at..last.at).contains(&at));
+        let is_within = |outcome: &&WithdrawalOutcome| {
+            outcome.depth12.is_some_and(|(at, _)| (first.at..last.at).contains(&at))
+        };
         let peak =
             |of: &[&str]| usages(last, roles, of).map(|it| it.peak_kib).max().unwrap_or(0) as f64 / 1024.0;
         let used = cpu(last, roles, &["device"]) - cpu(first, roles, &["device"]);
@@ -57,7 +59,12 @@ pub(super) fn terms(evidence: &Evidence, audit: &Audit, roles: &Roles) -> Vec<Te
             epoch: first.office,
             blocks,
             signing_wait_ms: Spread::of(
-                audit.fates.iter().filter(is_within).filter_map(Fate::signing_wait_ms).collect(),
+                analysis
+                    .outcomes
+                    .iter()
+                    .filter(is_within)
+                    .filter_map(WithdrawalOutcome::signing_wait_ms)
+                    .collect(),
             ),
             device_cpu_ms_per_block: used * 1000.0 / blocks as f64,
             device_peak_mib: peak(&["device"]),
@@ -69,11 +76,16 @@ pub(super) fn terms(evidence: &Evidence, audit: &Audit, roles: &Roles) -> Vec<Te
 
 impl RecycleCpu {
     /// Only for a run without withdrawals, whose cost would be mixed in.
-    pub(super) fn of(recycle: &Recycle, evidence: &Evidence, audit: &Audit, roles: &Roles) -> Option<Self> {
-        if !audit.fates.is_empty() {
+    pub(super) fn of(
+        recycle: &Recycle,
+        evidence: &Evidence,
+        analysis: &Analysis,
+        roles: &Roles,
+    ) -> Option<Self> {
+        if !analysis.outcomes.is_empty() {
             return None;
         }
-        let (readings, (_, ended)) = (&evidence.readings, recycle.span(evidence, audit)?);
+        let (readings, (_, ended)) = (&evidence.readings, recycle.span(evidence, analysis)?);
         let began = readings.iter().position(|it| it.office >= recycle.epoch)?.checked_sub(1)?;
         let idle = readings.get(began.checked_sub(IDLE_READINGS)?..=began)?;
         let first = idle.last()?;
@@ -92,13 +104,18 @@ impl RecycleCpu {
 
         let from = recycle.in_office_basalt_height;
         let heights = from..=from.plus(recycle.blocks_to_last_sweep?);
-        let spends = audit.trail.spends.iter().filter(|spend| heights.contains(&spend.height));
-        let txs =
-            spends.filter_map(|spend| evidence.basalt.get(spend.height.0 as usize)?.txdata.get(spend.index));
+        let spends = analysis.audit.history.spends.iter().filter(|spend| heights.contains(&spend.height));
+        let txs = spends.filter_map(|spend| {
+            evidence.records.basalt.get(spend.height.0 as usize)?.txdata.get(spend.index)
+        });
         let (mut plain, mut partial) = (0, 0);
         for tx in txs {
             let first = tx.input.first()?;
-            let from = audit.trail.vaults.get(&audit.trail.coins.get(&first.previous_output)?.epoch)?;
+            let from = analysis
+                .audit
+                .history
+                .vaults
+                .get(&analysis.audit.history.coins.get(&first.previous_output)?.epoch)?;
             let (way, seats) = from.signers_of(&first.witness)?;
             let count = if matches!(way, Way::Script { .. }) { &mut plain } else { &mut partial };
             *count += seats.len() * tx.input.len();

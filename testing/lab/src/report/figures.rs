@@ -7,8 +7,8 @@ use vault::{BasaltHeight, Sats};
 
 use super::roles::{Roles, usage_by_role};
 use super::{NetworkFigures, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs, ratio};
-use crate::check::{Audit, Comeback, Election, Evidence, Fate, Spend, Trail};
-use crate::run::Service;
+use crate::evidence::{Analysis, Availability, Comeback, Evidence, WithdrawalOutcome};
+use oracle::{Election, Spend, VaultHistory};
 
 /// The figures of one run.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -68,7 +68,7 @@ pub struct Figures {
     /// How many payouts paid the measured withdrawals.
     pub payouts: usize,
     /// How the nodes held up.
-    pub service: Service,
+    pub service: Availability,
     /// How well blocks travelled.
     pub network: NetworkFigures,
     /// What each kind of process cost.
@@ -111,72 +111,63 @@ impl Spread {
 }
 
 impl Waits {
-    fn of(fates: &[&Fate]) -> Option<Self> {
-        let blocks: Vec<i64> = fates.iter().filter_map(|fate| fate.wait_blocks()).collect();
+    fn of(outcomes: &[&WithdrawalOutcome]) -> Option<Self> {
+        let blocks: Vec<i64> = outcomes.iter().filter_map(|outcome| outcome.wait_blocks()).collect();
         let at_once = blocks.iter().filter(|&&wait| wait == 1).count();
         Some(Self {
             withdrawals: blocks.len(),
             share_in_first_block: ratio(at_once as f64, blocks.len() as f64)?,
             wait_blocks: Spread::of(blocks)?,
-            signing_wait_ms: Spread::of(fates.iter().filter_map(|fate| fate.signing_wait_ms()).collect())?,
+            signing_wait_ms: Spread::of(
+                outcomes.iter().filter_map(|outcome| outcome.signing_wait_ms()).collect(),
+            )?,
         })
     }
 
-    fn during(recycle: &Recycle, evidence: &Evidence, audit: &Audit) -> Option<Self> {
-        let (from, to) = recycle.span(evidence, audit)?;
-        let is_within = |fate: &&Fate| fate.depth12.is_some_and(|(at, _)| (from..=to).contains(&at));
-        Self::of(&Vec::from_iter(audit.fates.iter().filter(is_within)))
-    }
-}
-
-impl Fate {
-    /// Depth 12 to mined. After a Basalt reorg heights are not in the order of time, so it is at least 1.
-    pub fn wait_blocks(&self) -> Option<i64> {
-        Some(self.mined?.0.saturating_sub(self.depth12?.1.0).max(1).into())
-    }
-
-    /// Submission to recorded. A reorg can record a request below the height at which it was made, so it is at least 1.
-    pub fn recording_wait_blocks(&self) -> Option<i64> {
-        i64::try_from(self.recorded?.1.since(self.submitted?).max(1)).ok()
-    }
-
-    /// Depth 12 to accepted.
-    pub fn signing_wait_ms(&self) -> Option<i64> {
-        Some(self.accepted?.0 as i64 - self.depth12?.0.0 as i64)
+    fn during(recycle: &Recycle, evidence: &Evidence, analysis: &Analysis) -> Option<Self> {
+        let (from, to) = recycle.span(evidence, analysis)?;
+        let is_within =
+            |outcome: &&WithdrawalOutcome| outcome.depth12.is_some_and(|(at, _)| (from..=to).contains(&at));
+        Self::of(&Vec::from_iter(analysis.outcomes.iter().filter(is_within)))
     }
 }
 
 impl Figures {
     pub(super) fn of(
         evidence: &Evidence,
-        audit: &Audit,
+        analysis: &Analysis,
         nodes: usize,
-        is_measured: impl Fn(&Fate) -> bool,
+        is_measured: impl Fn(&WithdrawalOutcome) -> bool,
     ) -> Self {
-        let trail = &audit.trail;
-        let measured: Vec<&Fate> =
-            audit.fates.iter().filter(|fate| fate.mined.is_some() && is_measured(fate)).collect();
+        let history = &analysis.audit.history;
+        let measured: Vec<&WithdrawalOutcome> = analysis
+            .outcomes
+            .iter()
+            .filter(|outcome| outcome.mined.is_some() && is_measured(outcome))
+            .collect();
         let waits = Waits::of(&measured);
-        let payout_of = |fate: &&Fate| Some(trail.payments.get(fate.recorded?.0.0 as usize)?.spend);
+        let payout_of =
+            |outcome: &&WithdrawalOutcome| Some(history.payments.get(outcome.recorded?.0.0 as usize)?.spend);
         let payouts: BTreeSet<usize> = measured.iter().filter_map(payout_of).collect();
-        let payouts = || payouts.iter().filter_map(|&place| trail.spends.get(place));
-        let times = || measured.iter().filter_map(|fate| Some(fate.depth12?.0));
+        let payouts = || payouts.iter().filter_map(|&place| history.spends.get(place));
+        let times = || measured.iter().filter_map(|outcome| Some(outcome.depth12?.0));
         let span = times().max().unwrap_or_default().since(times().min().unwrap_or_default());
 
         let mut by_block = BTreeMap::<BasaltHeight, usize>::new();
-        for spend in &trail.spends {
+        for spend in &history.spends {
             *by_block.entry(spend.height).or_default() += spend.payments.len();
         }
-        let accepted = || measured.iter().filter_map(|fate| fate.accepted);
+        let accepted = || measured.iter().filter_map(|outcome| outcome.accepted);
         let accepting = accepted().max().unwrap_or_default().since(accepted().min().unwrap_or_default());
-        let recycles = Recycle::all(evidence, trail);
+        let recycles = Recycle::all(evidence, history);
         let roles = Roles::new(evidence, nodes);
-        let recording = |fates: &[&Fate]| {
-            Spread::of(fates.iter().filter_map(|fate| fate.recording_wait_blocks()).collect())
+        let recording = |outcomes: &[&WithdrawalOutcome]| {
+            Spread::of(outcomes.iter().filter_map(|outcome| outcome.recording_wait_blocks()).collect())
         };
-        let signing = || measured.iter().filter_map(|fate| fate.signing_wait_ms());
+        let signing = || measured.iter().filter_map(|outcome| outcome.signing_wait_ms());
         let mean_signing_wait_ms = ratio(signing().sum::<i64>() as f64, signing().count() as f64);
-        let interval = evidence.genesis.real_time(evidence.genesis.params.basalt_block_seconds);
+        let interval =
+            evidence.records.genesis.real_time(evidence.records.genesis.params.basalt_block_seconds);
         Self {
             mean_signing_wait_ms,
             mean_signing_wait_over_interval: mean_signing_wait_ms
@@ -184,10 +175,10 @@ impl Figures {
             recording_wait_blocks: recording(&measured),
             busiest_account_recording_wait_blocks: recording(&of_busiest_account(evidence, &measured)),
             withdrawal_fee_sats: Spread::of(
-                measured.iter().filter_map(|fate| fate.fee?.0.try_into().ok()).collect(),
+                measured.iter().filter_map(|outcome| outcome.fee?.0.try_into().ok()).collect(),
             ),
-            request_fees: audit.charges.fees,
-            accounts_opened: audit.charges.accounts_opened,
+            request_fees: analysis.audit.charges.fees,
+            accounts_opened: analysis.audit.charges.accounts_opened,
             accepted_per_real_hour: ratio(measured.len() as f64 * 3_600_000.0, accepting.0 as f64),
             withdrawals_measured: measured.len(),
             withdrawals_per_hour: ratio(measured.len() as f64, super::chain_hours(evidence, span)),
@@ -198,17 +189,17 @@ impl Figures {
                 payouts().map(|payout| payout.size.0 as f64).sum(),
                 payouts().map(|payout| payout.payments.len() as f64).sum(),
             ),
-            vbytes_per_swept_coin: vbytes_per_swept_coin(trail),
-            payout_fees_over_market: over_market(audit, payouts()),
-            fees_over_market: over_market(audit, trail.spends.iter()),
-            fees_paid: trail.spends.iter().map(|spend| spend.fee).sum(),
-            reserve: Reserve::of(evidence, audit),
+            vbytes_per_swept_coin: vbytes_per_swept_coin(history),
+            payout_fees_over_market: over_market(analysis, payouts()),
+            fees_over_market: over_market(analysis, history.spends.iter()),
+            fees_paid: history.spends.iter().map(|spend| spend.fee).sum(),
+            reserve: Reserve::of(evidence, analysis),
             most_payments_in_a_block: by_block.into_values().max().unwrap_or(0),
-            during_recycle: recycles.first().and_then(|first| Waits::during(first, evidence, audit)),
-            recycle_cpu: recycles.first().and_then(|first| RecycleCpu::of(first, evidence, audit, &roles)),
-            elections: Election::all(evidence, &trail.vaults),
+            during_recycle: recycles.first().and_then(|first| Waits::during(first, evidence, analysis)),
+            recycle_cpu: recycles.first().and_then(|first| RecycleCpu::of(first, evidence, analysis, &roles)),
+            elections: analysis.audit.elections.clone(),
             recycles,
-            terms: costs::terms(evidence, audit, &roles),
+            terms: costs::terms(evidence, analysis, &roles),
             comebacks: evidence.comebacks.clone(),
             payouts: payouts().count(),
             service: evidence.notes.service,
@@ -218,23 +209,29 @@ impl Figures {
     }
 }
 
-fn of_busiest_account<'a>(evidence: &Evidence, fates: &[&'a Fate]) -> Vec<&'a Fate> {
+fn of_busiest_account<'a>(
+    evidence: &Evidence,
+    outcomes: &[&'a WithdrawalOutcome],
+) -> Vec<&'a WithdrawalOutcome> {
     let mut by_account = BTreeMap::<_, Vec<_>>::new();
-    for &fate in fates {
-        by_account.entry(evidence.asked.get(&fate.event).map(|asked| asked.account)).or_default().push(fate);
+    for &outcome in outcomes {
+        by_account
+            .entry(evidence.records.submitted.get(&outcome.event).map(|asked| asked.account))
+            .or_default()
+            .push(outcome);
     }
     by_account.into_values().max_by_key(Vec::len).unwrap_or_default()
 }
 
-fn vbytes_per_swept_coin(trail: &Trail) -> Option<f64> {
+fn vbytes_per_swept_coin(history: &VaultHistory) -> Option<f64> {
     let is_sweep = |spend: &&Spend| spend.baton_to.is_none();
-    let coins = trail.coins.values().filter_map(|coin| trail.spender(coin)).filter(is_sweep).count();
-    ratio(trail.spends.iter().filter(is_sweep).map(|sweep| sweep.size.0 as f64).sum(), coins as f64)
+    let coins = history.coins.values().filter_map(|coin| history.spender(coin)).filter(is_sweep).count();
+    ratio(history.spends.iter().filter(is_sweep).map(|sweep| sweep.size.0 as f64).sum(), coins as f64)
 }
 
-fn over_market<'a>(audit: &Audit, spends: impl Iterator<Item = &'a Spend>) -> Option<f64> {
-    let priced =
-        spends.filter_map(|spend| Some((spend.fee, audit.timeline.mined(spend.height)?.1.fee(spend.size.0))));
+fn over_market<'a>(analysis: &Analysis, spends: impl Iterator<Item = &'a Spend>) -> Option<f64> {
+    let priced = spends
+        .filter_map(|spend| Some((spend.fee, analysis.timeline.mined(spend.height)?.1.fee(spend.size.0))));
     let (paid, market) = priced
         .fold((Sats::ZERO, Sats::ZERO), |(paid, market), (fee, price)| (paid + fee, market + price.into()));
     ratio(paid.0 as f64, market.0 as f64)

@@ -23,9 +23,10 @@ pub use recycles::Recycle;
 pub use reserve::Reserve;
 pub use roles::RoleUsage;
 
-use crate::check::{Audit, Evidence, Fate, Promise, Verdict};
+use crate::evidence::{Analysis, Evidence, WithdrawalOutcome};
 use crate::run::Options;
 use crate::scenario::Scenario;
+use oracle::{Promise, Verdict};
 
 /// The contents of `report.json`.
 #[derive(Clone, Debug, Serialize)]
@@ -74,17 +75,25 @@ pub struct Extent {
 }
 
 impl Report {
-    pub(crate) fn new(scenario: &Scenario, options: &Options, evidence: &Evidence, audit: &Audit) -> Self {
-        let promises = audit.promises(evidence);
-        let is_measured = |fate: &Fate| {
-            let event = scenario.events.get(fate.event);
+    pub(crate) fn new(
+        scenario: &Scenario,
+        options: &Options,
+        evidence: &Evidence,
+        analysis: &Analysis,
+    ) -> Self {
+        let promises = oracle::promises::all(&analysis.audit, &evidence.records);
+        let is_measured = |outcome: &WithdrawalOutcome| {
+            let event = scenario.events.get(outcome.event);
             options.measured.as_ref().is_none_or(|span| event.is_some_and(|event| span.contains(&event.at)))
         };
-        let early =
-            audit.fates.iter().filter(|fate| fate.signing_wait_ms().is_some_and(|wait| wait < 0)).count();
+        let early = analysis
+            .outcomes
+            .iter()
+            .filter(|outcome| outcome.signing_wait_ms().is_some_and(|wait| wait < 0))
+            .count();
         let early =
             (early > 0).then(|| format!("{early} payments were accepted before they were seen at depth 12"));
-        let unfinished = evidence.unfinished.clone().or(audit.gap.clone());
+        let unfinished = evidence.records.unfinished.clone().or(analysis.gap.clone());
         Self {
             name: scenario.name.clone(),
             passed: unfinished.is_none() && promises.iter().all(|promise| promise.verdict == Verdict::Held),
@@ -99,12 +108,12 @@ impl Report {
                 events: scenario.events.len(),
                 speed: options.speed,
                 seed: options.seed,
-                start_ms: evidence.genesis.start_ms,
+                start_ms: evidence.records.genesis.start_ms,
                 end_ms: evidence.ended,
-                larkspur_height: evidence.larkspur.len(),
-                basalt_height: evidence.basalt.len().saturating_sub(1),
+                larkspur_height: evidence.records.larkspur.len(),
+                basalt_height: evidence.records.basalt.len().saturating_sub(1),
             },
-            figures: Figures::of(evidence, audit, options.nodes, is_measured),
+            figures: Figures::of(evidence, analysis, options.nodes, is_measured),
         }
     }
 
@@ -126,17 +135,17 @@ impl Report {
         out: &Path,
         scenario: &Scenario,
         evidence: &Evidence,
-        audit: &Audit,
+        analysis: &Analysis,
     ) -> anyhow::Result<()> {
-        files::write(out, scenario, evidence, audit)?;
+        files::write(out, scenario, evidence, analysis)?;
         fs::write(out.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
-        Ok(fs::write(out.join("report.html"), html::page(self, evidence, audit)?)?)
+        Ok(fs::write(out.join("report.html"), html::page(self, evidence, analysis)?)?)
     }
 }
 
 /// A span of real time, in hours of chain time.
 fn chain_hours(evidence: &Evidence, span: Millis) -> f64 {
-    span.0 as f64 * f64::from(evidence.genesis.speed) / 3_600_000.0
+    span.0 as f64 * f64::from(evidence.records.genesis.speed) / 3_600_000.0
 }
 
 fn ratio(over: f64, under: f64) -> Option<f64> {

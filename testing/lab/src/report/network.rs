@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::Spread;
-use crate::check::Meters;
+use crate::evidence::Meters;
 
 /// The figures on the peer-to-peer network.
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -6,7 +6,8 @@ use chain::Millis;
 use serde::Serialize;
 use vault::{BasaltHeight, Epoch, Sats};
 
-use crate::check::{Audit, Evidence, Trail};
+use crate::evidence::{Analysis, Evidence};
+use oracle::VaultHistory;
 
 /// The move of the coins that older addresses held when a signer set took office. Spans are in Basalt blocks from
 /// then, and are missing if the run ended first.
@@ -32,19 +33,19 @@ pub struct Recycle {
 
 impl Recycle {
     /// One for each change of office that a node reported.
-    pub(super) fn all(evidence: &Evidence, trail: &Trail) -> Vec<Self> {
-        let reported = evidence.committees.values().flatten();
+    pub(super) fn all(evidence: &Evidence, history: &VaultHistory) -> Vec<Self> {
+        let reported = evidence.records.reported_committees();
         let offices: BTreeMap<_, _> = reported.map(|it| (it.epoch, it.in_office_basalt_height)).collect();
-        offices.into_iter().skip(1).map(|(epoch, began)| Self::of(trail, epoch, began)).collect()
+        offices.into_iter().skip(1).map(|(epoch, began)| Self::of(history, epoch, began)).collect()
     }
 
-    fn of(trail: &Trail, epoch: Epoch, began: BasaltHeight) -> Self {
+    fn of(history: &VaultHistory, epoch: Epoch, began: BasaltHeight) -> Self {
         let handover =
-            trail.spends.iter().find(|spend| spend.baton_to >= Some(epoch)).map(|spend| spend.height);
+            history.spends.iter().find(|spend| spend.baton_to >= Some(epoch)).map(|spend| spend.height);
         // Deposits go to the old address until the handover is mined, so the coins are counted then.
         let counted = handover.unwrap_or(BasaltHeight::MAX);
-        let old = trail.coins.values().filter(|coin| coin.epoch < epoch && coin.made <= counted);
-        let old = old.map(|coin| (trail.spender(coin).map(|spend| spend.height), coin.value));
+        let old = history.coins.values().filter(|coin| coin.epoch < epoch && coin.made <= counted);
+        let old = old.map(|coin| (history.spender(coin).map(|spend| spend.height), coin.value));
         let (mut moved, left): (Vec<_>, Vec<_>) = old
             .filter(|(spent, _)| spent.is_none_or(|spent| spent >= counted))
             .partition(|(spent, _)| spent.is_some());
@@ -71,9 +72,13 @@ impl Recycle {
 
     /// From when its election was at depth 12, or from the last Basalt block before it took office if that is
     /// later, to the block of its last sweep or else to the end of the run.
-    pub(super) fn span(&self, evidence: &Evidence, audit: &Audit) -> Option<(Millis, Millis)> {
-        let mined = |blocks| Some(audit.timeline.mined(self.in_office_basalt_height.plus(blocks))?.0);
-        let elected = evidence.depth12.get(&evidence.genesis.params.closing_height(self.epoch)).copied();
+    pub(super) fn span(&self, evidence: &Evidence, analysis: &Analysis) -> Option<(Millis, Millis)> {
+        let mined = |blocks| Some(analysis.timeline.mined(self.in_office_basalt_height.plus(blocks))?.0);
+        let elected = evidence
+            .records
+            .depth12
+            .get(&evidence.records.genesis.params.closing_height(self.epoch))
+            .copied();
         Some((mined(0).max(elected)?, self.blocks_to_last_sweep.and_then(mined).unwrap_or(evidence.ended)))
     }
 }

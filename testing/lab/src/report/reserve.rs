@@ -1,10 +1,12 @@
 //! How the fee reserve fared, and who paid for what.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use vault::Sats;
 
 use super::ratio;
-use crate::check::{Audit, Evidence};
+use crate::evidence::{Analysis, Evidence};
 
 /// The reserve is what the vault holds beyond what it owes and its fee outputs, after a block of Basalt's final chain.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -33,23 +35,25 @@ impl Reserve {
         ratio(self.lowest.0 as f64, self.opening.0 as f64)
     }
 
-    pub(super) fn of(evidence: &Evidence, audit: &Audit) -> Self {
-        let (trail, claims) = (&audit.trail, &audit.claims);
-        let reserves = audit.reserves(evidence).into_values();
-        let reserves: Vec<Sats> = reserves.map(|reserve| Sats(reserve.try_into().unwrap_or(0))).collect();
+    pub(super) fn of(evidence: &Evidence, analysis: &Analysis) -> Self {
+        let (history, claims) = (&analysis.audit.history, &analysis.audit.claims);
+        // Of each block's transactions, only the last one's figure is kept.
+        let reserves = BTreeMap::from_iter(analysis.audit.reserves(&evidence.records));
+        let reserves: Vec<Sats> =
+            reserves.into_values().map(|reserve| Sats(reserve.try_into().unwrap_or(0))).collect();
 
-        let cost = |is_payout| trail.spends.iter().filter(move |it| it.baton_to.is_some() == is_payout);
+        let cost = |is_payout| history.spends.iter().filter(move |it| it.baton_to.is_some() == is_payout);
         let [cost_of_payouts, cost_of_sweeps] =
             [true, false].map(|kind| cost(kind).map(|it| it.fee).sum::<Sats>());
-        let deposits = trail.coins.values().filter(|coin| !coin.deposits.is_empty());
+        let deposits = history.coins.values().filter(|coin| !coin.deposits.is_empty());
         let deposited = deposits.map(|coin| coin.value).sum::<Sats>();
         let paid_by_deposits = deposited.saturating_sub(claims.made.values().sum());
-        let paid = audit.charges.fees + paid_by_deposits;
+        let paid = analysis.audit.charges.fees + paid_by_deposits;
         Self {
-            opening: evidence.genesis.params.reserve_target,
+            opening: evidence.records.genesis.params.reserve_target,
             lowest: reserves.iter().copied().min().unwrap_or_default(),
             closing: reserves.last().copied().unwrap_or_default(),
-            paid_by_requests: audit.charges.fees,
+            paid_by_requests: analysis.audit.charges.fees,
             paid_by_deposits,
             cost_of_payouts,
             cost_of_sweeps,

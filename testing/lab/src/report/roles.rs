@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use super::ratio;
-use crate::check::{Evidence, Meters};
 use crate::cluster::{NodeId, ProcessId, Usage};
+use crate::evidence::{Evidence, Meters};
 
 /// The cost of the processes in one role.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -37,8 +37,9 @@ pub(super) struct Roles {
 impl Roles {
     pub(super) fn new(evidence: &Evidence, nodes: usize) -> Self {
         let members: BTreeSet<_> =
-            evidence.committees.values().flatten().flat_map(|c| &c.members).map(|m| m.key).collect();
-        let keys = evidence.genesis.advertised.iter().enumerate().filter(|(_, key)| members.contains(key));
+            evidence.records.reported_committees().flat_map(|c| &c.members).map(|m| m.key).collect();
+        let keys =
+            evidence.records.genesis.advertised.iter().enumerate().filter(|(_, key)| members.contains(key));
         Self { members: keys.map(|(number, _)| number % nodes.max(1)).collect() }
     }
 
@@ -62,7 +63,7 @@ pub(super) fn usage_by_role(evidence: &Evidence, roles: &Roles) -> Vec<RoleUsage
             meters.extend(evidence.meters.get(&node));
         }
     }
-    let run_seconds = evidence.ended.since(evidence.genesis.start_ms).0 as f64 / 1000.0;
+    let run_seconds = evidence.ended.since(evidence.records.genesis.start_ms).0 as f64 / 1000.0;
     let sum_up = |(role, (usages, meters)): (&'static str, (Vec<Usage>, Vec<&Meters>))| {
         let rate = |bytes: fn(&&Meters) -> u64| {
             ratio(meters.iter().map(bytes).sum::<u64>() as f64 / 1024.0, meters.len() as f64 * run_seconds)

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use api::{ErrorCode, Outcome, State};
 use bitcoin::TxOut;
 use chain::{Action, Request, RequestId, Seq};
+use oracle::Submitted;
 use primitives::Backoff;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -18,7 +19,6 @@ use vault::{Bech32Key, Sats, SecretKey};
 
 use super::history::{Answer, Entry};
 use super::network::{Endpoint, Network};
-use crate::check::Asked;
 use crate::scenario::{AccountId, Order};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -52,10 +52,10 @@ struct Desk {
     open: HashMap<RequestId, OpenRequest>,
     /// Withdrawals have the second to themselves, so that a flood of transfers delays them only if the nodes do.
     schedules: [Schedule; 2],
-    asked: BTreeMap<usize, Asked>,
+    asked: BTreeMap<usize, Submitted>,
     events: HashMap<RequestId, usize>,
     /// The bystander's withdrawals, which some client outside the lab made.
-    guests: BTreeMap<Seq, (Asked, TxOut)>,
+    guests: BTreeMap<Seq, (Submitted, TxOut)>,
 }
 
 /// When each open request next needs attention, with its event.
@@ -106,7 +106,7 @@ impl Clients {
             desk.events.insert(id, event);
             desk.asked.insert(
                 event,
-                Asked { id, account: account.0, submitted_at, refused: None, told_saved: Vec::new() },
+                Submitted { id, account: account.0, submitted_at, refused: None, told_saved: Vec::new() },
             );
             Entry::Request { event, id, account, nonce, script, sats }
         });
@@ -163,7 +163,7 @@ impl Clients {
         });
         desk.open.remove(&id);
         if event.is_none() && account == self.network.keyring.bystander().key() {
-            let asked = Asked { id, account, submitted_at: None, refused: None, told_saved: vec![seq] };
+            let asked = Submitted { id, account, submitted_at: None, refused: None, told_saved: vec![seq] };
             desk.guests.insert(seq, (asked, TxOut { value: amount.into(), script_pubkey: script.clone() }));
         }
         if let Some(asked) = event.and_then(|event| desk.asked.get_mut(&event))
@@ -179,12 +179,12 @@ impl Clients {
     }
 
     /// What was asked and answered, by event.
-    pub(super) fn take_record(&self) -> BTreeMap<usize, Asked> {
+    pub(super) fn take_record(&self) -> BTreeMap<usize, Submitted> {
         std::mem::take(&mut self.desk().asked)
     }
 
     /// What outsiders withdrew from the bystander's account, in the order in which it was saved.
-    pub(super) fn take_guests(&self) -> Vec<(Asked, TxOut)> {
+    pub(super) fn take_guests(&self) -> Vec<(Submitted, TxOut)> {
         std::mem::take(&mut self.desk().guests).into_values().collect()
     }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use api::Standing;
 
 use super::network::Network;
-use crate::check::Comeback;
+use crate::evidence::Comeback;
 
 const POLL: Duration = Duration::from_millis(20);
 

@@ -1,6 +1,6 @@
 //! Collecting the evidence at the end of a run, finished or not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -8,6 +8,7 @@ use bitcoin::consensus::deserialize;
 use bitcoin::hex::FromHex;
 use bitcoin::{Block, BlockHash};
 use futures::{StreamExt, TryStreamExt};
+use oracle::{Books, Records, Totals};
 use serde_json::json;
 use vault::{Key, Sats};
 
@@ -16,8 +17,8 @@ use super::history::Entry;
 use super::network::{Endpoint, Network};
 use super::player::Player;
 use super::watcher;
-use crate::check::{Books, Evidence};
 use crate::cluster::ProcessId;
+use crate::evidence::{Evidence, orders_of};
 use crate::scenario::{Action, Scenario};
 
 const ATTEMPTS: u32 = 200;
@@ -66,29 +67,35 @@ impl Player {
                 .for_each(|list| list.retain(|office| office.epoch <= closing.status.office));
         }
         let larkspur = view.blocks.final_chain(tip.as_ref().map(|status| status.tip.hash));
-        let (mut asked, mut guests) = (self.clients.take_record(), BTreeMap::new());
+        let (mut submitted, mut orders) = (self.clients.take_record(), orders_of(scenario));
         for (event, (request, output)) in (scenario.events.len()..).zip(self.clients.take_guests()) {
-            asked.insert(event, request);
-            guests.insert(event, output);
+            submitted.insert(event, request);
+            orders.insert(event, output);
         }
-        Evidence {
-            genesis: network.genesis.clone(),
-            ended,
+        let notes = history.close();
+        let records = Records {
             unfinished: ending.err(),
             basalt,
-            acceptance_log: log,
             depth12: view.blocks.depth12_times(&larkspur),
             larkspur,
-            asked,
-            guests,
+            orders,
+            submitted,
             replaced,
-            committees,
-            books,
+            committees: committees.into_iter().map(|(node, list)| (node.to_string(), list)).collect(),
+            books: Vec::from_iter(books),
+            wrong_answers: notes.wrong_answers.clone(),
+            faults: notes.faults.len(),
+            ..Records::new(network.genesis.clone())
+        };
+        Evidence {
+            records,
+            ended,
+            acceptance_log: log,
             usage,
             meters,
             readings: std::mem::take(&mut view.readings),
             comebacks: std::mem::take(&mut view.comebacks),
-            notes: history.close(),
+            notes,
         }
     }
 
@@ -128,7 +135,12 @@ async fn read_books(network: &Network, scenario: &Scenario, closing: &Closing) -
     let keys: BTreeSet<Key> = network.genesis.accounts.iter().map(|&(key, _)| key).chain(payees).collect();
     let balances =
         futures::stream::iter(keys).map(|key| balance(&closing.endpoint, key)).buffer_unordered(64);
-    Ok(Books { vault: closing.vault.clone(), balances: balances.try_collect().await? })
+    let api::VaultSummary { holdings, owed, reserve, deposits, deposits_credited, .. } = closing.vault;
+    Ok(Books {
+        totals: Some(Totals { holdings, owed, reserve }),
+        all_credited: deposits == deposits_credited,
+        balances: balances.try_collect().await?,
+    })
 }
 
 async fn balance(endpoint: &Endpoint, key: Key) -> anyhow::Result<(Key, Sats)> {

@@ -1,7 +1,6 @@
 //! `history.jsonl`: every request, answer and fault of a run, for a checker that someone else writes.
 //! `docs/scenarios.md` describes each kind of line.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
@@ -15,6 +14,7 @@ use serde::Serialize;
 use vault::{Bech32Key, Epoch, Sats};
 
 use crate::cluster::NodeId;
+use crate::evidence::Notes;
 use crate::scenario::Action;
 
 /// One line, less its time. `event` is always an index in the scenario's events.
@@ -121,36 +121,6 @@ pub(super) enum Answer {
     Refused,
     /// No answer, or one that says to try again.
     Retry,
-}
-
-/// What the report says of a run besides what the chains show.
-#[derive(Clone, Debug, Default)]
-pub struct Notes {
-    /// Each fault, and what came of it.
-    pub faults: Vec<(Millis, String)>,
-    /// What went wrong that is no broken promise.
-    pub warnings: Vec<String>,
-    /// Answers of nodes that were seen to be wrong during the run.
-    pub wrong_answers: Vec<String>,
-    /// The output that each event paid to the vault.
-    pub deposits: BTreeMap<usize, OutPoint>,
-    /// How the nodes held up.
-    pub service: Service,
-}
-
-/// How the nodes held up under their load.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Service {
-    /// How many times a request was answered `busy`.
-    pub busy_answers: u64,
-    /// How many times a node was asked for its status. Every node is asked in turn, about once a second.
-    pub polls: u64,
-    /// How many of those it answered in time, and was ready.
-    pub ready_polls: u64,
-    /// The number of the last seal.
-    pub seals: u64,
-    /// The most blocks by which a ready node's seal was behind its tip. It is 11 just after a prompt seal.
-    pub max_seal_lag_blocks: u64,
 }
 
 pub(super) struct History(Mutex<Inner>);

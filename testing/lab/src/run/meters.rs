@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::StreamExt;
 
 use super::network::{Endpoint, Network};
-use crate::check::Meters;
 use crate::cluster::NodeId;
+use crate::evidence::Meters;
 
 /// Those of every node that answers.
 pub(super) async fn read(network: &Network) -> BTreeMap<NodeId, Meters> {

@@ -33,13 +33,12 @@ use std::sync::Arc;
 use anyhow::Context;
 use tokio::sync::watch;
 
-pub use history::{Notes, Service};
 pub use session::Session;
 pub use spread::{host, playable_apart};
 
-use crate::check::{Audit, Evidence};
 use crate::cluster::founding::Founding;
 use crate::cluster::{self, Cluster, Keyring, Layout};
+use crate::evidence::{Analysis, Evidence};
 use crate::report::Report;
 use crate::scenario::{BLOCK_SECONDS, ChainTime, Scenario};
 use history::{Entry, History};
@@ -103,7 +102,7 @@ pub struct Outcome {
     /// What was gathered.
     pub evidence: Evidence,
     /// What the two chains show.
-    pub audit: Audit,
+    pub analysis: Analysis,
     /// The verdict and the figures.
     pub report: Report,
 }
@@ -129,13 +128,13 @@ impl Options {
 
 impl Outcome {
     /// Checks the promises, and writes the output files.
-    fn judge(scenario: &Scenario, options: &Options, evidence: Evidence) -> anyhow::Result<Self> {
-        let (out, audit) = (&options.out, Audit::of(scenario, &evidence));
-        let report = Report::new(scenario, options, &evidence, &audit);
+    fn judge(scenario: &Scenario, options: &Options, mut evidence: Evidence) -> anyhow::Result<Self> {
+        let (out, analysis) = (&options.out, Analysis::of(&mut evidence));
+        let report = Report::new(scenario, options, &evidence, &analysis);
         report
-            .write(out, scenario, &evidence, &audit)
+            .write(out, scenario, &evidence, &analysis)
             .with_context(|| format!("writing to {}", out.display()))?;
-        Ok(Self { evidence, audit, report })
+        Ok(Self { evidence, analysis, report })
     }
 }
 
@@ -159,7 +158,7 @@ pub async fn run(
         Ok(evidence) => evidence,
         Err(error) => {
             let genesis = Founding::new(&scenario, Keyring { seed: options.seed }, options.speed)?.genesis;
-            Evidence::of_nothing(genesis, format!("the cluster did not start: {error:#}"))
+            Evidence::of_nothing(&scenario, genesis, format!("the cluster did not start: {error:#}"))
         }
     };
     Ok(Outcome::judge(&scenario, &options, evidence)?.report)

@@ -13,8 +13,8 @@ use tokio::sync::watch;
 use vault::{BasaltHeight, Epoch};
 
 use super::history::History;
-use crate::check::{BlockTree, Comeback, Reading};
 use crate::cluster::{Cluster, Keyring, NodeId};
+use crate::evidence::{BlockTree, Comeback, Reading};
 
 /// A client waits this long for a node before it tries another.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(1_500);

@@ -19,8 +19,8 @@ use super::network::Network;
 use super::operators::Operators;
 use super::pin;
 use super::{Phase, Progress, comeback, queue, watcher};
-use crate::check::Reading;
 use crate::cluster::Cluster;
+use crate::evidence::Reading;
 use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Order, Scenario};
 
 /// How often progress is published.

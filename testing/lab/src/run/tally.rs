@@ -10,8 +10,8 @@ use tokio::task::JoinSet;
 
 use super::meters;
 use super::network::{CALL_TIMEOUT, Network};
-use crate::check::Meters;
 use crate::cluster::{Cluster, NodeId, ProcessId};
+use crate::evidence::Meters;
 
 #[derive(Serialize, Deserialize)]
 struct Sheet {

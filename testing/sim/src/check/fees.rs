@@ -1,87 +1,15 @@
-//! The three guarantees on fees, which hold whatever the devices keep back or replay.
+//! The guarantees on fees that concern transactions which the devices keep back or replay.
 //!
 //! A payout's outputs are the baton, the mark, the payments and then the fee outputs, which pay retired addresses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, Transaction, Txid};
-use chain::BURIED_DEPTH;
-use vault::{Epoch, Sats};
+use bitcoin::{Amount, OutPoint, Transaction};
+use vault::Epoch;
 
-use super::prices::Mark;
-use super::{Checker, Violation, mined};
+use super::{Checker, Violation};
 use crate::cluster::Signed;
 use crate::{Cluster, HostId, Users};
-
-/// The limit refills in this many Basalt blocks.
-const BLOCKS_PER_DAY: i128 = 144;
-
-/// What the vault has in one output.
-#[derive(Clone, Copy)]
-struct Coin {
-    value: Sats,
-    is_fee_output: bool,
-}
-
-/// The vault's money, as some transactions leave it. Its sums are signed, since they are wrong if a guarantee is broken.
-struct Vaults<'a> {
-    checker: &'a Checker,
-    coins: BTreeMap<OutPoint, Coin>,
-    /// Each baton, and the users' fees that its mark counts as earned.
-    batons: BTreeMap<OutPoint, Sats>,
-}
-
-/// What one transaction does to the reserve and to the debt.
-#[derive(Default)]
-struct Effect {
-    /// Its change in the vault's coins other than fee outputs.
-    gained: i128,
-    /// Its payments, and the users' fees that it earns.
-    settled: i128,
-    is_payout: bool,
-}
-
-fn signed(sats: impl Into<Sats>) -> i128 {
-    sats.into().0.into()
-}
-
-impl<'a> Vaults<'a> {
-    fn at_genesis(checker: &'a Checker, cluster: &Cluster) -> (Self, Effect) {
-        let batons = [(cluster.genesis().basalt.baton, Sats::ZERO)].into();
-        let mut vaults = Self { checker, coins: BTreeMap::new(), batons };
-        let grant = cluster.ledger().block_at(0).and_then(|block| block.coinbase());
-        let effect = grant.and_then(|grant| vaults.enter(grant.compute_txid(), grant).ok());
-        (vaults, effect.unwrap_or_default())
-    }
-
-    /// Spent coins are remembered, so that rivals can be entered side by side.
-    fn enter(&mut self, txid: Txid, tx: &Transaction) -> Result<Effect, Violation> {
-        let earned_before =
-            tx.input.first().and_then(|input| self.batons.get(&input.previous_output)).copied();
-        let spent = tx.input.iter().filter_map(|input| self.coins.get(&input.previous_output).copied());
-        let spent: Vec<Coin> = spent.collect();
-        let carried: i128 =
-            spent.iter().filter(|coin| !coin.is_fee_output).map(|coin| signed(coin.value)).sum();
-        let mut effect = Effect { gained: -carried, settled: 0, is_payout: earned_before.is_some() };
-        for (vout, output) in (0..).zip(&tx.output) {
-            if self.checker.epoch_of(&output.script_pubkey).is_some() {
-                let coin = Coin { value: output.value.into(), is_fee_output: effect.is_payout && vout > 0 };
-                self.coins.insert(OutPoint { txid, vout }, coin);
-                effect.gained += if coin.is_fee_output { 0 } else { signed(coin.value) };
-            } else if effect.is_payout {
-                effect.settled += signed(output.value);
-            }
-        }
-        if let Some(before) = earned_before {
-            let earned = Mark::of(tx).map_or(before, |mark| mark.fees);
-            self.batons.insert(OutPoint::new(txid, 0), earned);
-            effect.settled += signed(earned) - signed(before);
-        } else if !spent.is_empty() && (effect.gained < 0 || tx.output.len() != 1) {
-            return Err(Violation::SweepBurntCoins(txid));
-        }
-        Ok(effect)
-    }
-}
 
 impl Checker {
     /// Every sweep that was ever signed burns nothing but fee outputs.
@@ -91,50 +19,34 @@ impl Checker {
         cluster: &Cluster,
         users: &Users,
     ) -> Result<(), Violation> {
-        let (mut vaults, _) = Vaults::at_genesis(self, cluster);
-        let by_strangers = users.paid_to_the_vault.iter().map(|tx| (tx.compute_txid(), tx));
-        let mut all = by_strangers.chain(signed.iter().map(|it| (it.txid, &*it.tx)));
-        all.try_for_each(|(txid, tx)| vaults.enter(txid, tx).map(drop))
-    }
-
-    /// After each mined transaction the vault covers its debts without its fee outputs, and no run of blocks has taken more
-    /// from the reserve than `daily_limit` allows. Returns the largest share of the limit that was ever in use.
-    ///
-    /// `claims` has what each deposit is worth to its account.
-    pub(super) fn check_reserve(
-        &self,
-        cluster: &Cluster,
-        claims: &BTreeMap<Txid, Sats>,
-        daily_limit: Sats,
-    ) -> Result<f64, Violation> {
-        let (mut vaults, opening) = Vaults::at_genesis(self, cluster);
-        let (mut held, mut owed) = (opening.gained, signed(cluster.genesis().supply()));
-        let mut spending = BTreeMap::<u32, i128>::new();
-        for (height, tx) in mined(cluster) {
-            let txid = tx.compute_txid();
-            let Effect { gained, settled, is_payout } = vaults.enter(txid, tx)?;
-            (held, owed) = (held + gained, owed - settled + claims.get(&txid).copied().map_or(0, signed));
-            if held < owed {
-                let [held, owed] = [held, owed].map(|sum| Sats(sum.try_into().unwrap_or(0)));
-                return Err(Violation::Insolvent { held, owed });
+        let grant = cluster.ledger().block_at(0).and_then(|block| block.coinbase());
+        let by_strangers =
+            grant.into_iter().chain(&users.paid_to_the_vault).map(|tx| (tx.compute_txid(), tx));
+        let mut batons = BTreeSet::from([cluster.genesis().basalt.baton]);
+        // What a sweep must deliver of each vault output, which is nothing for a fee output. Spent outputs are kept, so that
+        // conflicting transactions can all be checked.
+        let mut due = BTreeMap::<OutPoint, Amount>::new();
+        for (txid, tx) in by_strangers.chain(signed.iter().map(|it| (it.txid, &*it.tx))) {
+            let is_payout = tx.input.first().is_some_and(|input| batons.contains(&input.previous_output));
+            let spent: Vec<Amount> =
+                tx.input.iter().filter_map(|it| due.get(&it.previous_output).copied()).collect();
+            let mut delivered = Amount::ZERO;
+            for (vout, output) in
+                (0..).zip(&tx.output).filter(|(_, it)| self.epoch_of(&it.script_pubkey).is_some())
+            {
+                due.insert(
+                    OutPoint { txid, vout },
+                    if is_payout && vout > 0 { Amount::ZERO } else { output.value },
+                );
+                delivered += output.value;
             }
-            let is_sweep =
-                !is_payout && tx.input.iter().any(|it| vaults.coins.contains_key(&it.previous_output));
-            *spending.entry(height).or_default() += if is_payout { -gained - settled } else { 0 };
-            // What a sweep did not need of its fee outputs is back in the reserve once it is buried.
-            *spending.entry(height + BURIED_DEPTH - 1).or_default() -= if is_sweep { gained } else { 0 };
-        }
-
-        // The most by which any run that ends here has outspent its refill, times the blocks in a day.
-        let (limit, mut excess, mut most) = (signed(daily_limit), 0, 0);
-        for (height, spent) in spending {
-            excess = excess.max(0) + spent * BLOCKS_PER_DAY - limit;
-            if excess > limit * BLOCKS_PER_DAY {
-                return Err(Violation::OverTheLimit(height));
+            if is_payout {
+                batons.insert(OutPoint::new(txid, 0));
+            } else if !spent.is_empty() && (delivered < spent.into_iter().sum() || tx.output.len() != 1) {
+                return Err(Violation::SweepBurntCoins(txid));
             }
-            most = most.max(excess);
         }
-        Ok(most as f64 / (limit * BLOCKS_PER_DAY) as f64)
+        Ok(())
     }
 
     /// Notes the addresses that a host calls safe to forget. Nothing that was signed by then may ever move coins there.
@@ -176,10 +88,14 @@ impl Checker {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::Amount;
+    use std::sync::Arc;
+
     use chain::Millis;
+    use oracle::{Mark, promises};
+    use vault::Sats;
 
     use super::*;
+    use crate::check::records::audit_of;
     use crate::{Blueprint, Trial};
 
     /// A healthy run with deposits and a recycle.
@@ -214,23 +130,25 @@ mod tests {
     #[test]
     fn a_run_that_passes_a_lower_limit_or_owes_more_than_it_holds_is_caught() {
         let Trial { cluster, users, checker, .. } = finished();
-        let (mut claims, limit) =
-            (checker.credits_due(&cluster, &users), cluster.genesis().params.daily_fee_limit);
-        let in_use = checker.check_reserve(&cluster, &claims, limit).unwrap();
-        assert!(in_use < 1.0);
+        assert!(checker.check_fee_guarantees(&cluster, &users).unwrap() < 1.0);
+        let breaches = |plant: fn(&mut chain::Genesis)| {
+            let mut records = checker.records(&cluster, &users);
+            plant(Arc::make_mut(&mut records.genesis));
+            promises::from_the_reserve(&audit_of(&records), &records).breaches.join("\n")
+        };
 
-        let over = checker.check_reserve(&cluster, &claims, Sats(1_000));
-        assert!(matches!(over, Err(Violation::OverTheLimit(_))), "{over:?}");
+        let over = breaches(|genesis| genesis.params.daily_fee_limit = Sats(1_000));
+        assert!(over.contains("above the limit"), "{over}");
 
-        *claims.values_mut().next().unwrap() += cluster.genesis().params.reserve_target.saturating_mul(2);
-        let short = checker.check_reserve(&cluster, &claims, limit);
-        assert!(matches!(short, Err(Violation::Insolvent { .. })), "{short:?}");
+        let short =
+            breaches(|genesis| genesis.accounts[0].1 += genesis.params.reserve_target.saturating_mul(2));
+        assert!(short.contains("sat short"), "{short}");
     }
 
     #[test]
     fn a_depositor_who_paid_one_satoshi_more_than_the_posted_fee_is_caught() {
         let Trial { cluster, users, mut checker, .. } = finished();
-        let credit = checker.blocks.iter_mut().find_map(|block| block.body.credits.first_mut()).unwrap();
+        let credit = checker.blocks.iter_mut().find_map(|block| block.credited.first_mut()).unwrap();
         credit.amount = credit.amount.saturating_sub(Sats(1));
         let deposit = credit.deposit;
 

@@ -1,7 +1,8 @@
-//! The promises, judged from the outside: from what users did, what they were told, and what Basalt holds.
+//! The promises, checked from the outside: from what users did, what they were told, and what Basalt holds.
 //!
-//! Nothing here calls the code that keeps the promises. The election, the baton's descent and the rule for late
-//! deposits are worked out again from the rules.
+//! All that the two chains show is checked by the [`oracle`]. The checks here need what only a simulation knows: every
+//! answer at the moment it was given, every transaction that was signed whether or not it was broadcast, and which miner
+//! is the devices' accomplice. None of them calls the code that keeps the promises.
 
 mod books;
 mod elections;
@@ -9,15 +10,19 @@ mod fees;
 mod freshness;
 mod payments;
 mod prices;
+mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use api::{BlockSummary, RequestKind};
 use bitcoin::{OutPoint, Script, Txid};
-use chain::{Block, BlockId, Chain, Height, RequestId};
+use chain::{BlockId, Chain, Height, RequestId};
+use oracle::promises;
 use replica::SyncState;
-use vault::{Epoch, Key, Sats, Vault, Weight};
+use vault::{Epoch, Key, Vault, Weight};
 
 pub(crate) use self::elections::Accomplice;
+use self::records::{audit_of, require};
 use crate::{Cluster, HostId, Users};
 
 /// A broken promise.
@@ -52,28 +57,20 @@ pub enum Violation {
     OutOfOrder(Txid),
     #[error("transaction {0} was signed before any node had saved all that it pays")]
     PaidUnsaved(Txid),
-    #[error("deposit {0} was credited while its coin was at a retired address")]
-    CreditedTooSoon(OutPoint),
     #[error("deposit {0} was not credited once, or not in full")]
     WrongCredit(OutPoint),
-    #[error("account {account} holds {found}, and should hold {due}")]
-    WrongBalance { account: Key, found: Sats, due: Sats },
-    #[error("the block at {0} has a price that no payout posted, or the wrong total of fees")]
+    #[error("the block at {0} has a price that no payout posted")]
     WrongPrice(Height),
-    #[error("the vault holds {held} beside its fee outputs, and Larkspur owes {owed}")]
-    Insolvent { held: Sats, owed: Sats },
     #[error("sweep {0} burns more than its fee outputs")]
     SweepBurntCoins(Txid),
-    #[error("the payouts up to Basalt's block {0} took more from the reserve than the limit allows")]
-    OverTheLimit(u32),
     #[error("{0} is called safe to forget, and its address holds coins")]
     ForgottenWithCoins(Epoch),
     #[error(
         "transaction {0} can still pay the address of {1}, which was called safe to forget after it was signed"
     )]
     PaysForgotten(Txid, Epoch),
-    #[error("{0} keeps books that differ from Basalt's coins")]
-    WrongBooks(HostId),
+    #[error("the oracle finds {promise} broken: {breaches}")]
+    Broken { promise: &'static str, breaches: String },
     #[error("{0}")]
     Incident(String),
     #[error("the calm ended, and {0}")]
@@ -84,7 +81,7 @@ pub enum Violation {
 #[derive(Default)]
 pub struct Checker {
     /// From height 1.
-    blocks: Vec<Block>,
+    blocks: Vec<BlockSummary>,
     /// The saved withdrawals, in order.
     queue: Vec<RequestId>,
     saved: BTreeSet<RequestId>,
@@ -138,16 +135,16 @@ impl Checker {
     fn hear_blocks(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
         // Blocks are linked by hash, so agreeing on one is agreeing on all below it.
         let shared = chain.sealed().height.min(self.final_height());
-        let told = (shared.0 as usize).checked_sub(1).map(|index| self.blocks[index].id());
+        let told = (shared.0 as usize).checked_sub(1).map(|index| &self.blocks[index]);
+        let told = told.map(|block| BlockId { height: block.height, hash: block.hash });
         if let Some((theirs, told)) = chain.id_at(shared).zip(told).filter(|(theirs, told)| theirs != told) {
             return Err(Violation::SavedTakenBack { host, theirs, told });
         }
         for block in
             (shared.0 + 1..=chain.sealed().height.0).filter_map(|height| chain.block_at(Height(height)))
         {
-            let withdrawals =
-                block.body.requests.iter().filter(|it| matches!(it.action, chain::Action::Withdraw { .. }));
-            for id in withdrawals.map(chain::Request::id) {
+            let block = BlockSummary::of(&block, chain.genesis(), chain.sealed().height);
+            for id in block.requests.iter().filter(|it| it.kind == RequestKind::Withdraw).map(|it| it.id) {
                 if !self.saved.insert(id) {
                     return Err(Violation::RecordedTwice(id));
                 }
@@ -183,7 +180,7 @@ impl Checker {
     pub fn work_left(&self, cluster: &Cluster, users: &Users, epoch: Epoch) -> Option<String> {
         let unsaved = users.withdrawals.iter().filter(|it| !self.is_saved(it.request.id())).count();
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
-        let credits: usize = self.blocks.iter().map(|block| block.body.credits.len()).sum();
+        let credits: usize = self.blocks.iter().map(|block| block.credited.len()).sum();
         let uncredited = users.mined_deposits(cluster).count().abs_diff(credits);
         let unready = cluster
             .honest_hosts()
@@ -191,8 +188,8 @@ impl Checker {
             .filter(|it| *it != SyncState::Ready)
             .count();
         // A seal takes a moment to reach every host, and the audit reads the balances at all of them.
-        let moves_money = |block: &&Block| !block.body.credits.is_empty() || !block.body.requests.is_empty();
-        let newest = self.blocks.iter().rfind(moves_money).map(|block| block.header.height);
+        let moves_money = |block: &&BlockSummary| !block.credited.is_empty() || !block.requests.is_empty();
+        let newest = self.blocks.iter().rfind(moves_money).map(|block| block.height);
         let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
         let lagging = replicas.filter(|replica| Some(replica.chain().sealed().height) < newest).count();
         let left = [
@@ -213,11 +210,23 @@ impl Checker {
     }
 
     /// The verdict on a run whose work is done.
+    ///
+    /// Two of the oracle's promises are left out, since stricter checks have run all along: [`ask`](Self::ask) holds every answer
+    /// against the earlier ones, and [`work_left`](Self::work_left) waits for old addresses to empty while new elections go on.
     pub fn audit(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         self.check_payments(cluster.signed(), cluster, users)?;
-        self.check_fee_guarantees(cluster, users)?;
-        self.check_late_deposits(cluster)?;
-        self.check_books(cluster, users)
+        self.check_sweeps(cluster.signed(), cluster, users)?;
+        self.check_forgotten(cluster)?;
+        let records = self.records(cluster, users);
+        let audit = audit_of(&records);
+        self.check_credits(&audit, cluster, users)?;
+        self.check_prices(&audit, cluster)?;
+        require(promises::from_the_reserve(&audit, &records))?;
+        require(promises::balanced(&audit, &records))?;
+        require(promises::exactly_once(&audit, &records))?;
+        require(promises::in_order(&audit))?;
+        require(promises::one_committee(&audit, &records))?;
+        require(promises::both_layers(&audit.history, &records))
     }
 
     /// Holds all that was signed or mined so far against the guarantees on fees. Returns the largest share of the limit that
@@ -225,17 +234,9 @@ impl Checker {
     pub fn check_fee_guarantees(&self, cluster: &Cluster, users: &Users) -> Result<f64, Violation> {
         self.check_sweeps(cluster.signed(), cluster, users)?;
         self.check_forgotten(cluster)?;
-        self.check_reserve(
-            cluster,
-            &self.credits_due(cluster, users),
-            cluster.genesis().params.daily_fee_limit,
-        )
+        let records = self.records(cluster, users);
+        let audit = audit_of(&records);
+        require(promises::from_the_reserve(&audit, &records))?;
+        Ok(promises::peak_limit_use(&audit, &records))
     }
-}
-
-/// The transactions of Basalt's best chain after block 0, each with its height.
-fn mined(cluster: &Cluster) -> impl Iterator<Item = (u32, &bitcoin::Transaction)> {
-    let ledger = cluster.ledger();
-    let blocks = (1..=ledger.height()).filter_map(|height| Some((height, ledger.block_at(height)?)));
-    blocks.flat_map(|(height, block)| block.txdata.iter().map(move |tx| (height, tx)))
 }

@@ -9,14 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{OutPoint, Transaction, TxOut, absolute};
 use chain::RequestId;
 
-use super::{Checker, Violation, mined};
+use super::{Checker, Violation};
 use crate::cluster::Signed;
 use crate::{Cluster, Users};
 
 /// How many payments Basalt has mined to the users' recipients.
 pub(super) fn count_mined(cluster: &Cluster, users: &Users) -> usize {
     let asked: BTreeSet<&TxOut> = users.withdrawals.iter().map(|withdrawal| &withdrawal.payment).collect();
-    mined(cluster).flat_map(|(_, tx)| &tx.output).filter(|output| asked.contains(output)).count()
+    let ledger = cluster.ledger();
+    let mined =
+        (1..=ledger.height()).filter_map(|height| ledger.block_at(height)).flat_map(|block| &block.txdata);
+    mined.flat_map(|tx| &tx.output).filter(|output| asked.contains(output)).count()
 }
 
 impl Checker {

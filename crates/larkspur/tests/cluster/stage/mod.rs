@@ -111,7 +111,10 @@ impl Stage {
         let report = &outcome.report;
         assert!(report.passed, "{}\n{:#?}", report.headline(), report.promises);
         assert_eq!(outcome.evidence.notes.warnings, [""; 0]);
-        assert!(outcome.audit.fates.iter().all(|fate| fate.mined.is_some()), "a withdrawal was refused");
+        assert!(
+            outcome.analysis.outcomes.iter().all(|outcome| outcome.mined.is_some()),
+            "a withdrawal was refused"
+        );
         (outcome, logs)
     }
 

@@ -8,7 +8,6 @@ use chain::Block;
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
 use crate::http::limits::ClientQuota;
-use crate::http::view::summarize;
 
 /// The best chain's headers and request ids, by height from 1.
 #[utoipa::path(get, path = "/blocks", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<BlockSummary>)))]
@@ -19,7 +18,7 @@ pub(super) async fn blocks(
 ) -> Result<Json<Page<BlockSummary>>> {
     quota.spend_on(page.length())?;
     let (blocks, sealed) = app.read_larkspur(move |view| (view.blocks(page), view.sealed())).await?;
-    Ok(Json(blocks.map(|block| summarize(&block, app.node.genesis(), sealed))))
+    Ok(Json(blocks.map(|block| BlockSummary::of(&block, app.node.genesis(), sealed))))
 }
 
 /// The best chain's whole blocks, by height from 1.

@@ -13,8 +13,6 @@ use cosign::Custody;
 use replica::Replica;
 use vault::Key;
 
-pub(super) use self::blocks::summarize;
-
 pub(super) struct View<'a> {
     replica: &'a Replica,
     genesis: &'a Genesis,

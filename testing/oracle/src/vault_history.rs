@@ -1,12 +1,13 @@
-//! The trail of the vault's coins through Basalt's blocks. It shares no code with the books that the nodes keep.
+//! The vault's UTXOs, followed through Basalt's blocks. It shares no code with the books that the nodes keep.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bitcoin::{Block, OutPoint, Script, Transaction, TxOut, Txid};
+use chain::Params;
 use vault::{BasaltHeight, Epoch, Key, Sats, VBytes, Vault};
 
-use super::Mark;
+use crate::Mark;
 
 /// An output at one of the vault's addresses.
 #[derive(Clone, Debug)]
@@ -17,7 +18,9 @@ pub struct Coin {
     pub value: Sats,
     /// The block that made it.
     pub made: BasaltHeight,
-    /// The transaction that spent it, by its place in [`Trail::spends`].
+    /// Its transaction's place in that block.
+    pub index: usize,
+    /// The transaction that spent it, by its place in [`VaultHistory::spends`].
     pub spent_by: Option<usize>,
     /// What its transaction's memo names for each account, if this is the output that backs it.
     pub deposits: BTreeMap<Key, Sats>,
@@ -50,7 +53,7 @@ pub struct Spend {
     pub baton_to: Option<Epoch>,
     /// Its mark, if it is a payout.
     pub mark: Option<Mark>,
-    /// Its outputs that leave the vault, by their places in [`Trail::payments`].
+    /// Its outputs that leave the vault, by their places in [`VaultHistory::payments`].
     pub payments: Range<usize>,
 }
 
@@ -59,13 +62,13 @@ pub struct Spend {
 pub struct Payment {
     /// Who gets how much.
     pub output: TxOut,
-    /// Its transaction, by its place in [`Trail::spends`].
+    /// Its transaction, by its place in [`VaultHistory::spends`].
     pub spend: usize,
 }
 
 /// Everything that ever happened to the vault on Basalt's final chain.
 #[derive(Clone, Debug)]
-pub struct Trail {
+pub struct VaultHistory {
     /// The address of every election that closed, whether or not it took office.
     pub vaults: BTreeMap<Epoch, Vault>,
     /// Every coin that it ever had.
@@ -81,17 +84,17 @@ pub struct Trail {
     epochs: BTreeMap<bitcoin::ScriptBuf, Epoch>,
 }
 
-impl Trail {
-    pub(super) fn follow(blocks: &[Block], vaults: BTreeMap<Epoch, Vault>, baton: OutPoint) -> Self {
+impl VaultHistory {
+    pub(crate) fn follow(blocks: &[Block], vaults: BTreeMap<Epoch, Vault>, baton: OutPoint) -> Self {
         let epochs = vaults.iter().map(|(&epoch, vault)| (vault.script_pubkey().into(), epoch)).collect();
         let (coins, spends, payments) = Default::default();
-        let mut trail = Self { vaults, coins, spends, payments, baton, home: Epoch::ZERO, epochs };
+        let mut history = Self { vaults, coins, spends, payments, baton, home: Epoch::ZERO, epochs };
         for (height, block) in (0..).map(BasaltHeight).zip(blocks) {
             for (index, transaction) in block.txdata.iter().enumerate() {
-                trail.enter(height, index, transaction);
+                history.connect(height, index, transaction);
             }
         }
-        trail
+        history
     }
 
     /// The coins that the vault holds at the end.
@@ -105,9 +108,34 @@ impl Trail {
     }
 
     /// Whether money in `output` has left the vault. An empty `OP_RETURN` is only a note.
-    pub(super) fn is_payment(&self, output: &TxOut) -> bool {
+    pub fn is_payment(&self, output: &TxOut) -> bool {
         let is_note = output.script_pubkey.is_op_return() && output.value.to_sat() == 0;
         !is_note && self.epoch_of(&output.script_pubkey).is_none()
+    }
+
+    /// The payouts that have a mark, in the chain's order.
+    pub fn marks(&self) -> impl DoubleEndedIterator<Item = (&Spend, Mark)> {
+        self.spends.iter().filter_map(|spend| Some((spend, spend.mark?)))
+    }
+
+    /// The users' fees that the newest baton at `height` counts as earned.
+    pub fn fees_earned(&self, height: BasaltHeight) -> Sats {
+        self.mark_below(height.plus(1)).map_or(Sats::ZERO, |mark| mark.fees)
+    }
+
+    /// What a deposit pays: the fee in the newest mark below its block, or below the handover that names its address.
+    pub fn deposit_fee(&self, coin: &Coin, params: &Params) -> Sats {
+        let named = || self.spends.iter().find(|spend| spend.baton_to >= Some(coin.epoch));
+        let height = match coin.epoch > coin.baton_then {
+            true => named().map_or(BasaltHeight(u32::MAX), |handover| handover.height),
+            false => coin.made,
+        };
+        self.mark_below(height).map_or(params.opening_deposit_fee, |mark| Sats(mark.deposit_fee.into()))
+    }
+
+    fn mark_below(&self, height: BasaltHeight) -> Option<Mark> {
+        let below = self.spends.partition_point(|spend| spend.height < height);
+        self.spends.iter().take(below).rev().find_map(|spend| spend.mark)
     }
 
     fn epoch_of(&self, script: &Script) -> Option<Epoch> {
@@ -123,7 +151,7 @@ impl Trail {
         (chain::memo_amounts(&transaction.output).values().sum::<Sats>() <= value.into()).then_some(vout)
     }
 
-    fn enter(&mut self, height: BasaltHeight, index: usize, transaction: &Transaction) {
+    fn connect(&mut self, height: BasaltHeight, index: usize, transaction: &Transaction) {
         let txid = transaction.compute_txid();
         let is_payout = transaction.input.first().is_some_and(|input| input.previous_output == self.baton);
         let (mut taken, mut fee_outputs_spent) = (None, Sats::ZERO);
@@ -144,8 +172,16 @@ impl Trail {
                 BTreeMap::new()
             };
             let (value, baton_then, is_fee_output) = (output.value.into(), self.home, is_payout && vout > 0);
-            let coin =
-                Coin { epoch, value, made: height, spent_by: None, deposits, baton_then, is_fee_output };
+            let coin = Coin {
+                epoch,
+                value,
+                made: height,
+                index,
+                spent_by: None,
+                deposits,
+                baton_then,
+                is_fee_output,
+            };
             self.coins.insert(OutPoint::new(txid, vout as u32), coin);
             kept += value;
             fee_outputs_made += if is_fee_output { value } else { Sats::ZERO };

@@ -6,30 +6,30 @@ use api::RequestKind;
 use chain::{Height, Tariff};
 use vault::{Key, Sats};
 
-use super::{Evidence, Fate};
+use crate::{Records, Withdrawal};
 
 /// The money that requests have moved on Larkspur.
 #[derive(Default)]
 pub struct Charges {
     /// What left each account, fees included.
-    pub(super) spent: BTreeMap<Key, Sats>,
+    pub(crate) spent: BTreeMap<Key, Sats>,
     /// What transfers brought to each.
-    pub(super) received: BTreeMap<Key, Sats>,
+    pub(crate) received: BTreeMap<Key, Sats>,
     /// All the fees.
     pub fees: Sats,
     /// How many accounts transfers have opened.
     pub accounts_opened: usize,
     /// The blocks whose headers add up the fees differently.
-    pub(super) miscounted: Vec<Height>,
+    pub(crate) miscounted: Vec<Height>,
 }
 
 impl Charges {
-    /// Also gives each recorded withdrawal its fee. `queue` holds their places in `fates`.
-    pub(super) fn of(evidence: &Evidence, queue: &[Option<usize>], fates: &mut [Fate]) -> Self {
-        let (params, mut charges) = (&evidence.genesis.params, Self::default());
-        let mut accounts: BTreeSet<Key> = evidence.genesis.accounts.iter().map(|&(key, _)| key).collect();
+    /// Also gives each recorded withdrawal its fee. `queue` holds their places in `withdrawals`.
+    pub(crate) fn of(records: &Records, queue: &[Option<usize>], withdrawals: &mut [Withdrawal]) -> Self {
+        let (params, mut charges) = (&records.genesis.params, Self::default());
+        let mut accounts: BTreeSet<Key> = records.genesis.accounts.iter().map(|&(key, _)| key).collect();
         let (mut queue, mut stated) = ((0_u64..).zip(queue), Sats::ZERO);
-        for block in &evidence.larkspur {
+        for block in &records.larkspur {
             let before = charges.fees;
             accounts.extend(block.credited.iter().map(|credit| credit.account));
             for (place, request) in block.requests.iter().enumerate() {
@@ -40,12 +40,15 @@ impl Charges {
                 let (amount, fee) = match (request.kind, request.transfer) {
                     (RequestKind::Withdraw, _) => {
                         // One that no client asked for is a breach of another promise.
-                        let next = queue.next().and_then(|(seq, &place)| Some((seq, fates.get_mut(place?)?)));
-                        let Some((seq, fate)) = next else { continue };
+                        let next =
+                            queue.next().and_then(|(seq, &place)| Some((seq, withdrawals.get_mut(place?)?)));
+                        let Some((seq, withdrawal)) = next else { continue };
                         let tariff = Tariff { price: block.price, backlog: seq.saturating_sub(block.paid) };
                         (
-                            fate.output.value.into(),
-                            *fate.fee.insert(tariff.withdrawal_fee(params, &fate.output.script_pubkey)),
+                            withdrawal.output.value.into(),
+                            *withdrawal
+                                .fee
+                                .insert(tariff.withdrawal_fee(params, &withdrawal.output.script_pubkey)),
                         )
                     }
                     (_, Some(transfer)) => {

@@ -7,42 +7,47 @@ use bitcoin::{Transaction, TxOut, Witness};
 use rayon::prelude::*;
 use vault::{BasaltHeight, Digest, Key, Path, Seat, Signature, SignerSet, Vault, Way};
 
-use super::{Evidence, Promise, Spend, Trail};
+use crate::{Promise, Records, Spend, VaultHistory};
 
 /// The keys whose signatures a witness has room for, in the script's order, each with the seats that stand behind it.
 type Checks = Vec<(Key, Vec<Seat>)>;
 
-pub(super) fn both_layers(trail: &Trail, evidence: &Evidence) -> Promise {
+/// Every input that spends from the vault is signed by a quorum of each layer.
+pub fn both_layers(history: &VaultHistory, records: &Records) -> Promise {
     let check = |spend: &Spend| {
         let transaction =
-            evidence.basalt.get(spend.height.0 as usize).and_then(|block| block.txdata.get(spend.index));
+            records.basalt.get(spend.height.0 as usize).and_then(|block| block.txdata.get(spend.index));
         let checked = transaction
             .ok_or("is not in its block")
-            .and_then(|tx| Ok((check_spend(trail, spend.height, tx)?, tx.input.len())));
+            .and_then(|tx| Ok((check_spend(history, spend.height, tx)?, tx.input.len())));
         checked.map_err(|flaw| format!("transaction {} {flaw}", spend.txid))
     };
-    let checked: Vec<_> = trail.spends.par_iter().map(check).collect();
+    let checked: Vec<_> = history.spends.par_iter().map(check).collect();
     let mut by_kind = BTreeMap::<_, usize>::new();
     for (way, inputs) in checked.iter().flatten() {
         *by_kind.entry(way.kind()).or_default() += inputs;
     }
-    let inputs = trail.coins.values().filter(|coin| coin.spent_by.is_some()).count();
+    let inputs = history.coins.values().filter(|coin| coin.spent_by.is_some()).count();
     let by_kind = by_kind.iter().map(|(kind, inputs)| format!(", {inputs} by the {kind}"));
-    let evidence = format!(
+    let summary = format!(
         "the signers of {inputs} inputs in {} transactions{}",
         checked.len(),
         String::from_iter(by_kind)
     );
-    Promise::judge("both_layers", evidence, checked.into_iter().filter_map(Result::err).collect())
+    Promise::new("both_layers", summary, checked.into_iter().filter_map(Result::err).collect())
 }
 
-fn check_spend(trail: &Trail, height: BasaltHeight, transaction: &Transaction) -> Result<Way, &'static str> {
+fn check_spend(
+    history: &VaultHistory,
+    height: BasaltHeight,
+    transaction: &Transaction,
+) -> Result<Way, &'static str> {
     let coins: Option<Vec<_>> =
-        transaction.input.iter().map(|input| trail.coins.get(&input.previous_output)).collect();
+        transaction.input.iter().map(|input| history.coins.get(&input.previous_output)).collect();
     let coins = coins.ok_or("spends a stranger's coin beside the vault's")?;
     let epoch =
         coins.first().map(|coin| coin.epoch).filter(|&first| coins.iter().all(|coin| coin.epoch == first));
-    let vault = epoch.and_then(|epoch| trail.vaults.get(&epoch)).ok_or("spends from two addresses")?;
+    let vault = epoch.and_then(|epoch| history.vaults.get(&epoch)).ok_or("spends from two addresses")?;
 
     // All inputs are held to the way of the first. The leaf is signed, so any that takes another will lack signers.
     let way = transaction.input.first().and_then(|input| vault.signers_of(&input.witness));

@@ -7,9 +7,10 @@ use basalt::Rate;
 use basalt::log::{Event, Record};
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
 use chain::Millis;
+use oracle::VaultHistory;
 use vault::BasaltHeight;
 
-use super::{Evidence, Trail};
+use super::Evidence;
 
 /// Basalt's side of a run, in time.
 #[derive(Clone, Debug, Default)]
@@ -26,11 +27,15 @@ pub struct Timeline {
 
 impl Timeline {
     /// `queue` is what each withdrawal should pay, by `seq`.
-    pub(super) fn read(evidence: &Evidence, trail: &Trail, queue: &[Option<TxOut>]) -> io::Result<Self> {
+    pub(super) fn read(
+        evidence: &Evidence,
+        history: &VaultHistory,
+        queue: &[Option<TxOut>],
+    ) -> io::Result<Self> {
         let mut timeline = Self { accepted: vec![None; queue.len()], ..Self::default() };
         let mut mined = HashMap::<BlockHash, (Millis, Rate)>::new();
         // How far the queue is paid at each baton that Basalt ever accepted.
-        let mut batons = HashMap::from([(evidence.genesis.basalt.baton, 0)]);
+        let mut batons = HashMap::from([(evidence.records.genesis.basalt.baton, 0)]);
         for record in basalt::log::read(&evidence.acceptance_log)? {
             let Record { ms, event } = record?;
             match event {
@@ -42,13 +47,13 @@ impl Timeline {
                 }
                 Event::MarketRate { sat_per_vb } => timeline.market = Some(sat_per_vb),
                 Event::Accepted { txid, tx, .. } => {
-                    timeline.accept(Millis(ms), (txid, &tx), trail, queue, &mut batons)
+                    timeline.accept(Millis(ms), (txid, &tx), history, queue, &mut batons)
                 }
                 Event::Disconnected { .. } => {}
             }
         }
         timeline.blocks =
-            evidence.basalt.iter().map(|block| mined.get(&block.block_hash()).copied()).collect();
+            evidence.records.basalt.iter().map(|block| mined.get(&block.block_hash()).copied()).collect();
         Ok(timeline)
     }
 
@@ -71,7 +76,7 @@ impl Timeline {
         &mut self,
         time: Millis,
         (txid, transaction): (Txid, &Transaction),
-        trail: &Trail,
+        history: &VaultHistory,
         queue: &[Option<TxOut>],
         batons: &mut HashMap<OutPoint, usize>,
     ) {
@@ -80,7 +85,7 @@ impl Timeline {
             return;
         };
         let mut seq = first;
-        for payment in transaction.output.iter().filter(|output| trail.is_payment(output)) {
+        for payment in transaction.output.iter().filter(|output| history.is_payment(output)) {
             if let (Some(Some(owed)), Some(accepted)) = (queue.get(seq), self.accepted.get_mut(seq))
                 && owed == payment
             {

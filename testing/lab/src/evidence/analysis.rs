@@ -1,0 +1,90 @@
+//! The oracle's audit of a run, with the times at which things happened.
+
+use bitcoin::TxOut;
+use chain::{Height, Millis, Seq};
+use oracle::{Audit, Withdrawal};
+use vault::{BasaltHeight, FeeRate, Sats, Vault};
+
+use super::{Evidence, Timeline};
+
+/// What the chains say of one `withdraw` event.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WithdrawalOutcome {
+    /// Its index in the scenario's events.
+    pub event: usize,
+    /// What it asks Basalt to pay.
+    pub output: TxOut,
+    /// Larkspur's height when its client signed it.
+    pub submitted: Option<Height>,
+    /// What its account paid on top, once it is recorded.
+    pub fee: Option<Sats>,
+    /// Its place in the final chain's order, and the block that records it.
+    pub recorded: Option<(Seq, Height)>,
+    /// When it reached depth 12, and Basalt's height then.
+    pub depth12: Option<(Millis, BasaltHeight)>,
+    /// When Basalt first accepted a transaction that pays it.
+    pub accepted: Option<Millis>,
+    /// The block that pays it.
+    pub mined: Option<BasaltHeight>,
+}
+
+impl WithdrawalOutcome {
+    /// Depth 12 to mined. After a Basalt reorg heights are not in the order of time, so it is at least 1.
+    pub fn wait_blocks(&self) -> Option<i64> {
+        Some(self.mined?.0.saturating_sub(self.depth12?.1.0).max(1).into())
+    }
+
+    /// Submission to recorded. A reorg can record a request below the height at which it was made, so it is at least 1.
+    pub fn recording_wait_blocks(&self) -> Option<i64> {
+        i64::try_from(self.recorded?.1.since(self.submitted?).max(1)).ok()
+    }
+
+    /// Depth 12 to accepted.
+    pub fn signing_wait_ms(&self) -> Option<i64> {
+        Some(self.accepted?.0 as i64 - self.depth12?.0.0 as i64)
+    }
+}
+
+/// What the two chains and Basalt's log show.
+pub struct Analysis {
+    /// What the chains show.
+    pub audit: Audit,
+    /// One for each withdrawal, in the order of the events.
+    pub outcomes: Vec<WithdrawalOutcome>,
+    /// Basalt's clock.
+    pub timeline: Timeline,
+    /// What kept part of the evidence from being read.
+    pub gap: Option<String>,
+}
+
+impl Analysis {
+    /// Reads the chains and Basalt's log, and adds the closing market fee rate from that log to the records.
+    pub fn of(evidence: &mut Evidence) -> Self {
+        let audit = Audit::of(&evidence.records, |signers| Vault::new(signers.clone()));
+        let owed: Vec<_> =
+            (0..audit.queue.len()).map(|seq| Some(audit.queued(seq)?.output.clone())).collect();
+        let (timeline, gap) = match Timeline::read(evidence, &audit.history, &owed) {
+            Ok(timeline) => (timeline, None),
+            Err(error) => {
+                (Timeline::default(), Some(format!("Basalt's acceptance log cannot be read: {error}")))
+            }
+        };
+        let records = &mut evidence.records;
+        records.market = timeline.market.map(|rate| FeeRate::from_sat_per_kvb(rate.fee(1_000).to_sat()));
+        let outcome = |&Withdrawal { event, ref output, fee, recorded, mined, .. }: &Withdrawal| {
+            let depth12 = recorded.and_then(|(_, height)| records.depth12.get(&height));
+            WithdrawalOutcome {
+                event,
+                output: output.clone(),
+                submitted: records.submitted.get(&event).and_then(|request| request.submitted_at),
+                fee,
+                recorded,
+                depth12: depth12.map(|&time| (time, timeline.height_at(time))),
+                accepted: recorded.and_then(|(seq, _)| timeline.first_accepted(seq.0 as usize)),
+                mined,
+            }
+        };
+        let outcomes = audit.withdrawals.iter().map(outcome).collect();
+        Self { audit, outcomes, timeline, gap }
+    }
+}

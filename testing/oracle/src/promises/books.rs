@@ -1,0 +1,158 @@
+//! The promises about the vault's money: none is left behind, and the books are right to the satoshi.
+
+use std::collections::BTreeMap;
+
+use vault::{BasaltHeight, Key, Path, Sats, VBytes};
+
+use crate::{Audit, Books, Claims, Coin, Mark, Promise, Records, Totals};
+
+/// No coin at an old address is worth more than the most expensive input that could sweep it, at the closing market fee rate.
+pub fn nothing_stranded(Audit { history, .. }: &Audit, records: &Records) -> Promise {
+    let newest = records.reported_committees().map(|committee| committee.epoch).max();
+    let left = history.unspent().filter(|coin| coin.epoch != newest.unwrap_or_default().max(history.home));
+    let is_worth_sweeping = |coin: &&Coin| {
+        let leaf = history.vaults.get(&coin.epoch).map(|vault| vault.leaf(Path::Normal));
+        let size = leaf.map_or(VBytes::ZERO, |leaf| leaf.spend_size(1, leaf.most_members(), 1, 43));
+        records.market.is_none_or(|market| coin.value > market.fee_for(size))
+    };
+    let stranded = left.clone().filter(is_worth_sweeping);
+    let (count, value) = (stranded.clone().count(), stranded.map(|coin| coin.value).sum::<Sats>());
+    let moved =
+        history.coins.values().filter(|coin| coin.epoch < history.home && coin.spent_by.is_some()).count();
+    let summary = format!("{moved} coins left old addresses, where {} of dust remain", left.count() - count);
+    Promise::new("nothing_stranded", summary, Vec::new()).with_leftover(
+        (count > 0).then(|| format!("{count} coins worth {value} are at old addresses")),
+        records,
+    )
+}
+
+/// The least and the most that an account may hold.
+#[derive(Clone, Copy, Default)]
+struct Bounds {
+    least: Sats,
+    most: Sats,
+}
+
+/// Every balance, and each node's totals, are what the two chains make them, and the vault covers what is owed.
+pub fn balanced(audit: &Audit, records: &Records) -> Promise {
+    let held = held(audit);
+    let mut breaches = credited_too_soon(audit, records);
+    let miscounted = audit.charges.miscounted.iter();
+    breaches.extend(miscounted.map(|height| format!("block {} has the wrong total of fees", height.0)));
+    breaches.extend(miscounts(audit, records));
+
+    let all_credited = records.books.iter().any(|books| books.all_credited);
+    let (bounds, unpaid) = (balances(audit, records, &audit.claims, all_credited), unpaid(audit, records));
+    let least_owed = bounds.values().map(|bounds| bounds.least).sum::<Sats>() + unpaid;
+    if held < least_owed && !records.basalt.is_empty() {
+        breaches.push(format!("the vault holds {held}, but Larkspur owes at least {least_owed}"));
+    }
+    breaches.extend(records.books.iter().flat_map(|books| errors_in(books, audit, &bounds, unpaid)));
+
+    let summary = records.books.iter().find_map(|Books { totals, balances, .. }| {
+        let (totals, accounts) = ((*totals)?, balances.len());
+        Some(format!(
+            "{held} held, {} owed to {accounts} accounts, {} in reserve",
+            totals.owed, totals.reserve
+        ))
+    });
+    Promise::new("books", summary.unwrap_or_else(|| format!("the vault holds {held}")), breaches)
+        .with_leftover(records.books.is_empty().then(|| "no node's books were read".into()), records)
+}
+
+fn held(audit: &Audit) -> Sats {
+    audit.history.unspent().map(|coin| coin.value).sum()
+}
+
+/// The withdrawals that are recorded and not mined. A fee counts as owed too, until a payout shows that it was earned.
+fn unpaid(audit: &Audit, records: &Records) -> Sats {
+    let unpaid = audit.withdrawals.iter().filter(|it| it.recorded.is_some() && it.mined.is_none());
+    let earned = audit.history.fees_earned(BasaltHeight(records.basalt.len() as u32));
+    unpaid.map(|it| Sats::from(it.output.value)).sum::<Sats>() + audit.charges.fees.saturating_sub(earned)
+}
+
+/// Where one node's books differ from the chains.
+fn errors_in(books: &Books, audit: &Audit, bounds: &BTreeMap<Key, Bounds>, unpaid: Sats) -> Vec<String> {
+    let mut errors = Vec::new();
+    for (account, &Bounds { least, most }) in bounds {
+        let balance = books.balances.get(account).copied().unwrap_or_default();
+        if !(least..=most).contains(&balance) {
+            errors.push(format!("account {account} has {balance}, but the chains give it {least} to {most}"));
+        }
+    }
+    let Some(Totals { holdings, owed, reserve }) = books.totals else { return errors };
+    let held = held(audit);
+    if holdings != held {
+        errors.push(format!("the node counts {holdings} in the vault, and Basalt {held}"));
+    }
+    let in_accounts = books.balances.values().sum::<Sats>() + unpaid;
+    let most_owed = bounds.values().map(|bounds| bounds.most).sum::<Sats>() + audit.claims.waiting + unpaid;
+    if !(in_accounts..=most_owed).contains(&owed) {
+        errors.push(format!("the node owes {owed}, but the accounts come to {in_accounts} to {most_owed}"));
+    }
+    let fee_outputs: Sats = audit.history.unspent().filter(|it| it.is_fee_output).map(|it| it.value).sum();
+    if owed + reserve + fee_outputs != held {
+        errors.push(format!(
+            "{owed} owed, {reserve} in reserve and {fee_outputs} in fee outputs are not {held}"
+        ));
+    }
+    errors
+}
+
+/// A late deposit must not be credited until its sweep is buried, since until then a retired committee could take it back.
+fn credited_too_soon(Audit { history, .. }: &Audit, records: &Records) -> Vec<String> {
+    let credits =
+        records.larkspur.iter().flat_map(|block| block.credited.iter().map(move |it| (block, it.deposit)));
+    let too_soon = credits.filter(|(block, deposit)| {
+        let late = history.coins.get(deposit).filter(|coin| coin.epoch < coin.baton_then);
+        // A block's Basalt height is buried.
+        late.is_some_and(|coin| history.spender(coin).is_none_or(|sweep| sweep.height > block.basalt_height))
+    });
+    too_soon
+        .map(|(_, deposit)| format!("deposit {deposit} was credited while its coin was at a retired address"))
+        .collect()
+}
+
+/// The payouts whose marks misstate the users' fees. A payout has earned those of every block, up to the one that it
+/// relies on, whose withdrawals are all paid, and those of the paid withdrawals of the next block.
+fn miscounts(audit: &Audit, records: &Records) -> Vec<String> {
+    let due = |mark: Mark| {
+        let blocks = records.larkspur.get(..usize::try_from(mark.relies_on.0).ok()?)?;
+        let whole =
+            blocks.iter().take(blocks.partition_point(|block| block.withdrawals <= mark.paid)).next_back();
+        let (first, fees) = whole.map_or((0, Sats::ZERO), |block| (block.withdrawals, block.fees));
+        let rest = (first..mark.paid).map(|seq| audit.queued(seq as usize)?.fee);
+        Some(fees + rest.sum::<Option<Sats>>()?)
+    };
+    let wrong = audit.history.spends.iter().filter_map(|spend| {
+        let (stated, due) = (spend.mark?.fees, due(spend.mark?)?);
+        (stated != due).then(|| format!("payout {} counts {stated} of fees as earned, not {due}", spend.txid))
+    });
+    wrong.collect()
+}
+
+/// The bounds meet unless a deposit is still on its way to its account.
+fn balances(audit: &Audit, records: &Records, claims: &Claims, all_credited: bool) -> BTreeMap<Key, Bounds> {
+    let mut bounds = BTreeMap::<Key, Bounds>::new();
+    for (key, sats) in records.genesis.accounts.iter().copied().chain(audit.charges.received.clone()) {
+        let account = bounds.entry(key).or_default();
+        *account = Bounds { least: account.least + sats, most: account.most + sats };
+    }
+    // A depositor who has earned nothing yet must hold nothing.
+    for account in audit.history.coins.values().flat_map(|coin| coin.deposits.keys().copied()) {
+        bounds.entry(account).or_default();
+    }
+    for &(account, credit) in &claims.earned {
+        let account = bounds.entry(account).or_default();
+        account.most += credit;
+        if all_credited {
+            account.least += credit;
+        }
+    }
+    for (&key, &spent) in &audit.charges.spent {
+        let account = bounds.entry(key).or_default();
+        *account =
+            Bounds { least: account.least.saturating_sub(spent), most: account.most.saturating_sub(spent) };
+    }
+    bounds
+}

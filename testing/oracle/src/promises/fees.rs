@@ -1,0 +1,77 @@
+//! The guarantees on fees: they come from the reserve alone, and within the daily limit.
+
+use std::collections::BTreeMap;
+
+use chain::BURIED_DEPTH;
+use vault::{BasaltHeight, Sats};
+
+use crate::audit::signed;
+use crate::{Audit, Promise, Records, VaultHistory};
+
+/// The limit refills in this many Basalt blocks.
+const BLOCKS_PER_DAY: i128 = 144;
+
+/// No sweep burns more than its fee outputs, the reserve is never negative, and no run of blocks passes the limit.
+pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
+    let history = &audit.history;
+    let sweeps = history.spends.iter().filter(|spend| spend.baton_to.is_none());
+    let overspent = sweeps.filter(|sweep| sweep.fee > sweep.fee_outputs_spent).map(|sweep| {
+        format!(
+            "sweep {} pays {}, and its fee outputs hold {}",
+            sweep.txid, sweep.fee, sweep.fee_outputs_spent
+        )
+    });
+    let mut breaches: Vec<_> = overspent.collect();
+
+    let short = audit.reserves(records).into_iter().filter(|&(_, reserve)| reserve < 0);
+    breaches.extend(
+        short.map(|(height, reserve)| format!("in block {} the vault is {} sat short", height.0, -reserve)),
+    );
+
+    let (limit, mut most) = (records.genesis.params.daily_fee_limit, 0);
+    for (height, in_use) in limit_in_use(history, limit, records.basalt.len()) {
+        most = most.max(in_use);
+        if in_use > signed(limit) {
+            breaches.push(format!("the payouts up to block {} take {in_use} sat, above the limit", height.0));
+        }
+    }
+    let made: Sats = history.spends.iter().map(|spend| spend.fee_outputs_made).sum();
+    Promise::new(
+        "fees",
+        format!("{made} in fee outputs; at most {most} of the limit's {limit} in use"),
+        breaches,
+    )
+}
+
+/// The largest share of the daily limit that was ever in use.
+pub fn peak_limit_use(audit: &Audit, records: &Records) -> f64 {
+    let limit = records.genesis.params.daily_fee_limit;
+    let most = limit_in_use(&audit.history, limit, records.basalt.len()).map(|(_, in_use)| in_use).max();
+    most.unwrap_or(0) as f64 / limit.0 as f64
+}
+
+/// For each block, the most that any run of blocks up to it has taken from the reserve, less the refill of those blocks.
+fn limit_in_use(
+    history: &VaultHistory,
+    limit: Sats,
+    blocks: usize,
+) -> impl Iterator<Item = (BasaltHeight, i128)> {
+    let mut spending = BTreeMap::<BasaltHeight, i128>::new();
+    let mut earned = Sats::ZERO;
+    for payout in history.spends.iter().filter(|spend| spend.baton_to.is_some()) {
+        let before = std::mem::replace(&mut earned, history.fees_earned(payout.height));
+        *spending.entry(payout.height).or_default() +=
+            signed(payout.fee + payout.fee_outputs_made + before) - signed(earned);
+    }
+    // What a sweep did not need of its fee outputs is back in the reserve once it is buried.
+    for sweep in history.spends.iter().filter(|spend| spend.baton_to.is_none()) {
+        *spending.entry(sweep.height.plus(BURIED_DEPTH - 1)).or_default() -=
+            signed(sweep.fee_outputs_spent.saturating_sub(sweep.fee));
+    }
+    // It is counted in 144ths of a satoshi, so that nothing is lost to rounding.
+    (0..).map(BasaltHeight).take(blocks).scan(0, move |in_use: &mut i128, height| {
+        let spent = spending.get(&height).copied().unwrap_or(0);
+        *in_use = (*in_use + spent * BLOCKS_PER_DAY - signed(limit)).max(0);
+        Some((height, (*in_use + BLOCKS_PER_DAY - 1) / BLOCKS_PER_DAY))
+    })
+}

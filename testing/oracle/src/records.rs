@@ -1,0 +1,103 @@
+//! What the oracle is given.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use api::{BlockSummary, Committee, Replacement};
+use bitcoin::{Block, TxOut};
+use chain::{Genesis, Height, Millis, RequestId, Seq};
+use vault::{FeeRate, Key, Sats};
+
+/// The two chains, and what the clients sent and were told.
+#[derive(Clone, Debug)]
+pub struct Records {
+    /// What the network was founded with.
+    pub genesis: Arc<Genesis>,
+    /// Why the run did not finish, if it did not.
+    pub unfinished: Option<String>,
+    /// Basalt's final chain, from height 0.
+    pub basalt: Vec<Block>,
+    /// Basalt's market fee rate at the end, if it is known.
+    pub market: Option<FeeRate>,
+    /// Larkspur's final chain, from height 1.
+    pub larkspur: Vec<BlockSummary>,
+    /// Which of those blocks reached depth 12, each with a time by which it had.
+    pub depth12: BTreeMap<Height, Millis>,
+    /// What each withdrawal should pay, by the number of its event. The caller numbers the events.
+    pub orders: BTreeMap<usize, TxOut>,
+    /// The request of each event that was signed.
+    pub submitted: BTreeMap<usize, Submitted>,
+    /// The producer keys that were replaced, by the request that says so.
+    pub replaced: BTreeMap<RequestId, Replacement>,
+    /// The name of each honest node, and every different committee that it ever reported.
+    pub committees: Vec<(String, Vec<Committee>)>,
+    /// The books of each node that was asked at the end.
+    pub books: Vec<Books>,
+    /// Answers that clients already saw to be wrong during the run.
+    pub wrong_answers: Vec<String>,
+    /// How many faults were injected.
+    pub faults: usize,
+}
+
+impl Records {
+    /// The records of a finished run in which nothing happened.
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        Self {
+            genesis,
+            unfinished: None,
+            basalt: Vec::new(),
+            market: None,
+            larkspur: Vec::new(),
+            depth12: BTreeMap::new(),
+            orders: BTreeMap::new(),
+            submitted: BTreeMap::new(),
+            replaced: BTreeMap::new(),
+            committees: Vec::new(),
+            books: Vec::new(),
+            wrong_answers: Vec::new(),
+            faults: 0,
+        }
+    }
+
+    /// Every committee that any node reported, with repeats.
+    pub fn reported_committees(&self) -> impl Iterator<Item = &Committee> {
+        self.committees.iter().flat_map(|(_, reported)| reported)
+    }
+}
+
+/// A request, and the answers that its client must be able to rely on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Submitted {
+    /// The signed request's id.
+    pub id: RequestId,
+    /// Who signed it.
+    pub account: Key,
+    /// Larkspur's height when it was signed, if that is known.
+    pub submitted_at: Option<Height>,
+    /// The reason that it was refused, if it was.
+    pub refused: Option<String>,
+    /// Each place at which some node said it was saved. There should be one.
+    pub told_saved: Vec<Seq>,
+}
+
+/// What a node says is held and owed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Books {
+    /// Its totals, unless it was behind Basalt's tip.
+    pub totals: Option<Totals>,
+    /// Whether every deposit must have reached its account.
+    pub all_credited: bool,
+    /// Every account that the run can have touched.
+    pub balances: BTreeMap<Key, Sats>,
+}
+
+/// A node's balance sheet of the vault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Totals {
+    /// All the vault's UTXOs.
+    pub holdings: Sats,
+    /// What Larkspur owes.
+    pub owed: Sats,
+    /// What is left to pay Basalt's fees.
+    pub reserve: Sats,
+}

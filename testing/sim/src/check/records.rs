@@ -1,0 +1,74 @@
+//! Handing a run to the oracle that the lab uses too.
+
+use std::collections::BTreeMap;
+
+use api::{Candidate, Committee};
+use oracle::{Audit, Books, Promise, Records, Submitted, Totals, Verdict};
+use replica::Replica;
+use vault::{BasaltHeight, Vault};
+
+use super::{Checker, Violation};
+use crate::{Cluster, Users};
+
+impl Checker {
+    /// The final blocks and the committees that clients were shown, Basalt's best chain, and every honest host's books.
+    pub(super) fn records(&self, cluster: &Cluster, users: &Users) -> Records {
+        let ledger = cluster.ledger();
+        let basalt = (0..=ledger.height()).filter_map(|height| ledger.block_at(height));
+        let submitted = users.withdrawals.iter().map(|it| Submitted {
+            id: it.request.id(),
+            account: it.request.account,
+            submitted_at: None,
+            refused: None,
+            told_saved: Vec::new(),
+        });
+        let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
+        Records {
+            basalt: basalt.map(|block| bitcoin::Block::clone(block)).collect(),
+            larkspur: self.blocks.clone(),
+            depth12: self.blocks.iter().map(|block| (block.height, cluster.now())).collect(),
+            orders: users.withdrawals.iter().map(|it| it.payment.clone()).enumerate().collect(),
+            submitted: submitted.enumerate().collect(),
+            committees: vec![("a host".into(), self.offices().map(committee).collect())],
+            books: replicas.map(|replica| books(replica, cluster, users)).collect(),
+            ..Records::new(cluster.genesis().clone())
+        }
+    }
+}
+
+/// Reads the chains, with the addresses that the hosts have derived already.
+pub(super) fn audit_of(records: &Records) -> Audit {
+    Audit::of(records, vault::testing::derived)
+}
+
+pub(super) fn require(promise: Promise) -> Result<(), Violation> {
+    match promise.verdict {
+        Verdict::Held => Ok(()),
+        _ => Err(Violation::Broken { promise: promise.name, breaches: promise.breaches.join("; ") }),
+    }
+}
+
+fn committee(vault: &Vault) -> Committee {
+    let members = vault.signers().members().iter().map(|it| Candidate { key: it.key, weight: it.weight });
+    Committee {
+        epoch: vault.epoch(),
+        script: vault.script_pubkey().into(),
+        members: members.collect(),
+        deadline: vault.signers().deadline(),
+        // The oracle only compares this between nodes, and here all hosts' answers are merged into one list.
+        in_office_basalt_height: BasaltHeight::ZERO,
+    }
+}
+
+fn books(replica: &Replica, cluster: &Cluster, users: &Users) -> Books {
+    let is_current = replica.custody().basalt_height() == Some(BasaltHeight(cluster.ledger().height()));
+    let totals = is_current.then(|| {
+        // A host that is current and has no books says, in effect, that the vault is empty.
+        let (holdings, owed, reserve) =
+            replica.custody().balance().map(|it| (it.held, it.owed, it.reserve)).unwrap_or_default();
+        Totals { holdings, owed, reserve }
+    });
+    let balances: BTreeMap<_, _> =
+        users.accounts().map(|key| (key, replica.chain().account(key).balance)).collect();
+    Books { totals, all_credited: true, balances }
+}
