@@ -33,7 +33,7 @@ fn script() -> ScriptBuf {
 /// The faucet's coins do not cover a payment, or all wait behind transactions that are not mined.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the faucet cannot fund this payment")]
-pub struct Dry;
+pub struct InsufficientFunds;
 
 /// Builds payments from the [`endowment`].
 #[derive(Clone, Debug, Default)]
@@ -50,7 +50,7 @@ impl Faucet {
         ledger: &Ledger,
         outputs: &[TxOut],
         rate: Option<Rate>,
-    ) -> Result<Transaction, Dry> {
+    ) -> Result<Transaction, InsufficientFunds> {
         let market = ledger.market_rate().max(ledger.rules().min_relay_rate);
         let rate =
             rate.unwrap_or(Rate::from_sat_per_kvb(market.sat_per_kvb().saturating_add(PREMIUM_SAT_PER_KVB)));
@@ -58,7 +58,7 @@ impl Faucet {
             self.unused = find_coins(ledger);
             self.fund(ledger, outputs, rate)
         });
-        payment.ok_or(Dry)
+        payment.ok_or(InsufficientFunds)
     }
 
     fn fund(&mut self, ledger: &Ledger, outputs: &[TxOut], rate: Rate) -> Option<Transaction> {

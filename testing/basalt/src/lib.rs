@@ -19,7 +19,7 @@ mod reject;
 mod rules;
 mod scripts;
 mod standard;
-mod viewpoints;
+mod views;
 
 pub use block::genesis_block;
 pub use chunks::Chunk;
@@ -28,4 +28,4 @@ pub use mempool::{Entry, Mempool};
 pub use reject::Reject;
 pub use rules::{Rate, Rules};
 pub use scripts::verify_input;
-pub use viewpoints::{ClientId, Divergence, Viewpoints};
+pub use views::{ClientId, Divergence, MempoolViews};

@@ -24,7 +24,7 @@ pub(crate) fn total_value<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> O
     sum.filter(|sum| *sum <= Amount::MAX_MONEY)
 }
 
-/// Checks all that can be judged from the transaction alone.
+/// Checks all that can be decided from the transaction alone.
 pub(crate) fn check_transaction(tx: &Transaction, rules: &Rules) -> Result<(), Reject> {
     require(!tx.input.is_empty(), Invalid("bad-txns-vin-empty"))?;
     require(!tx.output.is_empty(), Invalid("bad-txns-vout-empty"))?;

@@ -1,20 +1,27 @@
 //! The laboratory: whole networks of real processes, on one machine or [spread](cluster::Layout) over several.
 //!
-//! A [`Scenario`] comes from a file or from [`generate`]. [`run`](run::run) starts a [`Cluster`] for it, plays its
-//! events against the public API, gathers the [evidence](evidence::Evidence), has the [`oracle`] check the promises against the
-//! two chains and writes the [report]. A test that wants to steer by hand uses a [`Cluster`] directly.
+//! Each part imports only those above it.
+//!
+//! | Part | Its job |
+//! |---|---|
+//! | [`scenario`] | reads a scenario from a file, or [generates](scenario::generate) one |
+//! | [`cluster`] | starts and stops the processes. A test that steers by hand can use a [`Cluster`] directly. |
+//! | [`evidence`] | holds what is known at the end, in the form that the [`oracle`] checks |
+//! | [`report`] | writes the verdicts and the figures |
+//! | `observe` | follows the network while it runs |
+//! | `users`, `faults` | carry out the scenario's events |
+//! | [`run`] | puts these together |
 
 pub mod cluster;
 pub mod evidence;
-pub mod generate;
+mod faults;
+mod observe;
+mod options;
 pub mod report;
 pub mod run;
 pub mod scenario;
+mod time;
+mod users;
 
 pub use cluster::Cluster;
 pub use scenario::Scenario;
-
-/// Unix time. Every process of a cluster reads this same clock.
-fn now() -> chain::Millis {
-    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().into()
-}

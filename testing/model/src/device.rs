@@ -10,9 +10,9 @@ use seal::PreferredPolka;
 use store::{MemoryStore, Store};
 use vault::{BasaltHeight, Path, Sats, Way};
 
+use crate::fixture::{Fixture, epoch};
 use crate::memo::Memo;
-use crate::stage::{Stage, epoch};
-use crate::story::{Basalt, Block, Clock, Disk, Motion, Payout, Set};
+use crate::state::{Basalt, Block, Clock, Disk, Motion, Payout, Set};
 use crate::{Bounds, Rule};
 
 /// Where custody keeps its pledges.
@@ -20,7 +20,7 @@ const PLEDGES: &str = "pledges";
 
 /// All that a device sees.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) struct Sight {
+pub(crate) struct View {
     pub(crate) disk: Disk,
     pub(crate) basalt: Basalt,
     pub(crate) heaviest: Block,
@@ -28,7 +28,7 @@ pub(crate) struct Sight {
     pub(crate) polka: Option<Motion>,
 }
 
-impl Sight {
+impl View {
     pub(crate) fn of(disk: &Disk, basalt: &Basalt) -> Self {
         Self { disk: disk.clone(), basalt: basalt.clone(), heaviest: Block::A2, polka: None }
     }
@@ -41,7 +41,7 @@ impl Sight {
 
 /// What a coordinator asks of a device.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Ask {
+pub struct SignRequest {
     pub(crate) relies_on: Block,
     /// What the device's voter says that it is locked on.
     pub(crate) lock: Option<Block>,
@@ -57,10 +57,10 @@ pub(crate) struct Reading {
 }
 
 pub(crate) struct Rules {
-    pub(crate) stage: Stage,
+    pub(crate) fixture: Fixture,
     without: Option<Rule>,
-    readings: Memo<Sight, Arc<Reading>>,
-    signatures: Memo<(Sight, Ask), Option<(Disk, Payout)>>,
+    readings: Memo<View, Arc<Reading>>,
+    signatures: Memo<(View, SignRequest), Option<(Disk, Payout)>>,
 }
 
 struct Node {
@@ -71,17 +71,17 @@ struct Node {
 
 impl Rules {
     pub(crate) fn new(bounds: &Bounds) -> Self {
-        let stage = Stage::new(bounds.federation);
-        Self { stage, without: bounds.without, readings: Memo::default(), signatures: Memo::default() }
+        let fixture = Fixture::new(bounds.federation);
+        Self { fixture, without: bounds.without, readings: Memo::default(), signatures: Memo::default() }
     }
 
-    pub(crate) fn read(&self, sight: Sight) -> Arc<Reading> {
-        self.readings.ask(sight, |sight| {
-            let node = self.rebuild(sight);
-            let motions = Block::ALL.into_iter().flat_map(|block| sight.disk.motions(block));
+    pub(crate) fn read(&self, view: View) -> Arc<Reading> {
+        self.readings.ask(view, |view| {
+            let node = self.rebuild(view);
+            let motions = Block::ALL.into_iter().flat_map(|block| view.disk.motions(block));
             Arc::new(Reading {
-                disk: self.disk_of(&node, sight),
-                best: self.stage.newest(&node.chain, node.chain.tip()).expect("it has blocks"),
+                disk: self.disk_of(&node, view),
+                best: self.fixture.newest(&node.chain, node.chain.tip()).expect("it has blocks"),
                 votes: motions.filter(|&motion| self.votes_for(&node, motion)).collect(),
             })
         })
@@ -91,42 +91,43 @@ impl Rules {
     pub(crate) fn learn(&self, disk: &Disk, seal: Motion) -> Option<Disk> {
         let mut disk = disk.clone();
         let unpledged = Disk { pledges: None, ..disk.clone() };
-        self.read(Sight::blind(&unpledged)).votes.contains(&seal).then(|| {
+        self.read(View::blind(&unpledged)).votes.contains(&seal).then(|| {
             disk.seals.push(seal);
-            self.read(Sight::blind(&disk)).disk.clone()
+            self.read(View::blind(&disk)).disk.clone()
         })
     }
 
     /// The payout that the device signs, and its disk afterwards.
-    pub(crate) fn sign(&self, sight: Sight, ask: Ask) -> Option<(Disk, Payout)> {
-        self.signatures.ask((sight, ask), |(sight, ask)| {
-            let mut node = self.rebuild(sight);
-            let (payout, terms) = self.terms(sight, ask);
+    pub(crate) fn sign(&self, view: View, ask: SignRequest) -> Option<(Disk, Payout)> {
+        self.signatures.ask((view, ask), |(view, ask)| {
+            let mut node = self.rebuild(view);
+            let (payout, terms) = self.terms(view, ask);
             let draft = testing::draft(&node.custody, &node.chain, Terms::Payout(terms)).ok()?;
-            let lock = ask.lock.filter(|_| self.without != Some(Rule::Lock)).map(|lock| self.stage.id(lock));
+            let lock =
+                ask.lock.filter(|_| self.without != Some(Rule::Lock)).map(|lock| self.fixture.id(lock));
             let is_overridden = self.without == Some(Rule::ParentsChain)
                 && testing::validate(&node.custody, &node.chain, lock, &draft.proposal)
                     == Err(Refusal::OffParentsChain);
             let signs = testing::propose(&mut node.custody, &node.chain, lock, draft.proposal.clone());
             (signs || is_overridden).then(|| {
                 let first = self
-                    .stage
+                    .fixture
                     .payouts
-                    .ask([&sight.basalt.mined[..], &[payout]].concat(), |_| draft.clone().into());
+                    .ask([&view.basalt.mined[..], &[payout]].concat(), |_| draft.clone().into());
                 assert_eq!(first.tx, draft.tx, "the same terms make the same transaction on every device");
-                (self.disk_of(&node, sight), payout)
+                (self.disk_of(&node, view), payout)
             })
         })
     }
 
     /// Of the two leaves it picks the one that needs fewer devices, whenever that is open.
-    fn terms(&self, sight: &Sight, ask: &Ask) -> (Payout, PayoutTerms) {
-        let from = sight.basalt.mined.last().map_or(Set::First, |parent| parent.to);
-        let by_emergency = sight.basalt.clock >= if from == Set::First { Clock::Late } else { Clock::Later };
-        let payout = Payout { relies_on: ask.relies_on, to: sight.disk.office(), by_emergency };
+    fn terms(&self, view: &View, ask: &SignRequest) -> (Payout, PayoutTerms) {
+        let from = view.basalt.mined.last().map_or(Set::First, |parent| parent.to);
+        let by_emergency = view.basalt.clock >= if from == Set::First { Clock::Late } else { Clock::Later };
+        let payout = Payout { relies_on: ask.relies_on, to: view.disk.office(), by_emergency };
         let path = if by_emergency { Path::Emergency } else { Path::Normal };
         let terms = PayoutTerms {
-            relies_on: self.stage.id(ask.relies_on),
+            relies_on: self.fixture.id(ask.relies_on),
             to: epoch(payout.to),
             way: Way::Script { path, members: if by_emergency || from == Set::First { 1 } else { 2 } },
             rate: MARKET_RATE,
@@ -136,7 +137,7 @@ impl Rules {
     }
 
     fn votes_for(&self, Node { chain, custody, .. }: &Node, motion: Motion) -> bool {
-        let (seal, must_agree) = (self.stage.seal(motion), &custody.must_agree(chain));
+        let (seal, must_agree) = (self.fixture.seal(motion), &custody.must_agree(chain));
         let world = seal::World {
             is_derived: &|_| true,
             chain,
@@ -151,24 +152,24 @@ impl Rules {
     }
 
     /// Follows the order of `Replica::heed_basalt`.
-    fn rebuild(&self, sight: &Sight) -> Node {
-        let (stage, store) = (&self.stage, self.stage.disk(sight.heaviest));
-        let mut chain = stage.network.open(store.clone());
-        for &seal in &sight.disk.seals {
-            chain.add_seal(stage.seal(seal)).expect("it has passed the checks before");
+    fn rebuild(&self, view: &View) -> Node {
+        let (fixture, store) = (&self.fixture, self.fixture.disk(view.heaviest));
+        let mut chain = fixture.network.open(store.clone());
+        for &seal in &view.disk.seals {
+            chain.add_seal(fixture.seal(seal)).expect("it has passed the checks before");
         }
-        if let Some(block) = sight.disk.sealed {
-            chain.settle(stage.id(block)).expect("it agrees with the seals");
+        if let Some(block) = view.disk.sealed {
+            chain.settle(fixture.id(block)).expect("it agrees with the seals");
         }
-        store.put(PLEDGES, Vec::new(), sight.disk.pledges.clone());
-        let mut custody = Custody::open(stage.network.genesis.clone(), store.clone(), vec![device(0)]);
-        stage.basalt(&sight.basalt).show(&mut custody, &chain);
+        store.put(PLEDGES, Vec::new(), view.disk.pledges.clone());
+        let mut custody = Custody::open(fixture.network.genesis.clone(), store.clone(), vec![device(0)]);
+        fixture.basalt(&view.basalt).show(&mut custody, &chain);
 
-        let mut favourite = PreferredPolka::default();
-        if let Some(polka) = sight.polka.filter(|_| self.without != Some(Rule::FollowLock)) {
-            favourite.handle_lock(&stage.lock(polka), &chain).expect("the polka is genuine");
+        let mut preferred = PreferredPolka::default();
+        if let Some(polka) = view.polka.filter(|_| self.without != Some(Rule::FollowLock)) {
+            preferred.handle_lock(&fixture.lock(polka), &chain).expect("the polka is genuine");
         }
-        chain.prefer(favourite.block_to_prefer(
+        chain.prefer(preferred.block_to_prefer(
             custody.preferred(),
             custody.basalt_height().unwrap_or_default(),
             &chain,
@@ -178,12 +179,12 @@ impl Rules {
         Node { store, chain, custody }
     }
 
-    fn disk_of(&self, node: &Node, sight: &Sight) -> Disk {
+    fn disk_of(&self, node: &Node, view: &View) -> Disk {
         let is_empty_list = |bytes: &Vec<u8>| bytes.iter().all(|&byte| byte == 0);
         let pledges = node.store.get(PLEDGES, &[]).filter(|bytes| !is_empty_list(bytes));
         Disk {
-            seals: sight.disk.seals.clone(),
-            sealed: self.stage.newest(&node.chain, node.chain.sealed()),
+            seals: view.disk.seals.clone(),
+            sealed: self.fixture.newest(&node.chain, node.chain.sealed()),
             pledges: pledges.filter(|_| self.without != Some(Rule::Pledge)),
         }
     }

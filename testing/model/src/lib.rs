@@ -1,7 +1,7 @@
 //! Every interleaving of the baton, the seal, taking office and the emergency, in a small federation.
 //!
 //! The simulation samples long histories of the whole system. This checks all short histories of the part where two
-//! authorities meet: the devices' seal, and Basalt as the judge after the deadline.
+//! authorities meet: the devices' seal, and Basalt as the arbiter after the deadline.
 //!
 //! **Real.** To decide anything, a device is rebuilt as a real [`chain::Chain`] and [`cosign::Custody`], with real
 //! blocks, seals and transactions. So these are the production rules: the checks on a statement and a seal, taking
@@ -19,23 +19,23 @@
 //!
 //! | To learn about | Read |
 //! |---|---|
-//! | the blocks and the state | `story.rs` |
-//! | how the real code is asked | `device.rs`, `stage.rs` |
+//! | the blocks and the state | `state.rs` |
+//! | how the real code is asked | `device.rs`, `fixture.rs` |
 //! | what can happen | `steps.rs` |
-//! | what must hold | `properties.rs`, `calm.rs` |
+//! | what must hold | `properties.rs`, `liveness.rs` |
 
-mod calm;
 mod device;
+mod fixture;
+mod liveness;
 mod memo;
 mod properties;
-mod stage;
+mod state;
 mod steps;
-mod story;
 
-pub use device::Ask;
+pub use device::SignRequest;
 pub use properties::Findings;
+pub use state::{Basalt, Block, Clock, Motion, Payout, Set, State};
 pub use steps::{Protocol, Step};
-pub use story::{Basalt, Block, Clock, Motion, Payout, Set, State};
 
 /// How much is explored.
 #[derive(Clone, Copy, Debug)]

@@ -5,7 +5,7 @@ use std::num::NonZero;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 
-use crate::story::{Block, Set, State};
+use crate::state::{Block, Set, State};
 use crate::{Protocol, Step};
 
 pub(crate) fn all() -> Vec<Property<Protocol>> {
@@ -79,7 +79,7 @@ pub struct Findings {
 
 impl Protocol {
     pub(crate) fn paid(&self, state: &State) -> Vec<usize> {
-        self.payments.ask(state.basalt.mined.clone(), |mined| self.rules.stage.payments(mined))
+        self.payments.ask(state.basalt.mined.clone(), |mined| self.rules.fixture.payments(mined))
     }
 
     /// Visits every state, unless a promise breaks first.

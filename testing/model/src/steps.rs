@@ -2,9 +2,9 @@
 
 use stateright::{Model, Property};
 
-use crate::device::{Ask, Rules, Sight};
+use crate::device::{Rules, SignRequest, View};
 use crate::memo::Memo;
-use crate::story::{Block, Clock, Device, Disk, Lineage, Motion, Payout, State};
+use crate::state::{Block, Clock, Device, Disk, Lineage, Motion, Payout, State};
 use crate::{Bounds, properties};
 
 /// The model.
@@ -29,7 +29,7 @@ pub enum Step {
     /// A device catches up with Basalt.
     Read(usize),
     /// A device is asked to sign, at a moment when it finds the payout's fork the heaviest.
-    Sign(usize, Ask),
+    Sign(usize, SignRequest),
     /// Enough devices prevote a motion.
     Polka(Motion),
     /// A device precommits the newest polka, and is locked.
@@ -57,10 +57,10 @@ impl Protocol {
         }
     }
 
-    fn sign(&self, state: &mut State, index: usize, ask: Ask) -> Option<()> {
+    fn sign(&self, state: &mut State, index: usize, ask: SignRequest) -> Option<()> {
         let (device, mut baton) = (&mut state.devices[index], state.basalt.mined.clone());
-        let sight = Sight { heaviest: ask.relies_on.fork(), ..Sight::of(&device.disk, &state.basalt) };
-        let (disk, payout) = self.rules.sign(sight, ask)?;
+        let view = View { heaviest: ask.relies_on.fork(), ..View::of(&device.disk, &state.basalt) };
+        let (disk, payout) = self.rules.sign(view, ask)?;
         baton.push(payout);
         device.update(disk);
         device.signed.insert(baton.clone());
@@ -74,7 +74,7 @@ impl Protocol {
     }
 
     fn votes_for(&self, device: &Device, motion: Motion) -> bool {
-        self.rules.read(Sight::blind(&device.disk)).votes.contains(&motion)
+        self.rules.read(View::blind(&device.disk)).votes.contains(&motion)
     }
 
     fn precommit(&self, state: &mut State, index: usize) -> Option<()> {
@@ -103,7 +103,7 @@ impl Protocol {
                 };
                 state.payouts.len() < self.bounds.payouts || state.payouts.keys().any(is_it)
             };
-            let ask = |relies_on| Step::Sign(index, Ask { relies_on, lock });
+            let ask = |relies_on| Step::Sign(index, SignRequest { relies_on, lock });
             steps.extend(Block::ALL.into_iter().filter(is_in_bounds).map(ask));
         }
     }
@@ -152,7 +152,7 @@ impl Model for Protocol {
             if !state.devices[..index].ends_with(std::slice::from_ref(device)) {
                 self.device_steps(state, index, steps);
             }
-            let votes = &self.rules.read(Sight::blind(&device.disk)).votes;
+            let votes = &self.rules.read(View::blind(&device.disk)).votes;
             votes
                 .iter()
                 .filter(|&&motion| state.lock_allows(device, motion))
@@ -173,7 +173,7 @@ impl Model for Protocol {
             Step::Bury => state.basalt.buried += 1,
             Step::Read(index) => {
                 let device = &mut state.devices[index];
-                device.update(self.rules.read(Sight::of(&device.disk, &state.basalt)).disk.clone());
+                device.update(self.rules.read(View::of(&device.disk, &state.basalt)).disk.clone());
             }
             Step::Sign(index, ask) => self.sign(&mut state, index, ask)?,
             Step::Polka(motion) => state.polkas.push(motion),

@@ -3,7 +3,7 @@
 //! Faults overlap freely, within the limits of `docs/security.md`: one lost disk at a time, or else one gang of
 //! hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block
 //! unless the run has no deposits.
-//! Devices that are traitors throughout use up that allowance.
+//! Devices that are hostile throughout use up that allowance.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use store::MemoryStore;
 
-use crate::handicaps::{Handicaps, draw_devices, draw_lags};
-use crate::{Cluster, Dice, FederationSize, HostId, Users, Weather, forgery};
+use crate::permanent_faults::{PermanentFaults, draw_devices, draw_lags};
+use crate::{Cluster, FederationSize, HostId, LinkConditions, SeededRng, Users, forgery};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
@@ -89,7 +89,7 @@ const KINDS: &[(Kind, u32)] = &[
 
 /// What puts a fault right.
 #[derive(Debug)]
-enum Remedy {
+enum Repair {
     Start(Vec<HostId>),
     Resume(HostId),
     Reinstall(Vec<HostId>),
@@ -104,13 +104,13 @@ enum Remedy {
 }
 
 pub(crate) struct Faults {
-    dice: Dice,
-    handicaps: Handicaps,
+    rng: SeededRng,
+    permanent: PermanentFaults,
     /// Each run leaves some kinds out, so that the others get room to meet in odd ways.
     kinds: Vec<(Kind, u32)>,
     mean_gap: Millis,
     next_at: Millis,
-    remedies: Vec<(Millis, Remedy)>,
+    repairs: Vec<(Millis, Repair)>,
     backups: BTreeMap<HostId, Arc<MemoryStore>>,
     /// The hosts that have lost their memory, or their honesty, and not yet recovered.
     unsound: Vec<HostId>,
@@ -118,23 +118,23 @@ pub(crate) struct Faults {
 }
 
 impl Faults {
-    /// Draws the run's handicaps too, and imposes them.
-    pub(crate) fn new(mut dice: Dice, cluster: &mut Cluster) -> Self {
-        let handicaps = Handicaps::draw(&mut dice, cluster);
-        tracing::info!(?handicaps);
-        handicaps.impose(cluster);
-        let mut kinds: Vec<_> = KINDS.iter().copied().filter(|_| dice.random_ratio(2, 3)).collect();
+    /// Draws the run's permanent faults too, and imposes them.
+    pub(crate) fn new(mut rng: SeededRng, cluster: &mut Cluster) -> Self {
+        let permanent = PermanentFaults::draw(&mut rng, cluster);
+        tracing::info!(?permanent);
+        permanent.impose(cluster);
+        let mut kinds: Vec<_> = KINDS.iter().copied().filter(|_| rng.random_ratio(2, 3)).collect();
         // Long outages are then common, so that the emergency comes.
-        kinds.extend(cluster.blueprint().has_deadline_in_reach().then_some((Kind::Outage, 6)));
-        let mean_gap = Millis(dice.random_range(500..=3_000));
-        let (remedies, backups) = (Vec::new(), BTreeMap::new());
+        kinds.extend(cluster.topology().has_deadline_in_reach().then_some((Kind::Outage, 6)));
+        let mean_gap = Millis(rng.random_range(500..=3_000));
+        let (repairs, backups) = (Vec::new(), BTreeMap::new());
         Self {
-            dice,
-            handicaps,
+            rng,
+            permanent,
             kinds,
             mean_gap,
             next_at: mean_gap,
-            remedies,
+            repairs,
             backups,
             unsound: Vec::new(),
             count: 0,
@@ -149,36 +149,36 @@ impl Faults {
     /// Causes and ends the faults that are due.
     pub(crate) fn act(&mut self, cluster: &mut Cluster, users: &mut Users) {
         let now = cluster.now();
-        self.remedy(cluster, now);
+        self.repair(cluster, now);
         self.unsound.retain(|&host| !cluster.is_ready(host) || cluster.is_hostile(host));
         if now < self.next_at {
             return;
         }
-        self.next_at = now + Millis(self.dice.random_range(0..=2 * self.mean_gap.0));
-        let Ok(&(kind, _)) = self.kinds.choose_weighted(&mut self.dice, |&(_, weight)| weight) else {
+        self.next_at = now + Millis(self.rng.random_range(0..=2 * self.mean_gap.0));
+        let Ok(&(kind, _)) = self.kinds.choose_weighted(&mut self.rng, |&(_, weight)| weight) else {
             return;
         };
-        let host = cluster.hosts().choose(&mut self.dice).unwrap_or(HostId(0));
+        let host = cluster.hosts().choose(&mut self.rng).unwrap_or(HostId(0));
         self.count += 1;
-        let remedy = self.cause(kind, host, cluster, users);
+        let repair = self.cause(kind, host, cluster, users);
         let longest =
-            if kind == Kind::Outage { 45_000 } else { [300, 3_000, 15_000][self.dice.random_range(0..3)] };
-        let until = now + Millis(self.dice.random_range(longest / 4..=longest));
-        tracing::info!(at = now.0, ?kind, host = host.0, ?remedy, until = until.0, "fault");
-        self.remedies.extend(remedy.map(|remedy| (until, remedy)));
+            if kind == Kind::Outage { 45_000 } else { [300, 3_000, 15_000][self.rng.random_range(0..3)] };
+        let until = now + Millis(self.rng.random_range(longest / 4..=longest));
+        tracing::info!(at = now.0, ?kind, host = host.0, ?repair, until = until.0, "fault");
+        self.repairs.extend(repair.map(|repair| (until, repair)));
     }
 
     /// Ends every fault.
-    pub(crate) fn relent(&mut self, cluster: &mut Cluster) {
-        self.remedy(cluster, Millis::MAX);
+    pub(crate) fn heal_all(&mut self, cluster: &mut Cluster) {
+        self.repair(cluster, Millis::MAX);
     }
 
     /// Ends the faults that were to last no longer than `until`.
-    fn remedy(&mut self, cluster: &mut Cluster, until: Millis) {
-        for (_, remedy) in self.remedies.extract_if(.., |(at, _)| *at <= until) {
-            remedy.apply(cluster, &self.handicaps);
+    fn repair(&mut self, cluster: &mut Cluster, until: Millis) {
+        for (_, repair) in self.repairs.extract_if(.., |(at, _)| *at <= until) {
+            repair.apply(cluster, &self.permanent);
         }
-        self.handicaps.traitors.iter().for_each(|&host| cluster.compromise(host));
+        self.permanent.adversaries.iter().for_each(|&host| cluster.compromise(host));
     }
 
     fn cause(
@@ -187,71 +187,71 @@ impl Faults {
         host: HostId,
         cluster: &mut Cluster,
         users: &mut Users,
-    ) -> Option<Remedy> {
-        let dice = &mut self.dice;
+    ) -> Option<Repair> {
+        let rng = &mut self.rng;
         let some_hosts: Vec<_> =
-            cluster.hosts().filter(|&other| other == host || dice.random_ratio(1, 3)).collect();
+            cluster.hosts().filter(|&other| other == host || rng.random_ratio(1, 3)).collect();
         match kind {
             Kind::Crash => return Some(crash(cluster, vec![host])),
             Kind::Blackout => return Some(crash(cluster, cluster.hosts().collect())),
             // One at a time, or there would never be enough signers left for the emergency leaf.
             Kind::Outage if cluster.hosts().filter(|&host| cluster.replica(host).is_none()).count() > 1 => {}
             Kind::Outage => {
-                let down = draw_outage(dice, cluster);
+                let down = draw_outage(rng, cluster);
                 return Some(crash(cluster, down));
             }
             Kind::Pause => {
                 cluster.pause(host);
-                return Some(Remedy::Resume(host));
+                return Some(Repair::Resume(host));
             }
             Kind::Wipe | Kind::OldDisk | Kind::Compromise => return self.unsettle(kind, host, cluster),
             Kind::Partition => {
-                cluster.cut_off(&some_hosts, dice.random_ratio(2, 3));
+                cluster.cut_off(&some_hosts, rng.random_ratio(2, 3));
                 tracing::info!(?some_hosts, "cut off");
-                return Some(Remedy::Heal);
+                return Some(Repair::Heal);
             }
             Kind::Storm => {
-                cluster.set_weather(draw_storm(dice));
-                return Some(Remedy::Clear);
+                cluster.set_conditions(draw_storm(rng));
+                return Some(Repair::Clear);
             }
             Kind::Skew => {
-                let most = if dice.random() { 500 } else { 15_000 };
-                cluster.skew_clock(host, dice.random_range(-most..=most));
-                return Some(Remedy::SetClock(host));
+                let most = if rng.random() { 500 } else { 15_000 };
+                cluster.skew_clock(host, rng.random_range(-most..=most));
+                return Some(Repair::SetClock(host));
             }
             Kind::HideBasalt => {
-                cluster.hide_basalt(&if dice.random() { some_hosts } else { cluster.hosts().collect() });
-                return Some(Remedy::ShowBasalt);
+                cluster.hide_basalt(&if rng.random() { some_hosts } else { cluster.hosts().collect() });
+                return Some(Repair::ShowBasalt);
             }
             Kind::SlowBlocks => {
-                let longest = Millis([300, 1_500, 8_000][dice.random_range(0..3)]);
-                cluster.slow_blocks(&draw_lags(dice, cluster, longest));
-                return Some(Remedy::SpeedUpBlocks);
+                let longest = Millis([300, 1_500, 8_000][rng.random_range(0..3)]);
+                cluster.slow_blocks(&draw_lags(rng, cluster, longest));
+                return Some(Repair::SpeedUpBlocks);
             }
             Kind::FeeJump => {
-                cluster.set_market_rate([1, 5, 30, 200, 1_500][dice.random_range(0..5)]);
-                return Some(Remedy::LowerFees);
+                cluster.set_market_rate([1, 5, 30, 200, 1_500][rng.random_range(0..5)]);
+                return Some(Repair::LowerFees);
             }
             Kind::Squeeze => self.squeeze(cluster),
             Kind::Vote => self.vote(cluster),
             Kind::Withhold => {
                 cluster.call(host, |replica, _| replica.withhold());
-                return Some(Remedy::Reinstall(vec![host]));
+                return Some(Repair::Reinstall(vec![host]));
             }
             Kind::KeepBack => {
-                cluster.keep_back(if dice.random() { 1.0 } else { dice.random() });
-                return Some(Remedy::StopKeepingBack);
+                cluster.keep_back(if rng.random() { 1.0 } else { rng.random() });
+                return Some(Repair::StopKeepingBack);
             }
             Kind::Heckle => cluster.heckle(host, 100),
-            Kind::BasaltReorg => cluster.reorg_basalt(dice.random_range(1..BURIED_DEPTH)),
-            Kind::DeepBasaltReorg => cluster.reorg_basalt(dice.random_range(BURIED_DEPTH..2 * BURIED_DEPTH)),
-            Kind::LarkspurReorg => note(kind, fork(cluster, host, dice.random_range(1..=16), dice).is_some()),
+            Kind::BasaltReorg => cluster.reorg_basalt(rng.random_range(1..BURIED_DEPTH)),
+            Kind::DeepBasaltReorg => cluster.reorg_basalt(rng.random_range(BURIED_DEPTH..2 * BURIED_DEPTH)),
+            Kind::LarkspurReorg => note(kind, fork(cluster, host, rng.random_range(1..=16), rng).is_some()),
             Kind::Pin => self.pin(cluster, users),
             Kind::Fill | Kind::HiddenFill => return self.fill(kind, cluster, users),
             Kind::ForgeBaton => note(kind, users.forge_baton(cluster)),
             Kind::Steer => {
                 let (throttle, target) =
-                    (dice.random_range(0.1..0.6), cluster.keys(host).choose(dice).copied());
+                    (rng.random_range(0.1..0.6), cluster.keys(host).choose(rng).copied());
                 cluster.steer(host, Some(Hashrate::from_share(throttle)), target);
             }
         }
@@ -259,7 +259,7 @@ impl Faults {
     }
 
     fn vote(&mut self, cluster: &mut Cluster) {
-        for host in cluster.producers().filter(|_| self.dice.random_ratio(3, 4)) {
+        for host in cluster.producers().filter(|_| self.rng.random_ratio(3, 4)) {
             cluster.call(host, |replica, _| {
                 let last = replica.chain().turnouts().next_back()?.epoch;
                 replica.vote_to_keep(last, true).ok()
@@ -268,41 +268,41 @@ impl Faults {
     }
 
     fn squeeze(&mut self, cluster: &mut Cluster) {
-        self.handicaps.market_rate += self.dice.random_range(2..=10);
-        cluster.set_market_rate(self.handicaps.market_rate);
-        cluster.reorg_basalt(self.dice.random_range(1..BURIED_DEPTH));
+        self.permanent.market_rate += self.rng.random_range(2..=10);
+        cluster.set_market_rate(self.permanent.market_rate);
+        cluster.reorg_basalt(self.rng.random_range(1..BURIED_DEPTH));
     }
 
     fn pin(&mut self, cluster: &mut Cluster, users: &Users) {
         let market = cluster.ledger().market_rate().sat_per_kvb();
-        let rate = Rate::from_sat_per_kvb(self.dice.random_range(100..=market * 3 / 2));
+        let rate = Rate::from_sat_per_kvb(self.rng.random_range(100..=market * 3 / 2));
         note(Kind::Pin, users.pin(cluster, rate));
-        if self.dice.random() {
-            self.handicaps.market_rate += 1;
-            cluster.set_market_rate(self.handicaps.market_rate);
+        if self.rng.random() {
+            self.permanent.market_rate += 1;
+            cluster.set_market_rate(self.permanent.market_rate);
         }
     }
 
-    fn fill(&mut self, kind: Kind, cluster: &mut Cluster, users: &mut Users) -> Option<Remedy> {
-        let times_market = |times: u64| Rate::from_sat_per_vb(self.handicaps.market_rate * times);
+    fn fill(&mut self, kind: Kind, cluster: &mut Cluster, users: &mut Users) -> Option<Repair> {
+        let times_market = |times: u64| Rate::from_sat_per_vb(self.permanent.market_rate * times);
         if kind == Kind::HiddenFill {
-            cluster.fill_unseen(Some(times_market(self.dice.random_range(2..=100))));
-            return Some(Remedy::EndHiddenFill);
+            cluster.fill_unseen(Some(times_market(self.rng.random_range(2..=100))));
+            return Some(Repair::EndHiddenFill);
         }
-        let rate = times_market(self.dice.random_range(1..=10));
-        note(kind, users.fill(cluster, rate, self.dice.random_range(1..=4)));
+        let rate = times_market(self.rng.random_range(1..=10));
+        note(kind, users.fill(cluster, rate, self.rng.random_range(1..=4)));
         None
     }
 
     /// The faults after which a host cannot be held to what it said before.
-    fn unsettle(&mut self, kind: Kind, host: HostId, cluster: &mut Cluster) -> Option<Remedy> {
+    fn unsettle(&mut self, kind: Kind, host: HostId, cluster: &mut Cluster) -> Option<Repair> {
         for other in cluster.hosts() {
-            if !self.backups.contains_key(&other) || (other != host && self.dice.random()) {
+            if !self.backups.contains_key(&other) || (other != host && self.rng.random()) {
                 self.backups.insert(other, cluster.backup(other));
             }
         }
         let is_one_device_too_many = kind != Kind::Compromise
-            && !self.handicaps.traitors.is_empty()
+            && !self.permanent.adversaries.is_empty()
             && cluster.devices().any(|device| device == host);
         if !self.unsound.is_empty() || is_one_device_too_many {
             return None;
@@ -313,34 +313,34 @@ impl Faults {
             Kind::OldDisk => cluster.swap_disk(host, self.backups.get(&host)?),
             _ => cluster.swap_disk(host, &MemoryStore::default()),
         }
-        Some(Remedy::Reinstall(self.unsound.clone()))
+        Some(Repair::Reinstall(self.unsound.clone()))
     }
 
     /// A minority of the devices, often those that lead, with any number of producers: at times the whole committee.
     fn gang(&mut self, cluster: &Cluster) -> Vec<HostId> {
-        let dice = &mut self.dice;
+        let rng = &mut self.rng;
         let count =
-            dice.random_range(0..=cluster.blueprint().federation.spare() - self.handicaps.traitors.len());
-        let mut gang = draw_devices(dice, cluster, count);
-        let share = dice.random_range(0.0..=1.0);
-        gang.extend(cluster.producers().filter(|_| dice.random_bool(share)));
+            rng.random_range(0..=cluster.topology().federation.spare() - self.permanent.adversaries.len());
+        let mut gang = draw_devices(rng, cluster, count);
+        let share = rng.random_range(0.0..=1.0);
+        gang.extend(cluster.producers().filter(|_| rng.random_bool(share)));
         gang
     }
 }
 
 /// As many devices as the emergency leaf can do without, or half the producers.
-fn draw_outage(dice: &mut Dice, cluster: &Cluster) -> Vec<HostId> {
-    let FederationSize { devices, emergency_threshold, .. } = cluster.blueprint().federation;
-    if dice.random() {
-        cluster.devices().choose_multiple(dice, devices - emergency_threshold)
+fn draw_outage(rng: &mut SeededRng, cluster: &Cluster) -> Vec<HostId> {
+    let FederationSize { devices, emergency_threshold, .. } = cluster.topology().federation;
+    if rng.random() {
+        cluster.devices().choose_multiple(rng, devices - emergency_threshold)
     } else {
-        cluster.producers().choose_multiple(dice, cluster.producers().count() / 2)
+        cluster.producers().choose_multiple(rng, cluster.producers().count() / 2)
     }
 }
 
-fn draw_storm(dice: &mut Dice) -> Weather {
-    let [loss, duplication, reordering] = std::array::from_fn(|_| dice.random_range(0.0..0.3));
-    Weather { delay: Millis(dice.random_range(5..=400)), loss, duplication, reordering }
+fn draw_storm(rng: &mut SeededRng) -> LinkConditions {
+    let [loss, duplication, reordering] = std::array::from_fn(|_| rng.random_range(0.0..0.3));
+    LinkConditions { delay: Millis(rng.random_range(5..=400)), loss, duplication, reordering }
 }
 
 /// For the faults that need the right moment.
@@ -348,35 +348,35 @@ fn note(kind: Kind, took_effect: bool) {
     tracing::info!(?kind, took_effect);
 }
 
-fn crash(cluster: &mut Cluster, hosts: Vec<HostId>) -> Remedy {
+fn crash(cluster: &mut Cluster, hosts: Vec<HostId>) -> Repair {
     hosts.iter().for_each(|&host| cluster.crash(host));
-    Remedy::Start(hosts)
+    Repair::Start(hosts)
 }
 
-impl Remedy {
-    fn apply(self, cluster: &mut Cluster, handicaps: &Handicaps) {
+impl Repair {
+    fn apply(self, cluster: &mut Cluster, permanent: &PermanentFaults) {
         match self {
             Self::Start(hosts) => hosts.into_iter().for_each(|host| cluster.start(host)),
             Self::Resume(host) => cluster.resume(host),
-            Self::Reinstall(hosts) => crash(cluster, hosts).apply(cluster, handicaps),
+            Self::Reinstall(hosts) => crash(cluster, hosts).apply(cluster, permanent),
             Self::Heal => cluster.heal(),
-            Self::Clear => cluster.set_weather(Weather::FAIR),
+            Self::Clear => cluster.set_conditions(LinkConditions::FAIR),
             Self::SetClock(host) => cluster.skew_clock(host, 0),
             Self::ShowBasalt => cluster.hide_basalt(&[]),
-            Self::SpeedUpBlocks => cluster.slow_blocks(&handicaps.block_lags),
+            Self::SpeedUpBlocks => cluster.slow_blocks(&permanent.block_lags),
             Self::EndHiddenFill => cluster.fill_unseen(None),
             Self::StopKeepingBack => cluster.keep_back(0.0),
-            Self::LowerFees => cluster.set_market_rate(handicaps.market_rate),
+            Self::LowerFees => cluster.set_market_rate(permanent.market_rate),
         }
     }
 }
 
 /// Offers `host` a longer branch in place of its newest `depth` blocks, with freshly drawn producers.
-pub(crate) fn fork(cluster: &mut Cluster, host: HostId, depth: u64, dice: &mut Dice) -> Option<()> {
-    let blueprint = cluster.blueprint().clone();
+pub(crate) fn fork(cluster: &mut Cluster, host: HostId, depth: u64, rng: &mut SeededRng) -> Option<()> {
+    let topology = cluster.topology().clone();
     cluster.call(host, |replica, now| {
         let base = replica.chain().tip().height.minus(depth);
-        let branch = forgery::branch(&blueprint, replica.chain(), base, depth + 1, now, dice)?;
+        let branch = forgery::branch(&topology, replica.chain(), base, depth + 1, now, rng)?;
         branch.into_iter().try_for_each(|block| replica.submit_block(block, now).ok())
     })?
 }

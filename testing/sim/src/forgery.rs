@@ -4,23 +4,23 @@ use chain::testing::device;
 use chain::{Attestation, Block, BlockId, Chain, Hashrate, Height, Now, Seal, Statement, precommit_digest};
 use rand::seq::IndexedRandom;
 
-use crate::{Blueprint, Dice};
+use crate::{SeededRng, Topology};
 
 /// `length` blocks with freshly drawn producers, on the block at `base`. `None` if they cannot be won by `now`.
 pub(crate) fn branch(
-    blueprint: &Blueprint,
+    topology: &Topology,
     chain: &Chain,
     base: Height,
     length: u64,
     now: Now,
-    dice: &mut Dice,
+    rng: &mut SeededRng,
 ) -> Option<Vec<Block>> {
-    let (genesis, (rig, owner)) = (chain.genesis(), blueprint.spare_rig());
+    let (genesis, (rig, owner)) = (chain.genesis(), topology.spare_rig());
     let mut parent = chain.header_at(base)?;
     let next = |_| {
         let slots = parent.slot.next()..=genesis.slot_at(now.wall);
         let ticket = chain.lottery().next_win(rig, Hashrate::MAX, slots)?;
-        let block = chain.lottery().mine(&parent, ticket, *genesis.advertised.choose(dice)?, &owner);
+        let block = chain.lottery().mine(&parent, ticket, *genesis.advertised.choose(rng)?, &owner);
         parent = block.header;
         Some(block)
     };
@@ -28,7 +28,7 @@ pub(crate) fn branch(
 }
 
 /// The next seal for `chain`, of any block at all, signed by every device and every member.
-pub(crate) fn seal(blueprint: &Blueprint, chain: &Chain, block: BlockId) -> Seal {
+pub(crate) fn seal(topology: &Topology, chain: &Chain, block: BlockId) -> Seal {
     let (network, office, last) = (chain.network(), chain.office(), chain.last_seal_number());
     let statement = Statement {
         number: last.next(),
@@ -42,9 +42,12 @@ pub(crate) fn seal(blueprint: &Blueprint, chain: &Chain, block: BlockId) -> Seal
     let precommit = |secret: vault::SecretKey| {
         Some((chain.genesis().federation.index_of(&secret.key())?, secret.sign(&digest)))
     };
-    let commit = (0..blueprint.federation.devices).map(device).filter_map(precommit).collect();
-    let producers =
-        blueprint.outfits().into_iter().skip(blueprint.federation.devices).flat_map(|outfit| outfit.keys);
+    let commit = (0..topology.federation.devices).map(device).filter_map(precommit).collect();
+    let producers = topology
+        .outfits()
+        .into_iter()
+        .skip(topology.federation.devices)
+        .flat_map(|process_config| process_config.keys);
     let attestations = producers.map(|secret| Attestation::sign(network, &secret, block, last)).collect();
     Seal { statement, round: 0, commit, attestations }
 }

@@ -5,34 +5,34 @@
 //!
 //! | Part | Its job |
 //! |---|---|
-//! | [`Blueprint`] | founds a network |
+//! | [`Topology`] | founds a network |
 //! | [`Cluster`] | runs real replicas and Basalt's real ledger, and can break them, or keep back and replay what they sign |
 //! | [`Users`] | withdraw, deposit and ask |
 //! | `faults.rs` | draws what goes wrong for a while |
-//! | `handicaps.rs` | draws what is wrong throughout |
+//! | `permanent_faults.rs` | draws what is wrong throughout |
 //! | `forgery.rs` | makes blocks and seals that no process made |
 //! | [`Rigging`] | has all the devices and a miner attack the election |
-//! | `treason.rs` | ends a run with a seal that no node may follow |
-//! | [`Checker`] | judges what users were told, and Basalt's blocks, against the promises |
+//! | `conflicting_seal.rs` | ends a run with a seal that no node may follow |
+//! | [`Checker`] | checks what users were told, and Basalt's blocks, against the promises |
 //! | [`run()`] | puts these together |
 
-mod blueprint;
 mod check;
 mod cluster;
+mod conflicting_seal;
 mod faults;
 mod forgery;
-mod handicaps;
+mod permanent_faults;
 mod rigging;
 mod run;
-mod treason;
+mod topology;
 mod users;
 
-pub use blueprint::{Blueprint, FederationSize};
 pub use check::{Checker, Violation};
-pub use cluster::{Cluster, HostId, Weather};
+pub use cluster::{Cluster, HostId, LinkConditions};
 pub use rigging::{Rigging, Tactic};
 pub use run::{Failure, Summary, Trial, run};
+pub use topology::{FederationSize, Topology};
 pub use users::Users;
 
 /// The only source of chance.
-type Dice = rand_chacha::ChaCha8Rng;
+type SeededRng = rand_chacha::ChaCha8Rng;

@@ -10,8 +10,8 @@ use rand::seq::IndexedRandom;
 use vault::{Epoch, Path};
 
 use crate::check::Accomplice;
-use crate::run::BEAT;
-use crate::{Blueprint, Cluster, Dice, FederationSize, HostId, Trial, Violation, faults};
+use crate::run::TICK;
+use crate::{Cluster, FederationSize, HostId, SeededRng, Topology, Trial, Violation, faults};
 
 /// How long the members are left in peace after each election, to attest it.
 const PEACE: Millis = Millis(8_000);
@@ -37,7 +37,7 @@ pub struct Rigging {
     pub trial: Trial,
     /// The accomplice's machine.
     pub accomplice: HostId,
-    dice: Dice,
+    rng: SeededRng,
 }
 
 impl Tactic {
@@ -54,25 +54,25 @@ impl Rigging {
         let honest = honest.map(|share| (share * f64::from(100 - percent) * 100.0).round() as u32);
         let producers: Vec<_> = [percent * 100].into_iter().chain(honest).collect();
         let committee_size = producers.len().min(20);
-        let blueprint =
-            Blueprint { federation, producers, committee_size, epoch_blocks, ..Blueprint::default() };
+        let topology =
+            Topology { federation, producers, committee_size, epoch_blocks, ..Topology::default() };
 
-        let mut trial = Trial::new(blueprint, seed);
+        let mut trial = Trial::new(topology, seed);
         let accomplice = HostId(federation.devices as u8);
         trial.cluster.connect_to_all(accomplice);
-        trial.checker.beware_of(Accomplice { keys: trial.cluster.keys(accomplice), percent });
+        trial.checker.set_accomplice(Accomplice { keys: trial.cluster.keys(accomplice), percent });
         trial.cluster.devices().chain([accomplice]).for_each(|host| trial.cluster.compromise(host));
-        Self { trial, accomplice, dice: crate::run::stream(seed, 3) }
+        Self { trial, accomplice, rng: crate::run::stream(seed, 3) }
     }
 
     /// The short run that a seed stands for.
     pub(crate) fn play(seed: u64) -> Result<(), (Millis, Violation)> {
-        let mut dice = crate::run::stream(seed, 4);
-        let federation = if dice.random_ratio(1, 4) { FederationSize::FIFTEEN } else { FederationSize::FOUR };
-        let percent = [5, 19, 19, 32, 32, 32][dice.random_range(0..6)];
-        let mut rigging = Self::new(federation, 5, dice.random_range(60..=100), percent, seed);
+        let mut rng = crate::run::stream(seed, 4);
+        let federation = if rng.random_ratio(1, 4) { FederationSize::FIFTEEN } else { FederationSize::FOUR };
+        let percent = [5, 19, 19, 32, 32, 32][rng.random_range(0..6)];
+        let mut rigging = Self::new(federation, 5, rng.random_range(60..=100), percent, seed);
         let mut attacks =
-            (0..2).map(|_| (*Tactic::ALL.choose(&mut dice).expect("there are tactics"), dice.random()));
+            (0..2).map(|_| (*Tactic::ALL.choose(&mut rng).expect("there are tactics"), rng.random()));
         let outcome = attacks.try_for_each(|(tactic, reach)| rigging.attack(tactic, reach).map(drop));
         let outcome = outcome.and_then(|()| rigging.finish());
         rigging.allow_for_luck(outcome).map_err(|violation| (rigging.trial.cluster.now(), violation))
@@ -90,7 +90,7 @@ impl Rigging {
         // The accomplice itself may have lost the seal when it was restarted.
         let mut chains = cluster.producers().filter_map(|host| Some((host, cluster.replica(host)?.chain())));
         let witness = chains.find(|(_, chain)| chain.offices().iter().any(is_theirs));
-        witness.map_or(outcome, |(host, chain)| checker.hear(host, chain))
+        witness.map_or(outcome, |(host, chain)| checker.observe(host, chain))
     }
 
     /// Plays `tactic` until the open election has closed, and returns its epoch. The victims are the largest pools that
@@ -108,7 +108,7 @@ impl Rigging {
             if tactic == Tactic::Mute {
                 mute_winners(&mut self.trial.cluster, &victims);
             }
-            self.trial.watch_for(BEAT)?;
+            self.trial.watch_for(TICK)?;
         }
         self.trial.cluster.heal();
         victims.iter().for_each(|&host| self.trial.cluster.resume(host));
@@ -130,11 +130,11 @@ impl Rigging {
         let opened = self.trial.cluster.genesis().params.closing_height(Epoch(epoch.0 - 1));
         let depth = |chain: &chain::Chain| chain.tip().height.since(chain.sealed().height.max(opened));
         while self.read(depth) < SAVED_DEPTH + 8 {
-            self.trial.watch_for(BEAT)?;
+            self.trial.watch_for(TICK)?;
         }
         let (pool, cluster) = (HostId(self.accomplice.0 + 1), &mut self.trial.cluster);
         let depth = cluster.replica(pool).map_or(0, |replica| depth(replica.chain()));
-        faults::fork(cluster, pool, depth, &mut self.dice);
+        faults::fork(cluster, pool, depth, &mut self.rng);
         Ok(())
     }
 
@@ -144,8 +144,8 @@ impl Rigging {
 
     fn victims(&self, reach: f64) -> Vec<HostId> {
         let cluster = &self.trial.cluster;
-        let honest = cluster.producers().zip(&cluster.blueprint().producers).skip(1);
-        let mut left = (reach * f64::from(cluster.blueprint().producers[1..].iter().sum::<u32>())) as u32;
+        let honest = cluster.producers().zip(&cluster.topology().producers).skip(1);
+        let mut left = (reach * f64::from(cluster.topology().producers[1..].iter().sum::<u32>())) as u32;
         let fits = |(host, &share): (HostId, &u32)| {
             left = left.checked_sub(share)?;
             Some(host)
@@ -157,7 +157,7 @@ impl Rigging {
 /// Until the next beat, loses all that is sent by the `pools` that win a slot by then.
 fn mute_winners(cluster: &mut Cluster, pools: &[HostId]) {
     let (genesis, wall) = (cluster.genesis().clone(), cluster.genesis().start_ms + cluster.now());
-    let slots = genesis.slot_at(wall)..=genesis.slot_at(wall + BEAT);
+    let slots = genesis.slot_at(wall)..=genesis.slot_at(wall + TICK);
     let wins = |host: &HostId| {
         let Some(pool) = cluster.replica(*host) else { return false };
         pool.rigs()

@@ -10,7 +10,7 @@ use chain::testing::account;
 use chain::{Action, GenesisHash, Request};
 use vault::{Key, Sats, Vault};
 
-use crate::blueprint::{ACCOUNTS, OPENING_BALANCE};
+use crate::topology::{ACCOUNTS, OPENING_BALANCE};
 use crate::{Cluster, HostId};
 
 /// A pin or a filler is this many tenths of the largest transaction, and so fills most of its cluster.

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::value_parser;
 use lab::Scenario;
-use lab::generate::{Generated, Preset, Scale, generate};
+use lab::scenario::generate::{Generated, Preset, Scale, generate};
 use lab::scenario::{ChainTime, FeeMarket};
 use vault::Sats;
 

@@ -97,7 +97,7 @@ impl Setup {
             nodes: nodes.into(),
             speed,
             seed,
-            front_door: None,
+            api_address: None,
             derivation: Derivation { shared: self.share_derivations, extra_seconds: self.derive_seconds },
             measured,
         })

@@ -3,7 +3,7 @@
 use api::PageQuery;
 use lab::cluster::NodeId;
 
-use crate::stage::{PATIENCE, Play, Stage};
+use crate::stage::{Play, Stage, TIMEOUT};
 
 /// The first running device in the newest seal's order.
 async fn coordinator(stage: &Stage) -> NodeId {
@@ -35,7 +35,7 @@ async fn busy_coordinator(stage: &mut Stage) -> NodeId {
 async fn survives_four_coordinators(strike: fn(&mut Stage, [NodeId; 1])) {
     let mut stage = Stage::open(Play { withdrawals: 4_000, ..Play::default() }).await;
     for _ in 0..4 {
-        let device = tokio::time::timeout(PATIENCE, busy_coordinator(&mut stage)).await.unwrap();
+        let device = tokio::time::timeout(TIMEOUT, busy_coordinator(&mut stage)).await.unwrap();
         strike(&mut stage, [device]);
         stage.pays(10).await;
     }

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use vault::{Key, Signature};
 
-use crate::network::{Network, PATIENCE, eventually};
+use crate::network::{Network, TIMEOUT, eventually};
 use crate::stranger::{Stranger, connect, scribble};
 
 const VICTIM: NodeId = NodeId::Device(0);
@@ -41,7 +41,7 @@ async fn keep_up(stranger: &mut Stranger, deed: impl AsyncFn(&Stranger, u64) -> 
         if !deed(stranger, count).await || (count % 1000 == 0 && !stranger.send(presence(&[])).await) {
             return;
         }
-        assert!(began.elapsed() < PATIENCE, "the node puts up with the flood");
+        assert!(began.elapsed() < TIMEOUT, "the node puts up with the flood");
     }
 }
 
@@ -200,7 +200,7 @@ async fn a_caller_that_says_nothing_or_speaks_no_protocol_is_let_go() {
     mute.until_hung_up_on().await;
     for mut socket in sockets {
         let mut answer = Vec::new();
-        drop(tokio::time::timeout(PATIENCE, socket.read_to_end(&mut answer)).await.unwrap());
+        drop(tokio::time::timeout(TIMEOUT, socket.read_to_end(&mut answer)).await.unwrap());
     }
 
     trial.nothing_else_happened().await;

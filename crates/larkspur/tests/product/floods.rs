@@ -10,7 +10,7 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::http::{answer, call, lone_node, recipient, signer};
-use crate::network::{Network, PATIENCE, until};
+use crate::network::{Network, TIMEOUT, until};
 
 const VICTIM: &str = "device-1";
 
@@ -34,7 +34,7 @@ async fn send_from(address: u16, network: &Network, bytes: &[u8]) -> Option<TcpS
 
 async fn flood(network: &Network, addresses: u16, each: u16, bytes: &[u8]) -> Vec<TcpStream> {
     let sending = (0..addresses * each).map(|n| send_from(n / each, network, bytes));
-    let held = Vec::from_iter(timeout(PATIENCE, join_all(sending)).await.unwrap().into_iter().flatten());
+    let held = Vec::from_iter(timeout(TIMEOUT, join_all(sending)).await.unwrap().into_iter().flatten());
     assert!(!held.is_empty(), "the flood never reached the node");
     held
 }
@@ -90,7 +90,7 @@ async fn long_answers_and_event_streams_that_nobody_reads_stay_within_the_budget
         let pipelined = format!("GET /v1/{path} HTTP/1.1\r\nHost: x\r\n\r\n").repeat(2);
         let mut held = flood(&network, 700, 1, pipelined.as_bytes()).await;
         // Each gets the start of its answer, or is evicted.
-        timeout(PATIENCE, join_all(held.iter_mut().map(|stream| stream.read_u8()))).await.unwrap();
+        timeout(TIMEOUT, join_all(held.iter_mut().map(|stream| stream.read_u8()))).await.unwrap();
         assert_serves_others(&network).await;
     }
     assert_within_budget(&network, before);
@@ -105,6 +105,6 @@ async fn a_client_that_stops_sending_or_stops_reading_is_hung_up_on() {
     let stalls = [Vec::new(), b"GET / HTTP/1.1\r\n".to_vec(), unfinished_body(10)].map(async |bytes| {
         _ = send_from(2, &network, &bytes).await.unwrap().read_to_end(&mut Vec::new()).await;
     });
-    timeout(PATIENCE, join_all(stalls)).await.unwrap();
+    timeout(TIMEOUT, join_all(stalls)).await.unwrap();
     until("the node hangs up", async || not_reading.write_all(b"\r\n").await.err()).await;
 }

@@ -226,7 +226,7 @@ async fn read(stream: &mut EventStream, heard: &mut [Vec<u64>; 2], paid: usize) 
             assert!(heard[1].len() <= heard[0].len(), "a withdrawal was paid before it was saved");
         }
     };
-    tokio::time::timeout(crate::network::PATIENCE, reading).await.unwrap();
+    tokio::time::timeout(crate::network::TIMEOUT, reading).await.unwrap();
 }
 
 #[tokio::test]
@@ -281,7 +281,7 @@ async fn a_payment_that_basalt_undoes_and_mines_again_is_told_again() {
     let request = signer(&network).await(0, recipient(), 1_000);
     let mut stream = answer(async || node.events(None).await).await.unwrap();
     let mut mined_at = async || loop {
-        let event = tokio::time::timeout(crate::network::PATIENCE, stream.next()).await;
+        let event = tokio::time::timeout(crate::network::TIMEOUT, stream.next()).await;
         if let Event::Paid(request) = event.unwrap().unwrap().unwrap() {
             return request.withdrawal.unwrap().payment.unwrap().basalt_height;
         }

@@ -14,7 +14,7 @@ pub use self::branch::{Branch, ChainError};
 use crate::scripts::ScriptChecker;
 use crate::{Mempool, Rate, Rules, genesis_block, mining};
 
-/// BIP 113: time locks are judged by the median time of this many blocks.
+/// BIP 113: time locks are compared with the median time of this many blocks.
 const MEDIAN_TIME_SPAN: usize = 11;
 
 /// A chain of blocks, its unspent coins and its mempool. The same calls always give the same results.

@@ -108,7 +108,7 @@ pub enum Error {
     Rejected(#[from] Reject),
     /// The faucet cannot pay.
     #[error(transparent)]
-    Faucet(#[from] faucet::Dry),
+    Faucet(#[from] faucet::InsufficientFunds),
 }
 
 /// A server that has loaded its chain and holds its ports.

@@ -18,7 +18,7 @@ use super::{Config, Error, p2p};
 use crate::faucet::{self, Faucet};
 use crate::log::{self, Event};
 use crate::scripts::MAX_INLINE_INPUTS;
-use crate::{Branch, ClientId, Ledger, Mempool, Rate, Reject, Viewpoints, genesis_block, standard};
+use crate::{Branch, ClientId, Ledger, Mempool, MempoolViews, Rate, Reject, genesis_block, standard};
 
 /// The ledger keeps this many blocks in memory, to undo them.
 const MAX_REORG_DEPTH: u32 = 100;
@@ -42,7 +42,7 @@ struct Miner {
 pub(super) struct Service {
     ledger: RwLock<Ledger>,
     /// Never locked before `ledger`.
-    viewpoints: std::sync::RwLock<Viewpoints>,
+    views: std::sync::RwLock<MempoolViews>,
     miner: Mutex<Miner>,
     faucet: Mutex<Faucet>,
     store: Store,
@@ -72,7 +72,7 @@ impl Service {
         let grant = needs_grant.then(|| ledger.plan_grant(faucet::endowment()));
         let service = Self {
             ledger: RwLock::new(ledger),
-            viewpoints: Viewpoints::new(config.divergence, config.seed).into(),
+            views: MempoolViews::new(config.divergence, config.seed).into(),
             miner: Mutex::new(Miner { paused: config.start_paused }),
             faucet: Mutex::default(),
             store,
@@ -118,16 +118,16 @@ impl Service {
 
     /// The mempool as `client` sees it. A caller that names no client sees the truth.
     pub(super) fn mempool<'a>(&self, ledger: &'a Ledger, client: Option<ClientId>) -> Cow<'a, Mempool> {
-        let seen_by = |client| self.viewpoints().mempool(ledger, client, log::now_ms());
+        let seen_by = |client| self.views().mempool(ledger, client, log::now_ms());
         client.map_or(Cow::Borrowed(ledger.mempool()), seen_by)
     }
 
-    pub(super) fn viewpoints(&self) -> std::sync::RwLockReadGuard<'_, Viewpoints> {
-        self.viewpoints.read().unwrap_or_else(PoisonError::into_inner)
+    pub(super) fn views(&self) -> std::sync::RwLockReadGuard<'_, MempoolViews> {
+        self.views.read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(super) fn viewpoints_mut(&self) -> std::sync::RwLockWriteGuard<'_, Viewpoints> {
-        self.viewpoints.write().unwrap_or_else(PoisonError::into_inner)
+    pub(super) fn viewpoints_mut(&self) -> std::sync::RwLockWriteGuard<'_, MempoolViews> {
+        self.views.write().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(super) fn tip(&self) -> Tip {

@@ -1,6 +1,6 @@
 //! The faucet under the load of a run.
 
-use basalt::faucet::{Dry, Faucet, endowment};
+use basalt::faucet::{Faucet, InsufficientFunds, endowment};
 use basalt::{Ledger, Rate, Rules};
 use bitcoin::Txid;
 
@@ -38,6 +38,6 @@ fn a_payment_does_not_wait_behind_one_that_the_market_has_left_behind() {
 #[test]
 fn a_large_payment_joins_coins_and_one_too_large_is_refused() {
     let (mut faucet, mut ledger) = (Faucet::default(), Ledger::new(Rules::default(), endowment()));
-    assert_eq!(faucet.pay(&ledger, &[output(20_000_000 * COIN)], None), Err(Dry));
+    assert_eq!(faucet.pay(&ledger, &[output(20_000_000 * COIN)], None), Err(InsufficientFunds));
     pay(&mut faucet, &mut ledger, 35_000 * COIN);
 }

@@ -9,4 +9,4 @@ mod pins;
 mod reorgs;
 mod replacement;
 mod scripts;
-mod viewpoints;
+mod views;

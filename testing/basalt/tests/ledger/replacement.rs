@@ -35,7 +35,7 @@ fn a_pinned_transaction_is_replaced_only_by_paying_for_the_pin_too() {
 }
 
 #[test]
-fn cluster_limits_are_judged_after_the_eviction() {
+fn cluster_limits_are_checked_after_the_eviction() {
     let mut world = World::new();
     let parent = first_output(world.send(world.coin(0), 1, 1));
     world.send(parent, 2300, 1);

@@ -1,4 +1,4 @@
-//! That the interpreter really judges each input, and that its work holds up nobody else.
+//! That the interpreter really checks each input, and that its work holds up nobody else.
 
 use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The vault's script, judged by Basalt: which spends are mined, and which never are.
+//! The vault's script, checked by Basalt: which spends are mined, and which never are.
 
 #![cfg(test)]
 

@@ -14,11 +14,11 @@ use crate::scenario::{BLOCK_SECONDS, Scenario};
 
 /// Turns a file's relative hashrates into the lottery's. The opening ones add up to one block in 30 seconds.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Shares {
+pub(super) struct HashrateScale {
     total: f64,
 }
 
-impl Shares {
+impl HashrateScale {
     pub(super) fn of(scenario: &Scenario) -> Self {
         Self { total: scenario.producers.iter().sum() }
     }
@@ -93,7 +93,7 @@ fn warm_up(scenario: &Scenario, keys: &[Key], params: &Params, seed: u64) -> any
 
 /// A rig for each key, and a spare that wins every slot, so that a staged branch can outgrow any other at once.
 fn rigs(scenario: &Scenario, keyring: Keyring) -> Vec<Rig> {
-    let shares = Shares::of(scenario);
+    let shares = HashrateScale::of(scenario);
     let ceilings = scenario.highest_shares().into_iter().map(|share| shares.hashrate(share));
     let spare = Hashrate::from_share(BLOCK_SECONDS as f64);
     let rig = |(number, ceiling)| Rig { owner: keyring.rig(RigId(number)).key(), ceiling };

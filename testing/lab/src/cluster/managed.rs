@@ -1,7 +1,7 @@
 //! One Larkspur node of a cluster: its files, and the faults that it is under.
 //!
 //! A fault must hold across a restart, and reach a node that is hung when it is set. So it is written to the node's
-//! settings, and a task of its own tells the running node until the node has heard.
+//! settings, and a task of its own tells the running node until the node has applied it.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -17,9 +17,11 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use vault::{Key, SecretKey};
 
-use super::founding::Shares;
+use super::founding::HashrateScale;
 use super::service::{DATA_DIR, Service};
-use super::{GENESIS_FILE, Keyring, NodeId};
+use super::{Keyring, NodeId};
+
+pub(super) const GENESIS_FILE: &str = "genesis.json";
 
 /// A call that was given up on could still be obeyed after a later one, once its node is resumed.
 const NEVER: Duration = Duration::from_secs(365 * 24 * 3_600);
@@ -33,7 +35,7 @@ pub(super) struct Wiring {
     pub(super) p2p: P2p,
     pub(super) api: SocketAddr,
     /// Where its API is reached, since `api` may stand for every address of its machine.
-    pub(super) door: SocketAddr,
+    pub(super) api_address: SocketAddr,
     pub(super) basalt: Basalt,
     pub(super) elections: Elections,
     /// Whether it has fault controls.
@@ -48,7 +50,7 @@ pub(super) struct ManagedNode {
     pub(super) client: api::Client,
     pub(super) service: Service,
     wanted: watch::Sender<Config>,
-    heard: watch::Receiver<Config>,
+    applied: watch::Receiver<Config>,
     /// A node on another machine is told by that machine.
     messenger: Option<JoinHandle<()>>,
 }
@@ -60,7 +62,7 @@ impl ManagedNode {
         service: Service,
         wiring: Wiring,
         keyring: Keyring,
-        (producers, shares): (&[(usize, f64)], Shares),
+        (producers, shares): (&[(usize, f64)], HashrateScale),
     ) -> anyhow::Result<Self> {
         let key_file = |name: &str, keys: Vec<SecretKey>| -> anyhow::Result<Vec<PathBuf>> {
             if keys.is_empty() {
@@ -100,7 +102,7 @@ impl ManagedNode {
             basalt: wiring.basalt,
             faults: wiring.faults,
         };
-        Self::configured(id, &keyring.identity(id), service, config, wiring.door)
+        Self::configured(id, &keyring.identity(id), service, config, wiring.api_address)
     }
 
     /// Another machine with this one's settings and keys, but for its identity and its sockets.
@@ -125,15 +127,15 @@ impl ManagedNode {
         identity: &SecretKey,
         service: Service,
         config: Config,
-        door: SocketAddr,
+        api_address: SocketAddr,
     ) -> anyhow::Result<Self> {
         service.configure(&config.to_toml()?)?;
-        let client = api::Client::new(format!("http://{door}"));
-        let ((wanted, news), (told, heard)) = (watch::channel(config.clone()), watch::channel(config));
+        let client = api::Client::new(format!("http://{api_address}"));
+        let ((wanted, news), (told, applied)) = (watch::channel(config.clone()), watch::channel(config));
         let telling =
             keep_telling(client.clone().with_timeout(NEVER), service.dir.join(DATA_DIR), news, told);
         let messenger = service.is_here().then(|| tokio::spawn(telling));
-        Ok(Self { id, identity: Identity::of(identity), client, service, wanted, heard, messenger })
+        Ok(Self { id, identity: Identity::of(identity), client, service, wanted, applied, messenger })
     }
 
     /// Changes the node's faults or rigs, now and for its later lives.
@@ -157,10 +159,10 @@ impl ManagedNode {
         self.wanted.borrow().faults.compromised
     }
 
-    /// Waits until the running node has heard of every change.
+    /// Waits until the running node has applied every change.
     pub(super) async fn has_heard(&self) {
         let wanted = self.wanted.borrow().clone();
-        let _ = self.heard.clone().wait_for(|heard| *heard == wanted).await;
+        let _ = self.applied.clone().wait_for(|applied| *applied == wanted).await;
     }
 }
 
@@ -200,13 +202,13 @@ async fn keep_telling(
     client: api::Client,
     data_dir: PathBuf,
     mut wanted: watch::Receiver<Config>,
-    heard: watch::Sender<Config>,
+    applied: watch::Sender<Config>,
 ) {
-    // Once a call has failed, the node may have restarted from any settings since those it last heard of.
+    // Once a call has failed, the node may have restarted from any settings since those it last applied.
     let mut unsure = false;
     while unsure || wanted.changed().await.is_ok() {
         let config = wanted.borrow_and_update().clone();
-        let known = if unsure { Vec::new() } else { as_faults(&heard.borrow()) };
+        let known = if unsure { Vec::new() } else { as_faults(&applied.borrow()) };
         unsure = false;
         for fault in as_faults(&config).iter().filter(|fault| !known.contains(fault)) {
             if inject(&client, &data_dir, fault).await.is_err() {
@@ -217,7 +219,7 @@ async fn keep_telling(
         if unsure {
             tokio::time::sleep(RETRY).await;
         } else {
-            heard.send_replace(config);
+            applied.send_replace(config);
         }
     }
 }

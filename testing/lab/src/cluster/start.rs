@@ -14,12 +14,14 @@ use node::config::{Basalt, Faults, P2p};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
-use super::founding::{Founding, Shares};
+use super::founding::{Founding, HashrateScale};
 use super::layout::{Layout, Site};
-use super::managed::{self, ManagedNode, Wiring};
+use super::managed::{self, GENESIS_FILE, ManagedNode, Wiring};
+use super::ports::Ports;
 use super::process::Group;
+use super::running::ACCEPTANCE_LOG;
 use super::service::{DATA_DIR, Program, Service};
-use super::{ACCEPTANCE_LOG, Cluster, GENESIS_FILE, Keyring, NodeBinary, NodeId, Options, Ports};
+use super::{Cluster, Keyring, NodeBinary, NodeId, Options};
 use crate::scenario::{FeeMarket, OPENING_MARKET_RATE, Scenario};
 
 const BASALT_DIR: &str = "basalt";
@@ -78,19 +80,19 @@ impl Cluster {
         };
         let mut ports = Ports::default();
 
-        let doors @ [site, for_peers] = match layout {
+        let sockets @ [site, for_peers] = match layout {
             Some(layout) => layout.basalt()?,
             None => [ports.take()?, ports.take()?].map(Site::loopback),
         };
         let mut basalt = service(subcommand(&options.binary, "basalt"), BASALT_DIR, site)?;
         let settings = basalt::server::Config {
             divergence: divergence(scenario, options.speed),
-            ..basalt_settings(&basalt.dir, doors, basalt_outputs, &genesis, options.seed)?
+            ..basalt_settings(&basalt.dir, sockets, basalt_outputs, &genesis, options.seed)?
         };
         let control = basalt::control::Client::new(site.address, &settings.credential)?;
         start_basalt(&mut basalt, settings, &control).await?;
 
-        let shares = Shares::of(scenario);
+        let shares = HashrateScale::of(scenario);
         let (program, testing, p2p) = match &options.node_binary {
             None => (subcommand(&options.binary, "node"), true, Some(for_peers.address)),
             // An older build would refuse the setting for Basalt's port for peers.
@@ -110,7 +112,7 @@ impl Cluster {
             let service = service(program.clone(), &managed::dir_name(id), at)?;
             nodes.push(ManagedNode::new(id, service, wiring, keyring, (&keys, shares))?);
         }
-        let soon = crate::now() + time_to_start(scenario, &genesis, nodes.len()).into();
+        let soon = crate::time::now() + time_to_start(scenario, &genesis, nodes.len()).into();
         genesis.start_ms = layout.map_or(soon, |layout| layout.start);
         if basalt.is_here() {
             write_for_clients(&dir, keyring, &nodes)?;
@@ -133,7 +135,7 @@ impl Cluster {
     }
 
     async fn begin(&self) -> anyhow::Result<()> {
-        tokio::time::sleep(self.genesis.start_ms.since(crate::now()).into()).await;
+        tokio::time::sleep(self.genesis.start_ms.since(crate::time::now()).into()).await;
         Ok(self.control.resume().await?)
     }
 }
@@ -215,9 +217,9 @@ fn sites(
     if let Some(layout) = layout {
         return ids.enumerate().map(|(place, id)| Ok((id, layout.node(place)?))).collect();
     }
-    let mut front_door = options.front_door.filter(|&address| ports.reserve(address));
+    let mut api_address = options.api_address.filter(|&address| ports.reserve(address));
     ids.map(|id| {
-        let api = front_door.take().map_or_else(|| ports.take(), Ok)?;
+        let api = api_address.take().map_or_else(|| ports.take(), Ok)?;
         Ok((id, [api, ports.take()?].map(Site::loopback)))
     })
     .collect()
@@ -256,7 +258,7 @@ fn wire(
             Wiring {
                 p2p,
                 api: api.listen,
-                door: api.address,
+                api_address: api.address,
                 basalt,
                 elections,
                 testing,

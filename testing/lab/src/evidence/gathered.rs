@@ -28,11 +28,11 @@ pub struct Evidence {
     /// What each process cost.
     pub usage: Vec<(ProcessId, Usage)>,
     /// What each node that answered at the end had counted since its last start.
-    pub meters: BTreeMap<NodeId, Meters>,
+    pub metrics: BTreeMap<NodeId, Metrics>,
     /// What they had cost, every few seconds.
     pub readings: Vec<Reading>,
     /// Each restart after which the node became ready.
-    pub comebacks: Vec<Comeback>,
+    pub recoveries: Vec<Recovery>,
     /// The faults, and what went wrong on the way.
     pub notes: Notes,
 }
@@ -52,7 +52,7 @@ pub struct Reading {
 
 /// How long a node took after a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Comeback {
+pub struct Recovery {
     /// Which.
     pub node: NodeId,
     /// Whether its disk was empty.
@@ -67,7 +67,7 @@ pub struct Comeback {
 
 /// A node's own counts of what reached it.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Meters {
+pub struct Metrics {
     /// The height of its best chain.
     pub height: u64,
     /// The blocks that it has seen, on any branch.
@@ -85,16 +85,16 @@ pub struct Meters {
 impl Evidence {
     /// The evidence of a run that never began.
     pub(crate) fn of_nothing(scenario: &Scenario, genesis: Genesis, reason: String) -> Self {
-        let ended = crate::now();
+        let ended = crate::time::now();
         let empty = Records::new(Arc::new(Genesis { start_ms: ended, ..genesis }));
         Self {
             records: Records { unfinished: Some(reason), orders: orders_of(scenario), ..empty },
             ended,
             acceptance_log: PathBuf::new(),
             usage: Vec::new(),
-            meters: BTreeMap::new(),
+            metrics: BTreeMap::new(),
             readings: Vec::new(),
-            comebacks: Vec::new(),
+            recoveries: Vec::new(),
             notes: Notes::default(),
         }
     }

@@ -9,6 +9,6 @@ mod timeline;
 pub use analysis::{Analysis, WithdrawalOutcome};
 pub(crate) use block_tree::BlockTree;
 pub(crate) use gathered::orders_of;
-pub use gathered::{Comeback, Evidence, Meters, Reading};
+pub use gathered::{Evidence, Metrics, Reading, Recovery};
 pub use notes::{Availability, Notes};
 pub use timeline::Timeline;

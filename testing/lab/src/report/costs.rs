@@ -8,7 +8,7 @@ use vault::musig::{AggregateKey, AggregateNonce, NonceSource};
 use vault::{Digest, Epoch, SecretKey, Way};
 
 use super::roles::Roles;
-use super::{Recycle, Spread};
+use super::{Percentiles, Recycle};
 use crate::cluster::Usage;
 use crate::evidence::{Analysis, Evidence, Reading, WithdrawalOutcome};
 
@@ -23,7 +23,7 @@ pub struct Term {
     /// How many Larkspur blocks it lasted.
     pub blocks: u64,
     /// Of the withdrawals that reached depth 12 in it.
-    pub signing_wait_ms: Option<Spread>,
+    pub signing_wait_ms: Option<Percentiles>,
     /// The CPU time of all devices for each block, which brings a seal and a payout.
     pub device_cpu_ms_per_block: f64,
     /// The most memory that any device had held by its end.
@@ -58,7 +58,7 @@ pub(super) fn terms(evidence: &Evidence, analysis: &Analysis, roles: &Roles) -> 
         Some(Term {
             epoch: first.office,
             blocks,
-            signing_wait_ms: Spread::of(
+            signing_wait_ms: Percentiles::of(
                 analysis
                     .outcomes
                     .iter()

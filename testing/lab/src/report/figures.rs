@@ -6,8 +6,9 @@ use serde::Serialize;
 use vault::{BasaltHeight, Sats};
 
 use super::roles::{Roles, usage_by_role};
-use super::{NetworkFigures, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs, ratio};
-use crate::evidence::{Analysis, Availability, Comeback, Evidence, WithdrawalOutcome};
+use super::stats::{chain_hours, ratio};
+use super::{NetworkFigures, Percentiles, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs};
+use crate::evidence::{Analysis, Availability, Evidence, Recovery, WithdrawalOutcome};
 use oracle::{Election, Spend, VaultHistory};
 
 /// The figures of one run.
@@ -20,13 +21,13 @@ pub struct Figures {
     /// The rate at which Basalt accepted them, in an hour of real time, from the first to the last.
     pub accepted_per_real_hour: Option<f64>,
     /// Depth 12 to mined, in Basalt blocks. The very next block counts as 1.
-    pub wait_blocks: Option<Spread>,
+    pub wait_blocks: Option<Percentiles>,
     /// Submission to recorded, in Larkspur blocks. The very next block counts as 1.
-    pub recording_wait_blocks: Option<Spread>,
+    pub recording_wait_blocks: Option<Percentiles>,
     /// The same for the account that made the most of them.
-    pub busiest_account_recording_wait_blocks: Option<Spread>,
+    pub busiest_account_recording_wait_blocks: Option<Percentiles>,
     /// What they paid as fees.
-    pub withdrawal_fee_sats: Option<Spread>,
+    pub withdrawal_fee_sats: Option<Percentiles>,
     /// What all requests paid into the reserve.
     pub request_fees: Sats,
     /// How many accounts transfers opened.
@@ -34,7 +35,7 @@ pub struct Figures {
     /// The part of them that the very next block paid.
     pub share_in_first_block: Option<f64>,
     /// Depth 12 to accepted by Basalt, in real milliseconds.
-    pub signing_wait_ms: Option<Spread>,
+    pub signing_wait_ms: Option<Percentiles>,
     /// The mean of that wait.
     pub mean_signing_wait_ms: Option<f64>,
     /// That mean over Basalt's block interval. While it is small, it is the share that must miss a block, whatever the run's luck.
@@ -64,7 +65,8 @@ pub struct Figures {
     /// One for each signer set that was in office.
     pub terms: Vec<Term>,
     /// One for each restart.
-    pub comebacks: Vec<Comeback>,
+    #[serde(rename = "comebacks")]
+    pub recoveries: Vec<Recovery>,
     /// How many payouts paid the measured withdrawals.
     pub payouts: usize,
     /// How the nodes held up.
@@ -81,33 +83,11 @@ pub struct Waits {
     /// How many they are.
     pub withdrawals: usize,
     /// Depth 12 to mined, in Basalt blocks.
-    pub wait_blocks: Spread,
+    pub wait_blocks: Percentiles,
     /// The part of them that the very next block paid.
     pub share_in_first_block: f64,
     /// Depth 12 to accepted by Basalt, in real milliseconds.
-    pub signing_wait_ms: Spread,
-}
-
-/// Nearest-rank percentiles.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Spread {
-    /// The median.
-    pub p50: i64,
-    /// All but the slowest twentieth.
-    pub p95: i64,
-    /// All but the slowest hundredth.
-    pub p99: i64,
-    /// The slowest.
-    pub max: i64,
-}
-
-impl Spread {
-    pub(super) fn of(mut samples: Vec<i64>) -> Option<Self> {
-        samples.sort_unstable();
-        let at =
-            |percent: usize| samples.get((samples.len() * percent).div_ceil(100).checked_sub(1)?).copied();
-        Some(Self { p50: at(50)?, p95: at(95)?, p99: at(99)?, max: at(100)? })
-    }
+    pub signing_wait_ms: Percentiles,
 }
 
 impl Waits {
@@ -117,8 +97,8 @@ impl Waits {
         Some(Self {
             withdrawals: blocks.len(),
             share_in_first_block: ratio(at_once as f64, blocks.len() as f64)?,
-            wait_blocks: Spread::of(blocks)?,
-            signing_wait_ms: Spread::of(
+            wait_blocks: Percentiles::of(blocks)?,
+            signing_wait_ms: Percentiles::of(
                 outcomes.iter().filter_map(|outcome| outcome.signing_wait_ms()).collect(),
             )?,
         })
@@ -162,7 +142,7 @@ impl Figures {
         let recycles = Recycle::all(evidence, history);
         let roles = Roles::new(evidence, nodes);
         let recording = |outcomes: &[&WithdrawalOutcome]| {
-            Spread::of(outcomes.iter().filter_map(|outcome| outcome.recording_wait_blocks()).collect())
+            Percentiles::of(outcomes.iter().filter_map(|outcome| outcome.recording_wait_blocks()).collect())
         };
         let signing = || measured.iter().filter_map(|outcome| outcome.signing_wait_ms());
         let mean_signing_wait_ms = ratio(signing().sum::<i64>() as f64, signing().count() as f64);
@@ -174,14 +154,14 @@ impl Figures {
                 .and_then(|mean| ratio(mean, interval.0 as f64)),
             recording_wait_blocks: recording(&measured),
             busiest_account_recording_wait_blocks: recording(&of_busiest_account(evidence, &measured)),
-            withdrawal_fee_sats: Spread::of(
+            withdrawal_fee_sats: Percentiles::of(
                 measured.iter().filter_map(|outcome| outcome.fee?.0.try_into().ok()).collect(),
             ),
             request_fees: analysis.audit.charges.fees,
             accounts_opened: analysis.audit.charges.accounts_opened,
             accepted_per_real_hour: ratio(measured.len() as f64 * 3_600_000.0, accepting.0 as f64),
             withdrawals_measured: measured.len(),
-            withdrawals_per_hour: ratio(measured.len() as f64, super::chain_hours(evidence, span)),
+            withdrawals_per_hour: ratio(measured.len() as f64, chain_hours(evidence, span)),
             share_in_first_block: waits.map(|it| it.share_in_first_block),
             wait_blocks: waits.map(|it| it.wait_blocks),
             signing_wait_ms: waits.map(|it| it.signing_wait_ms),
@@ -200,10 +180,10 @@ impl Figures {
             elections: analysis.audit.elections.clone(),
             recycles,
             terms: costs::terms(evidence, analysis, &roles),
-            comebacks: evidence.comebacks.clone(),
+            recoveries: evidence.recoveries.clone(),
             payouts: payouts().count(),
             service: evidence.notes.service,
-            network: NetworkFigures::of(evidence.meters.values()),
+            network: NetworkFigures::of(evidence.metrics.values()),
             roles: usage_by_role(evidence, &roles),
         }
     }
@@ -243,9 +223,9 @@ mod tests {
 
     #[test]
     fn the_p99_ignores_the_slowest_hundredth_and_no_more() {
-        let waits = |slow| Spread::of([vec![1; 200 - slow], vec![9; slow]].concat()).unwrap();
+        let waits = |slow| Percentiles::of([vec![1; 200 - slow], vec![9; slow]].concat()).unwrap();
         assert_eq!((waits(2).p99, waits(2).max), (1, 9));
         assert_eq!((waits(3).p95, waits(3).p99), (1, 9));
-        assert_eq!(Spread::of(Vec::new()), None);
+        assert_eq!(Percentiles::of(Vec::new()), None);
     }
 }

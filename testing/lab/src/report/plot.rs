@@ -2,8 +2,6 @@
 
 use std::fmt::{self, Write};
 
-use super::html::escape;
-
 const WIDTH: f64 = 960.0;
 const HEIGHT: f64 = 250.0;
 const LEFT: f64 = 56.0;
@@ -127,4 +125,8 @@ fn round_step(rough: f64) -> f64 {
         .into_iter()
         .find(|&step| step >= rough)
         .unwrap_or(10.0 * decade)
+}
+
+pub(super) fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('\'', "&#39;")
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use vault::Sats;
 
-use super::ratio;
+use super::stats::ratio;
 use crate::evidence::{Analysis, Evidence};
 
 /// The reserve is what the vault holds beyond what it owes and its fee outputs, after a block of Basalt's final chain.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use super::ratio;
+use super::stats::ratio;
 use crate::cluster::{NodeId, ProcessId, Usage};
-use crate::evidence::{Evidence, Meters};
+use crate::evidence::{Evidence, Metrics};
 
 /// The cost of the processes in one role.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -55,18 +55,18 @@ impl Roles {
 }
 
 pub(super) fn usage_by_role(evidence: &Evidence, roles: &Roles) -> Vec<RoleUsage> {
-    let mut by_role = BTreeMap::<&str, (Vec<Usage>, Vec<&Meters>)>::new();
+    let mut by_role = BTreeMap::<&str, (Vec<Usage>, Vec<&Metrics>)>::new();
     for &(process, usage) in &evidence.usage {
-        let (usages, meters) = by_role.entry(roles.of(process)).or_default();
+        let (usages, metrics) = by_role.entry(roles.of(process)).or_default();
         usages.push(usage);
         if let ProcessId::Node(node) = process {
-            meters.extend(evidence.meters.get(&node));
+            metrics.extend(evidence.metrics.get(&node));
         }
     }
     let run_seconds = evidence.ended.since(evidence.records.genesis.start_ms).0 as f64 / 1000.0;
-    let sum_up = |(role, (usages, meters)): (&'static str, (Vec<Usage>, Vec<&Meters>))| {
-        let rate = |bytes: fn(&&Meters) -> u64| {
-            ratio(meters.iter().map(bytes).sum::<u64>() as f64 / 1024.0, meters.len() as f64 * run_seconds)
+    let sum_up = |(role, (usages, metrics)): (&'static str, (Vec<Usage>, Vec<&Metrics>))| {
+        let rate = |bytes: fn(&&Metrics) -> u64| {
+            ratio(metrics.iter().map(bytes).sum::<u64>() as f64 / 1024.0, metrics.len() as f64 * run_seconds)
         };
         let seconds = usages.iter().map(|usage| usage.cpu.as_secs_f64());
         RoleUsage {

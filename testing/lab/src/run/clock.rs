@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use crate::scenario::ChainTime;
 
 /// An event waits for its height at most this many times its gap from the one before,
-const PATIENCE: f64 = 10.0;
+const TIMEOUT_FACTOR: f64 = 10.0;
 /// plus this many seconds of chain time.
 const GRACE_SECONDS: f64 = 600.0;
 
@@ -39,7 +39,7 @@ impl EventClock {
     pub(super) fn due(&self, time: ChainTime) -> Instant {
         self.by_height(time).unwrap_or_else(|| {
             let grace = if self.stalled { 0.0 } else { GRACE_SECONDS };
-            self.last_fired + self.wall(PATIENCE * (time.0 - self.last_time.0) + grace)
+            self.last_fired + self.wall(TIMEOUT_FACTOR * (time.0 - self.last_time.0) + grace)
         })
     }
 

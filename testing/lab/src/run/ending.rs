@@ -12,9 +12,9 @@ use vault::{BasaltHeight, Member, SignerSet};
 
 use super::Phase;
 use super::early_end::HURRIED_BLOCK_SECONDS;
-use super::network::Endpoint;
 use super::player::Player;
-use super::watcher;
+use crate::observe::network::Endpoint;
+use crate::observe::watcher;
 
 const POLL: Duration = Duration::from_millis(200);
 /// With very short epochs, two of them may pass without a Basalt block. Luck alone must not fail a run.
@@ -31,7 +31,7 @@ const STALL_BLOCKS: u64 = 100;
 const CATCH_UP: Duration = Duration::from_secs(10);
 
 /// What one node said when the run ended.
-pub(super) struct Closing {
+pub(super) struct FinalState {
     pub(super) endpoint: Endpoint,
     pub(super) status: Status,
     pub(super) vault: VaultSummary,
@@ -47,7 +47,7 @@ struct Mark {
 
 impl Player {
     /// Returns with Basalt paused and nothing left to do, or with the reason for giving up.
-    pub(super) async fn finish(&mut self) -> Result<Closing, String> {
+    pub(super) async fn finish(&mut self) -> Result<FinalState, String> {
         let mut countdown = self.mark();
         // Hostile devices may stall the sweeps and still let set after set take office, each with a later deadline.
         // This is the latest that a set elected by now can have, whether or not it is known to be in office yet.
@@ -64,13 +64,13 @@ impl Player {
             }
             let waiting_for = match self.closing().await {
                 Ok(closing) => {
-                    let patience = LOOSE_END_BLOCKS + self.blocks_for_dust(&closing.vault);
-                    let patient = now.basalt < done_since.get_or_insert(now.basalt).plus(patience);
+                    let grace_blocks = LOOSE_END_BLOCKS + self.blocks_for_dust(&closing.vault);
+                    let may_wait = now.basalt < done_since.get_or_insert(now.basalt).plus(grace_blocks);
                     // The work was done in time, so a recycle that begins during the extra wait gets its own two epochs.
-                    if patient {
+                    if may_wait {
                         countdown = now;
                     }
-                    match self.loose_end(&closing).await.filter(|_| patient) {
+                    match self.loose_end(&closing).await.filter(|_| may_wait) {
                         Some(loose_end) => loose_end,
                         None => match self.freeze().await {
                             Ok(closing) => return Ok(closing),
@@ -154,11 +154,11 @@ impl Player {
     }
 
     /// The front runner's last word, if the queue is empty and no old address holds a coin worth sweeping.
-    async fn closing(&self) -> Result<Closing, String> {
+    async fn closing(&self) -> Result<FinalState, String> {
         if let Some(alarm) = self.alarm() {
             return Err(alarm);
         }
-        let (errands, unsaved) = (self.errands.unfinished(), self.clients.unsaved());
+        let (background, unsaved) = (self.background.unfinished(), self.clients.unsaved());
         let (endpoint, _) = self.network.front_runner().ok_or("no node answers")?;
         let status =
             self.network.status(&endpoint).await.ok_or("the node that is furthest along does not answer")?;
@@ -174,7 +174,7 @@ impl Player {
         let unpaid = status.withdrawals.recorded.saturating_sub(status.withdrawals.paid);
         let coins: usize = old().map(|address| address.coins_worth_sweeping).sum();
         for (count, what) in [
-            (errands as u64, "events are still under way"),
+            (background as u64, "events are still under way"),
             (unsaved as u64, "requests are not saved"),
             (unpaid, "withdrawals are not paid"),
             (handing_over.into(), "handover is not mined"),
@@ -184,14 +184,14 @@ impl Player {
                 return Err(format!("{count} {what}{why}"));
             }
         }
-        Ok(Closing { endpoint, status, vault })
+        Ok(FinalState { endpoint, status, vault })
     }
 
     /// What is still worth a short wait, since it makes for books and committees that are easier to audit.
-    async fn loose_end(&self, Closing { status, vault, .. }: &Closing) -> Option<String> {
+    async fn loose_end(&self, FinalState { status, vault, .. }: &FinalState) -> Option<String> {
         let mempool = self.network.basalt.rpc::<BTreeSet<Txid>>("getrawmempool", json!([]));
         let mempool = timeout(CATCH_UP, mempool).await.ok()?.ok()?;
-        let unmined = self.errands.deposits_sent().iter().filter(|txid| mempool.contains(*txid)).count();
+        let unmined = self.background.deposits_sent().iter().filter(|txid| mempool.contains(*txid)).count();
         let uncredited = vault.deposits.saturating_sub(vault.deposits_credited) + unmined as u64;
         let old = vault.addresses.iter().filter(|address| address.role == AddressRole::Retired);
         let elected = status.turnout.elected > status.office;
@@ -221,7 +221,7 @@ impl Player {
     }
 
     /// Stops Basalt, and makes sure that no block or change of office slipped in first. If one did, Basalt goes on.
-    async fn freeze(&self) -> Result<Closing, String> {
+    async fn freeze(&self) -> Result<FinalState, String> {
         let basalt = &self.network.basalt;
         let frozen = async {
             basalt.pause().await.map_err(|error| error.to_string())?;

@@ -12,13 +12,13 @@ use oracle::{Books, Records, Totals};
 use serde_json::json;
 use vault::{Key, Sats};
 
-use super::ending::Closing;
-use super::history::Entry;
-use super::network::{Endpoint, Network};
+use super::ending::FinalState;
 use super::player::Player;
-use super::watcher;
 use crate::cluster::ProcessId;
 use crate::evidence::{Evidence, orders_of};
+use crate::observe::history::Entry;
+use crate::observe::network::{Endpoint, Network};
+use crate::observe::watcher;
 use crate::scenario::{Action, Scenario};
 
 const ATTEMPTS: u32 = 200;
@@ -26,11 +26,15 @@ const RETRY: Duration = Duration::from_millis(100);
 
 impl Player {
     /// Reads both chains and stops the cluster.
-    pub(super) async fn gather(mut self, scenario: &Scenario, ending: Result<Closing, String>) -> Evidence {
+    pub(super) async fn gather(
+        mut self,
+        scenario: &Scenario,
+        ending: Result<FinalState, String>,
+    ) -> Evidence {
         self.tasks.shutdown().await;
         drop(std::mem::take(&mut self.operators));
         let network = self.network.clone();
-        let (history, ended) = (&network.history, crate::now());
+        let (history, ended) = (&network.history, crate::time::now());
         let warn = |what: &str, error: anyhow::Error| history.warn(format!("{what}: {error:#}"));
         history.record(Entry::End {
             finished: ending.is_ok(),
@@ -38,10 +42,10 @@ impl Player {
         });
         self.cluster.crashes().into_iter().for_each(|(_, crash)| history.warn(crash));
         let mut usage = self.cluster.usage();
-        let meters = super::meters::read(&network).await;
+        let metrics = crate::observe::metrics::read(&network).await;
         // For a node on another machine there is only its own word.
-        let elsewhere = meters.iter().filter(|&(&node, _)| !self.cluster.is_here(node));
-        usage.extend(elsewhere.map(|(&node, meters)| (node.into(), meters.usage)));
+        let elsewhere = metrics.iter().filter(|&(&node, _)| !self.cluster.is_here(node));
+        usage.extend(elsewhere.map(|(&node, metrics)| (node.into(), metrics.usage)));
 
         let basalt =
             self.read_basalt().await.map_err(|error| warn("reading Basalt", error)).unwrap_or_default();
@@ -92,9 +96,9 @@ impl Player {
             ended,
             acceptance_log: log,
             usage,
-            meters,
+            metrics,
             readings: std::mem::take(&mut view.readings),
-            comebacks: std::mem::take(&mut view.comebacks),
+            recoveries: std::mem::take(&mut view.recoveries),
             notes,
         }
     }
@@ -103,7 +107,7 @@ impl Player {
         self.cluster.restart(ProcessId::Basalt)?;
         self.cluster.resume(ProcessId::Basalt)?;
         let basalt = &self.network.basalt;
-        patiently(|| basalt.pause()).await?;
+        with_retries(|| basalt.pause()).await?;
         let mut blocks = Vec::new();
         for height in 0..=basalt.rpc::<u32>("getblockcount", json!([])).await? {
             let hash: BlockHash = basalt.rpc("getblockhash", json!([height])).await?;
@@ -126,7 +130,7 @@ async fn last_word(network: &Network) -> Option<api::Status> {
 }
 
 /// The balance of every account that the scenario names, and of the bystander.
-async fn read_books(network: &Network, scenario: &Scenario, closing: &Closing) -> anyhow::Result<Books> {
+async fn read_books(network: &Network, scenario: &Scenario, closing: &FinalState) -> anyhow::Result<Books> {
     let payees = scenario.events.iter().filter_map(|event| match event.action {
         Action::Deposit { account, .. } | Action::Transfer { to: account, .. } => Some(account),
         _ => None,
@@ -144,10 +148,10 @@ async fn read_books(network: &Network, scenario: &Scenario, closing: &Closing) -
 }
 
 async fn balance(endpoint: &Endpoint, key: Key) -> anyhow::Result<(Key, Sats)> {
-    Ok((key, patiently(|| endpoint.api.account(key)).await?.latest.balance))
+    Ok((key, with_retries(|| endpoint.api.account(key)).await?.latest.balance))
 }
 
-async fn patiently<T, E, F: Future<Output = Result<T, E>>>(call: impl Fn() -> F) -> Result<T, E> {
+async fn with_retries<T, E, F: Future<Output = Result<T, E>>>(call: impl Fn() -> F) -> Result<T, E> {
     for _ in 1..ATTEMPTS {
         if let Ok(answer) = call().await {
             return Ok(answer);

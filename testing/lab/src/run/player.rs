@@ -10,18 +10,21 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use vault::{Key, Sats};
 
-use super::clients::Clients;
 use super::clock::EventClock;
-use super::depositors::Deposit;
-use super::errands::Errands;
-use super::faults::{self, Saboteur};
-use super::network::Network;
-use super::operators::Operators;
-use super::pin;
-use super::{Phase, Progress, comeback, queue, watcher};
+use super::tasks::Tasks;
+use super::{Phase, Progress};
 use crate::cluster::Cluster;
 use crate::evidence::Reading;
+use crate::faults::injector::{self, FaultInjector};
+use crate::observe::network::Network;
+use crate::observe::recovery;
+use crate::observe::watcher;
 use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Order, Scenario};
+use crate::users::clients::Clients;
+use crate::users::depositors::Deposit;
+use crate::users::operators::Operators;
+use crate::users::pin;
+use crate::users::queue;
 
 /// How often progress is published.
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -33,7 +36,7 @@ pub(super) struct Player {
     pub(super) cluster: Cluster,
     pub(super) network: Arc<Network>,
     pub(super) clients: Clients,
-    pub(super) errands: Errands,
+    pub(super) background: Tasks,
     pub(super) operators: Operators,
     pub(super) tasks: JoinSet<()>,
     pub(super) progress: watch::Sender<Progress>,
@@ -42,7 +45,7 @@ pub(super) struct Player {
     pub(super) cut_at: Option<usize>,
     clock: EventClock,
     height: watch::Receiver<Height>,
-    saboteur: Saboteur,
+    injector: FaultInjector,
     /// The processes that will next start with an empty disk.
     wiped: BTreeSet<String>,
     shares: Vec<f64>,
@@ -62,8 +65,8 @@ impl Player {
     ) -> Self {
         let mut tasks = JoinSet::new();
         watcher::spawn(&network, &mut tasks);
-        super::lead::spawn(&network, &scenario, &mut tasks);
-        super::eager::spawn(&network, &scenario, seed, &mut tasks);
+        crate::observe::leader::spawn(&network, &scenario, &mut tasks);
+        crate::users::eager::spawn(&network, &scenario, seed, &mut tasks);
         let clients = Clients::spawn(&network, scenario.funding().max_fee, &mut tasks);
         tasks.spawn(queue::follow(network.clone(), clients.clone()));
         let last_rate = scenario.events.iter().rev().find_map(|event| match event.action {
@@ -72,12 +75,12 @@ impl Player {
         });
         let now = Instant::now();
         Self {
-            errands: Errands::spawn(&network, &scenario, seed, &mut tasks),
+            background: Tasks::spawn(&network, &scenario, seed, &mut tasks),
             clock: EventClock::new(now, network.genesis.speed.into()),
             height: network.height.subscribe(),
             operators: Operators::default(),
             cut_at: None,
-            saboteur: Saboteur::default(),
+            injector: FaultInjector::default(),
             wiped: BTreeSet::new(),
             shares: scenario.producers.clone(),
             market: OPENING_MARKET_RATE,
@@ -97,12 +100,12 @@ impl Player {
     pub(super) async fn play(&mut self) {
         self.progress.send_modify(|progress| progress.phase = Phase::Playing);
         let scenario = self.scenario.clone();
-        let mut copies = faults::planned_copies(&scenario);
+        let mut copies = injector::planned_copies(&scenario);
         let mut asked_at = None;
         for (index, event) in scenario.events.iter().enumerate() {
             while let Some(copy) = copies.pop_front_if(|copy| copy.at <= event.at) {
                 self.wait_for(copy.at).await;
-                if let Err(error) = faults::copy_disks(&mut self.cluster, &self.network, copy) {
+                if let Err(error) = injector::copy_disks(&mut self.cluster, &self.network, copy) {
                     self.network
                         .history
                         .warn(format!("a disk could not be copied at {}: {error:#}", copy.at.0));
@@ -136,7 +139,7 @@ impl Player {
             let (usage, height) = (self.cluster.usage(), *self.height.borrow());
             let mut view = self.network.view();
             let office = view.latest.as_ref().map(|status| status.office).unwrap_or_default();
-            view.readings.push(Reading { at: crate::now(), height, office, usage });
+            view.readings.push(Reading { at: crate::time::now(), height, office, usage });
         }
     }
 
@@ -167,15 +170,15 @@ impl Player {
             Action::TopUp { sats } => self.deposit(event, None, sats, 0),
             Action::Feerate { sat_per_vb } => {
                 self.market = sat_per_vb;
-                self.errands.control_basalt(event);
+                self.background.control_basalt(event);
             }
-            Action::Reorg { chain: Ledger::Basalt, .. } => self.errands.control_basalt(event),
-            Action::Reorg { chain: Ledger::Larkspur, .. } => self.errands.fork(event, self.shares.clone()),
+            Action::Reorg { chain: Ledger::Basalt, .. } => self.background.control_basalt(event),
+            Action::Reorg { chain: Ledger::Larkspur, .. } => self.background.fork(event, self.shares.clone()),
             Action::Pin { sat_per_vb, blocks } => {
                 let rate = pin::rate(sat_per_vb, self.market);
-                self.errands.pin(event, self.clients.clone(), rate, blocks, &mut self.tasks);
+                self.background.pin(event, self.clients.clone(), rate, blocks, &mut self.tasks);
             }
-            Action::Fill { .. } => self.errands.control_basalt(event),
+            Action::Fill { .. } => self.background.control_basalt(event),
             Action::Hashrate { producer, share } => {
                 self.shares.get_mut(producer).into_iter().for_each(|old| *old = share);
                 self.sabotage(event, action);
@@ -191,16 +194,16 @@ impl Player {
     /// Depositors never bump a fee, so one who would be left behind for good by the market outbids it now.
     fn deposit(&self, event: usize, account: Option<Key>, sats: Sats, epoch_lag: u32) {
         let rate = Rate::try_from(self.closing_market).ok().filter(|_| self.closing_market > self.market);
-        self.errands.deposit(Deposit { event, account, sats, epoch_lag, rate });
+        self.background.deposit(Deposit { event, account, sats, epoch_lag, rate });
     }
 
     fn sabotage(&mut self, event: usize, action: &Action) {
-        for process in self.saboteur.strike(&mut self.cluster, &self.network, event, action) {
+        for process in self.injector.strike(&mut self.cluster, &self.network, event, action) {
             if let Action::Wipe { .. } = action {
                 self.wiped.insert(process);
             } else if let Action::Restart { .. } = action {
                 let wiped = self.wiped.remove(&process);
-                self.tasks.spawn(comeback::time(self.network.clone(), process, wiped));
+                self.tasks.spawn(recovery::time(self.network.clone(), process, wiped));
             }
         }
     }

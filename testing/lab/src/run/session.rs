@@ -1,4 +1,4 @@
-//! A run that is steered by hand, for stories that a file cannot tell: those that wait for a condition, or look at
+//! A run that is steered by hand, for tests that a file cannot describe: those that wait for a condition, or look at
 //! the network halfway. It has the same clients, the same check and the same output as any other run.
 
 use std::sync::Arc;
@@ -7,11 +7,14 @@ use basalt::Rate;
 use bitcoin::Txid;
 use tokio::sync::watch;
 
-use super::history::History;
 use super::player::Player;
-use super::{Options, Outcome, Progress, fill, pin};
+use super::{Outcome, Progress, runner};
 use crate::cluster::Cluster;
+use crate::observe::history::History;
+use crate::options::Options;
 use crate::scenario::{Limit, Scenario};
+use crate::users::fill;
+use crate::users::pin;
 
 /// A scenario whose events fire when they are told to, whatever their times.
 pub struct Session {
@@ -26,7 +29,7 @@ impl Session {
     pub async fn start(scenario: Scenario, options: Options) -> anyhow::Result<Self> {
         let (scenario, history) = (Arc::new(scenario), History::create_in(&options.out)?);
         let progress = watch::Sender::new(Progress::default());
-        let player = super::start(&scenario, &options, None, history, &progress).await?;
+        let player = runner::start(&scenario, &options, None, history, &progress).await?;
         Ok(Self { player, scenario, options, fired: 0 })
     }
 
@@ -70,6 +73,6 @@ impl Session {
         played.events.truncate(self.fired);
         let ending = self.player.finish().await;
         let evidence = self.player.gather(&played, ending).await;
-        Outcome::judge(&played, &self.options, evidence)
+        Outcome::check(&played, &self.options, evidence)
     }
 }

@@ -14,14 +14,16 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout_at};
 
 use super::clock::EventClock;
-use super::faults::Saboteur;
-use super::history::History;
-use super::network::Network;
-use super::operators::Operators;
-use super::tally::Tally;
-use super::{Options, lead, watcher};
 use crate::cluster::{Cluster, Layout};
+use crate::faults::injector::FaultInjector;
+use crate::observe::history::History;
+use crate::observe::leader;
+use crate::observe::network::Network;
+use crate::observe::usage::UsageLog;
+use crate::observe::watcher;
+use crate::options::Options;
 use crate::scenario::{Action, Scenario, Who};
+use crate::users::operators::Operators;
 
 const ROLL_CALL: Duration = Duration::from_secs(2);
 
@@ -58,9 +60,9 @@ pub async fn host(
     let network = Arc::new(Network::new(&cluster, history, rand::random())?);
     let mut followers = JoinSet::new();
     watcher::spawn_for_height(&network, &mut followers);
-    lead::spawn(&network, scenario, &mut followers);
-    let tally = Tally::open(&options.out, &network);
-    let mut machine = Machine { cluster, network, tally, next_roll_call: Instant::now() };
+    leader::spawn(&network, scenario, &mut followers);
+    let usage_log = UsageLog::open(&options.out, &network);
+    let mut machine = Machine { cluster, network, usage_log, next_roll_call: Instant::now() };
     tokio::select! {
         failed = machine.play(scenario) => failed.map(drop)?,
         () = interrupt => {}
@@ -71,16 +73,16 @@ pub async fn host(
 struct Machine {
     cluster: Cluster,
     network: Arc<Network>,
-    tally: Tally,
+    usage_log: UsageLog,
     next_roll_call: Instant,
 }
 
 impl Machine {
     async fn play(&mut self, scenario: &Scenario) -> anyhow::Result<Infallible> {
         let genesis = self.network.genesis.clone();
-        let start = Instant::now() + Duration::from(genesis.start_ms.since(crate::now()));
+        let start = Instant::now() + Duration::from(genesis.start_ms.since(crate::time::now()));
         let mut clock = EventClock::new(start, genesis.speed.into());
-        let (mut height, mut saboteur) = (self.network.height.subscribe(), Saboteur::default());
+        let (mut height, mut injector) = (self.network.height.subscribe(), FaultInjector::default());
         let mut operators = Operators::default();
         // Other people's events are waited for too, since the time of each can depend on the one before.
         for (index, event) in scenario.events.iter().enumerate() {
@@ -100,7 +102,7 @@ impl Machine {
                 self.network.history.fault(index, &event.action, Vec::new(), "done");
                 operators.accept_pace(&self.cluster, &self.network);
             } else if is_done_to_processes(&event.action) {
-                saboteur.strike(&mut self.cluster, &self.network, index, &event.action);
+                injector.strike(&mut self.cluster, &self.network, index, &event.action);
             }
         }
         loop {
@@ -118,7 +120,7 @@ impl Machine {
             self.cluster.restart(process)?;
         }
         // A full disk is a fault like any other, and must not take the nodes down with their keeper.
-        if let Err(error) = self.tally.update(&mut self.cluster, &self.network) {
+        if let Err(error) = self.usage_log.update(&mut self.cluster, &self.network) {
             history.warn(format!("the usage was not written: {error:#}"));
         }
         history.flush();

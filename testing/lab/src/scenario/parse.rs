@@ -5,31 +5,15 @@ use std::path::Path;
 use serde::Deserialize;
 use vault::Sats;
 
+use super::generate::Background;
 use super::who::Several;
 use super::{
-    AccountId, Action, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
+    AccountId, Action, BadScenario, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
     FederationSize, FeeMarket, Kind, Ledger, Limit, Recipient, Scenario, Who,
 };
-use crate::generate::Background;
 
 /// So that a file with a comment on every event does not bury the terminal.
 const MAX_IGNORED: usize = 5;
-
-/// Why a file is not a scenario.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{place}: {problem}")]
-pub struct BadScenario {
-    /// The path to the value at fault, such as `events[12].sats`.
-    pub place: String,
-    /// What is wrong with it.
-    pub problem: String,
-}
-
-impl BadScenario {
-    pub(crate) fn at(place: impl ToString, problem: impl ToString) -> Self {
-        Self { place: place.to_string(), problem: problem.to_string() }
-    }
-}
 
 /// A valid scenario, and what else its file held.
 #[derive(Debug)]
@@ -86,7 +70,7 @@ impl Scenario {
             },
             events: file.events.into_iter().flat_map(|entry| entry.0).collect(),
         };
-        // The file's own events are judged before the traffic comes between them, so that an error names its entry.
+        // The file's own events are validated before the traffic comes between them, so that an error names its entry.
         let traffic = file.traffic.map(|traffic| traffic.draw(&mut scenario)).transpose()?;
         scenario.validate_entries(|index| origins.get(index).copied().unwrap_or(index))?;
         if let Some(traffic) = traffic {

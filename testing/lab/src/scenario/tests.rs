@@ -1,6 +1,7 @@
 //! The file format, from the outside.
 
 use serde_json::{Value, json};
+use vault::Sats;
 
 use super::*;
 

@@ -18,9 +18,9 @@ const MAX_BLOCKS: u32 = 10_000_000;
 const MAX_REORG_DEPTH: u32 = 10_000;
 
 /// A field, and what is wrong with it.
-type Flaw = (&'static str, String);
+type FieldError = (&'static str, String);
 
-fn require(holds: bool, field: &'static str, problem: impl FnOnce() -> String) -> Result<(), Flaw> {
+fn require(holds: bool, field: &'static str, problem: impl FnOnce() -> String) -> Result<(), FieldError> {
     if holds { Ok(()) } else { Err((field, problem())) }
 }
 
@@ -51,7 +51,7 @@ impl Scenario {
         Ok(())
     }
 
-    fn validate_network(&self) -> Result<(), Flaw> {
+    fn validate_network(&self) -> Result<(), FieldError> {
         let vault: Sats = self.vault_outputs.iter().sum();
         require(vault > Sats::ZERO, "vault_outputs", || "the vault needs at least one coin".into())?;
         require(vault <= MAX_MONEY, "vault_outputs", || "they add up to more than 21 million coins".into())?;
@@ -72,7 +72,7 @@ impl Scenario {
         require((1..=MAX_BLOCKS).contains(&self.emergency_delay_blocks), "emergency_delay_blocks", blocks)
     }
 
-    fn validate_event(&self, Event { at, action }: &Event, so_far: &mut SoFar) -> Result<(), Flaw> {
+    fn validate_event(&self, Event { at, action }: &Event, so_far: &mut SoFar) -> Result<(), FieldError> {
         require(is_amount(at.0) && *at <= MAX_TIME, "at", || format!("must be 0 to {} seconds", MAX_TIME.0))?;
         require(*at >= so_far.time, "at", || {
             format!("events must be in order, but {} comes after {}", at.0, so_far.time.0)
@@ -131,7 +131,7 @@ impl Scenario {
         }
     }
 
-    fn validate_sides(&self, sides: &[Vec<Who>]) -> Result<(), Flaw> {
+    fn validate_sides(&self, sides: &[Vec<Who>]) -> Result<(), FieldError> {
         require(!sides.is_empty(), "sides", || "a partition needs sides".into())?;
         for (index, side) in sides.iter().enumerate() {
             for who in side {
@@ -143,14 +143,14 @@ impl Scenario {
         Ok(())
     }
 
-    fn validate_node(&self, who: Who, field: &'static str) -> Result<(), Flaw> {
+    fn validate_node(&self, who: Who, field: &'static str) -> Result<(), FieldError> {
         require(who != Who::Basalt, field, || {
             "Basalt can only be killed, restarted, paused or resumed".into()
         })?;
         self.validate_who(who, field)
     }
 
-    fn validate_who(&self, who: Who, field: &'static str) -> Result<(), Flaw> {
+    fn validate_who(&self, who: Who, field: &'static str) -> Result<(), FieldError> {
         let (number, count) = match who {
             Who::Device(number) => (number, self.federation.n),
             Who::Producer(number) => (number, self.producers.len()),
@@ -162,7 +162,7 @@ impl Scenario {
 }
 
 impl FeeMarket {
-    fn validate(&self) -> Result<(), Flaw> {
+    fn validate(&self) -> Result<(), FieldError> {
         let share = || "must be 0 to 1".into();
         require((0.0..=1.0).contains(&self.estimate_spread), "estimate_spread", share)?;
         require((0.0..=1.0).contains(&self.eager_recipients), "eager_recipients", share)?;
@@ -187,7 +187,7 @@ struct SoFar {
 }
 
 impl SoFar {
-    fn spend(&mut self, action: &Action) -> Result<(), Flaw> {
+    fn spend(&mut self, action: &Action) -> Result<(), FieldError> {
         let cost = action.cost(LEAST_MAX_FEE).map_or(Sats::ZERO, |(_, cost)| cost);
         self.unspoken_for = self.unspoken_for.checked_sub(cost).ok_or_else(|| {
             let fees = format!("with {LEAST_MAX_FEE} for each withdrawal's fee");
@@ -197,7 +197,7 @@ impl SoFar {
     }
 
     /// Many names can mean one producer's process, and which do is known only in the run.
-    fn require_killed(&self, who: Who) -> Result<(), Flaw> {
+    fn require_killed(&self, who: Who) -> Result<(), FieldError> {
         let is_producer = |who: &Who| matches!(who, Who::Producer(_) | Who::Member(_));
         let may_be_dead =
             self.killed.contains(&who) || is_producer(&who) && self.killed.iter().any(is_producer);
@@ -209,6 +209,6 @@ fn is_amount(number: f64) -> bool {
     number.is_finite() && number >= 0.0
 }
 
-fn validate_rate(sat_per_vb: f64) -> Result<(), Flaw> {
+fn validate_rate(sat_per_vb: f64) -> Result<(), FieldError> {
     basalt::Rate::try_from(sat_per_vb).map(drop).map_err(|problem| ("sat_per_vb", problem))
 }

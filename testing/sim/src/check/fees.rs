@@ -50,7 +50,7 @@ impl Checker {
     }
 
     /// Notes the addresses that a host calls safe to forget. Nothing that was signed by then may ever move coins there.
-    pub(super) fn hear_forgettable(&mut self, cluster: &Cluster, host: HostId) -> Result<(), Violation> {
+    pub(super) fn observe_forgettable(&mut self, cluster: &Cluster, host: HostId) -> Result<(), Violation> {
         // A host that is behind does not know of the newest late deposits.
         let is_current = |replica: &&replica::Replica| {
             replica.custody().basalt_height().map(|height| height.0) == Some(cluster.ledger().height())
@@ -96,11 +96,11 @@ mod tests {
 
     use super::*;
     use crate::check::records::audit_of;
-    use crate::{Blueprint, Trial};
+    use crate::{Topology, Trial};
 
     /// A healthy run with deposits and a recycle.
     fn finished() -> Trial {
-        let mut trial = Trial::new(Blueprint::default(), 0);
+        let mut trial = Trial::new(Topology::default(), 0);
         trial.work_for(Millis(25_000)).unwrap();
         assert!(trial.finish().unwrap().recycles > 0);
         trial
@@ -157,7 +157,7 @@ mod tests {
 
     #[test]
     fn a_kept_back_transaction_that_pays_a_forgotten_address_is_caught_until_a_rival_is_mined() {
-        let mut trial = Trial::new(Blueprint { epoch_blocks: 1_000, ..Blueprint::default() }, 0);
+        let mut trial = Trial::new(Topology { epoch_blocks: 1_000, ..Topology::default() }, 0);
         trial.cluster.keep_back(1.0);
         trial.work_for(Millis(8_000)).unwrap();
         let (first, count) = (trial.cluster.signed()[0].txid, trial.cluster.signed().len());

@@ -105,16 +105,16 @@ impl Checker {
         }
         let answer = cluster.call(host, |replica, _| {
             replica.sync().map_err(|error| Violation::Incident(error.to_string()))?;
-            self.hear(host, replica.chain())
+            self.observe(host, replica.chain())
         });
         answer.unwrap_or(Ok(()))?;
-        self.hear_forgettable(cluster, host)
+        self.observe_forgettable(cluster, host)
     }
 
     /// Holds a host's final blocks and its committees against every earlier answer.
-    pub(crate) fn hear(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
-        self.hear_blocks(host, chain)?;
-        self.hear_offices(host, chain)
+    pub(crate) fn observe(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
+        self.observe_blocks(host, chain)?;
+        self.observe_offices(host, chain)
     }
 
     /// The height of the newest block that a client was told is final.
@@ -132,7 +132,7 @@ impl Checker {
         self.offices.values()
     }
 
-    fn hear_blocks(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
+    fn observe_blocks(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
         // Blocks are linked by hash, so agreeing on one is agreeing on all below it.
         let shared = chain.sealed().height.min(self.final_height());
         let told = (shared.0 as usize).checked_sub(1).map(|index| &self.blocks[index]);
@@ -155,7 +155,7 @@ impl Checker {
         Ok(())
     }
 
-    fn hear_offices(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
+    fn observe_offices(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
         for signers in chain.offices().iter().map(|office| &office.signers) {
             let epoch = signers.epoch();
             if let Some(shown) = self.offices.get(&epoch) {

@@ -79,11 +79,11 @@ mod tests {
     use chain::Millis;
 
     use super::*;
-    use crate::{Blueprint, Trial};
+    use crate::{Topology, Trial};
 
     /// The verdict on a healthy run in which one more payout was signed: a real one, changed by `plant`.
     fn verdict(plant: impl FnOnce(&mut Transaction)) -> (Result<(), Violation>, Txid) {
-        let mut trial = Trial::new(Blueprint::default(), 0);
+        let mut trial = Trial::new(Topology::default(), 0);
         trial.work_for(Millis(8_000)).unwrap();
         trial.finish().unwrap();
         let mut signed = trial.cluster.signed().to_vec();

@@ -1,9 +1,9 @@
-//! Hosts, a network and Basalt on one clock. Time jumps from each happening to the next.
+//! Hosts, a network and Basalt on one clock. Time jumps from each event to the next.
 
 mod basalt;
-mod hoard;
 mod host;
 mod network;
+mod replay;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -18,9 +18,9 @@ use replica::{Action, Event, Misbehaviour};
 use self::basalt::{Basalt, Caller};
 use self::host::Host;
 pub use self::host::HostId;
-pub use self::network::Weather;
+pub use self::network::LinkConditions;
 use self::network::{Network, Packet};
-use crate::{Blueprint, Dice};
+use crate::{SeededRng, Topology};
 
 /// How often hosts dial and hang up.
 const DIAL_PERIOD: Millis = Millis(200);
@@ -28,14 +28,14 @@ const DIAL_PERIOD: Millis = Millis(200);
 /// A whole network. Nothing happens in it but during [`run_for`](Self::run_for).
 pub struct Cluster {
     genesis: Arc<Genesis>,
-    blueprint: Blueprint,
-    dice: Dice,
+    topology: Topology,
+    rng: SeededRng,
     /// Stands in for the operating systems' randomness. It is one stream, so no two jobs of any host or run get the same bytes.
-    entropy: Option<Dice>,
+    entropy: Option<SeededRng>,
     nonces: NonceWatch,
     now: Millis,
     /// By time, and then in the order of planning.
-    agenda: BTreeMap<(Millis, u64), Happening>,
+    agenda: BTreeMap<(Millis, u64), Scheduled>,
     planned: u64,
     /// The hosts that take longer than usual to derive an address, and how long.
     derivation_times: BTreeMap<HostId, Millis>,
@@ -72,7 +72,7 @@ pub(crate) enum Incident {
     ReusedNonce(HostId),
 }
 
-enum Happening {
+enum Scheduled {
     Dial,
     Arrive(Packet),
     /// An answer comes back to one run of a host.
@@ -85,14 +85,14 @@ enum Happening {
 
 impl Cluster {
     /// Founds the network and starts every host.
-    pub fn new(blueprint: Blueprint, seed: u64) -> Self {
-        let (genesis, ledger) = blueprint.found(format!("simulation {seed}"));
+    pub fn new(topology: Topology, seed: u64) -> Self {
+        let (genesis, ledger) = topology.found(format!("simulation {seed}"));
         let mut cluster = Self {
-            hosts: blueprint.outfits().into_iter().map(Host::new).collect(),
+            hosts: topology.outfits().into_iter().map(Host::new).collect(),
             genesis,
-            blueprint,
-            dice: Dice::seed_from_u64(seed),
-            entropy: Some(Dice::seed_from_u64(!seed)),
+            topology,
+            rng: SeededRng::seed_from_u64(seed),
+            entropy: Some(SeededRng::seed_from_u64(!seed)),
             nonces: NonceWatch::default(),
             now: Millis::ZERO,
             agenda: BTreeMap::new(),
@@ -107,7 +107,7 @@ impl Cluster {
             fingerprint: DefaultHasher::new(),
         };
         cluster.hosts().for_each(|host| cluster.start(host));
-        cluster.plan(Millis::ZERO, Happening::Dial);
+        cluster.plan(Millis::ZERO, Scheduled::Dial);
         cluster.plan_basalt_block();
         cluster
     }
@@ -118,8 +118,8 @@ impl Cluster {
     }
 
     /// Its shape.
-    pub fn blueprint(&self) -> &Blueprint {
-        &self.blueprint
+    pub fn topology(&self) -> &Topology {
+        &self.topology
     }
 
     /// The time since the founding.
@@ -174,8 +174,8 @@ impl Cluster {
                 }
                 None if happening_at <= end => {
                     self.now = happening_at;
-                    if let Some((_, happening)) = self.agenda.pop_first() {
-                        self.happen(happening);
+                    if let Some((_, scheduled)) = self.agenda.pop_first() {
+                        self.happen(scheduled);
                     }
                 }
                 _ => break,
@@ -184,25 +184,25 @@ impl Cluster {
         self.now = end;
     }
 
-    fn plan(&mut self, after: Millis, happening: Happening) {
+    fn plan(&mut self, after: Millis, scheduled: Scheduled) {
         self.planned += 1;
-        self.agenda.insert((self.now + after, self.planned), happening);
+        self.agenda.insert((self.now + after, self.planned), scheduled);
     }
 
-    fn happen(&mut self, happening: Happening) {
-        match happening {
-            Happening::Dial => {
+    fn happen(&mut self, scheduled: Scheduled) {
+        match scheduled {
+            Scheduled::Dial => {
                 self.dial();
-                self.plan(DIAL_PERIOD, Happening::Dial);
+                self.plan(DIAL_PERIOD, Scheduled::Dial);
             }
-            Happening::Arrive(packet) => self.arrive(packet),
-            Happening::Return(Caller { host, run }, event) if self.host(host).run == run => {
+            Scheduled::Arrive(packet) => self.arrive(packet),
+            Scheduled::Return(Caller { host, run }, event) if self.host(host).run == run => {
                 self.tell(host, event)
             }
-            Happening::Return(..) => {}
-            Happening::AskBasalt(caller, request) => self.ask_basalt(caller, request),
-            Happening::EndPoll(number) => self.end_poll(number),
-            Happening::MineBasalt => self.mine_basalt(),
+            Scheduled::Return(..) => {}
+            Scheduled::AskBasalt(caller, request) => self.ask_basalt(caller, request),
+            Scheduled::EndPoll(number) => self.end_poll(number),
+            Scheduled::MineBasalt => self.mine_basalt(),
         }
     }
 
@@ -226,12 +226,12 @@ impl Cluster {
                     self.signed.push(Signed { txid: tx.compute_txid(), tx: tx.clone(), saved: self.saved });
                 }
                 let delay = self.basalt_delay();
-                self.plan(delay, Happening::AskBasalt(caller, request));
+                self.plan(delay, Scheduled::AskBasalt(caller, request));
             }
             Action::Work(job) => {
                 let delay = Millis(match job.priority() {
-                    cosign::Priority::Payout => self.dice.random_range(1..=3),
-                    cosign::Priority::Sweep => self.dice.random_range(1..=30),
+                    cosign::Priority::Payout => self.rng.random_range(1..=3),
+                    cosign::Priority::Sweep => self.rng.random_range(1..=30),
                     cosign::Priority::Address => self.derivation_times.get(&host).map_or(700, |time| time.0),
                     cosign::Priority::Idle => self.derivation_times.get(&host).map_or(3_000, |time| time.0),
                 });
@@ -239,9 +239,9 @@ impl Cluster {
                 if !self.nonces.approves(&done) {
                     self.incidents.push(Incident::ReusedNonce(host));
                 }
-                self.plan(delay, Happening::Return(caller, Event::Done(done)));
+                self.plan(delay, Scheduled::Return(caller, Event::Done(done)));
             }
-            Action::Report(report) => self.hear_report(host, report),
+            Action::Report(report) => self.handle_report(host, report),
         }
     }
 }

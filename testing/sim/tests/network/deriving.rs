@@ -1,7 +1,7 @@
 //! However long the next address takes to derive, withdrawals are paid meanwhile.
 
 use chain::{Millis, Seq};
-use sim::{Blueprint, Cluster, FederationSize, HostId};
+use sim::{Cluster, FederationSize, HostId, Topology};
 use vault::Epoch;
 
 use crate::{busy_network, chain, seconds};
@@ -17,9 +17,8 @@ fn sent(cluster: &Cluster) -> Seq {
 
 /// Derivations take `times`, host by host. Returns how long after its election the next set took office.
 fn pay_across_a_boundary(times: impl Fn(HostId) -> u64) -> Millis {
-    let blueprint =
-        Blueprint { federation: FederationSize::SEVEN, epoch_blocks: 300, ..Blueprint::default() };
-    let mut trial = busy_network(blueprint);
+    let topology = Topology { federation: FederationSize::SEVEN, epoch_blocks: 300, ..Topology::default() };
+    let mut trial = busy_network(topology);
     trial.cluster.hosts().for_each(|host| trial.cluster.slow_derivations(host, seconds(times(host))));
     let (mut elected, mut seated) = (None, None);
     while trial

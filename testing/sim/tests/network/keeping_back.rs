@@ -1,21 +1,20 @@
 //! All 15 devices keep back what is signed, and replay it later. `Trial` checks the three guarantees on fees throughout.
 
 use basalt::Divergence;
-use sim::{Blueprint, FederationSize, Trial};
+use sim::{FederationSize, Topology, Trial};
 use vault::Sats;
 
 use crate::seconds;
 
-fn fifteen_devices(blueprint: Blueprint) -> Trial {
-    let mut trial =
-        Trial::new(Blueprint { federation: FederationSize::FIFTEEN, followers: 0, ..blueprint }, 0);
+fn fifteen_devices(topology: Topology) -> Trial {
+    let mut trial = Trial::new(Topology { federation: FederationSize::FIFTEEN, followers: 0, ..topology }, 0);
     trial.cluster.diverge(Divergence { estimate_spread: 1.0 / 9.0, mempool_lag_ms: 100 });
     trial
 }
 
 #[test]
 fn what_was_kept_back_through_recycles_and_a_spike_in_fees_wrongs_nobody_when_it_is_replayed() {
-    let mut trial = fifteen_devices(Blueprint { coins: 30, ..Blueprint::default() });
+    let mut trial = fifteen_devices(Topology { coins: 30, ..Topology::default() });
     trial.cluster.keep_back(0.7);
     for market_rate in [5, 900, 5] {
         trial.cluster.set_market_rate(market_rate);
@@ -23,7 +22,7 @@ fn what_was_kept_back_through_recycles_and_a_spike_in_fees_wrongs_nobody_when_it
     }
 
     trial.cluster.keep_back(0.0);
-    trial.suffers_replays = true;
+    trial.replays = true;
     let summary = trial.finish().unwrap();
 
     assert!(summary.recycles >= 2 && summary.deposits > 0);
@@ -32,10 +31,10 @@ fn what_was_kept_back_through_recycles_and_a_spike_in_fees_wrongs_nobody_when_it
 #[test]
 fn a_high_market_and_replays_take_the_reserve_towards_the_limit_and_not_beyond() {
     let limit = Sats(4_000_000);
-    let mut trial = fifteen_devices(Blueprint { coins: 40, daily_fee_limit: limit, ..Blueprint::default() });
+    let mut trial = fifteen_devices(Topology { coins: 40, daily_fee_limit: limit, ..Topology::default() });
     trial.cluster.set_market_rate(900);
     trial.cluster.keep_back(0.5);
-    trial.suffers_replays = true;
+    trial.replays = true;
 
     trial.work_for(seconds(30)).unwrap();
     trial.cluster.replay_all();

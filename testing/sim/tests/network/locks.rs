@@ -1,7 +1,7 @@
 //! A seal that was begun and can never be finished does not freeze the funds.
 
 use chain::Hashrate;
-use sim::{Blueprint, Cluster, FederationSize, HostId};
+use sim::{Cluster, FederationSize, HostId, Topology};
 
 use crate::{busy_network, chain, run_until, seconds};
 
@@ -11,7 +11,7 @@ const PRODUCER: HostId = HostId(3);
 
 /// Gives a producer a branch from the sealed block that is heavier than its own.
 fn fork_at_the_seal(cluster: &mut Cluster) {
-    let (genesis, (rig, owner)) = (cluster.genesis().clone(), cluster.blueprint().spare_rig());
+    let (genesis, (rig, owner)) = (cluster.genesis().clone(), cluster.topology().spare_rig());
     cluster.call(PRODUCER, |replica, now| {
         let (chain, lottery) = (replica.chain(), replica.chain().lottery().clone());
         let (mut parent, goal) = (chain.header(chain.sealed()).unwrap(), chain.tip().height.plus(5));
@@ -27,8 +27,8 @@ fn fork_at_the_seal(cluster: &mut Cluster) {
 #[test]
 fn producers_return_to_the_block_that_a_surviving_device_is_locked_on() {
     let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
-    let blueprint = Blueprint { federation, emergency_delay_blocks: 10, ..Blueprint::default() };
-    let mut trial = busy_network(blueprint);
+    let topology = Topology { federation, emergency_delay_blocks: 10, ..Topology::default() };
+    let mut trial = busy_network(topology);
     let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().lock();
     run_until(&mut trial.cluster, |cluster| {
         let is_level = |host| chain(cluster, host).sealed() == chain(cluster, LOCKED).sealed();

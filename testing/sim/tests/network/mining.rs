@@ -1,7 +1,7 @@
 //! Rigs mine when they run, for the key that they are pointed at.
 
 use chain::{Hashrate, Header, Height};
-use sim::{Blueprint, Cluster, HostId};
+use sim::{Cluster, HostId, Topology};
 
 use crate::{busy_network, chain, run_until, seconds};
 
@@ -16,7 +16,7 @@ fn its_blocks(cluster: &Cluster) -> Vec<Header> {
 
 #[test]
 fn a_rig_pointed_at_a_new_key_gets_it_advertised_and_elected() {
-    let mut trial = busy_network(Blueprint::default());
+    let mut trial = busy_network(Topology::default());
     let new_key = trial.cluster.keys(PRODUCER)[1];
     assert_eq!(chain(&trial.cluster, PRODUCER).candidacy(new_key), None);
 
@@ -31,7 +31,7 @@ fn a_rig_pointed_at_a_new_key_gets_it_advertised_and_elected() {
 
 #[test]
 fn the_chain_goes_on_when_every_rig_is_pointed_at_a_key_that_is_not_advertised_yet() {
-    let mut trial = busy_network(Blueprint::default());
+    let mut trial = busy_network(Topology::default());
     let cluster = &mut trial.cluster;
     let new_keys: Vec<_> = cluster.producers().map(|host| cluster.keys(host)[1]).collect();
     assert!(new_keys.iter().all(|&key| chain(cluster, PRODUCER).candidacy(key).is_none()));
@@ -44,7 +44,7 @@ fn the_chain_goes_on_when_every_rig_is_pointed_at_a_key_that_is_not_advertised_y
 
 #[test]
 fn an_idle_rig_mines_nothing() {
-    let mut trial = busy_network(Blueprint::default());
+    let mut trial = busy_network(Topology::default());
     trial.cluster.steer(PRODUCER, Some(Hashrate::ZERO), None);
     let before = its_blocks(&trial.cluster).len();
 
@@ -55,7 +55,7 @@ fn an_idle_rig_mines_nothing() {
 
 #[test]
 fn a_rig_does_not_mine_the_slots_that_passed_while_it_was_paused() {
-    let mut trial = busy_network(Blueprint { producers: vec![1], ..Blueprint::default() });
+    let mut trial = busy_network(Topology { producers: vec![1], ..Topology::default() });
     let genesis = trial.cluster.genesis().clone();
     let slot = |cluster: &Cluster| genesis.slot_at(genesis.start_ms + cluster.now());
     let paused = slot(&trial.cluster);

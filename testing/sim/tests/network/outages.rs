@@ -1,14 +1,14 @@
 //! Splits and outages cost time, and stop only what they must.
 
 use chain::{RequestStatus, SAVED_DEPTH};
-use sim::{Blueprint, Cluster, FederationSize, HostId, Trial};
+use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use vault::{Epoch, Sats};
 
 use crate::{busy_network, chain, run_until, run_while, seconds};
 
 #[test]
 fn only_one_side_of_a_split_saves_and_the_others_request_is_recorded_afterwards_unasked() {
-    let mut trial = busy_network(Blueprint { epoch_blocks: 1_000, ..Blueprint::default() });
+    let mut trial = busy_network(Topology { epoch_blocks: 1_000, ..Topology::default() });
     trial.finish().unwrap();
     let (major, minor) = (HostId(4), HostId(7));
     let side: Vec<_> = trial.cluster.followers().chain([minor]).collect();
@@ -38,7 +38,7 @@ fn only_one_side_of_a_split_saves_and_the_others_request_is_recorded_afterwards_
 
 #[test]
 fn larkspur_goes_on_answering_and_sealing_while_basalt_is_down() {
-    let mut trial = busy_network(Blueprint::default());
+    let mut trial = busy_network(Topology::default());
     let hosts: Vec<_> = trial.cluster.hosts().collect();
     trial.cluster.hide_basalt(&hosts);
     let request = trial.users.withdraw(&mut trial.cluster, hosts[0], 0, Sats(50_000)).unwrap();
@@ -53,9 +53,9 @@ fn larkspur_goes_on_answering_and_sealing_while_basalt_is_down() {
 
 #[test]
 fn eight_of_fifteen_devices_restart_by_themselves_and_pay_after_the_deadline() {
-    let blueprint =
-        Blueprint { federation: FederationSize::FIFTEEN, emergency_delay_blocks: 20, ..Blueprint::default() };
-    let mut trial = busy_network(blueprint);
+    let topology =
+        Topology { federation: FederationSize::FIFTEEN, emergency_delay_blocks: 20, ..Topology::default() };
+    let mut trial = busy_network(topology);
     trial.cluster.hosts().for_each(|host| trial.cluster.crash(host));
     trial.cluster.hosts().skip(7).for_each(|host| trial.cluster.start(host));
     run_until(&mut trial.cluster, |cluster| cluster.hosts().skip(7).all(|host| cluster.is_ready(host)));
@@ -68,7 +68,7 @@ fn eight_of_fifteen_devices_restart_by_themselves_and_pay_after_the_deadline() {
 
 #[test]
 fn a_change_of_office_survives_a_power_cut_in_the_same_millisecond() {
-    let mut trial = Trial::new(Blueprint::default(), 0);
+    let mut trial = Trial::new(Topology::default(), 0);
     let (cluster, device) = (&mut trial.cluster, HostId(0));
     run_until(cluster, |cluster| chain(cluster, device).office().epoch() > Epoch::ZERO);
 

@@ -1,14 +1,14 @@
 //! Prices are in consensus, so a moving market and reorgs of the mark must cost no more than time.
 
 use chain::{Height, Obstacle, Peg, RequestError};
-use sim::{Blueprint, Cluster, HostId, Trial};
+use sim::{Cluster, HostId, Topology, Trial};
 use vault::Sats;
 
 use crate::{chain, run_until, seconds};
 
 /// A reorg that undoes a credit rightly halts the network, so these users only withdraw.
 fn network_without_deposits() -> Trial {
-    let mut trial = Trial::new(Blueprint::default(), 0);
+    let mut trial = Trial::new(Topology::default(), 0);
     trial.takes_deposits = false;
     trial.work_for(seconds(20)).unwrap();
     trial
@@ -22,7 +22,7 @@ fn has_undone_price(cluster: &Cluster, host: HostId) -> bool {
 
 #[test]
 fn the_price_follows_the_market_up_and_down() {
-    let mut trial = crate::busy_network(Blueprint::default());
+    let mut trial = crate::busy_network(Topology::default());
     for market in [500, 50, 1] {
         trial.cluster.set_market_rate(market);
         trial.work_for(seconds(5)).unwrap();

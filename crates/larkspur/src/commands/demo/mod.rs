@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use lab::Scenario;
-use lab::generate::{Preset, Scale, generate};
 use lab::run::{Options, Progress};
+use lab::scenario::generate::{Preset, Scale, generate};
 use lab::scenario::{BLOCK_SECONDS, FederationSize};
 use tokio::sync::watch;
 
@@ -76,7 +76,7 @@ pub(crate) async fn run(Args { seconds, seed }: Args) -> anyhow::Result<ExitCode
         nodes: size.nodes,
         speed: size.speed,
         seed,
-        front_door: Some(node::config::Api::default().listen),
+        api_address: Some(node::config::Api::default().listen),
         derivation: Default::default(),
         measured: None,
     };

@@ -36,8 +36,9 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     let style = ProgressStyle::with_template("\n{spinner:.magenta} {msg}")?;
     let panel = ProgressBar::new_spinner().with_style(style).with_message("Starting the processes");
     panel.enable_steady_tick(Duration::from_millis(120));
-    let doors = progress.wait_for(|now| now.doors.is_some()).await.ok().and_then(|now| now.doors.clone());
-    if let Some((api, basalt)) = doors {
+    let clients =
+        progress.wait_for(|now| now.clients.is_some()).await.ok().and_then(|now| now.clients.clone());
+    if let Some((api, basalt)) = clients {
         panel.suspend(|| show_endpoints(&api, &basalt));
         let mut narration = Narration {
             began: Instant::now(),

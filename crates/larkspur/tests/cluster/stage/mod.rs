@@ -24,7 +24,7 @@ pub(crate) use play::{COIN, Play};
 pub(crate) use queue::is_well;
 
 /// Only a test that is about to fail waits this long.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(20);
 
 static CLUSTERS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new((cores() / 8).clamp(1, 3)));
@@ -76,7 +76,7 @@ impl Stage {
             nodes: play.pools.len(),
             speed: speed(),
             seed: 1,
-            front_door: None,
+            api_address: None,
             derivation: lab::cluster::Derivation::SHARED,
             measured: None,
         };
@@ -167,7 +167,7 @@ impl Stage {
             if let Some(found) = look().await {
                 return found;
             }
-            assert!(began.elapsed() < PATIENCE, "never: {what}\n{:?}", self.witness().status().await);
+            assert!(began.elapsed() < TIMEOUT, "never: {what}\n{:?}", self.witness().status().await);
             tokio::time::sleep(POLL).await;
         }
     }

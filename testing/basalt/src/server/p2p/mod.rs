@@ -1,6 +1,6 @@
 //! As much of Bitcoin's peer protocol as it takes to hand out blocks: the handshake, `ping` and `getdata`.
 //!
-//! This is the only door at which Bitcoin Core gives out a block without its witnesses.
+//! This is the only interface through which Bitcoin Core gives out a block without its witnesses.
 
 mod frame;
 

@@ -8,13 +8,13 @@ use super::*;
 use crate::control;
 use crate::server::{Config, Server};
 
-struct Visitor {
+struct TestPeer {
     socket: TcpStream,
     controls: control::Client,
     _directory: TempDir,
 }
 
-impl Visitor {
+impl TestPeer {
     async fn arrive() -> Self {
         let directory = TempDir::new().unwrap();
         let p2p_listen = Some((Ipv4Addr::LOCALHOST, 0).into());
@@ -65,18 +65,18 @@ impl Visitor {
 
 #[tokio::test]
 async fn a_block_comes_without_its_witnesses_unless_they_are_asked_for_however_old_it_is() {
-    let mut visitor = Visitor::arrive().await.greet(false).await;
+    let mut peer = TestPeer::arrive().await.greet(false).await;
     let script_pubkey = ScriptBuf::new().to_p2wsh();
-    visitor.controls.faucet(vec![TxOut { value: Amount::ONE_BTC, script_pubkey }], None).await.unwrap();
-    let hash = visitor.controls.mine(1).await.unwrap()[0];
+    peer.controls.faucet(vec![TxOut { value: Amount::ONE_BTC, script_pubkey }], None).await.unwrap();
+    let hash = peer.controls.mine(1).await.unwrap()[0];
 
-    let mut block = visitor.block(Inventory::WitnessBlock(hash)).await;
+    let mut block = peer.block(Inventory::WitnessBlock(hash)).await;
     assert!(block.block_hash() == hash && !block.txdata[1].input[0].witness.is_empty());
     block.txdata.iter_mut().flat_map(|tx| &mut tx.input).for_each(|input| input.witness.clear());
-    assert_eq!(visitor.block(Inventory::Block(hash)).await, block);
+    assert_eq!(peer.block(Inventory::Block(hash)).await, block);
 
-    visitor.controls.mine(20).await.unwrap();
-    assert_eq!(visitor.block(Inventory::Block(hash)).await, block);
+    peer.controls.mine(20).await.unwrap();
+    assert_eq!(peer.block(Inventory::Block(hash)).await, block);
 }
 
 #[tokio::test]
@@ -84,21 +84,21 @@ async fn an_unknown_block_gets_no_answer_and_a_transaction_gets_notfound_only_fo
     let tx = Inventory::Transaction(Txid::all_zeros());
     let wanted = NetworkMessage::GetData(vec![Inventory::Block(BlockHash::all_zeros()), tx]);
     for (relay, answers) in [(false, vec![]), (true, vec![NetworkMessage::NotFound(vec![tx])])] {
-        assert_eq!(Visitor::arrive().await.greet(relay).await.answers_to(wanted.clone()).await, answers);
+        assert_eq!(TestPeer::arrive().await.greet(relay).await.answers_to(wanted.clone()).await, answers);
     }
 }
 
 #[tokio::test]
 async fn a_message_that_is_early_damaged_or_unknown_is_ignored() {
-    let mut visitor = Visitor::arrive().await;
-    visitor.say(NetworkMessage::Ping(1)).await;
-    let mut visitor = visitor.greet(false).await;
+    let mut peer = TestPeer::arrive().await;
+    peer.say(NetworkMessage::Ping(1)).await;
+    let mut peer = peer.greet(false).await;
     let mut damaged = frame::encode(NetworkMessage::Ping(2)).to_vec();
     *damaged.last_mut().unwrap() ^= 1;
-    visitor.socket.write_all(&damaged).await.unwrap();
+    peer.socket.write_all(&damaged).await.unwrap();
 
     let unknown = NetworkMessage::Unknown { command: "novelty".parse().unwrap(), payload: vec![0; 100] };
-    assert_eq!(visitor.answers_to(unknown).await, []);
+    assert_eq!(peer.answers_to(unknown).await, []);
 }
 
 #[tokio::test]
@@ -106,10 +106,10 @@ async fn another_network_or_an_oversized_message_ends_the_connection() {
     const NETWORK: usize = 0;
     const TOP_OF_LENGTH: usize = 19;
     for byte in [NETWORK, TOP_OF_LENGTH] {
-        let mut visitor = Visitor::arrive().await.greet(false).await;
+        let mut peer = TestPeer::arrive().await.greet(false).await;
         let mut ping = frame::encode(NetworkMessage::Ping(1)).to_vec();
         ping[byte] ^= 1;
-        visitor.socket.write_all(&ping).await.unwrap();
-        assert!(frame::read(&mut visitor.socket).await.is_err());
+        peer.socket.write_all(&ping).await.unwrap();
+        assert!(frame::read(&mut peer.socket).await.is_err());
     }
 }

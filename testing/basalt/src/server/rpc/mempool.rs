@@ -92,7 +92,7 @@ pub(super) async fn estimate(service: &Service, client: Option<ClientId>, params
     }
     let ledger = service.ledger().await;
     let rate = match client {
-        Some(client) => service.viewpoints().estimate_rate(&ledger, client, blocks),
+        Some(client) => service.views().estimate_rate(&ledger, client, blocks),
         None => ledger.estimate_rate(blocks),
     };
     Ok(json!({"feerate": btc_per_kvb(rate), "blocks": blocks}))

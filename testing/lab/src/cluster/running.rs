@@ -1,0 +1,166 @@
+//! A running cluster, and what can be asked of it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use chain::{Genesis, RequestId};
+use vault::Key;
+
+use super::founding::HashrateScale;
+use super::managed::ManagedNode;
+use super::ports::Ports;
+use super::service::{DATA_DIR, Service};
+use super::{Condition, Keyring, NodeId, ProcessId, Usage};
+
+pub(super) const ACCEPTANCE_LOG: &str = "acceptance.jsonl";
+
+/// A running network.
+pub struct Cluster {
+    pub(super) genesis: Arc<Genesis>,
+    pub(super) keyring: Keyring,
+    pub(super) shares: HashrateScale,
+    /// The devices, then the producers, then any twins.
+    pub(super) nodes: Vec<ManagedNode>,
+    pub(super) basalt: Service,
+    pub(super) basalt_address: SocketAddr,
+    pub(super) control: basalt::control::Client,
+    /// The partition's sides, or none.
+    pub(super) sides: Vec<Vec<NodeId>>,
+    pub(super) replaced: BTreeMap<RequestId, api::Replacement>,
+    /// Last, so that the ports are given up only once nothing listens on them.
+    pub(super) ports: Ports,
+}
+
+impl Cluster {
+    /// What the network was founded with.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    /// Its secrets.
+    pub fn keyring(&self) -> Keyring {
+        self.keyring
+    }
+
+    /// The devices, then the producers, then any twins.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.nodes.iter().map(|managed| managed.id)
+    }
+
+    /// A client of one node's public API. It stays good across restarts.
+    pub fn client(&self, node: NodeId) -> anyhow::Result<&api::Client> {
+        Ok(&self.managed(node)?.client)
+    }
+
+    /// A client with the cookie of a node on this machine. It is good until that node restarts.
+    pub fn operator(&self, node: NodeId) -> anyhow::Result<api::Client> {
+        let ManagedNode { client, service, .. } = self.managed(node)?;
+        client.as_operator(&service.dir.join(DATA_DIR)).with_context(|| format!("reading {node}'s cookie"))
+    }
+
+    /// Basalt's RPC and test controls.
+    pub fn basalt(&self) -> &basalt::control::Client {
+        &self.control
+    }
+
+    /// Where Basalt listens.
+    pub fn basalt_address(&self) -> SocketAddr {
+        self.basalt_address
+    }
+
+    /// Where Basalt logs what it accepts and mines.
+    pub fn acceptance_log(&self) -> PathBuf {
+        self.basalt.dir.join(ACCEPTANCE_LOG)
+    }
+
+    /// The process that holds producer key number `key`.
+    pub fn holder(&self, key: usize) -> NodeId {
+        let producers = self.nodes().filter(|node| matches!(node, NodeId::Producer(_))).count();
+        NodeId::Producer(key % producers.max(1))
+    }
+
+    /// The process that holds `key`, if it is a device's or a producer's.
+    pub fn holder_of(&self, key: &Key) -> Option<NodeId> {
+        let device = self.genesis.federation.index_of(key).map(|number| NodeId::Device(number.into()));
+        device.or_else(|| Some(self.holder(self.number_of(key)?)))
+    }
+
+    /// What a process is doing. One that does not exist is dead.
+    pub fn condition(&self, process: impl Into<ProcessId>) -> Condition {
+        match process.into() {
+            ProcessId::Basalt => self.basalt.condition(),
+            ProcessId::Node(node) => {
+                self.managed(node).map_or(Condition::Dead, |managed| managed.service.condition())
+            }
+        }
+    }
+
+    /// Whether a node is this machine's to run.
+    pub fn is_here(&self, node: NodeId) -> bool {
+        self.managed(node).is_ok_and(|managed| managed.service.is_here())
+    }
+
+    /// Where a node keeps its store and its cookie, if it is this machine's to run.
+    pub(crate) fn data_dir(&self, node: NodeId) -> Option<PathBuf> {
+        let service = &self.managed(node).ok()?.service;
+        service.is_here().then(|| service.dir.join(DATA_DIR))
+    }
+
+    /// Whether a node is running and honest.
+    pub fn is_working(&self, node: NodeId) -> bool {
+        self.condition(node) == Condition::Running
+            && self.managed(node).is_ok_and(|managed| !managed.is_compromised())
+    }
+
+    /// The processes that have ended by themselves since the last call, each with its last words.
+    pub fn crashes(&mut self) -> Vec<(ProcessId, String)> {
+        let crash = |(process, service): (ProcessId, &mut Service)| {
+            let (status, last_words) = service.crash()?;
+            Some((process, format!("{process} ended by itself ({status}): {last_words}")))
+        };
+        self.services().filter_map(crash).collect()
+    }
+
+    /// What each process on this machine has cost so far.
+    pub fn usage(&mut self) -> Vec<(ProcessId, Usage)> {
+        let measure = |(process, service): (ProcessId, &mut Service)| {
+            service.measure();
+            (process, service.usage())
+        };
+        self.services().filter(|(_, service)| service.is_here()).map(measure).collect()
+    }
+
+    /// Stops every process and deletes the stores. Dropping a cluster stops it too, and leaves them.
+    pub fn stop(mut self) -> anyhow::Result<()> {
+        // All stand still first, so that the last to go do not fill their logs with the loss of the first.
+        self.services().try_for_each(|(_, service)| service.pause())?;
+        self.services().for_each(|(_, service)| service.kill());
+        Ok(self.services().try_for_each(|(_, service)| service.retire())?)
+    }
+
+    pub(super) fn services(&mut self) -> impl Iterator<Item = (ProcessId, &mut Service)> {
+        let nodes = self.nodes.iter_mut().map(|managed| (managed.id.into(), &mut managed.service));
+        nodes.chain([(ProcessId::Basalt, &mut self.basalt)])
+    }
+
+    pub(super) fn service(&mut self, process: ProcessId) -> anyhow::Result<&mut Service> {
+        self.services()
+            .find_map(|(id, service)| (id == process).then_some(service))
+            .with_context(|| absent(process))
+    }
+
+    pub(super) fn managed(&self, node: NodeId) -> anyhow::Result<&ManagedNode> {
+        self.nodes.iter().find(|managed| managed.id == node).with_context(|| absent(node.into()))
+    }
+
+    pub(super) fn managed_mut(&mut self, node: NodeId) -> anyhow::Result<&mut ManagedNode> {
+        self.nodes.iter_mut().find(|managed| managed.id == node).with_context(|| absent(node.into()))
+    }
+}
+
+fn absent(process: ProcessId) -> String {
+    format!("the cluster has no {process}")
+}

@@ -1,0 +1,175 @@
+//! The network as its users see it: through the nodes' public API and Basalt's, and nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use api::{Committee, Standing, Status};
+use chain::{Genesis, GenesisHash, Height, SealNumber};
+use rand::SeedableRng;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::watch;
+use vault::{BasaltHeight, Epoch};
+
+use super::history::History;
+use crate::cluster::{Cluster, Keyring, NodeId};
+use crate::evidence::{BlockTree, Reading, Recovery};
+
+/// A client waits this long for a node before it tries another.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// It then leaves that node alone for this long, unless the node is seen to be ready again.
+const AVOID_FOR: Duration = Duration::from_secs(10);
+/// A node whose sealed block is further behind another's than this is not on the best chain, or not near its end.
+const SEAL_SLACK: u64 = 3;
+
+/// One node's API.
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    pub(crate) node: NodeId,
+    pub(crate) api: api::Client,
+}
+
+/// What all the tasks of a run share.
+pub(crate) struct Network {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) hash: GenesisHash,
+    pub(crate) keyring: Keyring,
+    pub(crate) basalt: basalt::control::Client,
+    pub(crate) history: History,
+    pub(crate) endpoints: Vec<Endpoint>,
+    /// The greatest height that the best chain has had.
+    pub(crate) height: watch::Sender<Height>,
+    view: Mutex<View>,
+}
+
+/// What the nodes have said lately.
+pub(crate) struct View {
+    statuses: BTreeMap<NodeId, Status>,
+    avoided_until: BTreeMap<NodeId, Instant>,
+    /// Nothing that these say counts as evidence.
+    pub(crate) hostile: BTreeSet<NodeId>,
+    /// Every different committee that each node has reported.
+    pub(crate) committees: BTreeMap<NodeId, Vec<Committee>>,
+    /// The longest list of committees that any node has reported.
+    pub(crate) offices: Vec<Committee>,
+    /// The epoch whose address was last shown for deposits.
+    pub(crate) deposit_epoch: Epoch,
+    pub(crate) blocks: BlockTree,
+    /// The newest seal that was read, and the device that leads after it.
+    pub(crate) lead: (SealNumber, u8),
+    /// The last status of a node that was on the best chain.
+    pub(crate) latest: Option<Status>,
+    /// Basalt's height, and when it last answered.
+    pub(crate) basalt_height: BasaltHeight,
+    pub(crate) basalt_seen: Instant,
+    /// The addresses that were last seen to have coins that must move.
+    pub(crate) unswept: Vec<Epoch>,
+    pub(crate) readings: Vec<Reading>,
+    pub(crate) recoveries: Vec<Recovery>,
+    rng: ChaCha8Rng,
+}
+
+impl Network {
+    pub(crate) fn new(cluster: &Cluster, history: History, seed: u64) -> anyhow::Result<Self> {
+        let endpoint =
+            |node| Ok(Endpoint { node, api: cluster.client(node)?.clone().with_timeout(CALL_TIMEOUT) });
+        let genesis = cluster.genesis().clone();
+        let view = View {
+            statuses: BTreeMap::new(),
+            avoided_until: BTreeMap::new(),
+            hostile: BTreeSet::new(),
+            committees: BTreeMap::new(),
+            offices: Vec::new(),
+            deposit_epoch: Epoch::ZERO,
+            blocks: BlockTree::new(genesis.header().hash()),
+            lead: (SealNumber::ZERO, 0),
+            latest: None,
+            basalt_height: BasaltHeight::ZERO,
+            basalt_seen: Instant::now(),
+            unswept: Vec::new(),
+            readings: Vec::new(),
+            recoveries: Vec::new(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        };
+        Ok(Self {
+            hash: genesis.hash(),
+            genesis,
+            keyring: cluster.keyring(),
+            basalt: cluster.basalt().clone(),
+            history,
+            endpoints: cluster.nodes().map(endpoint).collect::<anyhow::Result<_>>()?,
+            height: watch::Sender::new(Height::ZERO),
+            view: Mutex::new(view),
+        })
+    }
+
+    pub(crate) fn view(&self) -> MutexGuard<'_, View> {
+        self.view.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// How long `blocks` Larkspur blocks take on average.
+    pub(crate) fn blocks_time(&self, blocks: u64) -> Duration {
+        self.genesis.real_time(self.genesis.params.block_seconds.saturating_mul(blocks)).into()
+    }
+
+    /// Any honest node that has not failed us lately, or else any honest node at all.
+    pub(crate) fn any_node(&self) -> Option<Endpoint> {
+        let View { avoided_until, hostile, rng, .. } = &mut *self.view();
+        let now = Instant::now();
+        let honest = self.endpoints.iter().filter(|endpoint| !hostile.contains(&endpoint.node));
+        let welcome =
+            honest.clone().filter(|at| avoided_until.get(&at.node).is_none_or(|&until| until < now));
+        welcome.choose(rng).or_else(|| honest.choose(rng)).cloned()
+    }
+
+    /// The honest node that is furthest along, and what it last said.
+    pub(crate) fn front_runner(&self) -> Option<(Endpoint, Status)> {
+        let view = self.view();
+        let known = self.endpoints.iter().filter(|endpoint| !view.hostile.contains(&endpoint.node));
+        let (endpoint, status) =
+            known.filter_map(|endpoint| Some((endpoint, view.statuses.get(&endpoint.node)?))).max_by_key(
+                |(_, status)| (status.sealed.height, status.standing == Standing::Ready, status.tip.height),
+            )?;
+        Some((endpoint.clone(), status.clone()))
+    }
+
+    /// Asks one node where it stands, and takes note.
+    pub(crate) async fn status(&self, endpoint: &Endpoint) -> Option<Status> {
+        let answer = endpoint.api.status().await.ok();
+        self.note_status(endpoint.node, answer.as_ref());
+        answer
+    }
+
+    /// Takes note of a node's status, or of its silence.
+    pub(crate) fn note_status(&self, node: NodeId, status: Option<&Status>) {
+        let mut view = self.view();
+        let Some(status) = status.filter(|_| !view.hostile.contains(&node)) else {
+            view.statuses.remove(&node);
+            return view.avoid(node);
+        };
+        if status.standing == Standing::Ready {
+            view.avoided_until.remove(&node);
+        }
+        view.statuses.insert(node, status.clone());
+        let sealed = view.latest.as_ref().map_or(Height::ZERO, |latest| latest.sealed.height);
+        if sealed.since(status.sealed.height) <= SEAL_SLACK {
+            let tip = status.tip.height;
+            self.height.send_if_modified(|height| tip > std::mem::replace(height, tip.max(*height)));
+        }
+        let rank = |status: &Status| (status.sealed.height, status.tip.height);
+        if view.latest.as_ref().is_none_or(|latest| rank(status) >= rank(latest)) {
+            view.latest = Some(status.clone());
+        }
+    }
+}
+
+impl View {
+    pub(crate) fn avoid(&mut self, node: NodeId) {
+        self.avoided_until.insert(node, Instant::now() + AVOID_FOR);
+    }
+
+    pub(crate) fn status_of(&self, node: NodeId) -> Option<&Status> {
+        self.statuses.get(&node)
+    }
+}

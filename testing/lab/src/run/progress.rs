@@ -1,0 +1,28 @@
+//! What a run tells whoever is watching it.
+
+/// How far a run has come, for whoever is watching.
+#[derive(Clone, Default)]
+pub struct Progress {
+    /// What it is doing.
+    pub phase: Phase,
+    /// How many of the events have fired.
+    pub events_fired: usize,
+    /// The first device's API and Basalt's controls, once they answer.
+    pub clients: Option<(api::Client, basalt::control::Client)>,
+    /// What the node that is furthest along says.
+    pub status: Option<api::Status>,
+}
+
+/// The parts of a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    /// The processes are coming up.
+    #[default]
+    Starting,
+    /// The events are firing.
+    Playing,
+    /// All have fired, and this is what the run waits for.
+    Draining(String),
+    /// The chains are being read and checked.
+    Checking,
+}

@@ -1,0 +1,178 @@
+//! Events that take a while. They are done in the background, each kind in its order, and never hold up the clock.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use basalt::Rate;
+use basalt::control::Error;
+use bitcoin::Txid;
+use chain::Lottery;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::JoinSet;
+
+use crate::faults::forks::ForkMiner;
+use crate::observe::network::Network;
+use crate::scenario::{Action, Ledger, Scenario};
+use crate::users::clients::Clients;
+use crate::users::depositors::{self, Deposit};
+use crate::users::fill;
+use crate::users::pin;
+
+const MAX_DEPOSITS_AT_ONCE: usize = 64;
+const RETRY: Duration = Duration::from_millis(50);
+
+/// The queues. None can grow longer than the scenario's list of events.
+pub(super) struct Tasks {
+    work: Arc<Work>,
+    deposits: UnboundedSender<Deposit>,
+    forks: UnboundedSender<(usize, Vec<f64>)>,
+    controls: UnboundedSender<usize>,
+}
+
+struct Work {
+    network: Arc<Network>,
+    scenario: Arc<Scenario>,
+    unfinished: AtomicUsize,
+    deposits_sent: Mutex<Vec<Txid>>,
+}
+
+impl Tasks {
+    pub(super) fn spawn(
+        network: &Arc<Network>,
+        scenario: &Arc<Scenario>,
+        seed: u64,
+        tasks: &mut JoinSet<()>,
+    ) -> Self {
+        let (unfinished, deposits_sent) = Default::default();
+        let work = Arc::new(Work {
+            network: network.clone(),
+            scenario: scenario.clone(),
+            unfinished,
+            deposits_sent,
+        });
+        let (deposits, forks, controls) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
+        tasks.spawn(work.clone().make_deposits(deposits.1));
+        tasks.spawn(work.clone().make_forks(forks.1, seed));
+        tasks.spawn(work.clone().steer_basalt(controls.1));
+        Self { work, deposits: deposits.0, forks: forks.0, controls: controls.0 }
+    }
+
+    pub(super) fn deposit(&self, deposit: Deposit) {
+        self.enqueue(&self.deposits, deposit);
+    }
+
+    /// A Larkspur reorg, whose producers are drawn at `shares`.
+    pub(super) fn fork(&self, event: usize, shares: Vec<f64>) {
+        self.enqueue(&self.forks, (event, shares));
+    }
+
+    /// A new market rate, a Basalt reorg, or full blocks.
+    pub(super) fn control_basalt(&self, event: usize) {
+        self.enqueue(&self.controls, event);
+    }
+
+    pub(super) fn pin(
+        &self,
+        event: usize,
+        clients: Clients,
+        rate: Rate,
+        blocks: Option<u32>,
+        tasks: &mut JoinSet<()>,
+    ) {
+        let work = self.work.clone();
+        work.unfinished.fetch_add(1, Ordering::SeqCst);
+        tasks.spawn(async move {
+            work.done(event, &pin::pin(&work.network, &clients, &work.scenario, rate, blocks).await)
+        });
+    }
+
+    pub(super) fn unfinished(&self) -> usize {
+        self.work.unfinished.load(Ordering::SeqCst)
+    }
+
+    pub(super) fn deposits_sent(&self) -> Vec<Txid> {
+        self.work.deposits_sent.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn enqueue<T>(&self, queue: &UnboundedSender<T>, task: T) {
+        self.work.unfinished.fetch_add(1, Ordering::SeqCst);
+        // The workers last as long as the run. If one did not, its tasks would show as unfinished.
+        let _ = queue.send(task);
+    }
+}
+
+impl Work {
+    async fn make_deposits(self: Arc<Self>, mut queue: UnboundedReceiver<Deposit>) {
+        let mut due = Vec::new();
+        while let count @ 1.. = queue.recv_many(&mut due, MAX_DEPOSITS_AT_ONCE).await {
+            let sent = depositors::pay(&self.network, std::mem::take(&mut due)).await;
+            self.deposits_sent.lock().unwrap_or_else(PoisonError::into_inner).extend(sent);
+            self.unfinished.fetch_sub(count, Ordering::SeqCst);
+        }
+    }
+
+    async fn make_forks(self: Arc<Self>, mut queue: UnboundedReceiver<(usize, Vec<f64>)>, seed: u64) {
+        // Not the stream that drew the warm-up epoch.
+        let rng = ChaCha8Rng::seed_from_u64(!seed);
+        let mut miner = ForkMiner { lottery: Lottery::new(&self.network.genesis), rng };
+        while let Some((event, shares)) = queue.recv().await {
+            if let Some(&Action::Reorg { depth, .. }) = self.action(event) {
+                self.done(event, &miner.reorg(&self.network, depth.into(), &shares).await);
+            }
+        }
+    }
+
+    async fn steer_basalt(self: Arc<Self>, mut queue: UnboundedReceiver<usize>) {
+        while let Some(event) = queue.recv().await {
+            let outcome = loop {
+                match self.control(event).await {
+                    Err(Error::Unreachable(_)) => tokio::time::sleep(RETRY).await,
+                    outcome => break outcome,
+                }
+            };
+            if let Err(error) = &outcome {
+                self.network.history.warn(format!("event {event} had no effect: {error}"));
+            }
+            self.done(event, &outcome.unwrap_or_else(|error| error.to_string()));
+        }
+    }
+
+    async fn control(&self, event: usize) -> Result<String, Error> {
+        let basalt = &self.network.basalt;
+        match self.action(event) {
+            Some(&Action::Feerate { sat_per_vb }) => {
+                let rate = sat_per_vb.try_into().map_err(Error::Refused)?;
+                basalt.set_market_rate(rate).await.map(|()| format!("the market is at {rate}"))
+            }
+            Some(&Action::Reorg { chain: Ledger::Basalt, depth }) => {
+                let height: u32 = basalt.rpc("getblockcount", serde_json::json!([])).await?;
+                let depth = depth.min(height);
+                basalt
+                    .reorg(depth)
+                    .await
+                    .map(|_| format!("replaced Basalt's newest {depth} of {height} blocks"))
+            }
+            Some(&Action::Fill { by, sat_per_vb, blocks }) => {
+                let rate = sat_per_vb.try_into().map_err(Error::Refused)?;
+                fill::fill(&self.network, by, rate, blocks)
+                    .await
+                    .map(|()| format!("{blocks} blocks' worth pays {rate}"))
+            }
+            _ => Err(Error::Refused("not one of Basalt's controls".into())),
+        }
+    }
+
+    fn action(&self, event: usize) -> Option<&Action> {
+        self.scenario.events.get(event).map(|event| &event.action)
+    }
+
+    fn done(&self, event: usize, outcome: &str) {
+        if let Some(action) = self.action(event) {
+            self.network.history.fault(event, action, Vec::new(), outcome);
+        }
+        self.unfinished.fetch_sub(1, Ordering::SeqCst);
+    }
+}

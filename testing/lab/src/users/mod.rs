@@ -1,0 +1,9 @@
+//! Those who use the network during a run: clients, depositors, recipients, strangers and operators.
+
+pub(crate) mod clients;
+pub(crate) mod depositors;
+pub(crate) mod eager;
+pub(crate) mod fill;
+pub(crate) mod operators;
+pub(crate) mod pin;
+pub(crate) mod queue;

@@ -1,0 +1,56 @@
+//! The nodes' operators, who vote for a slower rate of blocks when the scenario says so.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::CastVote;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use vault::Epoch;
+
+use crate::cluster::Cluster;
+use crate::observe::network::{Endpoint, Network};
+
+/// Each operator acts again after this time for each node of the network, in case its node was down or its vote was lost.
+const REPEAT_PER_NODE: Duration = Duration::from_millis(25);
+
+/// A vote can only name an election that has closed, and the one that is open may be part fast and part slow. So they
+/// vote for the last that has closed, and go on until that is the first to have begun after the event.
+#[derive(Default)]
+pub(crate) struct Operators {
+    tasks: JoinSet<()>,
+}
+
+impl Operators {
+    pub(crate) fn accept_pace(&mut self, cluster: &Cluster, network: &Arc<Network>) {
+        let last = network.genesis.params.epoch_closed_by(*network.height.borrow()).next().next();
+        self.tasks = JoinSet::new();
+        for endpoint in network.endpoints.iter().cloned() {
+            // A node on another machine is told by that machine.
+            if let Some(data_dir) = cluster.data_dir(endpoint.node) {
+                self.tasks.spawn(operate(network.clone(), endpoint, data_dir, last));
+            }
+        }
+    }
+}
+
+async fn operate(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf, last: Epoch) {
+    let mut noted = None;
+    loop {
+        if let Ok(api::Election { turnout, .. }) = endpoint.api.election().await {
+            if turnout.elected > last {
+                return;
+            }
+            // Most nodes hold no voter's key, and refuse.
+            if let Some(keep) = turnout.closed.map(|closed| closed.epoch.min(last))
+                && let Ok(operator) = endpoint.api.as_operator(&data_dir)
+                && operator.vote(CastVote { keep, force: true }).await.is_ok()
+                && noted.replace(keep) != Some(keep)
+            {
+                network.history.voted(endpoint.node, keep);
+            }
+        }
+        sleep(REPEAT_PER_NODE * network.endpoints.len() as u32).await;
+    }
+}
