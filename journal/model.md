@@ -60,7 +60,7 @@ The tests also take each rule out, and require the failure:
 |---|---|
 | the pledge | A payout for one fork is signed, the other is sealed, and the payout is mined. |
 | the lock check | A block has a commit, and the same devices pay its rival. |
-| the parent's chain check | A withdrawal is paid twice, by a payout that builds on a *pending* one from another fork. |
+| the parent's chain check | The funds freeze: a handover relies on an earlier block than its parent did. While payouts could build on *pending* ones, a withdrawal was paid twice; that no longer happens at these bounds. |
 | following the polka | The first stall above. |
 | an honest device in both a seal and a payout | Basalt settles one fork and the devices seal another. |
 | an honest device in both of two seals | Two sets take office for one epoch. |

@@ -51,8 +51,8 @@ fn without_the_lock_check_a_payout_orphans_a_seal() {
 }
 
 #[test]
-fn without_the_parents_chain_check_a_withdrawal_is_paid_twice() {
-    breaks("paid once", Bounds { without: Some(Rule::ParentsChain), polkas: 0, ..THREE });
+fn without_the_parents_chain_check_the_funds_freeze() {
+    breaks("never stuck", Bounds { without: Some(Rule::ParentsChain), ..THREE });
 }
 
 #[test]
