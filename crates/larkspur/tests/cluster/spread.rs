@@ -48,7 +48,7 @@ impl Machines {
         let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
         command.args(["spread", part, "in.json", "--hosts", "localhost,127.0.0.2,127.0.0.3", "--out", out]);
         command.args(["--start-at", &self.start_at.to_string(), "--port", &port.to_string()]);
-        command.args(["--nodes", "4", "--speed", "150"]).current_dir(&self.dir);
+        command.args(["--nodes", "4", "--speed", "150", "--share-derivations"]).current_dir(&self.dir);
         command
     }
 
