@@ -68,6 +68,12 @@ Two more cases of the same fault came to light once we looked for it.
   which is what deleting the race was meant to end. The timeout is now three times the slowest recent signing, and at most a second.
 - **A backup for sweeps stepped in unless half of the batches had gone within 3 s.** On a slow machine the first coordinator was working well and missed that mark, so two or three devices
   had each sweep signed. Now any progress is enough to keep the backups waiting.
+- **A backup for sweeps stayed on until there was no work left.** In a backlog at 100× speed on 8 cores, nothing was signed for a minute, so eight devices stepped in, and they then had each sweep signed eight times.
+  Now a backup makes one pass and steps back, which also deleted a field. The recycle took 23 and 28 blocks where it had taken 30 and 32. The longest wait did not improve (18 and 21 blocks against 18 and 19),
+  because the machine cannot check that many requests. 4ca4fc3 waited 21 blocks there.
+
+We also tried running the threads that sign sweeps at a lower priority. In the hard hour on 8 cores the p99 signing wait was 529 ms against 765 and 1,195 ms, but the median, which sweeps cannot
+affect, differed as much between the machines. We left it out.
 
 ## Recipients who spend at once
 

@@ -73,3 +73,12 @@ One reviewer who had not seen the code attacked the guarantees. Each finding is 
   Closing this would make the status wait for a payout, which an idle vault never makes. The reserve alone can lose by it, so the guarantee says "a coin that is owed".
 - We expected a band of a quarter to be all that different estimates need. It gets a payout signed, but not mined: a coordinator whose estimate is 10% low
   sees nothing wrong with its own payout. See [coordination](coordination.md#real-mempools).
+
+## What it cost a recycle
+
+A sweep can move only UTXOs for which a payout has made a fee output, and the handover cannot know of the deposits that are mined in its own block. In the hard hour there are about 70 of
+those. If the last batch has no room for them, they wait for the other sweeps, then for a payout, and then for their own sweep. So the UTXOs that the handover knew move in 4 or 5 blocks,
+as they did before, and the last few can take 6 or 7. We had expected 4 throughout.
+
+A spare fee output in every handover would close that gap. It would move nothing of value, so it would need an exception to the rule that no fee output is larger than its batch. We chose
+the two blocks: no withdrawal waits for those deposits.
