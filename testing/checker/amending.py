@@ -15,9 +15,14 @@ RESEND_S = 0.3
 REPLAYS = 3
 
 
-def signed(secret, genesis, nonce, script, sats, max_fee=MAX_FEE):
-    id = withdrawal_id(secret.public_key_xonly.format(), nonce, script, sats)
-    return sign(secret, genesis, nonce, id, {"withdraw": {"script": script.hex(), "amount": sats, "max_fee": max_fee}}, max_fee)
+def signed(secret, genesis, nonce, script, sats, max_fee=MAX_FEE, reference=None):
+    id = withdrawal_id(secret.public_key_xonly.format(), nonce, script, sats, reference)
+    request = sign(secret, genesis, nonce, id, {"withdraw": {"script": script.hex(), "amount": sats, "max_fee": max_fee}}, max_fee)
+    return {**request, "reference": reference} if reference else request
+
+
+def new_reference():
+    return f"order-{random.randbytes(6).hex()}"
 
 
 def sign(secret, genesis, nonce, id, action, max_fee):
@@ -48,6 +53,7 @@ class Amender:
         """The maximums are close to the fee, since a generous one would be respected by any node."""
         first = self.withdraw(random.choice([fee // 2, fee - 1, fee - 1, fee, 2 * fee]))
         steps = [self.cancel, lambda: self.reprice(first, fee), lambda: self.withdraw(random.choice([fee - 1, fee]))]
+        steps.append(lambda: self.withdraw(fee, like=first))
         for step in random.sample(steps, random.choice([1, 1, 2, 3])):
             self.probe.stop.wait(random.choice(PAUSES_S))
             step()
@@ -72,21 +78,27 @@ class Amender:
                 else:
                     self.send(answer["id"], self.requests[answer["id"]])
 
-    def withdraw(self, max_fee):
+    def withdraw(self, max_fee, like=None):
+        """One that is `like` another differs only in its reference, as when two workers make equal payments under one nonce."""
         script, sats = b"\0\x14" + random.randbytes(20), random.randrange(10_000, MOST_SATS)
-        id = withdrawal_id(self.account, self.nonce, script, sats).hex()
-        self.probe.write("request", id=id, account=account_name(self.account), nonce=self.nonce, script=script.hex(), sats=sats)
-        self.offer(id, script, sats, max_fee)
+        reference = new_reference() if like or random.random() < 0.5 else None
+        if like:
+            asked = self.requests[like]["action"]["withdraw"]
+            script, sats = bytes.fromhex(asked["script"]), asked["amount"]
+        id = withdrawal_id(self.account, self.nonce, script, sats, reference).hex()
+        fields = {"nonce": self.nonce, "script": script.hex(), "sats": sats, "reference": reference}
+        self.probe.write("request", id=id, account=account_name(self.account), **fields)
+        self.offer(id, script, sats, max_fee, reference)
         return id
 
     def reprice(self, id, max_fee):
         asked = self.requests[id]["action"]["withdraw"]
-        self.offer(id, bytes.fromhex(asked["script"]), asked["amount"], max(max_fee, asked["max_fee"]))
+        self.offer(id, bytes.fromhex(asked["script"]), asked["amount"], max(max_fee, asked["max_fee"]), self.requests[id].get("reference"))
 
-    def offer(self, id, script, sats, max_fee):
+    def offer(self, id, script, sats, max_fee, reference):
         max_fee = min(max_fee, MAX_FEE)
         self.probe.write("offer", id=id, max_fee=max_fee)
-        self.requests[id] = signed(self.secret, self.probe.genesis, self.nonce, script, sats, max_fee)
+        self.requests[id] = signed(self.secret, self.probe.genesis, self.nonce, script, sats, max_fee, reference)
         self.send(id, self.requests[id])
 
     def cancel(self):

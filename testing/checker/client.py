@@ -22,7 +22,7 @@ def summary(answer):
     if answer.get("provisional"):
         about["provisional"] = True
     if withdrawal := answer.get("withdrawal"):
-        about.update(seq=withdrawal["seq"], fee=withdrawal["fee"])
+        about.update(seq=withdrawal["seq"], fee=withdrawal["fee"], reference=withdrawal.get("reference"))
         if payment := withdrawal["payment"]:
             about.update(output="{txid}:{vout}".format(**payment), basalt_height=payment["basalt_height"])
     return about

@@ -29,6 +29,8 @@ class Payout(NamedTuple):
     def end(self):
         return self.start + len(self.payments)
 
+
+SMALLEST_COIN = 330
 # Blocks from a clock that is further ahead are refused, so they are not in the final chain.
 MOST_ACCEPTED_SKEW_MS = 60_000
 
@@ -177,6 +179,18 @@ class Evidence:
     @cached_property
     def vault_spends(self):
         return [tx for tx in self.transactions.values() if any(self.owner(each.spends) for each in tx.inputs)]
+
+    @cached_property
+    def vault_coins(self):
+        """Each mined output that is large enough for the books, with the heights at which it was made and spent."""
+        mined = [(height, tx) for height, block in enumerate(self.basalt) for tx in block.transactions]
+        spent = {each.spends: height for height, tx in mined for each in tx.inputs}
+        return {
+            coin: (height, spent.get(coin, math.inf))
+            for height, tx in mined
+            for coin, output in zip(tx.coins(), tx.outputs)
+            if output.script in self.signer_sets and output.sats >= SMALLEST_COIN
+        }
 
     @cached_property
     def first_baton(self):

@@ -179,9 +179,10 @@ def deposits_in(tx, signer_sets):
         yield from ((vout, account, sats) for account, sats in named.items())
 
 
-def withdrawal_id(account, nonce, script, sats):
+def withdrawal_id(account, nonce, script, sats, reference=None):
     action = struct.pack("<BIB", 1, len(script) + 1, len(script)) + script + struct.pack("<Q", sats)
-    return request_id(account, nonce, action)
+    id = request_id(account, nonce, action)
+    return digest("reference", id + struct.pack("<I", len(reference)) + reference.encode()) if reference else id
 
 
 def request_id(account, nonce, action):

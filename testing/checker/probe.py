@@ -99,7 +99,7 @@ class Probe:
 
     def ask_vault(self, node):
         vault = node.call("/v1/vault")
-        return "vault", {field: vault[field] for field in ("baton", "deposits", "holdings", "owed")}
+        return "vault", {field: vault[field] for field in ("baton", "deposits", "holdings", "owed", "safe_to_forget")}
 
     def ask_committees(self, node):
         return "committees", {"committees": node.committees()}

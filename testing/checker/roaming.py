@@ -35,7 +35,7 @@ class Roamer:
                 self.depositors += [each["account"] for each in deposits if each["account"]]
 
     def roam(self, nodes):
-        questions = [self.probe.ask_lookup, self.ask_balance] * 3 + [self.ask_deposit_address]
+        questions = [self.probe.ask_lookup, self.ask_balance] * 3 + [self.ask_deposit_address, self.probe.ask_vault]
         while not self.probe.stop.wait(PAUSE_S):
             node, question = random.choice(nodes), random.choice(questions)
             node.demand, sent_ms = self.seen, now_ms()

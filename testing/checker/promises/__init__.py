@@ -1,6 +1,6 @@
 """Each check is a generator of `(reason, details)` for what it finds wrong, and returns what it looked at."""
 
-from . import answers, books, committees, costs, deposits, events, layers, nonces, payments, seen
+from . import answers, books, committees, costs, deposits, events, keys, layers, nonces, payments, seen
 
 CHECKS = {
     "basalt is valid": books.basalt_is_valid,
@@ -11,11 +11,13 @@ CHECKS = {
     "both layers": layers.both_layers,
     "one committee": committees.one_committee,
     "nothing stranded": books.nothing_stranded,
+    "safe to forget": keys.safe_to_forget,
     "fees are exact": books.fees_are_exact,
     "no fee above its maximum": nonces.fees_stay_within_their_maximum,
     "prices follow the baton": books.prices_follow_the_baton,
     "posted prices are fair": costs.posted_prices_are_fair,
     "sweeps arrive whole": costs.sweeps_burn_only_fee_outputs,
+    "dust within its budget": costs.fee_outputs_are_worth_sending,
     "fees within the limit": costs.fees_stay_within_the_limit,
     "the books balance": books.books_balance,
     "deposits are credited": deposits.credited_in_full_and_no_sooner,

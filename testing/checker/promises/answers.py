@@ -97,9 +97,14 @@ def judge_final(run, answer, seq, undone):
 
 def judge_requests(run, places):
     for line in run.recorded("request"):
-        asked = withdrawal_id(key_bytes(line["account"]), line["nonce"], bytes.fromhex(line["script"]), line["sats"])
+        asked = withdrawal_id(key_bytes(line["account"]), line["nonce"], bytes.fromhex(line["script"]), line["sats"], line.get("reference"))
         if asked.hex() != line["id"]:
             yield "wrong id", str(line)
+    references = {line["id"]: line.get("reference") for line in run.recorded("request")}
+    for line in run.recorded("requests") + run.recorded("event"):
+        for about in line.get("requests", [line.get("request", {})]):
+            if "reference" in about and about["reference"] != references.get(about["id"], about["reference"]):
+                yield "wrong reference", f"{line['node']}: {about}"
     for line in run.withdrawals:
         if "refused" in line and line["id"] in places:
             yield "refused, then recorded", line["id"]

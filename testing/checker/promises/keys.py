@@ -1,0 +1,38 @@
+"""Promise 4: no signer set is told that it may forget its keys while Basalt could still need them (docs/security.md)."""
+
+from collections import defaultdict
+
+from basalt import Outpoint
+
+from .deposits import CONFIRMATIONS
+
+
+def safe_heights(run):
+    """By epoch, the Basalt heights at which that set was safe to forget."""
+    needed = defaultdict(set)
+    for coin, (made, spent) in run.vault_coins.items():
+        heights = range(made, min(spent + CONFIRMATIONS - 1, len(run.basalt)))
+        needed[run.owner(coin).epoch].update(heights)
+        if coin in run.fee_outputs and (made_for := run.owner(coin._replace(vout=0))):
+            needed[made_for.epoch].update(heights)
+    moves = [(run.mined_at[payout.tx.txid], run.owner(Outpoint(payout.tx.txid, 0))) for payout in run.mined_payouts]
+    safe = {}
+    for epoch in {line["epoch"] for line in run.committees}:
+        passed = next((height for height, to in moves if to and to.epoch > epoch), len(run.basalt))
+        safe[epoch] = set(range(passed + CONFIRMATIONS - 1, len(run.basalt))) - needed[epoch]
+    return safe
+
+
+def safe_to_forget(run):
+    """An answer is true of some Basalt height between the client's `Larkspur-Seen` and the tip."""
+    safe, judged = safe_heights(run), 0
+    for line in (line for line in run.recorded("vault") if "safe_to_forget" in line):
+        heights = range(line.get("demand", [0, 0])[1], run.basalt_tip(line["ms"]) + 1)
+        if heights.stop > len(run.basalt) or not run.undone.isdisjoint(heights):
+            continue
+        said = line["safe_to_forget"]
+        for epoch in safe.keys() & set(range(said["before"])) - {each["epoch"] for each in said["except"]}:
+            judged += 1
+            if safe[epoch].isdisjoint(heights):
+                yield "not safe to forget", f"epoch {epoch}: {line}"
+    return f"{judged} times that a set was called so"
