@@ -56,6 +56,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 
 - [lab](lab.md), [stories](stories.md) and [several-machines](several-machines.md): faults on real processes.
 - [checker](checker.md): a judge that shares no code with the system.
+- [oracle](oracle.md): one check of the promises for the lab and the simulation.
 - [simulation](simulation.md), [model](model.md) and [fuzzing](fuzzing.md): the rare orderings and the odd inputs.
 - [hostile-parties](hostile-parties.md): attacks that can succeed.
 - [baseline](baseline.md): the first version that did the whole job.
