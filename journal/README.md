@@ -58,6 +58,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [checker](checker.md): a judge that shares no code with the system.
 - [oracle](oracle.md): one check of the promises for the lab and the simulation.
 - [simulation](simulation.md), [model](model.md) and [fuzzing](fuzzing.md): the rare orderings and the odd inputs.
+- [mutants](mutants.md): what the tests missed when the rules were broken on purpose.
 - [hostile-parties](hostile-parties.md): attacks that can succeed.
 - [baseline](baseline.md): the first version that did the whole job.
 - [long-runs](long-runs.md): the results of the longest test runs.

@@ -2,6 +2,7 @@
 
 use chain::testing::{FixedPeg, Network};
 use chain::{Added, BlockError, Body, Header, InvalidBlock, Seq};
+use store::{MemoryStore, Store};
 use vault::{BasaltHeight, FeeRate, Sats};
 
 use crate::{last, offer, run};
@@ -80,6 +81,18 @@ fn blocks_return_if_their_price_does() {
     assert_eq!(chain.retry(Network::LATE, &posting(80, 2).peg).disconnected.len(), 5);
     chain.retry(Network::LATE, &posting(50, 3).peg);
     assert_eq!(chain.tip(), last(&blocks).id());
+}
+
+#[test]
+fn blocks_whose_price_was_undone_stay_parked_after_a_restart() {
+    let (net, store) = (posting(50, 1), MemoryStore::shared());
+    let mut chain = net.open(store.clone());
+    let blocks = net.grow(&mut chain, run(0, 5));
+    chain.retry(Network::LATE, &posting(80, 2).peg);
+    store.sync().unwrap();
+
+    let reopened = net.open(store.after_crash());
+    assert!(blocks.iter().all(|block| reopened.is_parked(block.id())));
 }
 
 #[test]
