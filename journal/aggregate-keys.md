@@ -10,7 +10,7 @@ get a key. The targets were 60 vB an input with everyone up, 100 with each seat 
 ## The small tree against the full one
 
 The small tree has the key path and one-key leaves only, chosen for outages of up to two seats in each layer. It is in the history, in the
-commit "Build the small tree too". The figures are from `cargo run --release -p vault --example ways`: the mean size of the cheapest input
+commit "Build the small tree too". The figures are from `cargo run --release -p vault --example spend_paths`: the mean size of the cheapest input
 over 20,000 draws of who is down, leaving out draws in which no quorum is up. Tests hold those sizes against real spends. They say what
 the tree allows. [performance.md](../docs/performance.md) says what a running network gets.
 
@@ -81,4 +81,4 @@ These faults were put in by hand, and the tests in `crates/vault/tests` caught e
 The property tests of the scripts built a vault for each of their 768 cases, and took two minutes once a vault had a tree. They now use the real scripts at their
 real depth under made-up hashes, and fewer cases try whole trees.
 
-A profile seemed to show a quarter of the time going to an iterator in the derivation. It was the example's own 240,000 calls of `cheapest_way`.
+A profile seemed to show a quarter of the time going to an iterator in the derivation. It was the example's own 240,000 calls of `cheapest_spend_path`.

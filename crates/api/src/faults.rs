@@ -1,7 +1,7 @@
 //! What a lab can do to a node that was started with `testing = true`. Other nodes have no such route.
 
+use primitives::Key;
 use serde::{Deserialize, Serialize};
-use vault::Key;
 
 /// The body of `POST /test/fault`, which needs the node's cookie. A node forgets its faults when it restarts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
 //! Balances, prices, and the vault's books.
 
 use bitcoin::{OutPoint, ScriptBuf};
+use primitives::{BasaltHeight, Epoch, FeeRate, Key, Sats};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use vault::{BasaltHeight, Epoch, FeeRate, Key, Sats};
 
 use crate::Delay;
 
@@ -11,7 +11,7 @@ use crate::Delay;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Account {
     /// The key that owns it.
-    #[serde(with = "vault::as_bech32")]
+    #[serde(with = "primitives::as_bech32")]
     pub key: Key,
     /// At the tip, where a reorg can still change it.
     pub latest: Balance,
@@ -97,7 +97,7 @@ pub struct DepositQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DepositAddress {
     /// The account that is credited.
-    #[serde(with = "vault::as_bech32")]
+    #[serde(with = "primitives::as_bech32")]
     pub account: Key,
     /// The epoch at whose address the mined baton stands. Ask again before every deposit.
     pub epoch: Epoch,

@@ -1,10 +1,9 @@
 //! Where a request is, and when a withdrawal will arrive.
 
 use bitcoin::{ScriptBuf, Txid};
-use chain::{Height, RequestId, Seq};
+use primitives::{BasaltHeight, Height, Key, RequestId, Sats, Seq};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use vault::{BasaltHeight, Key, Sats};
 
 use crate::{Delay, Error};
 
@@ -109,7 +108,7 @@ pub struct WithdrawalStatus {
     /// Its place in the order of all withdrawals, from 0. A reorg can change it until it is saved.
     pub seq: Seq,
     /// The account that signed the request.
-    #[serde(with = "vault::as_bech32")]
+    #[serde(with = "primitives::as_bech32")]
     pub account: Key,
     /// The reference that the request was signed with, if any.
     pub reference: Option<String>,

@@ -1,15 +1,15 @@
 //! Describes [`chain::Request`] for the OpenAPI document. A test holds the two to the same JSON.
 
 use bitcoin::ScriptBuf;
+use primitives::{Key, Sats, Signature};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use vault::{Key, Sats, Signature};
 
 /// Something that an account asks for. `docs/api.md` says how to compute its id and sign it.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct SignedRequest {
     /// Who asks: an x-only public key in bech32m, `lark1…`.
-    #[serde(with = "vault::as_bech32")]
+    #[serde(with = "primitives::as_bech32")]
     pub account: Key,
     /// How many of the account's requests come before this one.
     pub nonce: u64,
@@ -30,7 +30,7 @@ pub enum Action {
     /// Moves money to another Larkspur account.
     Transfer {
         /// The recipient's account, `lark1…`.
-        #[serde(with = "vault::as_bech32")]
+        #[serde(with = "primitives::as_bech32")]
         to: Key,
         /// What it gets.
         amount: Sats,
@@ -64,9 +64,9 @@ pub struct Replaced {
 
 #[cfg(test)]
 mod tests {
-    use chain::{GenesisHash, Request};
+    use chain::Request;
+    use primitives::{GenesisHash, SecretKey};
     use serde_json::{from_value, to_value};
-    use vault::SecretKey;
 
     use super::*;
 

@@ -7,8 +7,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use chain::Height;
-use vault::BasaltHeight;
+use primitives::{BasaltHeight, Height};
 
 /// The header in which every answer carries a [`Seen`], and in which a call may send one back.
 pub const SEEN_HEADER: &str = "larkspur-seen";

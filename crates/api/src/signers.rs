@@ -1,10 +1,9 @@
 //! Who signs: the committees so far, the election under way, and who is online.
 
 use bitcoin::ScriptBuf;
-use chain::Height;
+use primitives::{BasaltHeight, Epoch, Height, Key, Weight};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use vault::{BasaltHeight, Epoch, Key, Weight};
 
 use crate::{Turnouts, VoidElection};
 

@@ -1,10 +1,9 @@
 //! A node's sync state, its progress on both chains, and its alarms.
 
 use bitcoin::Txid;
-use chain::{BlockHash, GenesisHash, Millis, SealNumber};
+use primitives::{BasaltHeight, BlockHash, Epoch, GenesisHash, Key, Millis, Sats, SealNumber};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use vault::{BasaltHeight, Epoch, Key, Sats};
 
 use crate::{BlockRef, Prices, Turnouts};
 
@@ -156,7 +155,7 @@ pub struct CostlyPayout {
     #[schema(value_type = String)]
     pub txid: Txid,
     /// The device's key, as the setting `refuse_coordinators` takes it.
-    #[serde(with = "vault::as_bech32")]
+    #[serde(with = "primitives::as_bech32")]
     #[schema(value_type = String)]
     pub coordinator: Key,
     /// What it paid, or offered, the miner.

@@ -1,9 +1,8 @@
 //! Which elections are void, and the votes that let elections resume at a lower rate.
 
-use chain::Millis;
+use primitives::{Epoch, Key, Millis, Weight};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use vault::{Epoch, Key, Weight};
 
 /// An election is void if its rate is far below the usual one, since producers may have been kept out of it. A rate is
 /// the winners' weight for each day of chain time. All of this is read from the best chain, so a reorg can change it.

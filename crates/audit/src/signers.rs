@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
+use primitives::{BasaltHeight, Epoch};
 use serde::Serialize;
-use vault::{BasaltHeight, Epoch, Seat, Vault, Way};
+use vault::{Seat, SpendPath, Vault};
 
 use crate::Finding;
 
@@ -31,7 +32,8 @@ pub struct Signed {
     /// The epoch whose address they spend from.
     pub epoch: Epoch,
     /// How they were signed.
-    pub way: Way,
+    #[serde(rename = "way")]
+    pub spend_path: SpendPath,
     /// Who signed, as seats of that epoch's signer set.
     pub seats: Vec<Seat>,
 }
@@ -61,19 +63,22 @@ impl SignerLog {
         let txid = transaction.compute_txid();
         for (index, input) in transaction.input.iter().enumerate() {
             let Some(vault) = self.unspent.remove(&input.previous_output) else { continue };
-            let is_quorum = |(way, seats): &(Way, Vec<Seat>)| {
-                vault.leaf(way.path()).smallest_quorum(seats.clone()).is_some()
+            let is_quorum = |(spend_path, seats): &(SpendPath, Vec<Seat>)| {
+                vault.leaf(spend_path.tier()).smallest_quorum(seats.clone()).is_some()
             };
-            let (way, seats) =
+            let (spend_path, seats) =
                 vault.signers_of(&input.witness).filter(is_quorum).ok_or(Finding::Unsigned(txid, index))?;
             let epoch = vault.epoch();
             match self.entries.last_mut() {
                 Some(last)
-                    if (last.txid, last.epoch, last.way, &last.seats) == (txid, epoch, way, &seats) =>
+                    if (last.txid, last.epoch, last.spend_path, &last.seats)
+                        == (txid, epoch, spend_path, &seats) =>
                 {
                     last.inputs.push(index);
                 }
-                _ => self.entries.push(Signed { height, txid, inputs: vec![index], epoch, way, seats }),
+                _ => {
+                    self.entries.push(Signed { height, txid, inputs: vec![index], epoch, spend_path, seats })
+                }
             }
         }
         for (vout, output) in (0..).zip(&transaction.output) {
@@ -88,8 +93,9 @@ impl SignerLog {
 #[cfg(test)]
 mod tests {
     use bitcoin::{Network, Witness};
+    use primitives::{Sats, Weight};
+    use vault::Tier;
     use vault::testing::{Keyring, federation, producer, spend};
-    use vault::{Path, Sats, Weight};
 
     use super::*;
 
@@ -98,13 +104,13 @@ mod tests {
         Keyring::with(Epoch(1), federation(4, 3, 2), members, BasaltHeight(100))
     }
 
-    /// The log of a block in which the vault gets two coins, and spends them by `way`.
-    fn log(way: Way, tamper: impl Fn(&mut Transaction)) -> Result<Vec<Signed>, Finding> {
+    /// The log of a block in which the vault gets two coins, and spends them by `spend_path`.
+    fn log(spend_path: SpendPath, tamper: impl Fn(&mut Transaction)) -> Result<Vec<Signed>, Finding> {
         let keyring = keyring();
-        let (vault, leaf) = (keyring.vault(), keyring.vault().leaf(Path::Normal));
+        let (vault, leaf) = (keyring.vault(), keyring.vault().leaf(Tier::Normal));
         let funding = spend(leaf, [OutPoint::null()], vec![vault.output(Sats(1000)); 2]);
         let coins = [0, 1].map(|vout| OutPoint::new(funding.compute_txid(), vout));
-        let mut signed = keyring.sign_by(way, &spend(leaf, coins, vec![]), &funding.output);
+        let mut signed = keyring.sign_by(spend_path, &spend(leaf, coins, vec![]), &funding.output);
         tamper(&mut signed);
         let header = bitcoin::constants::genesis_block(Network::Regtest).header;
 
@@ -114,22 +120,24 @@ mod tests {
     }
 
     #[test]
-    fn the_signers_are_named_whichever_way_they_took() {
+    fn the_signers_are_named_whichever_spend_path_they_took() {
         use Seat::{Device, Member};
         let usual = vec![Device(0), Device(1), Device(2), Member(0), Member(1)];
         let others = vec![Device(1), Device(2), Device(3), Member(1), Member(2)];
         let vault = keyring().vault().clone();
-        let is_theirs = |way: &Way| vault.seats_of(*way).as_ref() == Ok(&others);
-        let one_key = (0..11).map(Way::OneKey).find(is_theirs).unwrap();
-        let two_keys =
-            (0..12).map(|it| Way::TwoKeys { devices: it % 4, members: it / 4 }).find(is_theirs).unwrap();
-        let script = Way::Script { path: Path::Normal, members: 2 };
+        let is_theirs = |spend_path: &SpendPath| vault.seats_of(*spend_path).as_ref() == Ok(&others);
+        let one_key = (0..11).map(SpendPath::OneKey).find(is_theirs).unwrap();
+        let two_keys = (0..12)
+            .map(|it| SpendPath::TwoKeys { devices: it % 4, members: it / 4 })
+            .find(is_theirs)
+            .unwrap();
+        let script = SpendPath::Script { tier: Tier::Normal, members: 2 };
 
-        for (way, seats) in
-            [(Way::KeyPath, &usual), (one_key, &others), (two_keys, &others), (script, &usual)]
+        for (spend_path, seats) in
+            [(SpendPath::KeyPath, &usual), (one_key, &others), (two_keys, &others), (script, &usual)]
         {
-            let [entry] = log(way, |_| {}).unwrap().try_into().unwrap();
-            assert_eq!((entry.way, &entry.seats, entry.inputs), (way, seats, vec![0, 1]));
+            let [entry] = log(spend_path, |_| {}).unwrap().try_into().unwrap();
+            assert_eq!((entry.spend_path, &entry.seats, entry.inputs), (spend_path, seats, vec![0, 1]));
         }
     }
 
@@ -138,6 +146,6 @@ mod tests {
         let backdoor =
             |tx: &mut Transaction| tx.input[1].witness = Witness::from_slice(&[&[0x51][..], &[0xc0; 33]]);
 
-        assert!(matches!(log(Way::KeyPath, backdoor), Err(Finding::Unsigned(_, 1))));
+        assert!(matches!(log(SpendPath::KeyPath, backdoor), Err(Finding::Unsigned(_, 1))));
     }
 }

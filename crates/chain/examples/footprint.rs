@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use chain::testing::{Network, Setup};
 use chain::{Body, Params};
+use primitives::Sats;
 use store::{MemoryStore, Store, StoreError};
-use vault::Sats;
 
 const ACCOUNTS: u64 = 50_000;
 const WITHDRAWALS_PER_BLOCK: u64 = 7;

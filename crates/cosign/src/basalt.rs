@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, TxOut, Txid};
-use vault::{BasaltHeight, FeeRate, Sats, VBytes};
+use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 
 /// The confirmation target of [`MempoolSnapshot::urgent_rate`], in blocks.
 pub const URGENT_TARGET: u16 = 1;

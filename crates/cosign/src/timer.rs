@@ -1,6 +1,6 @@
 //! A timer that is told the time.
 
-use chain::Millis;
+use primitives::Millis;
 
 /// Runs from when it is started until its time is up. A new one is not running. Of two, the one that ends later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use bitcoin::Denomination;
-use vault::Sats;
+use primitives::Sats;
 
 /// Reads `0.05btc` or `5000000sat`, and shows itself as `0.05 BTC (5000000 sat)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]

@@ -1,6 +1,6 @@
 //! How many blocks reach this node, and how long they take.
 
-use chain::Millis;
+use primitives::Millis;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 

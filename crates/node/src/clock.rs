@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use chain::{Millis, Now};
+use primitives::{Millis, Now};
 use rustix::time::{ClockId, clock_gettime};
 
 /// A monotonic clock that keeps running while the machine is suspended. [`std::time::Instant`] does not, so a node

@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use primitives::{Bech32Key, Key};
 use serde::{Deserialize, Serialize};
-use vault::{Bech32Key, Key};
 
 pub use p2p::Config as P2p;
 
@@ -70,7 +70,7 @@ pub struct RigConfig {
     /// Its place in the genesis file's list.
     pub index: u32,
     /// The key that its blocks earn weight for.
-    #[serde(with = "vault::as_bech32")]
+    #[serde(with = "primitives::as_bech32")]
     pub target: Key,
     /// The hashrate to use. Without one, the rig runs at its ceiling.
     pub hashrate: Option<u64>,

@@ -40,7 +40,9 @@ impl Deriver {
 
     #[cfg(feature = "faults")]
     pub(crate) fn derive(&self, signers: &SignerSet, priority: cosign::Priority) -> Vault {
-        if let Some(seconds) = self.faults.derive_seconds.filter(|_| signers.epoch() > vault::Epoch::ZERO) {
+        if let Some(seconds) =
+            self.faults.derive_seconds.filter(|_| signers.epoch() > primitives::Epoch::ZERO)
+        {
             thread::sleep(std::time::Duration::from_secs(seconds));
         }
         let dir = self.faults.share_derivations_in.as_deref();

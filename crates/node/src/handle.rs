@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use api::Seen;
-use chain::{Genesis, Now};
+use chain::Genesis;
 #[cfg(feature = "faults")]
 use chain::{Hashrate, RigId};
 use p2p::inbox::{Call, Inbox, Input, Priority};
 use p2p::queue_limit::QueueLimit;
 use p2p::{Network, Traffic};
+use primitives::Now;
 use replica::{Replica, Report};
 use tokio::sync::{broadcast, oneshot, watch};
 
@@ -137,7 +138,7 @@ impl Controls<'_> {
         &self,
         rig: u32,
         hashrate: Option<u64>,
-        target: Option<vault::Key>,
+        target: Option<primitives::Key>,
     ) -> Result<bool, Stopped> {
         self.0.call(move |replica, _| replica.steer(RigId(rig), hashrate.map(Hashrate), target)).await
     }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use vault::{Bech32Key, KeyTextError, SecretKey};
+use primitives::{Bech32Key, KeyTextError, SecretKey};
 
 use crate::{Identity, PeerAddress};
 

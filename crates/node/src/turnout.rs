@@ -2,8 +2,9 @@
 
 use api::{Turnout, Turnouts, VoidElection, Voter};
 use chain::Chain;
+use primitives::Weight;
 use replica::Replica;
-use vault::{Member, Weight};
+use vault::Member;
 
 pub(crate) fn of(chain: &Chain) -> Turnouts {
     let hashrate_of_majority = |it: &chain::Turnout| {

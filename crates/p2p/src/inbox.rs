@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use chain::Now;
+use primitives::Now;
 use replica::{Event, Replica};
 
 use crate::queue_limit::Permit;

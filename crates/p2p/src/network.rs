@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{io, thread};
 
+use primitives::SecretKey;
 use tokio::sync::{mpsc, oneshot};
-use vault::SecretKey;
 
 use crate::command::Command;
 use crate::config::Config;

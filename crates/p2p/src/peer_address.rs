@@ -6,9 +6,9 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use libp2p::identity::{Keypair, PublicKey, ed25519};
+use primitives::{Digest, SecretKey};
 use serde::{Deserialize, Serialize};
 use tokio::net::lookup_host;
-use vault::{Digest, SecretKey};
 
 /// The longest name that DNS allows.
 const MAX_NAME_BYTES: usize = 253;

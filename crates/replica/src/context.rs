@@ -5,13 +5,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use chain::{
-    Added, Block, BlockError, BlockId, Chain, Genesis, Now, OpenError, Relation, Seal, SealError, Update,
-};
+use chain::{Added, Block, BlockError, Chain, Genesis, OpenError, Relation, Seal, SealError, Update};
 use cosign::Custody;
+use primitives::{BlockId, Key, Now, SecretKey};
 use seal::PreferredPolka;
 use store::SharedStore;
-use vault::{Key, SecretKey};
 
 use crate::keys::Keys;
 use crate::outbox::Outbox;

@@ -6,8 +6,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{BlockId, Genesis, Hashrate, RigId, SealNumber};
-use vault::{Epoch, Key, SecretKey};
+use chain::{Genesis, Hashrate, RigId};
+use primitives::{BlockId, Epoch, Key, SealNumber, SecretKey};
 
 use crate::SyncState;
 
@@ -163,7 +163,7 @@ pub enum Report {
     /// This node produced a block.
     Mined(BlockId),
     /// A block of this slot was new to this node. It may be on any branch.
-    BlockSeen(chain::Slot),
+    BlockSeen(primitives::Slot),
     /// The best chain changed.
     Tip {
         /// The blocks that left it, newest first.

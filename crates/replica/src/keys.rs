@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use vault::{Federation, Key, SecretKey};
+use primitives::{Key, SecretKey};
+use vault::Federation;
 
 /// A device's key, or a producer's keys, or none.
 pub(crate) struct Keys {

@@ -3,10 +3,11 @@
 use bitcoin::secp256k1::constants::SCHNORR_SIGNATURE_SIZE;
 use bitcoin::taproot::{TAPROOT_CONTROL_BASE_SIZE, TAPROOT_CONTROL_NODE_SIZE};
 use bitcoin::{Script, Transaction, TxIn, TxOut, Witness};
+use primitives::{Digest, Signature};
 
 use crate::musig::AggregateKey;
 use crate::tree::KEY_CHECK_BYTES;
-use crate::{Digest, Seat, SighashError, Signature, SignerSet, transaction};
+use crate::{Seat, SighashError, SignerSet, transaction};
 
 /// Seats that make one signature together. Every one of them is needed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,7 +26,7 @@ impl Group {
     }
 }
 
-/// All that it takes to spend by one [`Way`](crate::Way) with aggregate keys. [`Vault::expand`](crate::Vault::expand) makes it.
+/// All that it takes to spend by one [`SpendPath`](crate::SpendPath) with aggregate keys. [`Vault::expand`](crate::Vault::expand) makes it.
 ///
 /// The transaction has the lock time and the sequences of the normal leaf.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -5,9 +5,10 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::Key;
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Path};
+use crate::Tier;
 
 /// The most devices a federation can have. It keeps a witness far below the interpreter's 1,000 stack items.
 pub const MAX_DEVICES: usize = 100;
@@ -100,11 +101,11 @@ impl Federation {
         self.emergency_threshold.into()
     }
 
-    /// How many devices a spend by `path` needs.
-    pub fn devices_needed(&self, path: Path) -> usize {
-        match path {
-            Path::Normal => self.threshold(),
-            Path::Emergency => self.emergency_threshold(),
+    /// How many devices a spend at `tier` needs.
+    pub fn devices_needed(&self, tier: Tier) -> usize {
+        match tier {
+            Tier::Normal => self.threshold(),
+            Tier::Emergency => self.emergency_threshold(),
         }
     }
 }

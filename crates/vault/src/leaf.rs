@@ -6,14 +6,15 @@ use std::fmt;
 use bitcoin::absolute::LockTime;
 use bitcoin::secp256k1::constants::SCHNORR_SIGNATURE_SIZE;
 use bitcoin::{OutPoint, Script, ScriptBuf, Sequence, TapLeafHash, Transaction, TxIn, TxOut, Witness};
+use primitives::{Digest, Signature, VBytes, Weight};
 
-use crate::{Digest, Path, Seat, SighashError, Signature, SignerSet, VBytes, Weight, transaction};
+use crate::{Seat, SighashError, SignerSet, Tier, transaction};
 
 /// The normal or the emergency leaf of a vault. Nothing outside this type depends on what the script looks like.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Leaf {
     signers: SignerSet,
-    path: Path,
+    tier: Tier,
     script: ScriptBuf,
     hash: TapLeafHash,
     control_block: Vec<u8>,
@@ -46,17 +47,17 @@ impl Quorum {
 }
 
 impl Leaf {
-    pub(crate) fn new(signers: SignerSet, path: Path, script: ScriptBuf, control_block: Vec<u8>) -> Self {
+    pub(crate) fn new(signers: SignerSet, tier: Tier, script: ScriptBuf, control_block: Vec<u8>) -> Self {
         let hash = script.tapscript_leaf_hash();
-        let mut leaf = Self { signers, path, script, hash, control_block, unsigned_weight: 0 };
+        let mut leaf = Self { signers, tier, script, hash, control_block, unsigned_weight: 0 };
         leaf.unsigned_weight =
             TxIn { witness: leaf.fill_seats(|_| None), ..TxIn::default() }.segwit_weight().to_wu();
         leaf
     }
 
-    /// The path that this leaf opens.
-    pub fn path(&self) -> Path {
-        self.path
+    /// The thresholds that this leaf checks.
+    pub fn tier(&self) -> Tier {
+        self.tier
     }
 
     /// The signer set whose keys it checks.
@@ -71,9 +72,9 @@ impl Leaf {
 
     /// The lock time of a transaction that spends by this leaf.
     pub fn lock_time(&self) -> LockTime {
-        match self.path {
-            Path::Normal => LockTime::ZERO,
-            Path::Emergency => LockTime::from_consensus(self.signers.deadline().0),
+        match self.tier {
+            Tier::Normal => LockTime::ZERO,
+            Tier::Emergency => LockTime::from_consensus(self.signers.deadline().0),
         }
     }
 
@@ -93,8 +94,8 @@ impl Leaf {
     /// and the heaviest members. Repeated and unknown seats count for nothing.
     pub fn smallest_quorum(&self, present: impl IntoIterator<Item = Seat>) -> Option<Quorum> {
         let present: BTreeSet<Seat> = present.into_iter().collect();
-        let mut devices_missing = self.signers.devices_needed(self.path);
-        let mut weight_missing = self.signers.weight_needed(self.path);
+        let mut devices_missing = self.signers.devices_needed(self.tier);
+        let mut weight_missing = self.signers.weight_needed(self.tier);
         let mut seats = Vec::new();
         for seat in self.signers.seats().filter(|seat| present.contains(seat)) {
             match seat {
@@ -111,18 +112,18 @@ impl Leaf {
 
     /// The fewest member signatures that a quorum can have: when the heaviest members sign.
     pub fn fewest_members(&self) -> usize {
-        self.signers.fewest_members(self.path)
+        self.signers.fewest_members(self.tier)
     }
 
     /// A bound on the member signatures of a smallest quorum, whoever is present: any this many are enough.
     pub fn most_members(&self) -> usize {
-        self.signers.most_members(self.path)
+        self.signers.most_members(self.tier)
     }
 
     /// The exact weight of one input and its witness, signed by the needed devices and this many members.
     pub fn input_weight(&self, member_signatures: usize) -> bitcoin::Weight {
         // An empty seat already pays for the length byte that its signature will have.
-        let signatures = self.signers.devices_needed(self.path).saturating_add(member_signatures) as u64;
+        let signatures = self.signers.devices_needed(self.tier).saturating_add(member_signatures) as u64;
         let signature_bytes = signatures.saturating_mul(SCHNORR_SIGNATURE_SIZE as u64);
         bitcoin::Weight::from_wu(self.unsigned_weight.saturating_add(signature_bytes))
     }
@@ -183,6 +184,6 @@ impl Leaf {
 
 impl fmt::Debug for Leaf {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Leaf({}, {})", self.signers.epoch(), self.path)
+        write!(f, "Leaf({}, {})", self.signers.epoch(), self.tier)
     }
 }

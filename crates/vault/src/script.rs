@@ -1,7 +1,7 @@
 //! The Tapscript of the normal and the emergency leaf.
 //!
 //! ```text
-//! <deadline> CHECKLOCKTIMEVERIFY <epoch> 2DROP            on the emergency path only
+//! <deadline> CHECKLOCKTIMEVERIFY <epoch> 2DROP            in the emergency leaf only
 //!
 //! <device 0> CHECKSIG
 //! <device 1> CHECKSIGADD                                  and so on, for each device
@@ -24,31 +24,31 @@ use bitcoin::opcodes::all::{
 };
 use bitcoin::script::Builder;
 
-use crate::{Path, SignerSet};
+use crate::{SignerSet, Tier};
 
-/// The script of the leaf for `path`.
-pub(crate) fn build(signers: &SignerSet, path: Path) -> ScriptBuf {
-    let script = match path {
-        Path::Normal => Builder::new(),
-        Path::Emergency => Builder::new()
+/// The script of the leaf for `tier`.
+pub(crate) fn build(signers: &SignerSet, tier: Tier) -> ScriptBuf {
+    let script = match tier {
+        Tier::Normal => Builder::new(),
+        Tier::Emergency => Builder::new()
             .push_int(signers.deadline().0.into())
             .push_opcode(OP_CLTV)
             .push_int(signers.epoch().0.into())
             .push_opcode(OP_2DROP),
     };
-    let script = count_devices(script, signers, path).push_verify();
-    weigh_members(script, signers, path).into_script()
+    let script = count_devices(script, signers, tier).push_verify();
+    weigh_members(script, signers, tier).into_script()
 }
 
-fn count_devices(mut script: Builder, signers: &SignerSet, path: Path) -> Builder {
+fn count_devices(mut script: Builder, signers: &SignerSet, tier: Tier) -> Builder {
     for (index, device) in signers.devices().iter().enumerate() {
         script =
             script.push_slice(device.0).push_opcode(if index == 0 { OP_CHECKSIG } else { OP_CHECKSIGADD });
     }
-    script.push_int(signers.devices_needed(path) as i64).push_opcode(OP_GREATERTHANOREQUAL)
+    script.push_int(signers.devices_needed(tier) as i64).push_opcode(OP_GREATERTHANOREQUAL)
 }
 
-fn weigh_members(mut script: Builder, signers: &SignerSet, path: Path) -> Builder {
+fn weigh_members(mut script: Builder, signers: &SignerSet, tier: Tier) -> Builder {
     script = script.push_int(0);
     for member in signers.members() {
         script = script.push_opcode(OP_SWAP).push_slice(member.key.0).push_opcode(OP_CHECKSIG);
@@ -58,5 +58,5 @@ fn weigh_members(mut script: Builder, signers: &SignerSet, path: Path) -> Builde
             .push_opcode(OP_ADD)
             .push_opcode(OP_ENDIF);
     }
-    script.push_int(signers.weight_needed(path).0.into()).push_opcode(OP_GREATERTHANOREQUAL)
+    script.push_int(signers.weight_needed(tier).0.into()).push_opcode(OP_GREATERTHANOREQUAL)
 }

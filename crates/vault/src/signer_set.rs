@@ -8,9 +8,10 @@ use std::sync::Arc;
 use bitcoin::absolute::LOCK_TIME_THRESHOLD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
+use primitives::{BasaltHeight, Epoch, Key, Weight};
 use serde::{Deserialize, Serialize};
 
-use crate::{BasaltHeight, Epoch, Federation, Key, Weight};
+use crate::Federation;
 
 /// The most members a committee can have.
 pub const MAX_MEMBERS: usize = 20;
@@ -66,7 +67,7 @@ pub enum Seat {
     Member(u8),
 }
 
-/// The two ways to spend a vault UTXO. Each needs both layers.
+/// Which of its two sets of thresholds a signer set must meet. Each needs both layers.
 #[derive(
     Clone,
     Copy,
@@ -83,7 +84,7 @@ pub enum Seat {
     Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
-pub enum Path {
+pub enum Tier {
     /// At any time: the federation's threshold, and more than half the weight.
     #[display("normal")]
     Normal,
@@ -211,35 +212,35 @@ impl SignerSet {
         self.members.iter().map(|member| member.weight).sum()
     }
 
-    /// The least weight that is enough for `path`.
-    pub fn weight_needed(&self, path: Path) -> Weight {
-        let divisor = match path {
-            Path::Normal => 2,
-            Path::Emergency => 3,
+    /// The least weight that is enough for `tier`.
+    pub fn weight_needed(&self, tier: Tier) -> Weight {
+        let divisor = match tier {
+            Tier::Normal => 2,
+            Tier::Emergency => 3,
         };
         Weight(self.total_weight().0 / divisor + 1)
     }
 
     /// How few members have that weight.
-    pub fn fewest_members(&self, path: Path) -> usize {
-        self.members_until_enough(path, self.members.iter())
+    pub fn fewest_members(&self, tier: Tier) -> usize {
+        self.members_until_enough(tier, self.members.iter())
     }
 
     /// How many members have it, whichever they are.
-    pub fn most_members(&self, path: Path) -> usize {
-        self.members_until_enough(path, self.members.iter().rev())
+    pub fn most_members(&self, tier: Tier) -> usize {
+        self.members_until_enough(tier, self.members.iter().rev())
     }
 
-    fn members_until_enough<'a>(&self, path: Path, members: impl Iterator<Item = &'a Member>) -> usize {
-        let needed = self.weight_needed(path);
+    fn members_until_enough<'a>(&self, tier: Tier, members: impl Iterator<Item = &'a Member>) -> usize {
+        let needed = self.weight_needed(tier);
         let sums_before =
             members.scan(Weight::ZERO, |sum, it| Some(std::mem::replace(sum, *sum + it.weight)));
         sums_before.take_while(|&sum| sum < needed).count()
     }
 
-    /// The fewest devices that are enough for `path`.
-    pub fn devices_needed(&self, path: Path) -> usize {
-        self.federation.devices_needed(path)
+    /// The fewest devices that are enough for `tier`.
+    pub fn devices_needed(&self, tier: Tier) -> usize {
+        self.federation.devices_needed(tier)
     }
 
     /// Every seat, in order: the devices by number, then the members by rank.

@@ -5,12 +5,10 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Transaction, TxOut, Witness};
+use primitives::{BasaltHeight, Digest, Epoch, SecretKey, Signature, Weight};
 
 use crate::musig::{AggregateKey, AggregateNonce, MusigError, NonceSource};
-use crate::{
-    BasaltHeight, Digest, Epoch, Federation, Group, Leaf, Member, Path, Seat, SecretKey, Signature,
-    SignerSet, Vault, Way, Weight,
-};
+use crate::{Federation, Group, Leaf, Member, Seat, SignerSet, SpendPath, Tier, Vault};
 
 /// Twenty members with shares like those of Bitcoin's pools: the first two hold just over half.
 pub const POOL_WEIGHTS: [u32; 20] =
@@ -117,12 +115,12 @@ impl Keyring {
     /// Signs every input with the smallest quorum among `present`. `None` if they are not enough.
     pub fn sign(
         &self,
-        path: Path,
+        tier: Tier,
         transaction: &Transaction,
         spent: &[TxOut],
         present: impl IntoIterator<Item = Seat>,
     ) -> Option<Transaction> {
-        let leaf = self.vault.leaf(path);
+        let leaf = self.vault.leaf(tier);
         let quorum = leaf.smallest_quorum(present)?;
         let mut signed = transaction.clone();
         for (input, sighash) in signed.input.iter_mut().zip(leaf.sighashes(transaction, spent).ok()?) {
@@ -131,12 +129,12 @@ impl Keyring {
         Some(signed)
     }
 
-    /// Signs every input by `way`. A script is signed by its smallest quorum.
-    pub fn sign_by(&self, way: Way, transaction: &Transaction, spent: &[TxOut]) -> Transaction {
-        if let Way::Script { path, .. } = way {
-            return self.sign(path, transaction, spent, self.signers().seats()).expect("all are enough");
+    /// Signs every input by `spend_path`. A script is signed by its smallest quorum.
+    pub fn sign_by(&self, spend_path: SpendPath, transaction: &Transaction, spent: &[TxOut]) -> Transaction {
+        if let SpendPath::Script { tier, .. } = spend_path {
+            return self.sign(tier, transaction, spent, self.signers().seats()).expect("all are enough");
         }
-        let spend = self.vault.expand(way).expect("the way exists");
+        let spend = self.vault.expand(spend_path).expect("the spend path exists");
         let sighashes = spend.sighashes(transaction, spent).expect("each input has its spent output");
         let mut signed = transaction.clone();
         for (input, sighash) in signed.input.iter_mut().zip(sighashes) {
@@ -153,12 +151,12 @@ impl Keyring {
     /// Signs every input with exactly `seats`, be they too few or too many.
     pub fn sign_unchecked(
         &self,
-        path: Path,
+        tier: Tier,
         transaction: &Transaction,
         spent: &[TxOut],
         seats: &[Seat],
     ) -> Transaction {
-        let leaf = self.vault.leaf(path);
+        let leaf = self.vault.leaf(tier);
         let sighashes = leaf.sighashes(transaction, spent).expect("each input has its spent output");
         let mut signed = transaction.clone();
         for (input, sighash) in signed.input.iter_mut().zip(sighashes) {

@@ -1,10 +1,9 @@
-//! What all the ways to spend have in common: the size of a whole transaction, and its sighashes.
+//! What all the spend paths have in common: the size of a whole transaction, and its sighashes.
 
 use bitcoin::hashes::Hash;
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{TapLeafHash, TapSighashType, Transaction, TxOut, VarInt};
-
-use crate::{Digest, VBytes};
+use primitives::{Digest, VBytes};
 
 /// A transaction's version and lock time.
 const HEADER_BYTES: u64 = 4 + 4;

@@ -9,11 +9,12 @@ use basalt::control::Client;
 use basalt::server::{Config, Server};
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{OutPoint, Txid};
+use primitives::{BasaltHeight, Epoch, Sats};
 use rayon::prelude::*;
 use serde_json::json;
 use tokio::task::JoinSet;
+use vault::Tier;
 use vault::testing::{self, Keyring, POOL_WEIGHTS};
-use vault::{BasaltHeight, Epoch, Path, Sats};
 
 const SWEEPS: u32 = 50;
 const SWEEP_INPUTS: u32 = 80;
@@ -82,9 +83,9 @@ fn signed(keyring: &Keyring, genesis: Txid, first: u32, count: u32, inputs: u32)
     let sign = |index| {
         let coins = (0..inputs).map(|input| OutPoint::new(genesis, first + index * inputs + input));
         let change = vault.output(Sats((COIN.0 - 2000) * u64::from(inputs)));
-        let tx = testing::spend(vault.leaf(Path::Normal), coins, vec![change]);
+        let tx = testing::spend(vault.leaf(Tier::Normal), coins, vec![change]);
         let spent = vec![vault.output(COIN); inputs as usize];
-        let signed = keyring.sign(Path::Normal, &tx, &spent, keyring.signers().seats());
+        let signed = keyring.sign(Tier::Normal, &tx, &spent, keyring.signers().seats());
         Ok(serialize_hex(&signed.context("no quorum")?))
     };
     (0..count).into_par_iter().map(sign).collect()

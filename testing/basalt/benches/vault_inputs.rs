@@ -8,9 +8,10 @@ use anyhow::{Context, Result, ensure};
 use basalt::{Ledger, Rules};
 use bitcoin::{OutPoint, Transaction, TxOut};
 use cpu_time::ProcessTime;
+use primitives::{BasaltHeight, Digest, Epoch, Key, Sats, Signature, VBytes};
 use rayon::prelude::*;
+use vault::Tier;
 use vault::testing::{self, EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS};
-use vault::{BasaltHeight, Digest, Epoch, Key, Path, Sats, Signature, VBytes};
 
 const INPUTS: usize = 8_000;
 const COIN: Sats = Sats(1_000_000);
@@ -28,7 +29,7 @@ struct Recycle {
 impl Recycle {
     fn new(weights: &[u32]) -> Result<Self> {
         let keyring = Keyring::new(Epoch(1), weights, BasaltHeight(4032));
-        let leaf = keyring.vault().leaf(Path::Normal);
+        let leaf = keyring.vault().leaf(Tier::Normal);
         let quorum = leaf.smallest_quorum(keyring.signers().seats()).context("no quorum")?;
         let coins = vec![keyring.vault().output(COIN); INPUTS];
         let outpoints: Vec<OutPoint> =

@@ -10,12 +10,12 @@ use std::time::{Duration, SystemTime};
 use api::Encoded;
 use bitcoin::OutPoint;
 use chain::testing::{Network, Setup, account, device, federation, producer};
-use chain::{Body, Genesis, Millis, Request};
+use chain::{Body, Genesis, Request};
 use node::config::{Api, Basalt, Config, Keys, P2p, RigConfig};
 use node::keys;
+use primitives::{Bech32Key, Millis, Sats, SecretKey};
 use reqwest::StatusCode;
 use serde_json::{Value, json};
-use vault::{Bech32Key, Sats, SecretKey};
 
 use crate::Outcome;
 use crate::http::{self, CLIENT, RUNTIME};

@@ -14,9 +14,9 @@ use cosign::basalt::{Fetched, Reply, Request};
 use cosign::testing::{ScriptedBasalt, tell};
 use cosign::{Custody, Event};
 use node::basalt::Client;
+use primitives::{BasaltHeight, Sats};
 use store::MemoryStore;
 use tokio::net::TcpListener;
-use vault::{BasaltHeight, Sats};
 
 use crate::Outcome;
 use crate::basalt_rpc::STAGE;
@@ -108,7 +108,7 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
             let mut custody = Custody::open(chain.genesis().clone(), MemoryStore::shared(), vec![device(0)]);
             basalt.show(&mut custody, chain);
             tell(&mut custody, chain, None, Event::Basalt(reply));
-            _ = (custody.pending(), custody.addresses(), custody.delay(chain, chain::Now::default()));
+            _ = (custody.pending(), custody.addresses(), custody.delay(chain, primitives::Now::default()));
         });
     }
     Outcome::taken_if(taken)

@@ -14,8 +14,9 @@ use chain::{Credit, Genesis};
 use cosign::Books;
 use cosign::basalt::BasaltTx;
 use cosign::testing::{ScriptedBasalt, disconnect_block, transaction};
+use primitives::{BasaltHeight, Epoch, Sats};
+use vault::Vault;
 use vault::testing::Keyring;
-use vault::{BasaltHeight, Epoch, Sats, Vault};
 
 use crate::{Outcome, encode};
 
@@ -295,7 +296,7 @@ impl Payee {
                 let deposit_fee = START.0.params.opening_deposit_fee + Sats(u64::from(*kind));
                 let prices = cosign::Prices { rate: cosign::testing::MARKET_RATE, deposit_fee };
                 let (claimed, fees) =
-                    (chain::Seq(paid + u64::from(kind / 200)), WITHDRAWAL_FEE.saturating_mul(paid));
+                    (primitives::Seq(paid + u64::from(kind / 200)), WITHDRAWAL_FEE.saturating_mul(paid));
                 cosign::testing::commitment(claimed, fees, prices, skipped).script_pubkey
             }
             Self::Taproot(key) => ScriptBuf::from_bytes([[0x51, 32].as_slice(), &[*key; 32]].concat()),

@@ -15,7 +15,7 @@ const FORMATS: [fn(&[u8]) -> bool; 9] = [
     decodes::<Request>,
     decodes::<Attestation>,
     decodes::<seal::Message>,
-    decodes::<(vault::Key, cosign::Message)>,
+    decodes::<(primitives::Key, cosign::Message)>,
     decodes::<vault::SignerSet>,
     decodes::<Control>,
     holds_frames,
@@ -29,7 +29,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         Control::Welcome { addresses: vec![address], full: false },
     ];
     let mut bodies: Vec<_> = replica::messages().map(|message| message[1..].to_vec()).collect();
-    bodies.push(encode(&network.withdrawal(0, 0, vault::Sats(50_000))));
+    bodies.push(encode(&network.withdrawal(0, 0, primitives::Sats(50_000))));
     bodies.push(encode(&network.chain().office().signers));
     bodies.extend(controls.iter().map(encode));
     let frames = controls.map(Frame::Control).into_iter().chain([Frame::Message([7; 40].into())]);

@@ -7,9 +7,10 @@
 use std::sync::{Arc, LazyLock};
 
 use chain::testing::{Network, Setup, federation, producer, recipient};
-use chain::{Body, Genesis, GenesisHash, Hashrate, Millis, Now, Request, RigId};
+use chain::{Body, Genesis, Hashrate, Request, RigId};
 use lab::scenario::Scenario;
 use node::PeerAddress;
+use primitives::{GenesisHash, Millis, Now};
 use replica::{Config, PeerId, Replica, Rig};
 use serde_json::json;
 use store::MemoryStore;
@@ -41,11 +42,11 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let config = format!(
         "genesis = 'g'\ndata_dir = 'd'\nkeys.identity = 'i'\nbasalt.url = 'http://b'\n\
          p2p.bootstrap = ['{peer}']\n[[rigs]]\nindex = 0\ntarget = '{}'",
-        vault::Bech32Key(producer(0).key())
+        primitives::Bech32Key(producer(0).key())
     );
     let address = api::address_of(&recipient(0)).expect("the script has an address");
     let network = Network::default();
-    let request = network.withdrawal(0, 0, vault::Sats(50_000));
+    let request = network.withdrawal(0, 0, primitives::Sats(50_000));
     let documents = [
         json!(setup.genesis()),
         scenario,

@@ -13,8 +13,9 @@ use bitcoin::opcodes::OP_TRUE;
 use bitcoin::{
     Amount, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness, absolute, transaction,
 };
+use primitives::{BasaltHeight, Epoch, Sats, Signature, Weight};
+use vault::Tier;
 use vault::testing::{Keyring, federation, forge_witness, producer};
-use vault::{BasaltHeight, Epoch, Path, Sats, Signature, Weight};
 
 use crate::Outcome;
 
@@ -45,7 +46,7 @@ pub(crate) fn spend(coin: OutPoint, outputs: &[u64]) -> Transaction {
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let coin = |vout| OutPoint { vout, ..OutPoint::null() };
     let mut theft = spend(coin(0), &[COIN / 2]);
-    theft.input[0].witness = forge_witness(VAULT.vault().leaf(Path::Normal), |_| Some(Signature([1; 64])));
+    theft.input[0].witness = forge_witness(VAULT.vault().leaf(Tier::Normal), |_| Some(Signature([1; 64])));
     let (parent, child, rival) =
         (spend(coin(1), &[COIN / 2, COIN / 4]), spend(coin(4), &[COIN / 4]), spend(coin(1), &[COIN / 8]));
     let step = |then: u8, tx: &Transaction| [vec![then], serialize(tx)].concat();

@@ -6,9 +6,9 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{account, device, producer};
-use chain::{Attestation, Block, GenesisHash, Request, Seal, Statement, precommit_digest};
+use chain::{Attestation, Block, Request, Seal, Statement, precommit_digest};
+use primitives::{GenesisHash, Key, SecretKey};
 use seal::{Candidate, Message, Phase, Polka, Proposal, Vote};
-use vault::{Key, SecretKey};
 
 use crate::encode;
 

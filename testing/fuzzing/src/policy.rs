@@ -14,8 +14,9 @@ use chain::{Chain, Params, Request, SAVED_DEPTH};
 use cosign::basalt::BasaltTx;
 use cosign::testing::{self, Draft, MARKET_RATE, ScriptedBasalt};
 use cosign::{Custody, PayoutTerms, SweepTerms, Terms};
+use primitives::{Epoch, Sats};
 use store::MemoryStore;
-use vault::{Epoch, Path, Sats, Way};
+use vault::{SpendPath, Tier};
 
 use crate::{Outcome, encode};
 
@@ -136,20 +137,27 @@ impl Scene {
     /// What a coordinator might ask for. Some of it comes too early.
     pub(crate) fn honest_terms(&self) -> Vec<Terms> {
         let (to, mut all) = (self.chain.office().epoch(), Vec::new());
-        let scripts = [Path::Normal, Path::Emergency].map(|path| Way::Script { path, members: 2 });
-        for way in
-            scripts.into_iter().chain([Way::KeyPath, Way::OneKey(0), Way::TwoKeys { devices: 0, members: 0 }])
-        {
+        let scripts = [Tier::Normal, Tier::Emergency].map(|tier| SpendPath::Script { tier, members: 2 });
+        for spend_path in scripts.into_iter().chain([
+            SpendPath::KeyPath,
+            SpendPath::OneKey(0),
+            SpendPath::TwoKeys { devices: 0, members: 0 },
+        ]) {
             for relies_on in [self.chain.sealed(), self.chain.deep(), self.chain.tip()] {
                 all.push(Terms::Payout(PayoutTerms {
                     relies_on,
                     to,
-                    way,
+                    spend_path,
                     rate: MARKET_RATE,
                     fee: Sats::ZERO,
                 }));
             }
-            all.push(Terms::Sweep(SweepTerms { from: Epoch::ZERO, batch: 0, way, fee: Sats(100_000) }));
+            all.push(Terms::Sweep(SweepTerms {
+                from: Epoch::ZERO,
+                batch: 0,
+                spend_path,
+                fee: Sats(100_000),
+            }));
         }
         all
     }

@@ -10,12 +10,12 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{Network, Setup, account, device, federation, producer};
-use chain::{Millis, Now, Request, SAVED_DEPTH};
+use chain::{Request, SAVED_DEPTH};
 use cosign::basalt;
 use cosign::testing::ScriptedBasalt;
+use primitives::{Millis, Now, Sats};
 use replica::{Action, Bytes, Config, Event, GossipId, PeerId, Replica};
 use store::{MemoryStore, Store};
-use vault::Sats;
 
 use crate::{Outcome, encode, mend};
 
@@ -176,7 +176,7 @@ impl Host {
     /// The same in every replay, so that the recorded answers fit.
     fn fresh(&mut self) -> [u8; 32] {
         self.jobs += 1;
-        vault::Digest::of("fuzzing", &self.jobs).0
+        primitives::Digest::of("fuzzing", &self.jobs).0
     }
 
     fn hear(&mut self, story: &Story, line: &Line) -> Vec<Action> {

@@ -8,8 +8,9 @@ use borsh::BorshDeserialize;
 use chain::testing::device;
 use cosign::testing::{self, NonceWatch};
 use cosign::{Action, Custody, Event, Message, NonceRequest, NoncesId, SessionId, SessionProposal};
+use primitives::Digest;
+use vault::SpendPath;
 use vault::musig::{AggregateNonce, NonceSource};
-use vault::{Digest, Way};
 
 use crate::policy::{SCENES, SIGNER, Scene};
 use crate::{Outcome, encode};
@@ -20,8 +21,10 @@ const MOST_NONCES: u16 = 64;
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let of_scene = |(number, (scene, signer)): (u8, &(Scene, Custody))| -> Vec<_> {
-        let aggregated =
-            scene.honest_terms().into_iter().filter(|it| !matches!(it.way(), Way::Script { .. }));
+        let aggregated = scene
+            .honest_terms()
+            .into_iter()
+            .filter(|it| !matches!(it.spend_path(), SpendPath::Script { .. }));
         let seed = |draft: testing::Draft| {
             let (session, count) = (SessionId(Digest([0; 32])), draft.tx.input.len());
             let first = NonceRequest { session, signers: vec![device(SIGNER).key()], count: count as u16 };

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use chain::Chain;
 use chain::testing::device;
-use chain::{Chain, Now};
 use cosign::testing::{self, MARKET_RATE};
 use cosign::{Custody, Event, PayoutTerms, Refusal, Terms};
+use primitives::{BasaltHeight, Now, Sats};
 use seal::PreferredPolka;
 use store::{MemoryStore, Store};
-use vault::{BasaltHeight, Path, Sats, Way};
+use vault::{SpendPath, Tier};
 
 use crate::fixture::{Fixture, epoch};
 use crate::memo::Memo;
@@ -125,11 +126,14 @@ impl Rules {
         let from = view.basalt.mined.last().map_or(Set::First, |parent| parent.to);
         let by_emergency = view.basalt.clock >= if from == Set::First { Clock::Late } else { Clock::Later };
         let payout = Payout { relies_on: ask.relies_on, to: view.disk.office(), by_emergency };
-        let path = if by_emergency { Path::Emergency } else { Path::Normal };
+        let tier = if by_emergency { Tier::Emergency } else { Tier::Normal };
         let terms = PayoutTerms {
             relies_on: self.fixture.id(ask.relies_on),
             to: epoch(payout.to),
-            way: Way::Script { path, members: if by_emergency || from == Set::First { 1 } else { 2 } },
+            spend_path: SpendPath::Script {
+                tier,
+                members: if by_emergency || from == Set::First { 1 } else { 2 },
+            },
             rate: MARKET_RATE,
             fee: Sats::ZERO,
         };

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chain::testing::{Network, Setup, device, federation, recipient};
-use chain::{BURIED_DEPTH, BlockId, Body, Chain, Header, Params, SAVED_DEPTH, Seal, SealNumber, Statement};
+use chain::{BURIED_DEPTH, Body, Chain, Header, Params, SAVED_DEPTH, Seal, Statement};
 use cosign::basalt::BasaltTx;
 use cosign::testing::{Draft, ScriptedBasalt};
+use primitives::{BasaltHeight, BlockId, Epoch, Sats, SealNumber};
 use seal::{Candidate, Lock, Phase, Polka, Vote};
 use store::{MemoryStore, Store};
-use vault::{BasaltHeight, Epoch, Sats};
 
 use crate::memo::Memo;
 use crate::state::{Basalt, Block, Clock, Lineage, Motion, Payout, Set};

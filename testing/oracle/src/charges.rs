@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use api::RequestKind;
-use chain::{Height, Tariff};
-use vault::{Key, Sats};
+use chain::Tariff;
+use primitives::{Height, Key, Sats};
 
 use crate::{Records, Withdrawal};
 

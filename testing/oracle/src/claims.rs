@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use chain::Params;
-use vault::{BasaltHeight, Key, Sats};
+use primitives::{BasaltHeight, Key, Sats};
 
 use crate::{Coin, VaultHistory};
 

@@ -1,7 +1,7 @@
 //! A payout's mark, read as docs/formats.md describes it.
 
 use bitcoin::Transaction;
-use vault::Sats;
+use primitives::Sats;
 
 /// What a payout commits to in its `OP_RETURN`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshDeserialize)]

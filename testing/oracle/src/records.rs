@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use api::{BlockSummary, Committee, Replacement};
 use bitcoin::{Block, TxOut};
-use chain::{Genesis, Height, Millis, RequestId, Seq};
-use vault::{FeeRate, Key, Sats};
+use chain::Genesis;
+use primitives::{FeeRate, Height, Key, Millis, RequestId, Sats, Seq};
 
 /// The two chains, and what the clients sent and were told.
 #[derive(Clone, Debug)]

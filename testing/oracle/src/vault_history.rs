@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use bitcoin::{Block, OutPoint, Script, Transaction, TxOut, Txid};
 use chain::Params;
-use vault::{BasaltHeight, Epoch, Key, Sats, VBytes, Vault};
+use primitives::{BasaltHeight, Epoch, Key, Sats, VBytes};
+use vault::Vault;
 
 use crate::Mark;
 

@@ -4,8 +4,7 @@ use std::collections::HashMap;
 
 use api::RequestKind;
 use bitcoin::TxOut;
-use chain::{Height, RequestId, Seq};
-use vault::{BasaltHeight, Sats};
+use primitives::{BasaltHeight, Height, RequestId, Sats, Seq};
 
 use crate::Records;
 

@@ -4,7 +4,8 @@
 //! It is beyond what the promises assume, and it ends the network, so it comes after the audit. What is promised even
 //! then is that a node keeps what it has sealed, and stops signing if the two seals conflict.
 
-use chain::{Block, Now};
+use chain::Block;
+use primitives::Now;
 use rand::Rng;
 use replica::{Replica, SyncState};
 

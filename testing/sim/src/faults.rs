@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use basalt::Rate;
-use chain::{BURIED_DEPTH, Hashrate, Millis};
+use chain::{BURIED_DEPTH, Hashrate};
+use primitives::Millis;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use store::MemoryStore;

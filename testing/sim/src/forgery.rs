@@ -1,7 +1,8 @@
 //! Blocks and seals that no process made. The simulation holds every key, and the spare rig.
 
 use chain::testing::device;
-use chain::{Attestation, Block, BlockId, Chain, Hashrate, Height, Now, Seal, Statement, precommit_digest};
+use chain::{Attestation, Block, Chain, Hashrate, Seal, Statement, precommit_digest};
+use primitives::{BlockId, Height, Now};
 use rand::seq::IndexedRandom;
 
 use crate::{SeededRng, Topology};
@@ -39,7 +40,7 @@ pub(crate) fn seal(topology: &Topology, chain: &Chain, block: BlockId) -> Seal {
         basalt_height: office.basalt_height,
     };
     let digest = precommit_digest(network, statement.number, 0, statement.id());
-    let precommit = |secret: vault::SecretKey| {
+    let precommit = |secret: primitives::SecretKey| {
         Some((chain.genesis().federation.index_of(&secret.key())?, secret.sign(&digest)))
     };
     let commit = (0..topology.federation.devices).map(device).filter_map(precommit).collect();

@@ -1,7 +1,7 @@
 //! What is wrong with a network for the whole of a run. The calm does not end it, and all the work must still get done.
 
 use basalt::Divergence;
-use chain::Millis;
+use primitives::Millis;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 

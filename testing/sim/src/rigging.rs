@@ -3,11 +3,12 @@
 //! The compromised processes make the decoy seals, the late seals and the choice of elections by themselves. This file
 //! adds what their hosts can do to the network, with a new tactic for each epoch.
 
+use chain::SAVED_DEPTH;
 use chain::testing::BITCOIN_POOLS;
-use chain::{Millis, SAVED_DEPTH};
+use primitives::{Epoch, Millis};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use vault::{Epoch, Path};
+use vault::Tier;
 
 use crate::check::Accomplice;
 use crate::run::TICK;
@@ -85,7 +86,7 @@ impl Rigging {
         let keys = cluster.keys(self.accomplice);
         let is_theirs = |office: &chain::Office| {
             let set = &office.signers;
-            set.weight_of(keys.iter().filter_map(|key| set.seat_of(key))) >= set.weight_needed(Path::Normal)
+            set.weight_of(keys.iter().filter_map(|key| set.seat_of(key))) >= set.weight_needed(Tier::Normal)
         };
         // The accomplice itself may have lost the seal when it was restarted.
         let mut chains = cluster.producers().filter_map(|host| Some((host, cluster.replica(host)?.chain())));

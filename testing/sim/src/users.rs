@@ -7,8 +7,9 @@ use bitcoin::opcodes::all::OP_DROP;
 use bitcoin::script::{Builder, PushBytesBuf};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use chain::testing::account;
-use chain::{Action, GenesisHash, Request};
-use vault::{Key, Sats, Vault};
+use chain::{Action, Request};
+use primitives::{GenesisHash, Key, Sats};
+use vault::Vault;
 
 use crate::topology::{ACCOUNTS, OPENING_BALANCE};
 use crate::{Cluster, HostId};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use primitives::{GenesisHash, Key};
-use vault::{Federation, Path, SignerSet};
+use vault::{Federation, SignerSet, Tier};
 
 use crate::types::{Attestation, MAX_ATTESTATIONS, Never, Seal, Statement, precommit_digest};
 
@@ -45,8 +45,8 @@ pub(crate) fn attesters(
 }
 
 /// The attesters hold enough of the weight of `set`.
-pub(crate) fn require_weight(set: &SignerSet, path: Path, attesters: &BTreeSet<Key>) -> Result<(), Never> {
+pub(crate) fn require_weight(set: &SignerSet, tier: Tier, attesters: &BTreeSet<Key>) -> Result<(), Never> {
     let attesting = set.members().iter().filter(|member| attesters.contains(&member.key));
-    let (have, need) = (attesting.map(|member| member.weight).sum(), set.weight_needed(path));
+    let (have, need) = (attesting.map(|member| member.weight).sum(), set.weight_needed(tier));
     if have < need { Err(Never::TooLittleWeight { epoch: set.epoch(), have, need }) } else { Ok(()) }
 }

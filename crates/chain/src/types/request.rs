@@ -17,7 +17,7 @@ const MAX_SCRIPT_BYTES: usize = 60;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Request {
     /// Who asks.
-    #[serde(with = "vault::as_bech32")]
+    #[serde(with = "primitives::as_bech32")]
     pub account: Key,
     /// How many of the account's requests come before this one. Each number is recorded once.
     pub nonce: u64,
@@ -37,7 +37,7 @@ pub enum Action {
     /// Moves money to another Larkspur account.
     Transfer {
         /// The recipient.
-        #[serde(with = "vault::as_bech32")]
+        #[serde(with = "primitives::as_bech32")]
         to: Key,
         /// What it gets.
         amount: Sats,
@@ -93,7 +93,7 @@ pub struct Withdrawal {
     /// The client's own name for that request.
     pub reference: Reference,
     /// Who asked.
-    #[serde(with = "vault::as_bech32")]
+    #[serde(with = "primitives::as_bech32")]
     pub account: Key,
     /// The recipient.
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]

@@ -1,10 +1,8 @@
 //! What makes a block invalid, and when one is too early.
 
 use chain::testing::{Network, Setup, account, producer};
-use chain::{
-    Added, Block, BlockError, Body, Hashrate, Header, Height, InvalidBlock, Millis, RigId, Seq, Ticket,
-};
-use vault::{BasaltHeight, Sats};
+use chain::{Added, Block, BlockError, Body, Hashrate, Header, InvalidBlock, RigId, Ticket};
+use primitives::{BasaltHeight, Height, Millis, Sats, Seq};
 
 use crate::{body, offer};
 

@@ -3,8 +3,8 @@
 //! Every rig here wins every slot, so a test can choose how long an election takes.
 
 use chain::testing::{Network, Setup, producer};
-use chain::{Added, BlockError, Chain, Millis, Now, Objection, Params, Slot, Statement, Ticket};
-use vault::{Epoch, Weight};
+use chain::{Added, BlockError, Chain, Objection, Params, Statement, Ticket};
+use primitives::{Epoch, Millis, Now, Slot, Weight};
 
 use crate::run;
 

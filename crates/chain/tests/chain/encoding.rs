@@ -4,11 +4,11 @@ use bitcoin::ScriptBuf;
 use chain::testing::{FixedPeg, Network, Setup, account, device};
 use chain::{
     Block, Body, Genesis, GenesisError, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS,
-    MAX_BLOCK_REQUESTS, Millis, Reference, Request, Seal, Slot,
+    MAX_BLOCK_REQUESTS, Reference, Request, Seal,
 };
+use primitives::{Millis, Sats, Slot};
 use proptest::prelude::*;
 use proptest::sample::Index;
-use vault::Sats;
 
 use crate::{body, offer, run};
 

@@ -2,9 +2,9 @@
 
 use chain::testing::{Network, Setup, account, producer, recipient};
 use chain::{
-    Action, Chain, Header, InvalidBlock, Obstacle, Params, Request, RequestError, Seq, Submitted, Tariff,
+    Action, Chain, Header, InvalidBlock, Obstacle, Params, Request, RequestError, Submitted, Tariff,
 };
-use vault::{FeeRate, Sats};
+use primitives::{FeeRate, Sats, Seq};
 
 use crate::{body, last, offer};
 

@@ -1,7 +1,8 @@
 //! The lottery's fairness. Tickets are hashes, so these tests draw the same numbers on every run.
 
 use chain::testing::{Network, Setup, producer};
-use chain::{Hashrate, Lottery, Params, RigId, Slot, Ticket};
+use chain::{Hashrate, Lottery, Params, RigId, Ticket};
+use primitives::Slot;
 
 /// Shares like those of Bitcoin's pools, down to a very small miner.
 const SHARES: [f64; 10] = [0.30, 0.19, 0.13, 0.12, 0.10, 0.08, 0.05, 0.02, 0.009, 0.001];

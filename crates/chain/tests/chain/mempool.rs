@@ -5,7 +5,7 @@ use chain::{
     Action, Chain, MAX_PENDING_OTHERS, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle, Params,
     Request, RequestError, Submitted,
 };
-use vault::Sats;
+use primitives::Sats;
 
 use crate::{fee, last, run};
 

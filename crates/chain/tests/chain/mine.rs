@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use chain::testing::{BITCOIN_POOLS, Network, Setup, producer};
 use chain::{
-    Block, BlockId, Body, Chain, DAY_SLOTS, Hashrate, Header, Height, Objection, Params, Request, RigId,
-    SELF_VOTE_SECONDS, Slot, Ticket,
+    Block, Body, Chain, DAY_SLOTS, Hashrate, Header, Objection, Params, Request, RigId, SELF_VOTE_SECONDS,
+    Ticket,
 };
+use primitives::{BlockId, Epoch, Height, SecretKey, Slot};
 use store::{MemoryStore, Store};
-use vault::{Epoch, Member, SecretKey};
+use vault::Member;
 
 /// The committee of genesis, which mines nothing.
 pub(crate) const FOUNDERS: Range<usize> = 0..20;

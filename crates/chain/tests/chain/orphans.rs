@@ -3,11 +3,9 @@
 use std::collections::VecDeque;
 
 use chain::testing::{Network, Setup, producer};
-use chain::{
-    Block, BlockError, Body, Chain, Hashrate, InvalidBlock, Params, RigId, SignedHeader, Slot, Ticket,
-};
+use chain::{Block, BlockError, Body, Chain, Hashrate, InvalidBlock, Params, RigId, SignedHeader, Ticket};
+use primitives::{Signature, Slot};
 use store::{MemoryStore, Store};
-use vault::Signature;
 
 use crate::{last, offer, run};
 
@@ -137,7 +135,7 @@ fn withhold_for_an_epoch(hashrate: f64) -> [f64; 3] {
             break;
         }
     }
-    let (set, blocks) = (&chain.office().signers, Vec::from_iter(chain.blocks_from(chain::Height(1))));
+    let (set, blocks) = (&chain.office().signers, Vec::from_iter(chain.blocks_from(primitives::Height(1))));
     won.retain(|ticket| ticket.slot <= blocks[2_879].header.slot);
     [
         f64::from(set.weight_of(set.seat_of(&producer(0).key())).0) / f64::from(set.total_weight().0),

@@ -1,9 +1,9 @@
 //! A header repeats the price of the buried baton, and a reorg of that baton splits nobody for good.
 
 use chain::testing::{FixedPeg, Network};
-use chain::{Added, BlockError, Body, Header, InvalidBlock, Seq};
+use chain::{Added, BlockError, Body, Header, InvalidBlock};
+use primitives::{BasaltHeight, FeeRate, Sats, Seq};
 use store::{MemoryStore, Store};
-use vault::{BasaltHeight, FeeRate, Sats};
 
 use crate::{last, offer, run};
 

@@ -3,8 +3,8 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{PubkeyHash, ScriptBuf, ScriptHash, WScriptHash};
 use chain::testing::{Network, Setup, account, device, producer, recipient};
-use chain::{Account, Action, Chain, InvalidBlock, Request, RequestError, RequestStatus, Seq, Submitted};
-use vault::{Sats, SecretKey};
+use chain::{Account, Action, Chain, InvalidBlock, Request, RequestError, RequestStatus, Submitted};
+use primitives::{Sats, SecretKey, Seq};
 
 use crate::{body, fee, last, offer, run};
 
@@ -176,7 +176,12 @@ fn a_transfer_pays_a_fee_and_more_if_it_opens_an_account() {
     let transfer = |nonce, to, sats| Request::transfer(net.id(), &payer, nonce, to, Sats(sats));
 
     assert_refused(&net, &mut chain, &transfer(0, payee, 0), RequestError::NothingToTransfer);
-    assert_refused(&net, &mut chain, &transfer(0, vault::Key([0xff; 32]), 1), RequestError::RecipientIsNoKey);
+    assert_refused(
+        &net,
+        &mut chain,
+        &transfer(0, primitives::Key([0xff; 32]), 1),
+        RequestError::RecipientIsNoKey,
+    );
     chain.submit(transfer(0, payer.key(), 4_000)).unwrap();
     chain.submit(transfer(1, payee, 2_000)).unwrap();
     chain.submit(transfer(2, payee, 1_000)).unwrap();

@@ -2,11 +2,10 @@
 //! third is 7.
 
 use chain::testing::{FixedPeg, Network, Setup, account, device, federation, producer};
-use chain::{
-    Attestation, Block, BlockHash, BlockId, Chain, Never, NotYet, Seal, SealError, SealNumber, Statement,
-};
+use chain::{Attestation, Block, Chain, Never, NotYet, Seal, SealError, Statement};
+use primitives::{BasaltHeight, BlockHash, BlockId, Epoch, SealNumber, Weight};
 use store::{MemoryStore, Store};
-use vault::{BasaltHeight, Epoch, Path, Weight};
+use vault::Tier;
 
 use crate::{last, offer, run};
 
@@ -216,11 +215,11 @@ fn a_block_that_lies_about_the_deadline_does_not_lower_the_threshold() {
     net.feed(&mut chain, &lying);
     let by_a_third = seal_by(&net, &net.statement(&chain, block), &[0]);
 
-    assert_eq!(chain.attest_path(block), None);
+    assert_eq!(chain.attest_tier(block), None);
     assert_refused(&mut chain, by_a_third.clone(), NotYet::Parked(block));
 
     chain.retry(Network::LATE, &FixedPeg::at(DEADLINE));
-    assert_eq!(chain.attest_path(block), Some(Path::Emergency));
+    assert_eq!(chain.attest_tier(block), Some(Tier::Emergency));
     assert_accepted(&mut chain, by_a_third);
 }
 

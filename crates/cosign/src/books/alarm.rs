@@ -1,7 +1,7 @@
 //! The events after which no signature can be trusted to be safe.
 
 use bitcoin::{OutPoint, Txid};
-use chain::BlockId;
+use primitives::BlockId;
 
 /// Something that must never happen has happened. The node signs nothing more.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

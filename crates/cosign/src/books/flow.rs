@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
-use vault::Sats;
+use primitives::Sats;
 
 use super::baton::SMALLEST_COIN;
 use super::coins::{Address, Claim, Coin};

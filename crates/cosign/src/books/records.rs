@@ -2,8 +2,7 @@
 
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Seq, codec};
-use vault::{BasaltHeight, Sats};
+use primitives::{BasaltHeight, Sats, Seq, codec};
 
 use super::baton::FIRST_PAYMENT;
 

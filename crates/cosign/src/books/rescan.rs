@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::BlockHash;
-use vault::{BasaltHeight, Sats};
+use primitives::{BasaltHeight, Sats};
 
 use super::coins::{Address, Coins};
 use super::flow::{self, Addresses};

@@ -6,8 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use chain::Seq;
-use vault::{FeeRate, Key};
+use primitives::{FeeRate, Key, Seq};
 
 use crate::protocol::context::Context;
 use crate::protocol::message::{Message, Report, ReportedPayout};

@@ -1,10 +1,11 @@
-//! Who can be counted on to sign, which decides the way that a spend is tried first.
+//! Who can be counted on to sign, which decides the spend path that is tried first.
 //!
 //! The script asks everyone in the end, so a wrong guess here costs one more round or a few vB, and never a payment.
 
 use std::collections::BTreeMap;
 
-use vault::{Key, Path, Seat, Vault, Way};
+use primitives::Key;
+use vault::{Seat, SpendPath, Tier, Vault};
 
 use crate::protocol::context::Context;
 use crate::timer::Timer;
@@ -21,8 +22,8 @@ impl Unresponsive {
     /// cut off, or our proposal was refused with good reason.
     ///
     /// Being away by now is no excuse, since a signer says for itself whether it is ready, and could be back for the next session.
-    pub(super) fn blame(&mut self, cx: &Context, vault: &Vault, paths: &[Path], culprits: &[Key]) {
-        let has_quorum = |seats: Vec<Seat>| script(vault, paths, &seats).is_some();
+    pub(super) fn blame(&mut self, cx: &Context, vault: &Vault, tiers: &[Tier], culprits: &[Key]) {
+        let has_quorum = |seats: Vec<Seat>| script(vault, tiers, &seats).is_some();
         if !culprits.is_empty() && has_quorum(live_seats(cx, vault, |key| !culprits.contains(key))) {
             tracing::info!(?culprits, "leaving out signers that held up a spend");
             let genesis = cx.chain.genesis();
@@ -32,34 +33,41 @@ impl Unresponsive {
         }
     }
 
-    /// The cheapest way on the first of `paths` that has a quorum without `absent`, and the script for the same signers.
+    /// The cheapest spend path on the first of `tiers` that has a quorum without `absent`, and the script for the same signers.
     ///
     /// Those who were left out are counted on again if there is no quorum without them.
-    pub(super) fn ways(&self, cx: &Context, vault: &Vault, paths: &[Path], absent: &[Key]) -> Option<Ways> {
+    pub(super) fn spend_paths(
+        &self,
+        cx: &Context,
+        vault: &Vault,
+        tiers: &[Tier],
+        absent: &[Key],
+    ) -> Option<SpendPaths> {
         let is_left_out = |key: &Key| self.0.get(key).is_some_and(|it| it.is_running(cx.now));
-        let ways = |wanted: &dyn Fn(&Key) -> bool| {
+        let spend_paths = |wanted: &dyn Fn(&Key) -> bool| {
             let seats = live_seats(cx, vault, wanted);
-            let script = script(vault, paths, &seats)?;
-            let cheapest = (script.path() == Path::Normal).then(|| vault.cheapest_way(seats)).flatten();
-            Some(Ways { cheapest: cheapest.unwrap_or(script), script })
+            let script = script(vault, tiers, &seats)?;
+            let cheapest =
+                (script.tier() == Tier::Normal).then(|| vault.cheapest_spend_path(seats)).flatten();
+            Some(SpendPaths { cheapest: cheapest.unwrap_or(script), script })
         };
-        ways(&|key| !absent.contains(key) && !is_left_out(key))
-            .or_else(|| ways(&|key| !absent.contains(key)))
-            .or_else(|| ways(&|_| true))
+        spend_paths(&|key| !absent.contains(key) && !is_left_out(key))
+            .or_else(|| spend_paths(&|key| !absent.contains(key)))
+            .or_else(|| spend_paths(&|_| true))
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Ways {
-    pub(super) cheapest: Way,
-    pub(super) script: Way,
+pub(super) struct SpendPaths {
+    pub(super) cheapest: SpendPath,
+    pub(super) script: SpendPath,
 }
 
-/// The smallest witness that `seats` can make, on the first of `paths` where they have a quorum.
-fn script(vault: &Vault, paths: &[Path], seats: &[Seat]) -> Option<Way> {
-    paths.iter().find_map(|&path| {
-        let quorum = vault.leaf(path).smallest_quorum(seats.iter().copied())?;
-        Some(Way::Script { path, members: quorum.members() as u8 })
+/// The smallest witness that `seats` can make, on the first of `tiers` where they have a quorum.
+fn script(vault: &Vault, tiers: &[Tier], seats: &[Seat]) -> Option<SpendPath> {
+    tiers.iter().find_map(|&tier| {
+        let quorum = vault.leaf(tier).smallest_quorum(seats.iter().copied())?;
+        Some(SpendPath::Script { tier, members: quorum.members() as u8 })
     })
 }
 

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{Transaction, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::codec;
-use vault::{Digest, Key};
+use primitives::{Digest, Key, codec};
 
 use crate::protocol::message::{MAX_SEATS, Message, Signatures};
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Transaction, Txid};
-use chain::Millis;
+use primitives::{Digest, Key, Millis, SecretKey};
 use vault::testing::forge_witness;
-use vault::{Digest, Key, Seat, SecretKey, Way};
+use vault::{Seat, SpendPath};
 
 use super::actions::AdversaryAction;
 use super::attack::Attack;
@@ -37,7 +37,11 @@ impl Attempt {
             attack,
             proposal: Proposal::new(view, spend.txid, terms),
             session: None,
-            sighashes: if matches!(spend.way, Way::Script { .. }) { spend.sighashes() } else { Vec::new() },
+            sighashes: if matches!(spend.spend_path, SpendPath::Script { .. }) {
+                spend.sighashes()
+            } else {
+                Vec::new()
+            },
             by_seat: BTreeMap::new(),
             has_quorum_since: None,
             is_over: attack == Attack::Withhold,
@@ -46,7 +50,7 @@ impl Attempt {
     }
 
     pub(super) fn is_same(&self, other: &Self) -> bool {
-        (self.txid(), self.spend.way) == (other.txid(), other.spend.way)
+        (self.txid(), self.spend.spend_path) == (other.txid(), other.spend.spend_path)
     }
 
     pub(super) fn inputs(&self) -> usize {
@@ -68,7 +72,7 @@ impl Attempt {
 
     /// The first message to the signers.
     pub(super) fn begin(&mut self, from: Key, now: Millis) -> Message {
-        if matches!(self.spend.way, Way::Script { .. }) {
+        if matches!(self.spend.spend_path, SpendPath::Script { .. }) {
             return Message::Proposal(self.proposal.clone());
         }
         let id = SessionId(Digest::of("plot", &(&self.proposal, from, now)));

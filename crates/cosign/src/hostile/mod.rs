@@ -16,8 +16,9 @@ mod waste;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use chain::{Chain, Millis};
-use vault::{Key, Path, SecretKey, Way};
+use chain::Chain;
+use primitives::{Key, Millis, SecretKey};
+use vault::{SpendPath, Tier};
 
 use self::actions::MAX_INPUTS;
 pub use self::actions::{AccompliceMessage, AdversaryAction};
@@ -40,15 +41,16 @@ const THEFTS_AT_LEAST_EVERY: Millis = Millis(3_000);
 const WASTE_EVERY: Millis = Millis(150);
 const MAX_ATTEMPTS: usize = 96;
 
-/// One of each kind of way with aggregated keys.
-pub const AGGREGATED_WAYS: [Way; 3] = [Way::KeyPath, Way::OneKey(0), Way::TwoKeys { devices: 0, members: 0 }];
+/// One of each kind of spend path with aggregated keys.
+pub const AGGREGATED_SPEND_PATHS: [SpendPath; 3] =
+    [SpendPath::KeyPath, SpendPath::OneKey(0), SpendPath::TwoKeys { devices: 0, members: 0 }];
 
 /// See the [module's description](self).
 pub struct Adversary {
     keys: Vec<SecretKey>,
     attacks: Vec<Attack>,
-    /// The one way by which it steals, if it does not try them all.
-    only_way: Option<Way>,
+    /// The one spend path by which it steals, if it does not try them all.
+    only_spend_path: Option<SpendPath>,
     /// Its own keys and those that accomplices have handed over.
     gang: BTreeMap<Key, SecretKey>,
     saboteur: Saboteur,
@@ -70,7 +72,7 @@ impl Adversary {
         Self {
             gang: keys.iter().map(|key| (key.key(), key.clone())).collect(),
             keys,
-            only_way: None,
+            only_spend_path: None,
             saboteur: Saboteur::default(),
             thefts_tried: 0,
             attacks: attacks.to_vec(),
@@ -85,8 +87,8 @@ impl Adversary {
     }
 
     /// Otherwise it tries each theft by the script, and by each of [`AGGREGATED_WAYS`] in turn.
-    pub fn stealing_only_by(self, way: Way) -> Self {
-        Self { only_way: Some(way), ..self }
+    pub fn stealing_only_by(self, spend_path: SpendPath) -> Self {
+        Self { only_spend_path: Some(spend_path), ..self }
     }
 
     /// What has come of each attack so far.
@@ -174,11 +176,18 @@ impl Adversary {
         if !self.before_thefts.is_running(now) || (is_due && !self.after_thefts.is_running(now)) {
             self.after_thefts.start(now, THEFTS_AT_MOST_EVERY);
             self.before_thefts.start(now, THEFTS_AT_LEAST_EVERY);
-            let in_turn = AGGREGATED_WAYS.into_iter().cycle().skip(self.thefts_tried % AGGREGATED_WAYS.len());
-            let usual = [Way::Script { path: Path::Normal, members: 0 }].into_iter().chain(in_turn.take(1));
-            for way in self.only_way.map_or_else(|| usual.collect(), |way| vec![way]) {
-                attempts
-                    .extend(thefts.iter().flat_map(|&attack| theft::attempts(view, mempool, attack, way)));
+            let in_turn = AGGREGATED_SPEND_PATHS
+                .into_iter()
+                .cycle()
+                .skip(self.thefts_tried % AGGREGATED_SPEND_PATHS.len());
+            let usual =
+                [SpendPath::Script { tier: Tier::Normal, members: 0 }].into_iter().chain(in_turn.take(1));
+            for spend_path in
+                self.only_spend_path.map_or_else(|| usual.collect(), |spend_path| vec![spend_path])
+            {
+                attempts.extend(
+                    thefts.iter().flat_map(|&attack| theft::attempts(view, mempool, attack, spend_path)),
+                );
             }
             self.thefts_tried += 1;
         }

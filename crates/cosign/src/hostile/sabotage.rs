@@ -3,7 +3,7 @@
 //! Each is withheld, damaged, replaced by an old one or sent, in a way that differs from one to the next, since a signer that never
 //! delivers is soon not counted on.
 
-use vault::{Digest, Key};
+use primitives::{Digest, Key};
 
 use crate::protocol::message::{Message, Nonces, PartialSignatures};
 

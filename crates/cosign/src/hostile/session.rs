@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Transaction;
+use primitives::{Digest, Key, SecretKey};
 use vault::musig::{AggregateNonce, NonceSource};
-use vault::{Digest, Key, SecretKey};
 
 use crate::protocol::message::{
     Message, NonceRequest, Nonces, PartialSignatures, Proposal, SessionId, SessionProposal,

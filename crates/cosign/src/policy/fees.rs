@@ -1,7 +1,7 @@
 //! Which fees a signer accepts for a payout. This is the only rule that reads anything but the two chains: the signer's own estimate
 //! of the market fee rate. It protects no money, since the [budget](crate::tx::budget) bounds every fee. It keeps prices fair and waste small.
 
-use vault::{FeeRate, Sats, VBytes};
+use primitives::{FeeRate, Sats, VBytes};
 
 use crate::tx::refusal::{Refusal, require};
 use crate::view::chains::View;

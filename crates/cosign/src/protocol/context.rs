@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use chain::{BlockId, Chain, Millis};
-use vault::Key;
+use chain::Chain;
+use primitives::{BlockId, Key, Millis};
 
 use super::job::Job;
 use super::message::Message;

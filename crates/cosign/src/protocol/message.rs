@@ -2,9 +2,9 @@
 
 use bitcoin::Txid;
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Seq, codec};
+use primitives::{BasaltHeight, Digest, FeeRate, Key, Seq, Signature, codec};
 use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
-use vault::{BasaltHeight, Digest, FeeRate, Key, MAX_DEVICES, MAX_MEMBERS, Signature, Way};
+use vault::{MAX_DEVICES, MAX_MEMBERS, SpendPath};
 
 use crate::priority::Priority;
 use crate::tx::payout::PayoutTerms;
@@ -109,10 +109,10 @@ pub enum Terms {
 
 impl Terms {
     /// How the transaction is to be signed.
-    pub fn way(&self) -> Way {
+    pub fn spend_path(&self) -> SpendPath {
         match self {
-            Self::Payout(terms) => terms.way,
-            Self::Sweep(terms) => terms.way,
+            Self::Payout(terms) => terms.spend_path,
+            Self::Sweep(terms) => terms.spend_path,
         }
     }
 

@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bitcoin::Transaction;
+use primitives::{Digest, Key, SecretKey, Signature};
 use vault::musig::{AggregateNonce, NonceSource, PartialSignature, PublicNonce, SecretNonce};
-use vault::{AggregateSpend, Digest, Group, Key, SecretKey, Signature};
+use vault::{AggregateSpend, Group};
 
 use super::message::{Nonces, NoncesId, PartialSignatures, Proposal, SessionProposal};
 use crate::tx::spend::Spend;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::Txid;
-use vault::{BasaltHeight, Key, Sats};
+use primitives::{BasaltHeight, Key, Sats};
 
 use crate::view::chains::View;
 use crate::view::mempool::MempoolView;

@@ -5,8 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use chain::Millis;
-use vault::Key;
+use primitives::{Key, Millis};
 
 use crate::protocol::message::NoncesId;
 use crate::protocol::rounds::SecretNonces;

@@ -1,6 +1,6 @@
 //! What lies at each address of the vault, and whose keys are still needed.
 
-use vault::{Epoch, Sats};
+use primitives::{Epoch, Sats};
 
 /// What lies at one address of the vault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

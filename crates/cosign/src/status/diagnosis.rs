@@ -1,7 +1,7 @@
 //! Finds out why a saved withdrawal is waiting.
 
-use chain::BlockId;
-use vault::{Epoch, Sats, Way};
+use primitives::{BlockId, Epoch, Sats};
+use vault::SpendPath;
 
 use crate::coordinator::plan;
 use crate::tx::budget::{self, FeeBudget};
@@ -21,7 +21,7 @@ pub(crate) struct Diagnosis {
 
 /// It plans by the key path, since the question is what would hold a payout up with all signers there.
 pub(crate) fn diagnose(view: &View, mempool: &MempoolView, relies_on: BlockId) -> Option<Delay> {
-    let plan = || match plan::best(view, mempool, plan::Task { relies_on, refused: 0 }, Way::KeyPath) {
+    let plan = || match plan::best(view, mempool, plan::Task { relies_on, refused: 0 }, SpendPath::KeyPath) {
         Ok(plan) => plan.delay.filter(|_| plan.paid <= mempool.newest_baton.paid),
         Err(delay) => delay,
     };

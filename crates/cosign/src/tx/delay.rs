@@ -1,7 +1,7 @@
 //! Why a payout cannot be made, in words that a user is shown.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vault::FeeRate;
+use primitives::FeeRate;
 
 /// Why saved withdrawals are not being paid although their signers may be there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -4,7 +4,8 @@
 //! can pay any fee to itself. So the signers post the price, and the baton carries it to everyone who reads Basalt.
 
 use chain::Params;
-use vault::{FeeRate, VBytes, Vault, Way};
+use primitives::{FeeRate, VBytes};
+use vault::{SpendPath, Vault};
 
 use super::fee_outputs;
 use super::spend::input_size;
@@ -16,10 +17,10 @@ use crate::view::chains::View;
 const SWEEP_OVERHEAD_DIVISOR: u64 = 20;
 
 /// A deposit is spent once, as one input, and what is left of it is then merged with other coins. It pays for that
-/// input by the key path, and never less than it costs to open an account. Sweeps by larger ways draw on the reserve,
+/// input by the key path, and never less than it costs to open an account. Sweeps by larger spend paths draw on the reserve,
 /// which raises the margin.
 pub(crate) fn at(rate: FeeRate, vault: &Vault, params: &Params) -> Prices {
-    let input = input_size(vault, Way::KeyPath);
+    let input = input_size(vault, SpendPath::KeyPath);
     let fee = rate.fee_for(input + VBytes(input.0 / SWEEP_OVERHEAD_DIVISOR));
     Prices { rate, deposit_fee: fee.max(params.account_fee) }
 }

@@ -32,7 +32,7 @@ pub enum Refusal {
     StaleSeal,
     #[error("it uses the emergency leaf before the deadline")]
     BeforeDeadline,
-    #[error("it names a way to spend that the address does not have, or that cannot be signed as it asks")]
+    #[error("it names a spend path that the address does not have, or that cannot be signed as it asks")]
     ImpossibleWitness,
     #[error("it names no unused nonces that the signer gave this coordinator and can sign it with")]
     UnknownNonces,
@@ -42,7 +42,7 @@ pub enum Refusal {
     Delayed(Delay),
     #[error("the vault holds less than Larkspur owes")]
     BooksDoNotBalance,
-    #[error("it sweeps a batch that has no fee output, or one too small for that way to spend")]
+    #[error("it sweeps a batch that has no fee output, or one too small for that spend path")]
     Unfunded,
     #[error("its fee is more than the reserve, the daily limit or its fee outputs allow")]
     OverBudget,

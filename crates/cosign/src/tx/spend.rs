@@ -2,28 +2,29 @@
 
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Transaction, TxOut, Txid};
-use vault::{AggregateSpend, Digest, Key, Leaf, Path, Sats, VBytes, Vault, Way};
+use primitives::{Digest, Key, Sats, VBytes};
+use vault::{AggregateSpend, Leaf, SpendPath, Tier, Vault};
 
 /// The serialized size of a Taproot output.
 pub(crate) const VAULT_OUTPUT_BYTES: u64 = 43;
 
-/// What is given as the size of a spend by a way that the address does not have. It fits in no transaction.
+/// What is given as the size of a spend by a spend path that the address does not have. It fits in no transaction.
 const IMPOSSIBLE: VBytes = VBytes(u32::MAX as u64);
 
 /// As large as a witness of `vault` can be. Only a hostile coordinator fills every seat.
-pub(crate) fn fullest_script(vault: &Vault) -> Way {
-    let (signers, path) = (vault.signers(), Path::Emergency);
-    Way::Script { path, members: (signers.seats().count() - signers.devices_needed(path)) as u8 }
+pub(crate) fn fullest_script(vault: &Vault) -> SpendPath {
+    let (signers, tier) = (vault.signers(), Tier::Emergency);
+    SpendPath::Script { tier, members: (signers.seats().count() - signers.devices_needed(tier)) as u8 }
 }
 
 /// An unsigned transaction, with all that it takes to sign it.
 #[derive(Clone, Debug)]
 pub(crate) struct Spend {
     pub(crate) vault: Vault,
-    pub(crate) way: Way,
+    pub(crate) spend_path: SpendPath,
     pub(crate) tx: Transaction,
     pub(crate) txid: Txid,
-    /// Its size once it is signed as `way` says.
+    /// Its size once it is signed as `spend_path` says.
     pub(crate) size: VBytes,
     /// Inputs less outputs, taken from the finished transaction and not from the plan.
     pub(crate) fee: Sats,
@@ -32,12 +33,17 @@ pub(crate) struct Spend {
 }
 
 impl Spend {
-    pub(crate) fn new(vault: &Vault, way: Way, coins: &[(OutPoint, Sats)], outputs: Vec<TxOut>) -> Self {
-        let leaf = vault.leaf(way.path());
+    pub(crate) fn new(
+        vault: &Vault,
+        spend_path: SpendPath,
+        coins: &[(OutPoint, Sats)],
+        outputs: Vec<TxOut>,
+    ) -> Self {
+        let leaf = vault.leaf(spend_path.tier());
         let amounts: Vec<Sats> = coins.iter().map(|&(_, amount)| amount).collect();
         let paid_out = outputs.iter().map(|output| Sats::from(output.value)).sum();
         let output_bytes = outputs.iter().map(|output| output.size() as u64).sum();
-        let size = spend_size(vault, way, coins.len(), outputs.len(), output_bytes);
+        let size = spend_size(vault, spend_path, coins.len(), outputs.len(), output_bytes);
         let tx = Transaction {
             version: Version::TWO,
             lock_time: leaf.lock_time(),
@@ -45,11 +51,11 @@ impl Spend {
             output: outputs,
         };
         let fee = amounts.iter().sum::<Sats>().saturating_sub(paid_out);
-        Self { vault: vault.clone(), way, txid: tx.compute_txid(), tx, size, fee, amounts }
+        Self { vault: vault.clone(), spend_path, txid: tx.compute_txid(), tx, size, fee, amounts }
     }
 
     pub(crate) fn leaf(&self) -> &Leaf {
-        self.vault.leaf(self.way.path())
+        self.vault.leaf(self.spend_path.tier())
     }
 
     /// What is signed if it spends by the script.
@@ -60,14 +66,14 @@ impl Spend {
 
     /// Its aggregate keys and what they sign, unless it spends by the script. This takes about a millisecond.
     pub(crate) fn expand(&self) -> Option<(AggregateSpend, Vec<Digest>)> {
-        let expanded = self.vault.expand(self.way).ok()?;
+        let expanded = self.vault.expand(self.spend_path).ok()?;
         let sighashes = expanded.sighashes(&self.tx, &self.spent()).ok()?;
         Some((expanded, sighashes))
     }
 
     /// Those who must all sign it. There are none if it spends by the script.
     pub(crate) fn aggregated_signers(&self) -> Vec<Key> {
-        let seats = self.vault.seats_of(self.way).into_iter().flatten();
+        let seats = self.vault.seats_of(self.spend_path).into_iter().flatten();
         seats.filter_map(|seat| self.vault.signers().key_at(seat)).collect()
     }
 
@@ -79,21 +85,21 @@ impl Spend {
 /// The size of a signed spend. `output_bytes` is the sum of the serialized sizes of its outputs.
 pub(crate) fn spend_size(
     vault: &Vault,
-    way: Way,
+    spend_path: SpendPath,
     inputs: usize,
     outputs: usize,
     output_bytes: u64,
 ) -> VBytes {
-    match way {
-        // The vault does not count the fullest script among its ways.
-        Way::Script { path, members } => {
-            vault.leaf(path).spend_size(inputs, members.into(), outputs, output_bytes)
+    match spend_path {
+        // The vault does not count the fullest script among its spend paths.
+        SpendPath::Script { tier, members } => {
+            vault.leaf(tier).spend_size(inputs, members.into(), outputs, output_bytes)
         }
-        _ => vault.spend_size(way, inputs, outputs, output_bytes).unwrap_or(IMPOSSIBLE),
+        _ => vault.spend_size(spend_path, inputs, outputs, output_bytes).unwrap_or(IMPOSSIBLE),
     }
 }
 
 /// What one more input adds to a spend.
-pub(crate) fn input_size(vault: &Vault, way: Way) -> VBytes {
-    vault.input_weight(way).map_or(IMPOSSIBLE, VBytes::from)
+pub(crate) fn input_size(vault: &Vault, spend_path: SpendPath) -> VBytes {
+    vault.input_weight(spend_path).map_or(IMPOSSIBLE, VBytes::from)
 }

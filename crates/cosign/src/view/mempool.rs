@@ -3,7 +3,7 @@
 //! Coordinators plan by it and the status shows it. A signer takes nothing from it but the estimate.
 
 use bitcoin::OutPoint;
-use vault::{BasaltHeight, FeeRate};
+use primitives::{BasaltHeight, FeeRate};
 
 use crate::basalt::{MempoolSnapshot, PendingPayout};
 use crate::books::baton::Baton;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
-use chain::Millis;
+use primitives::Millis;
 
 use crate::basalt::Request;
 use crate::timeouts;

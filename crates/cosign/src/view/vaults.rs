@@ -9,9 +9,10 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use chain::{Chain, Millis, Office, SAVED_DEPTH};
+use chain::{Chain, Office, SAVED_DEPTH};
+use primitives::{Epoch, Key, Millis};
 use store::{SharedStore, Table};
-use vault::{Epoch, Key, SignerSet, Vault};
+use vault::{SignerSet, Vault};
 
 use crate::books::coins::Address;
 use crate::books::ledger::Books;

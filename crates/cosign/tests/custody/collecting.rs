@@ -1,7 +1,7 @@
 //! Collection needs both thresholds and nobody in particular.
 
-use chain::Millis;
 use cosign::Message;
+use primitives::Millis;
 
 use crate::bench::{Bench, COIN, SESSION_TIMEOUT, devices, members};
 

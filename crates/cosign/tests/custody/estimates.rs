@@ -1,8 +1,9 @@
 //! Each signer has its own Basalt node, and so its own estimate of the market fee rate and its own mempool.
 
+use chain::Params;
 use chain::testing::device;
-use chain::{Millis, Params};
 use cosign::Delay;
+use primitives::Millis;
 
 use crate::bench::{Bench, COIN, devices, members};
 use crate::pins::pin;

@@ -1,9 +1,10 @@
 //! Odd settings and long random histories, in which nobody is hostile.
 
+use chain::Params;
 use chain::testing::account;
-use chain::{Millis, Params};
 use cosign::{PayoutTerms, SweepTerms, Terms};
-use vault::{Epoch, FeeRate, Path, Sats, Way};
+use primitives::{Epoch, FeeRate, Millis, Sats};
+use vault::{SpendPath, Tier};
 
 use crate::bench::{Bench, COIN};
 
@@ -11,20 +12,23 @@ use crate::bench::{Bench, COIN};
 fn extreme_terms_and_parameters_cause_no_panic() {
     for (max_tx_size, limit) in [(100_000, u64::MAX), (400, 500_000_000), (1, 0), (2_500, 100)] {
         let params = Params {
-            max_tx_size: vault::VBytes(max_tx_size),
+            max_tx_size: primitives::VBytes(max_tx_size),
             daily_fee_limit: Sats(limit),
             ..Params::default()
         };
         let mut bench = Bench::with(&[COIN; 30], COIN, params);
         bench.hand_over();
         bench.save(&[50_000, 20 * COIN]);
-        let script = |members| Way::Script { path: Path::Normal, members };
-        let far = Way::TwoKeys { devices: u16::MAX, members: u16::MAX };
-        for way in [Way::KeyPath, Way::OneKey(u16::MAX), far, script(0), script(2), script(255)] {
+        let script = |members| SpendPath::Script { tier: Tier::Normal, members };
+        let far = SpendPath::TwoKeys { devices: u16::MAX, members: u16::MAX };
+        for spend_path in
+            [SpendPath::KeyPath, SpendPath::OneKey(u16::MAX), far, script(0), script(2), script(255)]
+        {
             for number in [0, 1, u64::from(u32::MAX), u64::MAX] {
                 let (rate, fee) = (FeeRate::from_sat_per_kvb(number), Sats(number));
-                let payout = Terms::Payout(PayoutTerms { way, rate, fee, ..bench.payout_terms() });
-                let sweep = Terms::Sweep(SweepTerms { from: Epoch(0), batch: number as u16, way, fee });
+                let payout = Terms::Payout(PayoutTerms { spend_path, rate, fee, ..bench.payout_terms() });
+                let sweep =
+                    Terms::Sweep(SweepTerms { from: Epoch(0), batch: number as u16, spend_path, fee });
                 for terms in [payout, sweep] {
                     let (basalt_height, basalt_block) =
                         (bench.witness().basalt_height().unwrap(), bench.ledger.tip());
@@ -51,7 +55,7 @@ fn random_honest_histories_come_to_rest() {
             state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
             (state >> 33) as usize % n
         };
-        let max_tx_size = vault::VBytes([3_000, 10_000, 100_000][pick(3)]);
+        let max_tx_size = primitives::VBytes([3_000, 10_000, 100_000][pick(3)]);
         let coins: Vec<u64> =
             (0..[3, 40, 150][pick(3)]).map(|_| [20_000, 300_000, COIN][pick(3)]).chain([3 * COIN]).collect();
         let mut bench =

@@ -1,9 +1,9 @@
 //! Each saved withdrawal is paid once and in order, whatever Basalt does with the payouts.
 
-use chain::{BURIED_DEPTH, Millis, Params, Seq};
+use chain::{BURIED_DEPTH, Params};
 use cosign::Delay;
+use primitives::{Millis, Sats, Seq};
 use store::MemoryStore;
-use vault::Sats;
 
 use crate::bench::{Bench, COIN};
 

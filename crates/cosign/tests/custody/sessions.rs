@@ -1,12 +1,13 @@
 //! Signing with aggregated keys uses no nonce twice, whatever happens between the two rounds. The bench watches every nonce.
 
+use chain::Params;
 use chain::testing::{device, producer};
-use chain::{Millis, Params};
 use cosign::hostile::Attack;
 use cosign::{Message, Proposal, Refusal, SessionProposal, Terms};
+use primitives::{Key, Millis};
 use store::MemoryStore;
 use vault::musig::AggregateNonce;
-use vault::{Key, Path, Way};
+use vault::{SpendPath, Tier};
 
 use crate::bench::{Bench, COIN, devices, members};
 use crate::hostile::{POOLS, compromise};
@@ -48,13 +49,15 @@ fn answers_of(bench: &Bench, signer: Key) -> Vec<Result<(), Refusal>> {
 }
 
 #[test]
-fn each_outage_is_met_with_the_cheapest_way_that_is_left() {
-    let is_key_path = (|way| way == Way::KeyPath) as fn(Way) -> bool;
+fn each_outage_is_met_with_the_cheapest_spend_path_that_is_left() {
+    let is_key_path = (|spend_path| spend_path == SpendPath::KeyPath) as fn(SpendPath) -> bool;
     let cases = [
         (devices([]), is_key_path),
         (&devices(11..14) | &members([2, 3]), is_key_path),
-        (devices([3]), |way| matches!(way, Way::OneKey(_))),
-        (&devices([1, 4, 6, 9]) | &members([0]), |way| matches!(way, Way::TwoKeys { .. })),
+        (devices([3]), |spend_path| matches!(spend_path, SpendPath::OneKey(_))),
+        (&devices([1, 4, 6, 9]) | &members([0]), |spend_path| {
+            matches!(spend_path, SpendPath::TwoKeys { .. })
+        }),
     ];
     for (down, is_expected) in cases {
         let mut bench = Bench::new(&[COIN; 300]);
@@ -63,8 +66,8 @@ fn each_outage_is_met_with_the_cheapest_way_that_is_left() {
         bench.hand_over();
         finish(&mut bench);
         assert_eq!((bench.paid(), bench.coins_at(0)), (bench.requested.clone(), vec![]));
-        let ways: Vec<_> = bench.signed.iter().map(|tx| bench.way_of(0, tx)).collect();
-        assert!(ways.len() >= 3 && ways.iter().copied().all(is_expected), "{ways:?}");
+        let spend_paths: Vec<_> = bench.signed.iter().map(|tx| bench.spend_path_of(0, tx)).collect();
+        assert!(spend_paths.len() >= 3 && spend_paths.iter().copied().all(is_expected), "{spend_paths:?}");
     }
 }
 
@@ -74,7 +77,7 @@ fn a_payout_takes_one_round_trip_because_its_nonces_were_sent_ahead() {
     bench.run(Millis(200));
     bench.intercepts = Box::new(|_, message| matches!(message, Message::NonceRequest(_)));
     bench.save(&[50_000]);
-    assert_eq!(bench.way_of(0, &bench.signed[0]), Way::KeyPath);
+    assert_eq!(bench.spend_path_of(0, &bench.signed[0]), SpendPath::KeyPath);
 }
 
 #[test]
@@ -140,7 +143,7 @@ fn a_twin_that_is_started_between_the_rounds_does_not_sign_and_spoils_nothing() 
     bench.run(Millis(200));
     release(&mut bench);
     assert_eq!(answers_of(&bench, device(3).key()), [Err(Refusal::UnknownNonces), Ok(())]);
-    assert_eq!(bench.way_of(0, bench.signed.last().unwrap()), Way::KeyPath);
+    assert_eq!(bench.spend_path_of(0, bench.signed.last().unwrap()), SpendPath::KeyPath);
     assert_eq!(bench.mempool_len(), 1);
 }
 
@@ -151,7 +154,7 @@ fn twins_that_both_send_nonces_cost_nothing() {
     bench.save(&[50_000]);
     bench.hand_over();
     assert_eq!(finish(&mut bench), 1);
-    assert!(bench.signed.iter().all(|tx| bench.way_of(0, tx) == Way::KeyPath));
+    assert!(bench.signed.iter().all(|tx| bench.spend_path_of(0, tx) == SpendPath::KeyPath));
 }
 
 #[test]
@@ -231,24 +234,24 @@ impl ByHand {
     }
 }
 
-fn set_way(message: &mut SessionProposal, way: Way) {
+fn set_spend_path(message: &mut SessionProposal, spend_path: SpendPath) {
     let Terms::Sweep(terms) = &mut message.proposal.terms else { unreachable!() };
-    terms.way = way;
+    terms.spend_path = spend_path;
 }
 
 #[test]
-fn a_second_round_that_does_not_fit_its_nonces_or_its_way_is_not_signed() {
+fn a_second_round_that_does_not_fit_its_nonces_or_its_spend_path_is_not_signed() {
     let mut case = ByHand::new();
     assert_eq!(case.bent(|_| {}), [Ok(())]);
     assert_eq!(case.bent(|it| it.sums.truncate(1)), [Err(Refusal::UnknownNonces)]);
     assert_eq!(case.bent(|it| it.nonces.clear()), [Err(Refusal::UnknownNonces)]);
     assert_eq!(case.bent(|it| it.sums[3] = AggregateNonce([0xff; 66])), []);
-    for way in [
-        Way::OneKey(u16::MAX),
-        Way::TwoKeys { devices: 1_365, members: 0 },
-        Way::Script { path: Path::Normal, members: 2 },
+    for spend_path in [
+        SpendPath::OneKey(u16::MAX),
+        SpendPath::TwoKeys { devices: 1_365, members: 0 },
+        SpendPath::Script { tier: Tier::Normal, members: 2 },
     ] {
-        assert_eq!(case.bent(|it| set_way(it, way)), [Err(Refusal::ImpossibleWitness)]);
+        assert_eq!(case.bent(|it| set_spend_path(it, spend_path)), [Err(Refusal::ImpossibleWitness)]);
     }
     let too_few = case.bench.first_round(case.coordinator, case.signer, 2).unwrap();
     assert_eq!(case.bent(|it| it.nonces = vec![too_few.id()]), [Err(Refusal::UnknownNonces)]);

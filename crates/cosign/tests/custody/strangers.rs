@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bitcoin::key::{Secp256k1, XOnlyPublicKey};
 use bitcoin::taproot::{LeafVersion, TaprootBuilder};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
+use chain::Request;
 use chain::testing::account;
-use chain::{Millis, Request};
 use cosign::{Action, Books, Custody, Event, basalt as wire};
+use primitives::{BasaltHeight, Millis, Sats};
 use store::MemoryStore;
-use vault::{BasaltHeight, Sats};
 
 use crate::bench::{Bench, COIN, members, open_script};
 use crate::deposits::credited;
@@ -117,7 +117,7 @@ fn a_handover_to_an_address_that_nobody_has_paid_fetches_no_block_again() {
 
     bench.hand_over();
 
-    assert_eq!(bench.witness().home().map(vault::Vault::epoch), Some(vault::Epoch(1)));
+    assert_eq!(bench.witness().home().map(vault::Vault::epoch), Some(primitives::Epoch(1)));
     assert!(bench.fetched.iter().all(|&height| height == bench.ledger.height()), "{:?}", bench.fetched);
 }
 

@@ -10,7 +10,7 @@ use clap::value_parser;
 use lab::Scenario;
 use lab::scenario::generate::{Generated, Preset, Scale, generate};
 use lab::scenario::{ChainTime, FeeMarket};
-use vault::Sats;
+use primitives::Sats;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use node::{Identity, keys};
+use primitives::Bech32Key;
 use serde_json::json;
-use vault::Bech32Key;
 
 use crate::output::Output;
 

@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use chain::Millis;
 use clap::ValueEnum;
 use lab::Scenario;
 use lab::cluster::Layout;
 use lab::run::Options;
 use lab::scenario::ChainTime;
+use primitives::Millis;
 
 use super::bench;
 use super::generate::{Kind, Size};

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use api::{BlockSummary, Committee, ErrorCode, PageQuery};
 use bitcoin::ScriptBuf;
-use chain::{Height, SAVED_DEPTH};
+use chain::SAVED_DEPTH;
 use lab::cluster::NodeId;
 use lab::scenario::FederationSize;
-use vault::{Epoch, Key, Member, Sats, SignerSet, Vault, Weight};
+use primitives::{Epoch, Height, Key, Sats, Weight};
+use vault::{Member, SignerSet, Vault};
 
 use crate::stage::{COIN, Play, Stage, pools};
 

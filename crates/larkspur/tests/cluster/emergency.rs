@@ -3,7 +3,7 @@
 use api::DelayCause::{self, CommitteeBelowQuorum, DevicesBelowQuorum};
 use api::{PageQuery, RequestStatus, State};
 use chain::{BURIED_DEPTH, SAVED_DEPTH};
-use vault::{BasaltHeight, Epoch, Sats};
+use primitives::{BasaltHeight, Epoch, Sats};
 
 use crate::stage::{Play, Stage, devices, pools};
 

@@ -6,8 +6,8 @@ use basalt::Rate;
 use bitcoin::{OutPoint, Txid};
 use lab::scenario::LEAST_MAX_FEE;
 use lab::scenario::Limit;
+use primitives::Sats;
 use serde_json::json;
-use vault::Sats;
 
 use crate::stage::{Accepted, COIN, Play, Stage, devices, is_well};
 
@@ -71,7 +71,7 @@ async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_a
         stage.until("it is bumped", async || stage.payouts().pop().filter(|it| it.rate >= market)).await;
     assert!(cheap.rate < Rate::from_sat_per_vb(10) && bumped.rate < Rate::from_sat_per_vb(500));
     assert!(bumped.replaces(&cheap) && bumped.paid == cheap.paid);
-    let payment = async || stage.witness().withdrawal(chain::Seq(29)).await.ok()??.withdrawal?.payment;
+    let payment = async || stage.witness().withdrawal(primitives::Seq(29)).await.ok()??.withdrawal?.payment;
     stage
         .until("the status names the new payout", async || {
             payment().await.filter(|it| it.txid == bumped.txid)

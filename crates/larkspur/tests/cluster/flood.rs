@@ -4,7 +4,7 @@ use api::{ErrorCode, Outcome, RequestKind};
 use chain::{MAX_PENDING_OTHERS, Request};
 use lab::cluster::NodeId;
 use lab::scenario::FederationSize;
-use vault::Sats;
+use primitives::Sats;
 
 use crate::stage::{Play, Stage};
 

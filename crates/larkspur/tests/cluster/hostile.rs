@@ -9,7 +9,8 @@ use cosign::hostile::{Attack, loot};
 use lab::cluster::NodeId;
 use lab::run::Outcome;
 use lab::scenario::OPENING_MARKET_RATE;
-use vault::{FeeRate, Path, Sats, VBytes, Vault};
+use primitives::{FeeRate, Sats, VBytes};
+use vault::{Tier, Vault};
 
 use crate::stage::{COIN, Play, Stage, devices, pools};
 
@@ -164,7 +165,7 @@ fn assert_fees_are_within_the_bound(Outcome { analysis, .. }: &Outcome) {
     let (history, outcomes) = (&analysis.audit.history, &analysis.outcomes);
     let top_of_band = FeeRate::from_sat_per_kvb((OPENING_MARKET_RATE * 1_250.0) as u64 + 1_000);
     let size = |vault: &Vault, inputs, outputs: usize| {
-        let leaf = vault.leaf(Path::Normal);
+        let leaf = vault.leaf(Tier::Normal);
         leaf.spend_size(inputs, leaf.most_members(), outputs, 43 * outputs as u64)
     };
     let largest =

@@ -2,7 +2,7 @@
 
 use api::{DelayCause, Standing};
 use lab::cluster::NodeId;
-use vault::Key;
+use primitives::Key;
 
 use crate::stage::{Play, Stage, devices, pools};
 

@@ -6,7 +6,7 @@ use api::{Committee, PageQuery};
 use bitcoin::OutPoint;
 use chain::BURIED_DEPTH;
 use lab::cluster::NodeId;
-use vault::{Epoch, Sats};
+use primitives::{Epoch, Sats};
 
 use crate::stage::{COIN, Play, Stage, devices, pools};
 

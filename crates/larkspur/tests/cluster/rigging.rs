@@ -2,7 +2,7 @@
 
 use api::{PageQuery, Standing};
 use lab::cluster::NodeId;
-use vault::Epoch;
+use primitives::Epoch;
 
 use crate::hostile::{compromise, thefts};
 use crate::stage::{Play, Stage, devices, pools};

@@ -1,10 +1,10 @@
 //! A split in which each side grows past depth 12 by itself.
 
 use api::{ErrorCode, PageQuery, State};
-use chain::{Height, Request, SAVED_DEPTH};
+use chain::{Request, SAVED_DEPTH};
 use lab::cluster::NodeId;
 use lab::evidence::Evidence;
-use vault::Sats;
+use primitives::{Height, Sats};
 
 use crate::stage::{Play, Stage, devices, pools};
 

@@ -5,7 +5,7 @@ use bitcoin::ScriptBuf;
 use chain::Request;
 use chain::testing::recipient;
 use lab::cluster::NodeId;
-use vault::Sats;
+use primitives::Sats;
 
 use crate::stage::{Play, Stage, devices, pools};
 

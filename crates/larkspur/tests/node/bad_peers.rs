@@ -7,10 +7,10 @@ use borsh::BorshSerialize;
 use chain::{Block, Request};
 use lab::cluster::NodeId;
 use p2p::{Control, Frame, Versions, WIRE_VERSION};
+use primitives::{Key, Signature};
 use replica::{MAX_DIRECT_BYTES, MAX_GOSSIP_BYTES, Misbehaviour};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use vault::{Key, Signature};
 
 use crate::network::{Network, TIMEOUT, eventually};
 use crate::stranger::{Stranger, connect, scribble};

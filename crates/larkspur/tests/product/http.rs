@@ -5,9 +5,9 @@ use api::{
 };
 use bitcoin::ScriptBuf;
 use chain::Request;
+use primitives::Sats;
 use reqwest::Method;
 use serde_json::Value;
-use vault::Sats;
 
 use crate::network::{NODES, Network, RECIPIENT, until};
 
@@ -52,7 +52,8 @@ async fn document(network: &Network) -> Value {
 async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from_the_past() {
     let network = lone_node().await;
     let get = async |path: &str| call(Method::GET, network.url("device-1") + path, "").await;
-    let key = vault::Bech32Key(node::keys::read_one(&network.path("wallet.key")).unwrap().key()).to_string();
+    let key =
+        primitives::Bech32Key(node::keys::read_one(&network.path("wallet.key")).unwrap().key()).to_string();
 
     let mut answered = Vec::new();
     let document = document(&network).await;

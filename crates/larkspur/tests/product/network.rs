@@ -136,8 +136,10 @@ impl Network {
             (config.data_dir, config.keys.identity) = (node.into(), format!("{node}.identity").into());
             config.keys.signing = vec![format!("{node}.key").into()];
             if let Some(number) = node.strip_prefix("producer-") {
-                let (index, target) =
-                    (number.parse::<u32>().unwrap() - 1, keys[node].parse::<vault::Bech32Key>().unwrap().0);
+                let (index, target) = (
+                    number.parse::<u32>().unwrap() - 1,
+                    keys[node].parse::<primitives::Bech32Key>().unwrap().0,
+                );
                 config.keys.rig_owners = vec![format!("rig-{number}.key").into()];
                 config.rigs = vec![node::config::RigConfig { index, target, hashrate: None }];
             }

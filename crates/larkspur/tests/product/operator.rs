@@ -2,9 +2,9 @@
 
 use std::fs;
 
+use primitives::{Epoch, Weight};
 use reqwest::Method;
 use serde_json::{Value, json};
-use vault::{Epoch, Weight};
 
 use crate::http::{answer, call};
 use crate::network::{NODES, Network, RECIPIENT, repository, until};

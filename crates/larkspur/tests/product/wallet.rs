@@ -3,8 +3,8 @@
 use api::{DelayCause, ErrorCode, RequestStatus, Standing, State};
 use bitcoin::{Amount, TxOut};
 use chain::Request;
+use primitives::Sats;
 use serde_json::{Value, from_value, json};
-use vault::Sats;
 
 use crate::http::{answer, recipient, signer};
 use crate::network::{EMERGENCY_DELAY, Network, Process, RECIPIENT, repository, until};
@@ -37,7 +37,8 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
     // Only a new price, buried between the quote and the block, can set the two apart.
     let block = answer(async || network.client("device-1").block(paid.height.unwrap()).await).await.unwrap();
     let quote: api::Quote = from_value(quote).unwrap();
-    let fee_at = |price: vault::FeeRate| price.fee_for(vault::VBytes(39)).max(quote.prices.transfer_fee);
+    let fee_at =
+        |price: primitives::FeeRate| price.fee_for(primitives::VBytes(39)).max(quote.prices.transfer_fee);
     assert_eq!((quote.fee, fee), (fee_at(quote.prices.rate), fee_at(block.unwrap().price)));
     assert_eq!(wallet(&["status", "0"]).await.unwrap()["id"], json!(paid.id));
 }
@@ -47,7 +48,7 @@ async fn a_deposit_for_two_accounts_from_a_wallet_that_sorts_its_outputs_credits
     let network = Network::running().await;
     let node = network.client("device-1");
     let amounts = [(b"alice", 3_000_000), (b"carol", 2_000_000)]
-        .map(|(name, sats)| (vault::SecretKey::from_seed(name).key(), Sats(sats)));
+        .map(|(name, sats)| (primitives::SecretKey::from_seed(name).key(), Sats(sats)));
     let ask = async |(key, amount)| answer(async || node.deposit_address(key, amount).await).await.unwrap();
     let (first, second) = (ask(amounts[0]).await, ask(amounts[1]).await);
     let output = |sats, script_pubkey| TxOut { value: Amount::from_sat(sats), script_pubkey };
@@ -65,10 +66,10 @@ async fn a_deposit_for_two_accounts_from_a_wallet_that_sorts_its_outputs_credits
 #[tokio::test]
 async fn an_account_with_a_typo_or_without_a_checksum_is_refused_by_the_wallet_and_by_the_node() {
     let network = Network::running().await;
-    let payee = vault::SecretKey::from_seed(b"payee").key();
-    let account = vault::Bech32Key(payee).to_string();
+    let payee = primitives::SecretKey::from_seed(b"payee").key();
+    let account = primitives::Bech32Key(payee).to_string();
     let typo = format!("{}{}", &account[..62], if account.ends_with('q') { 'p' } else { 'q' });
-    let off_the_curve = vault::Bech32Key(vault::Key([0xff; 32])).to_string();
+    let off_the_curve = primitives::Bech32Key(primitives::Key([0xff; 32])).to_string();
 
     for wrong in [typo, payee.to_string(), off_the_curve] {
         let (sent, _) = network.output(network.command(&["wallet", "transfer", "1btc", &wrong])).await;

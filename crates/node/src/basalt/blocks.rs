@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use bitcoin::BlockHash;
 use cosign::basalt::{BasaltBlock, Fetched};
+use primitives::BasaltHeight;
 use serde::Deserialize;
 use serde_json::json;
 use tracing::debug;
-use vault::BasaltHeight;
 
 use super::decoder::Decoder;
 use super::peer::Peer;

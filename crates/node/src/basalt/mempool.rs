@@ -10,9 +10,9 @@ use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use cosign::basalt::{
     BasaltTx, MempoolSnapshot, PATIENT_TARGET, PackageStats, PendingPayout, PendingSweep, URGENT_TARGET,
 };
+use primitives::{BasaltHeight, FeeRate, VBytes};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use vault::{BasaltHeight, FeeRate, VBytes};
 
 use super::rpc::{Answer, Call, Error, Rpc};
 

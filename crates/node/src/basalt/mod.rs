@@ -16,10 +16,10 @@ use bitcoin::{Block, BlockHash, OutPoint, Transaction};
 use cosign::basalt::{BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
 use serde_json::json;
 use tracing::{debug, info, warn};
-use vault::BasaltHeight;
 
 use peer::Peer;
 pub use peer_connection::PeerConnection;
+use primitives::BasaltHeight;
 pub use rpc::Error;
 use rpc::Rpc;
 

@@ -6,7 +6,8 @@ use std::thread;
 use std::time::Instant;
 
 use cosign::Priority;
-use vault::{Digest, SignerSet, Vault};
+use primitives::Digest;
+use vault::{SignerSet, Vault};
 
 use crate::timeouts;
 

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use chain::GenesisHash;
+use primitives::GenesisHash;
 use store::{Store, StoreError, Table};
 
 use super::{DiskStore, STORE_VERSION, version};

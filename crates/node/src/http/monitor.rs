@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use api::{Sample, Status};
-use chain::{Genesis, Millis};
+use chain::Genesis;
+use primitives::Millis;
 use tokio::sync::watch;
 
 use super::error::Result;

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 
 use api::{Counts, Cursor, Event, Payment, Status};
 use bitcoin::Txid;
-use chain::Seq;
-use vault::BasaltHeight;
+use primitives::{BasaltHeight, Seq};
 
 /// How many payouts are remembered. It is far more than a reorg is expected to undo.
 const PAYOUTS_KEPT: usize = 64;

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chain::{Millis, Now};
 use cosign::basalt::Request;
 use cosign::hostile::{Adversary as VaultAdversary, AdversaryAction, Attack, Score};
+use primitives::{Millis, Now};
 
 use super::context::AttackContext;
 use super::decoy::{self, Decoy};

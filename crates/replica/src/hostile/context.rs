@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use chain::Now;
+use primitives::Now;
 
 use super::message::AdversaryMessage;
 use crate::PeerId;
@@ -42,12 +42,12 @@ impl AttackContext<'_> {
         self.hostile_devices().first().copied() == self.node.keys.device()
     }
 
-    pub(super) fn is_accomplice(&self, key: &vault::Key) -> bool {
+    pub(super) fn is_accomplice(&self, key: &primitives::Key) -> bool {
         self.accomplices.iter().any(|peer| self.node.peers.get(peer).is_some_and(|peer| peer.holds(key)))
     }
 
     /// This process's number in the federation, and its key.
-    pub(super) fn device(&self) -> Option<(u8, &vault::SecretKey)> {
+    pub(super) fn device(&self) -> Option<(u8, &primitives::SecretKey)> {
         let federation = &self.node.genesis.federation;
         let mut secrets = self.node.keys.secrets().iter();
         secrets.find_map(|secret| Some((federation.index_of(&secret.key())?, secret)))

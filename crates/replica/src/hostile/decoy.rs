@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use chain::{BlockHash, BlockId, Height, Millis, SAVED_DEPTH, Seal, Statement};
+use chain::{SAVED_DEPTH, Seal, Statement};
+use primitives::{BlockHash, BlockId, Height, Millis};
 
 use super::context::AttackContext;
 use super::forgery::{self, Forgery};
@@ -78,7 +79,7 @@ fn start_forgery(cx: &mut AttackContext) -> Forgery {
     let next = forgery::statement(cx, NOWHERE);
     tracing::warn!("hostile: made a decoy seal");
     // No real seal overtakes this number or this epoch, so it is never found to be stale.
-    let (number, epoch) = (next.number.plus(1 << 30), vault::Epoch(u32::MAX));
+    let (number, epoch) = (next.number.plus(1 << 30), primitives::Epoch(u32::MAX));
     Forgery::start(cx, Statement { number, sitting: epoch, office: epoch, ..next }, &[])
 }
 

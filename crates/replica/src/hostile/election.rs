@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Attestation, BlockId, Millis, Statement};
-use vault::{Path, SignerSet};
+use chain::{Attestation, Statement};
+use primitives::{BlockId, Millis};
+use vault::{SignerSet, Tier};
 
 use super::context::AttackContext;
 use super::forgery::{self, Forgery};
@@ -99,7 +100,7 @@ fn is_backed(
     sets.iter().all(|set| {
         let backs = |key| cx.is_accomplice(&key) || counted.clone().any(|it| it.key == key);
         let backers = set.members().iter().filter(|member| backs(member.key));
-        backers.map(|member| member.weight).sum::<vault::Weight>() >= set.weight_needed(Path::Normal)
+        backers.map(|member| member.weight).sum::<primitives::Weight>() >= set.weight_needed(Tier::Normal)
     })
 }
 

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Attestation, BlockId, MAX_ATTESTATIONS, Seal, Statement};
+use chain::{Attestation, MAX_ATTESTATIONS, Seal, Statement};
+use primitives::{BlockId, Key, Signature};
 use seal::{Candidate, Lock, Phase, Polka, Vote};
-use vault::{Key, Signature, SignerSet};
+use vault::SignerSet;
 
 use super::context::AttackContext;
 use super::message::{AdversaryMessage, Endorsement, ForgeryMessage};

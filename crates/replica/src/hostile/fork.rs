@@ -5,8 +5,9 @@
 //! for them. If the accomplices are a quorum of devices they seal nothing else, wait for the branch to win an
 //! election, and show everyone a seal that puts their producers in office.
 
-use chain::{BlockId, Header, Millis, Slot};
-use vault::{Path, SignerSet};
+use chain::Header;
+use primitives::{BlockId, Millis, Slot};
+use vault::{SignerSet, Tier};
 
 use super::context::AttackContext;
 use super::forgery::{self, Forgery};
@@ -114,7 +115,7 @@ fn show(cx: &mut AttackContext, forgery: &Forgery) {
     let elected = cx.node.chain.newest_election(seal.block());
     let is_theirs = |set: &SignerSet| {
         let seats = seal.attestations.iter().filter_map(|it| set.seat_of(&it.key));
-        set.weight_of(seats) >= set.weight_needed(Path::Normal)
+        set.weight_of(seats) >= set.weight_needed(Tier::Normal)
     };
     if seal.statement.changes_office() && elected.is_some_and(is_theirs) {
         tracing::warn!("hostile: sealed a private fork that elects {}", seal.statement.office);

@@ -1,8 +1,8 @@
 //! What compromised processes say to each other. An honest one ignores it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Attestation, BlockId, MAX_ATTESTATIONS, Statement, StatementId, codec};
-use vault::Signature;
+use chain::{Attestation, MAX_ATTESTATIONS, Statement};
+use primitives::{BlockId, Signature, StatementId, codec};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum AdversaryMessage {

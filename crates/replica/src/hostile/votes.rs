@@ -1,7 +1,7 @@
 //! Slowing the seals down: a hostile device votes only for its accomplices, and as leader it proposes as late as it
 //! can without losing the lead. A hostile member attests now and then.
 
-use chain::{Millis, SealNumber};
+use primitives::{Millis, SealNumber};
 use seal::{Message, Phase, Proposal, Vote};
 
 use super::context::AttackContext;

@@ -4,7 +4,8 @@
 
 use std::collections::VecDeque;
 
-use chain::{Block, Body, Header, Now, SAVED_DEPTH, Ticket};
+use chain::{Block, Body, Header, SAVED_DEPTH, Ticket};
+use primitives::Now;
 
 use crate::context::Context;
 use crate::mining::Miner;

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use chain::{Genesis, Hashrate, Lottery, Millis, Now, RigId, Slot, Ticket};
-use vault::{Key, SecretKey};
+use chain::{Genesis, Hashrate, Lottery, RigId, Ticket};
+use primitives::{Key, Millis, Now, SecretKey, Slot};
 
 use crate::context::Context;
 use crate::timeouts::{MINING_LOOK_AHEAD, TICKET_MAX_AGE};

@@ -1,7 +1,7 @@
 //! A member's votes to lower the usual rate: the one that its node casts by itself, and its operator's.
 
-use chain::{BlockId, Chain, Millis, Now, Objection, Request, RequestError, Slot, Ticket};
-use vault::{Epoch, SecretKey};
+use chain::{Chain, Objection, Request, RequestError, Ticket};
+use primitives::{BlockId, Epoch, Millis, Now, SecretKey, Slot};
 
 use crate::Rig;
 use crate::context::Context;

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use chain::{BlockId, Height, Millis, SealNumber};
-use vault::{Epoch, Key};
+use primitives::{BlockId, Epoch, Height, Key, Millis, SealNumber};
 
 use super::rate_limit::RateLimit;
 use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE};

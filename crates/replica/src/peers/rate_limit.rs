@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-use chain::Millis;
-use primitives::RateLimiter;
+use primitives::{Millis, RateLimiter};
 
 /// A unit is about the cost of checking one signature, so a peer gets about a tenth of a core.
 const TIME_PER_UNIT: Duration = Duration::from_micros(250);

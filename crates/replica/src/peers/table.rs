@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 
-use chain::Now;
-use vault::Key;
+use primitives::{Key, Now};
 
 use super::peer::Peer;
 use crate::PeerId;

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Block, BlockError, BlockId, Now, Slot, Ticket};
+use chain::{Block, BlockError, Ticket};
+use primitives::{BlockId, Now, Slot};
 
 use super::route::Route;
 use crate::context::Context;

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use chain::{Millis, Now, Request, RequestError, Submitted};
-use vault::Key;
+use chain::{Request, RequestError, Submitted};
+use primitives::{Key, Millis, Now};
 
 use crate::context::Context;
 use crate::timeouts::{REQUEST_BATCH_INTERVAL, REQUEST_REBROADCAST_INTERVAL};

@@ -4,7 +4,8 @@
 
 use std::collections::VecDeque;
 
-use chain::{Millis, Never, Now, Seal, SealError};
+use chain::{Never, Seal, SealError};
+use primitives::{Millis, Now};
 
 use super::route::Route;
 use crate::context::Context;

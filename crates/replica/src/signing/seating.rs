@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use vault::{Path, SignerSet};
+use vault::{SignerSet, Tier};
 
 use crate::context::Context;
 use crate::presence::Presence;
@@ -21,12 +21,12 @@ pub(super) fn is_derived_by_quorums(cx: &Context, presence: &Presence, elected: 
     let peers = presence.live_peers(cx).filter(|peer| peer.derived() >= epoch);
     let keys: BTreeSet<_> = peers.filter_map(|peer| peer.keys.as_ref()).flatten().collect();
     let has_it = |key| keys.contains(&key) || cx.keys.owns(&key);
-    let has_weight = |set: &SignerSet, path| {
+    let has_weight = |set: &SignerSet, tier| {
         let members = set.members().iter().filter(|member| has_it(member.key));
-        set.weight_needed(path) <= members.map(|member| member.weight).sum()
+        set.weight_needed(tier) <= members.map(|member| member.weight).sum()
     };
     let sitting = &chain.office().signers;
-    sitting.devices().iter().filter(|&&key| has_it(key)).count() >= sitting.devices_needed(Path::Normal)
-        && has_weight(sitting, chain.attest_path(chain.deep()).unwrap_or(Path::Normal))
-        && has_weight(elected, Path::Normal)
+    sitting.devices().iter().filter(|&&key| has_it(key)).count() >= sitting.devices_needed(Tier::Normal)
+        && has_weight(sitting, chain.attest_tier(chain.deep()).unwrap_or(Tier::Normal))
+        && has_weight(elected, Tier::Normal)
 }

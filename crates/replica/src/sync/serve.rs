@@ -1,6 +1,7 @@
 //! Answering a peer that is catching up. That peer validates all that it is sent, so a node serves it in any sync state.
 
-use chain::{Block, BlockId, Chain, Now};
+use chain::{Block, Chain};
+use primitives::{BlockId, Now};
 
 use crate::PeerId;
 use crate::context::Context;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chain::{Attestation, Chain, Relation};
 use primitives::{BlockId, Epoch, Key, Weight};
-use vault::{Path, SignerSet};
+use vault::{SignerSet, Tier};
 
 use crate::message::Forged;
 use crate::world::{Progress, World, incoming, last_agreed, next_number};
@@ -88,18 +88,18 @@ impl AttestationPool {
         let chain = world.chain;
         let sitting = &chain.office().signers;
         // A quorum at the lowest threshold is cheap to rule out, and most blocks here lack even that.
-        self.quorum(sitting, Path::Emergency, block, chain)?;
-        let (path, elected) =
-            (chain.attest_path(block)?, incoming(chain, block).filter(|&set| (world.is_derived)(set)));
+        self.quorum(sitting, Tier::Emergency, block, chain)?;
+        let (tier, elected) =
+            (chain.attest_tier(block)?, incoming(chain, block).filter(|&set| (world.is_derived)(set)));
         let handover = elected.and_then(|elected| {
-            let mut attestations = self.quorum(sitting, path, block, chain)?;
-            attestations.extend(self.quorum(elected, Path::Normal, block, chain)?);
+            let mut attestations = self.quorum(sitting, tier, block, chain)?;
+            attestations.extend(self.quorum(elected, Tier::Normal, block, chain)?);
             attestations.sort_by_key(|attestation| attestation.key);
             attestations.dedup();
             Some(AttestedBlock { block, office: elected.epoch(), missing: None, attestations })
         });
         handover.or_else(|| {
-            let attestations = self.quorum(sitting, path, block, chain)?;
+            let attestations = self.quorum(sitting, tier, block, chain)?;
             Some(AttestedBlock {
                 block,
                 office: sitting.epoch(),
@@ -109,9 +109,9 @@ impl AttestationPool {
         })
     }
 
-    /// The fewest attestations of `block` that carry the weight for `path`.
-    fn quorum(&self, set: &SignerSet, path: Path, block: BlockId, chain: &Chain) -> Option<Vec<Attestation>> {
-        let (number, needed) = (next_number(chain), set.weight_needed(path));
+    /// The fewest attestations of `block` that carry the weight for `tier`.
+    fn quorum(&self, set: &SignerSet, tier: Tier, block: BlockId, chain: &Chain) -> Option<Vec<Attestation>> {
+        let (number, needed) = (next_number(chain), set.weight_needed(tier));
         let (mut weight, mut chosen) = (Weight::ZERO, Vec::new());
         for member in set.members() {
             // A member that already knows the seal which we are about to decide shows that we are behind.
@@ -128,7 +128,7 @@ impl AttestationPool {
 
     /// Whether the attestation's member sits in a set that has no quorum yet for what it attests.
     fn lacks(&self, &Attestation { key, block, .. }: &Attestation, chain: &Chain) -> bool {
-        sets_of(&key, block, chain).any(|set| self.quorum(set, Path::Normal, block, chain).is_none())
+        sets_of(&key, block, chain).any(|set| self.quorum(set, Tier::Normal, block, chain).is_none())
     }
 
     fn get(&self, key: &Key, block: BlockId) -> Option<&Attestation> {

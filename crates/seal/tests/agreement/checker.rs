@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chain::{Seal, SealNumber, StatementId};
+use chain::Seal;
+use primitives::{SealNumber, StatementId};
 use seal::{Message, Phase, Vote};
 
 #[derive(Default)]

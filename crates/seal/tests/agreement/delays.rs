@@ -2,7 +2,7 @@
 //!
 //! `cargo test -p seal delays -- --ignored --nocapture`
 
-use chain::Height;
+use primitives::Height;
 use rand::Rng;
 
 use crate::network::{DELAY, Network};

@@ -1,6 +1,6 @@
 //! What a seal costs when nothing is wrong. All times are simulated, so they count message delays exactly.
 
-use chain::Height;
+use primitives::Height;
 use seal::Message;
 
 use crate::fixture::Fixture;

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use chain::{Block, BlockId, Chain, Height, Millis, Now, SAVED_DEPTH, Seal, SealNumber};
+use chain::{Block, Chain, SAVED_DEPTH, Seal};
+use primitives::{BasaltHeight, BlockId, Height, Millis, Now, SealNumber};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use seal::{Action, Attester, MAX_MESSAGE_BYTES, Message, Phase, Vote, Voter, World};
 use store::{MemoryStore, Store};
-use vault::BasaltHeight;
 use vault::testing::device;
 
 use crate::checker::SafetyChecker;

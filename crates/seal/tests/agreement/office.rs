@@ -1,8 +1,8 @@
 //! An elected set takes office in the first seal that it attests, and holds up nothing if it does not.
 
 use chain::Seal;
+use primitives::Epoch;
 use seal::Message;
-use vault::Epoch;
 
 use crate::fixture::{EPOCH_BLOCKS, Fixture, NEWCOMERS};
 use crate::network::{DELAY, Network};

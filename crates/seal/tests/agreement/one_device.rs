@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use chain::testing::{Network, device, producer};
-use chain::{Attestation, Block, BlockId, Chain, Height, Millis, Now, Seal, SealNumber, StatementId};
+use chain::{Attestation, Block, Chain, Seal};
+use primitives::{BasaltHeight, BlockId, Height, Millis, Now, SealNumber, Signature, StatementId};
 use seal::{
     Action, Attester, Candidate, Forged, Lock, Message, Phase, Polka, PreferredPolka, Proposal, Vote, Voter,
     World,
 };
 use store::{MemoryStore, Store};
-use vault::{BasaltHeight, Signature};
 
 use crate::fixture::Fixture;
 

@@ -1,9 +1,10 @@
 //! Choosing a quorum, and what its witness costs.
 
 use bitcoin::{OutPoint, Transaction};
+use primitives::{BasaltHeight, Epoch, Sats, Signature, VBytes, Weight};
 use proptest::prelude::*;
 use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, federation, producer, spend};
-use vault::{BasaltHeight, Epoch, Leaf, Path, Sats, Seat, SighashError, Signature, VBytes, Weight};
+use vault::{Leaf, Seat, SighashError, Tier};
 
 fn keyring(weights: &[u32]) -> Keyring {
     let members = (0..).map(producer).zip(weights.iter().copied().map(Weight));
@@ -32,13 +33,13 @@ proptest! {
     fn no_subset_of_those_present_makes_a_smaller_quorum(
         weights in prop::collection::vec(1..40u32, 1..=9),
         present in 0..512usize,
-        path in prop::sample::select(&[Path::Normal, Path::Emergency]),
+        tier in prop::sample::select(&[Tier::Normal, Tier::Emergency]),
     ) {
         let keyring = keyring(&weights);
-        let (signers, leaf) = (keyring.signers(), keyring.vault().leaf(path));
+        let (signers, leaf) = (keyring.signers(), keyring.vault().leaf(tier));
         let members = |mask: usize| (0..9).filter(move |rank| mask >> rank & 1 == 1).map(Seat::Member);
         let fewest = (0..512)
-            .filter(|&subset| subset & !present == 0 && signers.weight_of(members(subset)) >= signers.weight_needed(path))
+            .filter(|&subset| subset & !present == 0 && signers.weight_of(members(subset)) >= signers.weight_needed(tier))
             .map(|subset| members(subset).count())
             .min();
 
@@ -46,7 +47,7 @@ proptest! {
 
         prop_assert_eq!(quorum.as_ref().map(|quorum| quorum.members()), fewest);
         if let Some(quorum) = quorum {
-            prop_assert_eq!(quorum.seats().len() - quorum.members(), signers.devices_needed(path));
+            prop_assert_eq!(quorum.seats().len() - quorum.members(), signers.devices_needed(tier));
             prop_assert!((leaf.fewest_members()..=leaf.most_members()).contains(&quorum.members()));
         }
     }
@@ -57,7 +58,7 @@ fn repeated_and_unknown_seats_count_for_nothing() {
     let keyring = keyring(&[1, 1, 1]);
     let enough = |extra: [Seat; 2]| {
         let one_short_in_each_layer = (0..10).map(Seat::Device).chain([Seat::Member(0)]);
-        keyring.vault().leaf(Path::Normal).smallest_quorum(one_short_in_each_layer.chain(extra)).is_some()
+        keyring.vault().leaf(Tier::Normal).smallest_quorum(one_short_in_each_layer.chain(extra)).is_some()
     };
     assert!(enough([Seat::Device(14), Seat::Member(2)]));
 
@@ -70,7 +71,7 @@ fn repeated_and_unknown_seats_count_for_nothing() {
 #[test]
 fn there_is_no_witness_with_a_signature_missing_or_a_quorum_of_the_other_leaf() {
     let keyring = keyring(&POOL_WEIGHTS);
-    let [normal, emergency] = [Path::Normal, Path::Emergency].map(|path| keyring.vault().leaf(path));
+    let [normal, emergency] = [Tier::Normal, Tier::Emergency].map(|tier| keyring.vault().leaf(tier));
     let quorum = emergency.smallest_quorum(keyring.signers().seats()).unwrap();
     assert!(emergency.witness(&quorum, blank).is_some());
 
@@ -81,7 +82,7 @@ fn there_is_no_witness_with_a_signature_missing_or_a_quorum_of_the_other_leaf() 
 #[test]
 fn the_size_stays_exact_where_the_counts_grow_a_byte() {
     let keyring = keyring(&POOL_WEIGHTS);
-    let leaf = keyring.vault().leaf(Path::Normal);
+    let leaf = keyring.vault().leaf(Tier::Normal);
 
     for (inputs, outputs) in [(252, 252), (253, 252), (252, 253), (1, 65_535), (1, 65_536)] {
         let real = blank_spend(&keyring, leaf, inputs, outputs);
@@ -94,23 +95,23 @@ fn the_size_stays_exact_where_the_counts_grow_a_byte() {
 /// These are the figures in `journal/aggregate-keys.md`. A change here changes what every recycle costs.
 #[test]
 fn the_default_committees_cost_what_the_journal_says() {
-    let measure = |weights: &[u32], path| {
+    let measure = |weights: &[u32], tier| {
         let keyring = Keyring::new(Epoch(3), weights, BasaltHeight(4032));
-        let leaf = keyring.vault().leaf(path);
+        let leaf = keyring.vault().leaf(tier);
         let input = blank_spend(&keyring, leaf, 1, 1).input[0].segwit_weight();
         (leaf.script().len(), leaf.fewest_members()..=leaf.most_members(), input.to_wu())
     };
 
-    assert_eq!(measure(&POOL_WEIGHTS, Path::Normal), (1319, 2..=19, 2484));
-    assert_eq!(measure(&POOL_WEIGHTS, Path::Emergency), (1325, 2..=17, 2298));
-    assert_eq!(measure(&EQUAL_WEIGHTS, Path::Normal), (1338, 11..=11, 3079));
-    assert_eq!(measure(&EQUAL_WEIGHTS, Path::Emergency), (1344, 7..=7, 2637));
+    assert_eq!(measure(&POOL_WEIGHTS, Tier::Normal), (1319, 2..=19, 2484));
+    assert_eq!(measure(&POOL_WEIGHTS, Tier::Emergency), (1325, 2..=17, 2298));
+    assert_eq!(measure(&EQUAL_WEIGHTS, Tier::Normal), (1338, 11..=11, 3079));
+    assert_eq!(measure(&EQUAL_WEIGHTS, Tier::Emergency), (1344, 7..=7, 2637));
 }
 
 #[test]
 fn sighashes_need_every_spent_output_and_commit_to_all_of_them() {
     let keyring = keyring(&POOL_WEIGHTS);
-    let leaf = keyring.vault().leaf(Path::Normal);
+    let leaf = keyring.vault().leaf(Tier::Normal);
     let spend = blank_spend(&keyring, leaf, 2, 1);
     let [small, large] = [1, 2].map(|sats| keyring.vault().output(Sats(sats)));
 

@@ -5,5 +5,5 @@
 mod leaves;
 mod musig;
 mod signer_sets;
+mod spend_paths;
 mod vectors;
-mod ways;

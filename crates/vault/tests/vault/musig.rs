@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use primitives::{Digest, Key, SecretKey};
 use proptest::prelude::*;
 use vault::musig::{AggregateKey, AggregateNonce, MusigError, NonceSource, PartialSignature, PublicNonce};
 use vault::testing::{device, sign_together};
-use vault::{Digest, Key, SecretKey};
 
 const MESSAGE: Digest = Digest([3; 32]);
 

@@ -1,12 +1,10 @@
 //! Bad signer sets cannot be made, neither by a constructor nor by a decoder.
 
+use primitives::{BasaltHeight, Epoch, Key, Weight};
 use proptest::prelude::*;
 use serde_json::json;
 use vault::testing::{Keyring, POOL_WEIGHTS, device, federation, producer};
-use vault::{
-    BasaltHeight, Epoch, Federation, FederationError, Key, Member, Path, Seat, SignerSet, SignerSetError,
-    Vault, Weight,
-};
+use vault::{Federation, FederationError, Member, Seat, SignerSet, SignerSetError, Tier, Vault};
 
 const NOT_A_POINT: Key = Key([0xff; 32]);
 
@@ -67,7 +65,7 @@ fn numbers_that_the_script_would_misread_are_refused() {
 #[test]
 fn exactly_half_or_exactly_a_third_is_not_enough() {
     let needed = |total| {
-        [Path::Normal, Path::Emergency].map(|path| elect([member(0, total)]).unwrap().weight_needed(path).0)
+        [Tier::Normal, Tier::Emergency].map(|tier| elect([member(0, total)]).unwrap().weight_needed(tier).0)
     };
 
     assert_eq!(needed(2880), [1441, 961]);

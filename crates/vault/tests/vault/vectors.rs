@@ -2,9 +2,10 @@
 
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{OutPoint, ScriptBuf, TxOut};
+use primitives::{BasaltHeight, Epoch, Sats, SecretKey, Weight};
 use serde::Deserialize;
 use vault::testing::{Keyring, spend};
-use vault::{BasaltHeight, Epoch, Federation, Path, Sats, Seat, SecretKey, Way, Weight};
+use vault::{Federation, Seat, SpendPath, Tier};
 
 #[derive(Deserialize)]
 struct Vector {
@@ -21,7 +22,8 @@ struct Vector {
 
 #[derive(Deserialize)]
 struct Spend {
-    way: Way,
+    #[serde(rename = "way")]
+    spend_path: SpendPath,
     seats: Vec<Seat>,
     transaction: String,
 }
@@ -48,11 +50,11 @@ fn the_documented_addresses_and_spends_are_ours() {
         let vault = keyring.vault();
         assert_eq!(vault.script_pubkey(), vector.script.as_script());
 
-        let unsigned = spend(vault.leaf(Path::Normal), [OutPoint::null()], vec![TxOut::NULL]);
-        for Spend { way, seats, transaction } in vector.spends {
-            let signed = keyring.sign_by(way, &unsigned, &[vault.output(Sats(1000))]);
+        let unsigned = spend(vault.leaf(Tier::Normal), [OutPoint::null()], vec![TxOut::NULL]);
+        for Spend { spend_path, seats, transaction } in vector.spends {
+            let signed = keyring.sign_by(spend_path, &unsigned, &[vault.output(Sats(1000))]);
             assert_eq!(serialize_hex(&signed), transaction);
-            assert_eq!(vault.signers_of(&signed.input[0].witness), Some((way, seats)));
+            assert_eq!(vault.signers_of(&signed.input[0].witness), Some((spend_path, seats)));
         }
     }
 }

@@ -11,14 +11,16 @@ use bitcoin::secp256k1::{Message, Parity, PublicKey, Scalar, SecretKey as Number
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::taproot::ControlBlock;
 use bitcoin::{Amount, Script, ScriptBuf, TapNodeHash, TapSighashType, Transaction, TxOut, Witness};
+use primitives::{BasaltHeight, Digest, Epoch, Key, SecretKey, Signature, Weight};
 use vault::musig::{AggregateKey, AggregateNonce, NonceSource};
 use vault::testing::{self, Keyring, POOL_WEIGHTS, federation, producer, sign_together};
-use vault::{BasaltHeight, Digest, Epoch, Group, Key, Path, Seat, SecretKey, Signature, Way, Weight};
+use vault::{Group, Seat, SpendPath, Tier};
 
 use crate::funded::{Funded, SCRIPT_FAILS};
 
 const DEADLINE: BasaltHeight = BasaltHeight(30);
-const WAYS: [Way; 3] = [Way::KeyPath, Way::OneKey(1), Way::TwoKeys { devices: 700, members: 1 }];
+const SPEND_PATHS: [SpendPath; 3] =
+    [SpendPath::KeyPath, SpendPath::OneKey(1), SpendPath::TwoKeys { devices: 700, members: 1 }];
 
 static POOLS: LazyLock<Keyring> = LazyLock::new(|| Keyring::new(Epoch(1), &POOL_WEIGHTS, DEADLINE));
 
@@ -37,13 +39,17 @@ fn funded(keyring: &Keyring) -> Funded {
     funded
 }
 
-fn honest(funded: &Funded, way: Way) -> Transaction {
-    funded.keyring.sign_by(way, &funded.unsigned(Path::Normal), &funded.spent)
+fn honest(funded: &Funded, spend_path: SpendPath) -> Transaction {
+    funded.keyring.sign_by(spend_path, &funded.unsigned(Tier::Normal), &funded.spent)
 }
 
-/// A spend by the real leaf of `way`, with whatever `sign` makes for each of its keys.
-fn signed(funded: &Funded, way: Way, sign: impl Fn(&Group, &Digest) -> Signature) -> Transaction {
-    let (spend, mut tx) = (funded.keyring.vault().expand(way).unwrap(), funded.unsigned(Path::Normal));
+/// A spend by the real leaf of `spend_path`, with whatever `sign` makes for each of its keys.
+fn signed(
+    funded: &Funded,
+    spend_path: SpendPath,
+    sign: impl Fn(&Group, &Digest) -> Signature,
+) -> Transaction {
+    let (spend, mut tx) = (funded.keyring.vault().expand(spend_path).unwrap(), funded.unsigned(Tier::Normal));
     let sighash = spend.sighashes(&tx, &funded.spent).unwrap()[0];
     let signatures: Vec<_> = spend.groups().iter().map(|group| sign(group, &sighash)).collect();
     tx.input[0].witness = spend.witness(&signatures).unwrap();
@@ -85,7 +91,7 @@ fn tagged(tag: &str, message: &[u8]) -> Scalar {
 
 /// What any spend by the normal leaf shows the world: the internal key, and the root of the tree.
 fn revealed(funded: &Funded) -> (ControlBlock, TapNodeHash) {
-    let leaf = funded.keyring.vault().leaf(Path::Normal);
+    let leaf = funded.keyring.vault().leaf(Tier::Normal);
     let control_block = ControlBlock::decode(testing::forge_witness(leaf, |_| None).last().unwrap()).unwrap();
     let start = leaf.script().tapscript_leaf_hash().into();
     let root = control_block.merkle_branch.iter().copied().fold(start, TapNodeHash::from_node_hashes);
@@ -95,17 +101,17 @@ fn revealed(funded: &Funded) -> (ControlBlock, TapNodeHash) {
 /// The first move: each real key is signed for by whoever `signer_in` puts in its seats.
 fn for_the_real_keys(
     funded: &Funded,
-    way: Way,
+    spend_path: SpendPath,
     signer_in: impl Fn(&Group, Seat) -> Option<Seat>,
 ) -> Transaction {
-    signed(funded, way, |group, sighash| {
+    signed(funded, spend_path, |group, sighash| {
         let seats = group.seats.iter().filter_map(|&seat| signer_in(group, seat));
         let secrets: Vec<_> = seats.map(|seat| funded.keyring.secret(seat)).collect();
         if secrets.is_empty() {
             return testing::device(99).sign(sighash);
         }
         let (r, mut s) = sum_of_partials(&group.key, &secrets, sighash);
-        if way == Way::KeyPath {
+        if spend_path == SpendPath::KeyPath {
             s = s.add_tweak(&tweak_term(funded, &r, sighash)).unwrap();
         }
         Signature([r.0, s.secret_bytes()].concat().try_into().unwrap())
@@ -113,9 +119,9 @@ fn for_the_real_keys(
 }
 
 /// The second move: the thieves' aggregate key takes the place of every key, and signs correctly.
-fn for_their_own_key(funded: &Funded, way: Way, thieves: &[&SecretKey]) -> Transaction {
+fn for_their_own_key(funded: &Funded, spend_path: SpendPath, thieves: &[&SecretKey]) -> Transaction {
     let key = AggregateKey::new(&Vec::from_iter(thieves.iter().map(|thief| thief.key()))).unwrap();
-    let mut tx = honest(funded, way);
+    let mut tx = honest(funded, spend_path);
     let mut items = tx.input[0].witness.to_vec();
     let signatures = items.len().saturating_sub(2).max(1);
     let leaf = items.get_mut(signatures).map(|script| {
@@ -131,24 +137,33 @@ fn for_their_own_key(funded: &Funded, way: Way, thieves: &[&SecretKey]) -> Trans
     tx
 }
 
-/// Shows that each way works for its own signers, and that neither move works for `thieves`.
+/// Shows that each spend path works for its own signers, and that neither move works for `thieves`.
 fn cannot_spend(funded: &Funded, thieves: &[Seat]) {
     let secrets: Vec<_> = thieves.iter().map(|&seat| funded.keyring.secret(seat)).collect();
-    assert_eq!(funded.keyring.vault().cheapest_way(thieves.to_vec()), None);
-    for way in WAYS {
-        assert_eq!(funded.attempt(&for_the_real_keys(funded, way, |_, seat| Some(seat))), Ok(()), "{way}");
+    assert_eq!(funded.keyring.vault().cheapest_spend_path(thieves.to_vec()), None);
+    for spend_path in SPEND_PATHS {
+        assert_eq!(
+            funded.attempt(&for_the_real_keys(funded, spend_path, |_, seat| Some(seat))),
+            Ok(()),
+            "{spend_path}"
+        );
 
-        let short_handed = for_the_real_keys(funded, way, |_, seat| thieves.contains(&seat).then_some(seat));
-        assert_eq!(funded.attempt(&short_handed), SCRIPT_FAILS, "{way}");
-        assert_eq!(funded.attempt(&for_their_own_key(funded, way, &secrets)), SCRIPT_FAILS, "{way}");
+        let short_handed =
+            for_the_real_keys(funded, spend_path, |_, seat| thieves.contains(&seat).then_some(seat));
+        assert_eq!(funded.attempt(&short_handed), SCRIPT_FAILS, "{spend_path}");
+        assert_eq!(
+            funded.attempt(&for_their_own_key(funded, spend_path, &secrets)),
+            SCRIPT_FAILS,
+            "{spend_path}"
+        );
     }
 }
 
 #[test]
 fn a_spend_with_any_signature_left_empty_is_rejected() {
     let funded = funded(&POOLS);
-    for (way, signatures) in WAYS.into_iter().zip([1, 1, 2]) {
-        let mut spend = honest(&funded, way);
+    for (spend_path, signatures) in SPEND_PATHS.into_iter().zip([1, 1, 2]) {
+        let mut spend = honest(&funded, spend_path);
         assert_eq!(funded.attempt(&spend), Ok(()));
 
         let items = spend.input[0].witness.to_vec();
@@ -156,7 +171,7 @@ fn a_spend_with_any_signature_left_empty_is_rejected() {
             let mut items = items.clone();
             items[emptied].clear();
             spend.input[0].witness = Witness::from_slice(&items);
-            assert_eq!(funded.attempt(&spend), SCRIPT_FAILS, "{way}");
+            assert_eq!(funded.attempt(&spend), SCRIPT_FAILS, "{spend_path}");
         }
     }
 }
@@ -183,10 +198,10 @@ fn all_members_with_one_device_too_few_are_rejected() {
 }
 
 #[test]
-fn an_emergency_quorum_gets_nothing_by_a_way_that_has_no_lock_time() {
+fn an_emergency_quorum_gets_nothing_by_a_spend_path_that_has_no_lock_time() {
     let funded = funded(&POOLS);
-    let quorum = POOLS.vault().leaf(Path::Emergency).smallest_quorum(POOLS.signers().seats()).unwrap();
-    assert_eq!(funded.attempt(&funded.signed_by(Path::Emergency, quorum.seats())), Ok(()));
+    let quorum = POOLS.vault().leaf(Tier::Emergency).smallest_quorum(POOLS.signers().seats()).unwrap();
+    assert_eq!(funded.attempt(&funded.signed_by(Tier::Emergency, quorum.seats())), Ok(()));
 
     cannot_spend(&funded, &Vec::from_iter(quorum.seats()));
 }
@@ -194,16 +209,16 @@ fn an_emergency_quorum_gets_nothing_by_a_way_that_has_no_lock_time() {
 #[test]
 fn no_signer_of_a_key_can_be_left_out_or_be_stood_in_for_by_another() {
     let funded = funded(&POOLS);
-    for way in WAYS {
-        assert_eq!(funded.attempt(&for_the_real_keys(&funded, way, |_, seat| Some(seat))), Ok(()));
+    for spend_path in SPEND_PATHS {
+        assert_eq!(funded.attempt(&for_the_real_keys(&funded, spend_path, |_, seat| Some(seat))), Ok(()));
 
-        for absent in POOLS.vault().seats_of(way).unwrap() {
+        for absent in POOLS.vault().seats_of(spend_path).unwrap() {
             let without = |_: &Group, seat| (seat != absent).then_some(seat);
             let doubled = |group: &Group, seat| {
                 without(group, seat).or(group.seats.iter().copied().find(|&it| it != absent))
             };
-            assert_eq!(funded.attempt(&for_the_real_keys(&funded, way, without)), SCRIPT_FAILS);
-            assert_eq!(funded.attempt(&for_the_real_keys(&funded, way, doubled)), SCRIPT_FAILS);
+            assert_eq!(funded.attempt(&for_the_real_keys(&funded, spend_path, without)), SCRIPT_FAILS);
+            assert_eq!(funded.attempt(&for_the_real_keys(&funded, spend_path, doubled)), SCRIPT_FAILS);
         }
     }
 }
@@ -211,7 +226,7 @@ fn no_signer_of_a_key_can_be_left_out_or_be_stood_in_for_by_another() {
 #[test]
 fn one_layers_signature_does_not_pass_for_the_others() {
     let funded = funded(&POOLS);
-    let mut spend = honest(&funded, WAYS[2]);
+    let mut spend = honest(&funded, SPEND_PATHS[2]);
     assert_eq!(funded.attempt(&spend), Ok(()));
 
     let [members, devices, script, proof] = spend.input[0].witness.to_vec().try_into().unwrap();
@@ -224,9 +239,9 @@ fn one_layers_signature_does_not_pass_for_the_others() {
 #[test]
 fn the_devices_signature_in_a_two_key_leaf_does_not_open_a_one_key_leaf() {
     let funded = funded(&POOLS);
-    let mut spend = honest(&funded, WAYS[2]);
+    let mut spend = honest(&funded, SPEND_PATHS[2]);
     let [_, _, script, proof] = spend.input[0].witness.to_vec().try_into().unwrap();
-    let group = POOLS.vault().expand(WAYS[2]).unwrap().groups()[0].clone();
+    let group = POOLS.vault().expand(SPEND_PATHS[2]).unwrap().groups()[0].clone();
     let script = [&script[..33], &script[67..]].concat();
     let leaf = Script::from_bytes(&script).tapscript_leaf_hash();
     let sighash = SighashCache::new(&spend)
@@ -246,20 +261,23 @@ fn a_later_committee_cannot_spend_from_an_old_address() {
     let later = Keyring::with(Epoch(2), federation(15, 11, 8), newcomers, DEADLINE);
     let (old, new) = (funded(&POOLS), funded(&later));
     let secrets: Vec<_> = later.signers().seats().map(|seat| later.secret(seat)).collect();
-    for way in WAYS {
-        assert_eq!(old.attempt(&honest(&old, way)), Ok(()));
-        assert_eq!(new.attempt(&honest(&new, way)), Ok(()));
+    for spend_path in SPEND_PATHS {
+        assert_eq!(old.attempt(&honest(&old, spend_path)), Ok(()));
+        assert_eq!(new.attempt(&honest(&new, spend_path)), Ok(()));
 
-        assert_eq!(old.attempt(&later.sign_by(way, &old.unsigned(Path::Normal), &old.spent)), SCRIPT_FAILS);
-        assert_eq!(old.attempt(&for_their_own_key(&old, way, &secrets)), SCRIPT_FAILS);
+        assert_eq!(
+            old.attempt(&later.sign_by(spend_path, &old.unsigned(Tier::Normal), &old.spent)),
+            SCRIPT_FAILS
+        );
+        assert_eq!(old.attempt(&for_their_own_key(&old, spend_path, &secrets)), SCRIPT_FAILS);
     }
 }
 
 #[test]
 fn a_signed_spend_cannot_be_redirected() {
     let funded = funded(&POOLS);
-    for way in WAYS {
-        let mut spend = honest(&funded, way);
+    for spend_path in SPEND_PATHS {
+        let mut spend = honest(&funded, spend_path);
         assert_eq!(funded.attempt(&spend), Ok(()));
 
         spend.output[0].script_pubkey = ScriptBuf::new().to_p2wsh();
@@ -271,7 +289,7 @@ fn a_signed_spend_cannot_be_redirected() {
 fn by_key_path(funded: &Funded, secret: &SecretKey, root: TapNodeHash) -> Result<(), basalt::Reject> {
     let secp = Secp256k1::new();
     let pair = Keypair::from_seckey_slice(&secp, &secret.to_bytes()).unwrap().tap_tweak(&secp, Some(root));
-    funded.attempt(&signed(funded, Way::KeyPath, |_, sighash| {
+    funded.attempt(&signed(funded, SpendPath::KeyPath, |_, sighash| {
         Signature(
             secp.sign_schnorr_no_aux_rand(&Message::from_digest(sighash.0), &pair.to_keypair()).serialize(),
         )

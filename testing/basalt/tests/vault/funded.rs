@@ -2,8 +2,9 @@
 
 use basalt::{Ledger, Reject, Rules};
 use bitcoin::{OutPoint, Transaction, TxOut};
+use primitives::{BasaltHeight, Sats};
 use vault::testing::{self, Keyring};
-use vault::{BasaltHeight, Path, Sats, Seat};
+use vault::{Seat, Tier};
 
 const COIN: Sats = Sats(100_000_000);
 
@@ -42,27 +43,27 @@ impl Funded {
     }
 
     /// A spend of all the coins.
-    pub(crate) fn unsigned(&self, path: Path) -> Transaction {
-        testing::spend(self.keyring.vault().leaf(path), self.coins.clone(), self.outputs.clone())
+    pub(crate) fn unsigned(&self, tier: Tier) -> Transaction {
+        testing::spend(self.keyring.vault().leaf(tier), self.coins.clone(), self.outputs.clone())
     }
 
     /// That spend as a coordinator would assemble it, if those `present` are enough.
     pub(crate) fn assembled(
         &self,
-        path: Path,
+        tier: Tier,
         present: impl IntoIterator<Item = Seat>,
     ) -> Option<Transaction> {
-        self.keyring.sign(path, &self.unsigned(path), &self.spent, present)
+        self.keyring.sign(tier, &self.unsigned(tier), &self.spent, present)
     }
 
     /// That spend as a coordinator would assemble it when everyone answers.
-    pub(crate) fn honest(&self, path: Path) -> Transaction {
-        self.assembled(path, self.keyring.signers().seats()).unwrap()
+    pub(crate) fn honest(&self, tier: Tier) -> Transaction {
+        self.assembled(tier, self.keyring.signers().seats()).unwrap()
     }
 
     /// That spend with the signatures of exactly `seats`, enough or not.
-    pub(crate) fn signed_by(&self, path: Path, seats: impl IntoIterator<Item = Seat>) -> Transaction {
-        self.keyring.sign_unchecked(path, &self.unsigned(path), &self.spent, &Vec::from_iter(seats))
+    pub(crate) fn signed_by(&self, tier: Tier, seats: impl IntoIterator<Item = Seat>) -> Transaction {
+        self.keyring.sign_unchecked(tier, &self.unsigned(tier), &self.spent, &Vec::from_iter(seats))
     }
 
     /// Offers `spend` to a copy of the ledger, and checks that the next block bears the mempool's answer out.

@@ -2,10 +2,11 @@
 
 use basalt::Reject;
 use bitcoin::{Amount, ScriptBuf, Transaction, TxOut, WitnessProgram, WitnessVersion};
+use primitives::{BasaltHeight, Epoch, SecretKey, VBytes, Weight};
 use proptest::prelude::*;
 use proptest::sample::{select, subsequence};
 use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, federation, producer};
-use vault::{BasaltHeight, Epoch, Federation, MAX_DEVICES, Path, Seat, SecretKey, VBytes, Way, Weight};
+use vault::{Federation, MAX_DEVICES, Seat, SpendPath, Tier};
 
 use crate::funded::{Funded, SCRIPT_FAILS};
 
@@ -18,7 +19,7 @@ struct Case {
     /// By rank.
     weights: Vec<u32>,
     deadline: BasaltHeight,
-    path: Path,
+    tier: Tier,
     present: Vec<Seat>,
 }
 
@@ -30,9 +31,9 @@ impl Case {
         let signed: u64 =
             ranked.filter(|(seat, _)| seats.contains(seat)).map(|(_, &weight)| u64::from(weight)).sum();
         let total: u64 = self.weights.iter().copied().map(u64::from).sum();
-        match self.path {
-            Path::Normal => devices >= self.threshold && 2 * signed > total,
-            Path::Emergency => devices >= self.emergency_threshold && 3 * signed > total,
+        match self.tier {
+            Tier::Normal => devices >= self.threshold && 2 * signed > total,
+            Tier::Emergency => devices >= self.emergency_threshold && 3 * signed > total,
         }
     }
 
@@ -72,8 +73,8 @@ fn federations() -> impl Strategy<Value = (usize, usize, usize)> {
 }
 
 fn cases() -> impl Strategy<Value = Case> {
-    let sets = (federations(), weights(), 0..200u32, select(&[Path::Normal, Path::Emergency]));
-    sets.prop_flat_map(|((devices, threshold, emergency_threshold), weights, deadline, path)| {
+    let sets = (federations(), weights(), 0..200u32, select(&[Tier::Normal, Tier::Emergency]));
+    sets.prop_flat_map(|((devices, threshold, emergency_threshold), weights, deadline, tier)| {
         let some = |seat: fn(u8) -> Seat, count: usize| {
             subsequence(Vec::from_iter((0..count as u8).map(seat)), 0..=count)
         };
@@ -84,7 +85,7 @@ fn cases() -> impl Strategy<Value = Case> {
                 emergency_threshold,
                 weights: weights.clone(),
                 deadline: BasaltHeight(deadline),
-                path,
+                tier,
                 present: [present, members].concat(),
             },
         )
@@ -104,9 +105,9 @@ fn payments() -> impl Strategy<Value = Vec<TxOut>> {
     prop::collection::vec(payment, 0..400)
 }
 
-fn predicted_size(funded: &Funded, path: Path, members: usize) -> VBytes {
+fn predicted_size(funded: &Funded, tier: Tier, members: usize) -> VBytes {
     let output_bytes = funded.outputs.iter().map(|output| output.size() as u64).sum();
-    funded.keyring.vault().leaf(path).spend_size(
+    funded.keyring.vault().leaf(tier).spend_size(
         funded.spent.len(),
         members,
         funded.outputs.len(),
@@ -124,10 +125,10 @@ proptest! {
         let funded = case.fund(1);
         let enough = case.is_quorum(&case.present);
 
-        let by_hand = funded.signed_by(case.path, case.present.clone());
+        let by_hand = funded.signed_by(case.tier, case.present.clone());
         prop_assert_eq!(funded.attempt(&by_hand), if enough { Ok(()) } else { SCRIPT_FAILS });
 
-        let assembled = funded.assembled(case.path, case.present.clone());
+        let assembled = funded.assembled(case.tier, case.present.clone());
         prop_assert_eq!(assembled.map(|spend| funded.attempt(&spend)), enough.then_some(Ok(())));
     }
 
@@ -135,30 +136,30 @@ proptest! {
     fn the_predicted_size_is_the_real_one(case in cases_with_quorum(), coins in 1..5usize, payments in payments()) {
         let mut funded = case.fund(coins);
         funded.outputs.extend(payments);
-        let leaf = funded.keyring.vault().leaf(case.path);
+        let leaf = funded.keyring.vault().leaf(case.tier);
         let members = leaf.smallest_quorum(case.present.clone()).unwrap().members();
 
-        let spend = funded.assembled(case.path, case.present.clone()).unwrap();
+        let spend = funded.assembled(case.tier, case.present.clone()).unwrap();
 
         prop_assert_eq!(funded.attempt(&spend), Ok(()));
-        prop_assert_eq!(predicted_size(&funded, case.path, members), real_size(&spend));
+        prop_assert_eq!(predicted_size(&funded, case.tier, members), real_size(&spend));
         prop_assert_eq!(leaf.input_weight(members), spend.input[0].segwit_weight());
     }
 
     #[test]
     fn no_witness_with_one_signature_fewer_is_mined(case in cases_with_quorum()) {
         let funded = case.fund(1);
-        let quorum = funded.keyring.vault().leaf(case.path).smallest_quorum(case.present.clone()).unwrap();
-        let assembled = funded.assembled(case.path, case.present.clone()).unwrap();
-        prop_assert_eq!(&assembled, &funded.signed_by(case.path, quorum.seats()));
+        let quorum = funded.keyring.vault().leaf(case.tier).smallest_quorum(case.present.clone()).unwrap();
+        let assembled = funded.assembled(case.tier, case.present.clone()).unwrap();
+        prop_assert_eq!(&assembled, &funded.signed_by(case.tier, quorum.seats()));
         prop_assert_eq!(funded.attempt(&assembled), Ok(()));
 
         // Devices are all alike, and the best chance for one member fewer lies with the heaviest.
         let (devices, members): (Vec<Seat>, Vec<Seat>) = case.present.iter().partition(|seat| matches!(seat, Seat::Device(_)));
         let fewer_devices = [&devices[..quorum.seats().len() - quorum.members() - 1], &members].concat();
         let fewer_members = [&devices, &members[..quorum.members() - 1]].concat();
-        prop_assert_eq!(funded.attempt(&funded.signed_by(case.path, fewer_devices)), SCRIPT_FAILS);
-        prop_assert_eq!(funded.attempt(&funded.signed_by(case.path, fewer_members)), SCRIPT_FAILS);
+        prop_assert_eq!(funded.attempt(&funded.signed_by(case.tier, fewer_devices)), SCRIPT_FAILS);
+        prop_assert_eq!(funded.attempt(&funded.signed_by(case.tier, fewer_members)), SCRIPT_FAILS);
     }
 }
 
@@ -167,27 +168,27 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(12))]
 
     #[test]
-    fn the_cheapest_way_needs_only_those_present_and_is_mined_at_its_predicted_size(case in cases_with_quorum()) {
+    fn the_cheapest_spend_path_needs_only_those_present_and_is_mined_at_its_predicted_size(case in cases_with_quorum()) {
         let funded = Funded::new(Keyring::with(Epoch(1), case.federation(), case.members(), case.deadline), 2);
         let vault = funded.keyring.vault();
         let everyone = || vault.signers().seats();
         let all_but = |absent| everyone().filter(|&seat| seat != absent).collect();
-        let normal = Case { path: Path::Normal, ..case.clone() };
+        let normal = Case { tier: Tier::Normal, ..case.clone() };
 
         for present in [everyone().collect(), all_but(Seat::Device(0)), all_but(Seat::Member(0)), case.present] {
-            let way = vault.cheapest_way(present.clone());
-            prop_assert_eq!(way.is_some(), normal.is_quorum(&present));
-            let Some(way) = way else { continue };
-            let spend = match way {
-                Way::Script { path, .. } => funded.assembled(path, present.clone()).unwrap(),
-                _ => funded.keyring.sign_by(way, &funded.unsigned(Path::Normal), &funded.spent),
+            let spend_path = vault.cheapest_spend_path(present.clone());
+            prop_assert_eq!(spend_path.is_some(), normal.is_quorum(&present));
+            let Some(spend_path) = spend_path else { continue };
+            let spend = match spend_path {
+                SpendPath::Script { tier, .. } => funded.assembled(tier, present.clone()).unwrap(),
+                _ => funded.keyring.sign_by(spend_path, &funded.unsigned(Tier::Normal), &funded.spent),
             };
 
             prop_assert_eq!(funded.attempt(&spend), Ok(()));
-            prop_assert_eq!(vault.input_weight(way), Ok(spend.input[0].segwit_weight()));
-            prop_assert_eq!(vault.spend_size(way, 2, 1, 43), Ok(real_size(&spend)));
+            prop_assert_eq!(vault.input_weight(spend_path), Ok(spend.input[0].segwit_weight()));
+            prop_assert_eq!(vault.spend_size(spend_path, 2, 1, 43), Ok(real_size(&spend)));
             let (named, signers) = vault.signers_of(&spend.input[0].witness).unwrap();
-            prop_assert_eq!(named, way);
+            prop_assert_eq!(named, spend_path);
             prop_assert!(normal.is_quorum(&signers) && signers.iter().all(|seat| present.contains(seat)));
         }
     }
@@ -201,11 +202,13 @@ fn the_largest_signer_set_that_can_be_built_can_spend() {
     let members = (0..).map(producer).zip(weights.map(Weight));
     let funded = Funded::new(Keyring::with(Epoch(u32::MAX), federation, members, BasaltHeight(0)), 1);
 
-    for path in [Path::Normal, Path::Emergency] {
-        assert_eq!(funded.attempt(&funded.signed_by(path, funded.keyring.signers().seats())), Ok(()));
+    for tier in [Tier::Normal, Tier::Emergency] {
+        assert_eq!(funded.attempt(&funded.signed_by(tier, funded.keyring.signers().seats())), Ok(()));
     }
-    for way in [Way::KeyPath, Way::OneKey(0), Way::TwoKeys { devices: 0, members: 1 }] {
-        let spend = funded.keyring.sign_by(way, &funded.unsigned(Path::Normal), &funded.spent);
+    for spend_path in
+        [SpendPath::KeyPath, SpendPath::OneKey(0), SpendPath::TwoKeys { devices: 0, members: 1 }]
+    {
+        let spend = funded.keyring.sign_by(spend_path, &funded.unsigned(Tier::Normal), &funded.spent);
         assert_eq!(funded.attempt(&spend), Ok(()));
     }
 }
@@ -217,9 +220,9 @@ fn the_prediction_says_exactly_how_many_inputs_fit_a_transaction() {
         let sweep_of = |coins| Funded::new(keyring.clone(), coins);
         let (full, overfull) = (sweep_of(most), sweep_of(most + 1));
 
-        assert!(predicted_size(&full, Path::Normal, members) <= VBytes(100_000));
-        assert_eq!(full.attempt(&full.honest(Path::Normal)), Ok(()));
-        assert!(predicted_size(&overfull, Path::Normal, members) > VBytes(100_000));
-        assert_eq!(overfull.attempt(&overfull.honest(Path::Normal)), Err(Reject::NonStandard("tx-size")));
+        assert!(predicted_size(&full, Tier::Normal, members) <= VBytes(100_000));
+        assert_eq!(full.attempt(&full.honest(Tier::Normal)), Ok(()));
+        assert!(predicted_size(&overfull, Tier::Normal, members) > VBytes(100_000));
+        assert_eq!(overfull.attempt(&overfull.honest(Tier::Normal)), Err(Reject::NonStandard("tx-size")));
     }
 }

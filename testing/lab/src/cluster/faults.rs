@@ -1,7 +1,7 @@
 //! What can be done to a cluster. Doing what is already done, such as killing the dead, changes nothing.
 
 use anyhow::ensure;
-use vault::{Path, SignerSet};
+use vault::{SignerSet, Tier};
 
 use super::{Cluster, Condition, NodeId, ProcessId, Snapshot};
 
@@ -120,20 +120,20 @@ impl Cluster {
     /// if the honest ones could then do without them.
     pub fn needs_the_deadline(&self, signers: &SignerSet) -> bool {
         let up_have =
-            |path| self.has_quorum(signers, path, |node| self.condition(node) == Condition::Running);
-        let honest_have = |path| self.has_quorum(signers, path, |node| self.is_working(node));
-        !up_have(Path::Normal) || (!honest_have(Path::Normal) && honest_have(Path::Emergency))
+            |tier| self.has_quorum(signers, tier, |node| self.condition(node) == Condition::Running);
+        let honest_have = |tier| self.has_quorum(signers, tier, |node| self.is_working(node));
+        !up_have(Tier::Normal) || (!honest_have(Tier::Normal) && honest_have(Tier::Emergency))
     }
 
-    /// Whether some side of the network has enough signers of both layers for `path`, among the nodes that `count`.
-    fn has_quorum(&self, signers: &SignerSet, path: Path, count: impl Fn(NodeId) -> bool) -> bool {
+    /// Whether some side of the network has enough signers of both layers for `tier`, among the nodes that `count`.
+    fn has_quorum(&self, signers: &SignerSet, tier: Tier, count: impl Fn(NodeId) -> bool) -> bool {
         let holder = |seat| Some((seat, self.holder_of(&signers.key_at(seat)?)?));
         let counted: Vec<_> = signers.seats().filter_map(holder).filter(|&(_, node)| count(node)).collect();
         (0..self.sides.len().max(1)).any(|side| {
             let here = counted.iter().filter(|(_, node)| self.side_of(*node) == side);
             let devices = here.clone().filter(|(_, node)| matches!(node, NodeId::Device(_))).count();
-            devices >= signers.devices_needed(path)
-                && signers.weight_of(here.map(|&(seat, _)| seat)) >= signers.weight_needed(path)
+            devices >= signers.devices_needed(tier)
+                && signers.weight_of(here.map(|&(seat, _)| seat)) >= signers.weight_needed(tier)
         })
     }
 }

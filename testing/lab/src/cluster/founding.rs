@@ -2,12 +2,13 @@
 
 use anyhow::Context;
 use bitcoin::{Amount, OutPoint, TxOut};
-use chain::{BasaltStart, Genesis, Hashrate, Millis, Params, Rig, RigId};
+use chain::{BasaltStart, Genesis, Hashrate, Params, Rig, RigId};
+use primitives::{BasaltHeight, Key, Millis, Sats, VBytes};
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use vault::{BasaltHeight, Federation, Key, Member, Sats, VBytes};
+use vault::{Federation, Member};
 
 use super::Keyring;
 use crate::scenario::{BLOCK_SECONDS, Scenario};

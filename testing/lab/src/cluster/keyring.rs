@@ -1,7 +1,7 @@
 //! The keys of everyone in a cluster, derived from its seed.
 
 use chain::RigId;
-use vault::SecretKey;
+use primitives::SecretKey;
 
 use super::NodeId;
 use crate::scenario::AccountId;

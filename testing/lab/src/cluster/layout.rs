@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use chain::Millis;
+use primitives::Millis;
 
 /// A network spread over machines, as one of them sees it. The first has Basalt and no node. The devices and then
 /// the producers are dealt over the others.

@@ -13,9 +13,9 @@ use api::Fault;
 use chain::RigId;
 use node::config::{Api, Basalt, Elections, Faults, Keys, P2p, RigConfig};
 use node::{Config, Identity, PeerAddress};
+use primitives::{Key, SecretKey};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use vault::{Key, SecretKey};
 
 use super::founding::HashrateScale;
 use super::service::{DATA_DIR, Service};

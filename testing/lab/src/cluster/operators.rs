@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use api::Replacement;
-use chain::{Request, RequestId};
-use vault::Key;
+use chain::Request;
+use primitives::{Key, RequestId};
 
 use super::{Cluster, Condition, NodeId};
 

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use chain::{Genesis, RequestId};
-use vault::Key;
+use chain::Genesis;
+use primitives::{Key, RequestId};
 
 use super::founding::HashrateScale;
 use super::managed::ManagedNode;

@@ -1,9 +1,9 @@
 //! The oracle's audit of a run, with the times at which things happened.
 
 use bitcoin::TxOut;
-use chain::{Height, Millis, Seq};
 use oracle::{Audit, Withdrawal};
-use vault::{BasaltHeight, FeeRate, Sats, Vault};
+use primitives::{BasaltHeight, FeeRate, Height, Millis, Sats, Seq};
+use vault::Vault;
 
 use super::{Evidence, Timeline};
 

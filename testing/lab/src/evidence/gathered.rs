@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bitcoin::TxOut;
-use chain::{Genesis, Height, Millis};
+use chain::Genesis;
 use oracle::Records;
+use primitives::{Epoch, Height, Millis};
 use rayon::prelude::*;
 use serde::Serialize;
-use vault::Epoch;
 
 use super::Notes;
 use crate::cluster::{NodeId, ProcessId, Usage};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use chain::Millis;
+use primitives::Millis;
 use serde::Serialize;
 
 /// What the report says of a run besides what the chains show.

@@ -6,9 +6,8 @@ use std::io;
 use basalt::Rate;
 use basalt::log::{Event, Record};
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
-use chain::Millis;
 use oracle::VaultHistory;
-use vault::BasaltHeight;
+use primitives::{BasaltHeight, Millis};
 
 use super::Evidence;
 

@@ -9,9 +9,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use anyhow::Context;
 use api::{ErrorCode, Standing, State, Status};
 use bitcoin::{OutPoint, Script};
-use chain::{Height, Millis, RequestId, Seq};
+use primitives::{Bech32Key, Epoch, Height, Millis, RequestId, Sats, Seq};
 use serde::Serialize;
-use vault::{Bech32Key, Epoch, Sats};
 
 use crate::cluster::NodeId;
 use crate::evidence::Notes;

@@ -5,12 +5,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use api::{Committee, Standing, Status};
-use chain::{Genesis, GenesisHash, Height, SealNumber};
+use chain::Genesis;
+use primitives::{BasaltHeight, Epoch, GenesisHash, Height, SealNumber};
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::watch;
-use vault::{BasaltHeight, Epoch};
 
 use super::history::History;
 use crate::cluster::{Cluster, Keyring, NodeId};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use chain::{GenesisHash, Millis};
+use primitives::{GenesisHash, Millis};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 

@@ -3,9 +3,10 @@
 use std::hint::black_box;
 use std::time::Instant;
 
+use primitives::{Digest, Epoch, SecretKey};
 use serde::Serialize;
+use vault::SpendPath;
 use vault::musig::{AggregateKey, AggregateNonce, NonceSource};
-use vault::{Digest, Epoch, SecretKey, Way};
 
 use super::roles::Roles;
 use super::{Percentiles, Recycle};
@@ -116,8 +117,9 @@ impl RecycleCpu {
                 .history
                 .vaults
                 .get(&analysis.audit.history.coins.get(&first.previous_output)?.epoch)?;
-            let (way, seats) = from.signers_of(&first.witness)?;
-            let count = if matches!(way, Way::Script { .. }) { &mut plain } else { &mut partial };
+            let (spend_path, seats) = from.signers_of(&first.witness)?;
+            let count =
+                if matches!(spend_path, SpendPath::Script { .. }) { &mut plain } else { &mut partial };
             *count += seats.len() * tx.input.len();
         }
         Some(Self {

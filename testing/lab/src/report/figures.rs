@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use vault::{BasaltHeight, Sats};
 
 use super::roles::{Roles, usage_by_role};
 use super::stats::{chain_hours, ratio};
 use super::{NetworkFigures, Percentiles, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs};
 use crate::evidence::{Analysis, Availability, Evidence, Recovery, WithdrawalOutcome};
 use oracle::{Election, Spend, VaultHistory};
+use primitives::{BasaltHeight, Sats};
 
 /// The figures of one run.
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use chain::Millis;
 use serde::Serialize;
-use vault::{BasaltHeight, Epoch, Sats};
 
 use crate::evidence::{Analysis, Evidence};
 use oracle::VaultHistory;
+use primitives::{BasaltHeight, Epoch, Millis, Sats};
 
 /// The move of the coins that older addresses held when a signer set took office. Spans are in Basalt blocks from
 /// then, and are missing if the run ended first.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use primitives::Sats;
 use serde::Serialize;
-use vault::Sats;
 
 use super::stats::ratio;
 use crate::evidence::{Analysis, Evidence};

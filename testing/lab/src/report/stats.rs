@@ -1,6 +1,6 @@
 //! Percentiles and ratios.
 
-use chain::Millis;
+use primitives::Millis;
 use serde::Serialize;
 
 use crate::evidence::Evidence;

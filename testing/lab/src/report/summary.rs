@@ -1,6 +1,5 @@
 //! The contents of `report.json`.
 
-use chain::Millis;
 use serde::Serialize;
 
 use super::Figures;
@@ -8,6 +7,7 @@ use crate::evidence::{Analysis, Evidence, WithdrawalOutcome};
 use crate::options::Options;
 use crate::scenario::Scenario;
 use oracle::{Promise, Verdict};
+use primitives::Millis;
 
 /// The contents of `report.json`.
 #[derive(Clone, Debug, Serialize)]

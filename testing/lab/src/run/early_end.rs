@@ -1,7 +1,7 @@
 //! Ending a run with its first recycle, for benchmarks at real speed, where every Basalt block costs ten minutes.
 
 use api::AddressRole;
-use vault::{BasaltHeight, Epoch};
+use primitives::{BasaltHeight, Epoch};
 
 use super::player::Player;
 

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use api::{AddressRole, Committee, Standing, Status, VaultSummary};
 use bitcoin::Txid;
-use chain::Height;
+use primitives::{BasaltHeight, Height};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use vault::{BasaltHeight, Member, SignerSet};
+use vault::{Member, SignerSet};
 
 use super::Phase;
 use super::early_end::HURRIED_BLOCK_SECONDS;

@@ -9,8 +9,8 @@ use bitcoin::hex::FromHex;
 use bitcoin::{Block, BlockHash};
 use futures::{StreamExt, TryStreamExt};
 use oracle::{Books, Records, Totals};
+use primitives::{Key, Sats};
 use serde_json::json;
-use vault::{Key, Sats};
 
 use super::ending::FinalState;
 use super::player::Player;

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use basalt::Rate;
-use chain::Height;
+use primitives::{Height, Key, Sats};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use vault::{Key, Sats};
 
 use super::clock::EventClock;
 use super::tasks::Tasks;

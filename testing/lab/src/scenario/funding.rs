@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::ScriptBuf;
 use chain::{Params, Tariff};
-use vault::{FeeRate, Sats};
+use primitives::{FeeRate, Sats};
 
 use super::{AccountId, Action, OPENING_MARKET_RATE, Scenario};
 

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
+use primitives::Sats;
 use serde::Deserialize;
-use vault::Sats;
 
 use super::generate::Background;
 use super::who::Several;

@@ -11,8 +11,8 @@ use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{
     CompressedPublicKey, EcdsaSighashType, ScriptBuf, TapSighashType, Transaction, TxOut, Witness,
 };
+use primitives::Digest;
 use serde::{Deserialize, Serialize};
-use vault::Digest;
 
 static SECP: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
 

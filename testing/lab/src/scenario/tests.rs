@@ -1,7 +1,7 @@
 //! The file format, from the outside.
 
+use primitives::Sats;
 use serde_json::{Value, json};
-use vault::Sats;
 
 use super::*;
 

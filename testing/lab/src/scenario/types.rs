@@ -2,8 +2,8 @@
 
 use std::io::{self, Write};
 
+use primitives::Sats;
 use serde::{Deserialize, Serialize};
-use vault::Sats;
 
 use super::{Recipient, Who};
 

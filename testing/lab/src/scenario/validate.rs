@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use vault::{MAX_DEVICES, MAX_MEMBERS, Sats};
+use primitives::Sats;
+use vault::{MAX_DEVICES, MAX_MEMBERS};
 
 use super::{AccountId, Action, BadScenario, ChainTime, Event, FeeMarket, LEAST_MAX_FEE, Scenario, Who};
 

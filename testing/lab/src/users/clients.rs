@@ -10,12 +10,11 @@ use std::time::{Duration, Instant};
 
 use api::{ErrorCode, Outcome, State};
 use bitcoin::TxOut;
-use chain::{Action, Request, RequestId, Seq};
+use chain::{Action, Request};
 use oracle::Submitted;
-use primitives::Backoff;
+use primitives::{Backoff, Bech32Key, RequestId, Sats, SecretKey, Seq};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use vault::{Bech32Key, Sats, SecretKey};
 
 use crate::observe::history::{Answer, Entry};
 use crate::observe::network::{Endpoint, Network};

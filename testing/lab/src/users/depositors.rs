@@ -6,7 +6,7 @@ use api::Committee;
 use basalt::Rate;
 use basalt::control::Error;
 use bitcoin::{Amount, OutPoint, TxOut, Txid};
-use vault::{Bech32Key, Key, Sats};
+use primitives::{Bech32Key, Key, Sats};
 
 use crate::observe::history::Entry;
 use crate::observe::network::Network;

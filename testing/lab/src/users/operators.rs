@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::CastVote;
+use primitives::Epoch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use vault::Epoch;
 
 use crate::cluster::Cluster;
 use crate::observe::network::{Endpoint, Network};

@@ -9,7 +9,7 @@ use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::script::Builder;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction};
-use chain::Seq;
+use primitives::Seq;
 use serde_json::{Value, json};
 
 use super::clients::Clients;

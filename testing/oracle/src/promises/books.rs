@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use vault::{BasaltHeight, Key, Path, Sats, VBytes};
+use primitives::{BasaltHeight, Key, Sats, VBytes};
+use vault::Tier;
 
 use crate::{Audit, Books, Claims, Coin, Mark, Promise, Records, Totals};
 
@@ -11,7 +12,7 @@ pub fn nothing_stranded(Audit { history, .. }: &Audit, records: &Records) -> Pro
     let newest = records.reported_committees().map(|committee| committee.epoch).max();
     let left = history.unspent().filter(|coin| coin.epoch != newest.unwrap_or_default().max(history.home));
     let is_worth_sweeping = |coin: &&Coin| {
-        let leaf = history.vaults.get(&coin.epoch).map(|vault| vault.leaf(Path::Normal));
+        let leaf = history.vaults.get(&coin.epoch).map(|vault| vault.leaf(Tier::Normal));
         let size = leaf.map_or(VBytes::ZERO, |leaf| leaf.spend_size(1, leaf.most_members(), 1, 43));
         records.market.is_none_or(|market| coin.value > market.fee_for(size))
     };

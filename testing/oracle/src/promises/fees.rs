@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chain::BURIED_DEPTH;
-use vault::{BasaltHeight, Sats};
+use primitives::{BasaltHeight, Sats};
 
 use crate::audit::signed;
 use crate::{Audit, Promise, Records, VaultHistory};

@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Transaction, TxOut, Witness};
+use primitives::{BasaltHeight, Digest, Key, Signature};
 use rayon::prelude::*;
-use vault::{BasaltHeight, Digest, Key, Path, Seat, Signature, SignerSet, Vault, Way};
+use vault::{Seat, SignerSet, SpendPath, Tier, Vault};
 
 use crate::{Promise, Records, Spend, VaultHistory};
 
@@ -24,8 +25,8 @@ pub fn both_layers(history: &VaultHistory, records: &Records) -> Promise {
     };
     let checked: Vec<_> = history.spends.par_iter().map(check).collect();
     let mut by_kind = BTreeMap::<_, usize>::new();
-    for (way, inputs) in checked.iter().flatten() {
-        *by_kind.entry(way.kind()).or_default() += inputs;
+    for (spend_path, inputs) in checked.iter().flatten() {
+        *by_kind.entry(spend_path.kind()).or_default() += inputs;
     }
     let inputs = history.coins.values().filter(|coin| coin.spent_by.is_some()).count();
     let by_kind = by_kind.iter().map(|(kind, inputs)| format!(", {inputs} by the {kind}"));
@@ -41,7 +42,7 @@ fn check_spend(
     history: &VaultHistory,
     height: BasaltHeight,
     transaction: &Transaction,
-) -> Result<Way, &'static str> {
+) -> Result<SpendPath, &'static str> {
     let coins: Option<Vec<_>> =
         transaction.input.iter().map(|input| history.coins.get(&input.previous_output)).collect();
     let coins = coins.ok_or("spends a stranger's coin beside the vault's")?;
@@ -49,32 +50,32 @@ fn check_spend(
         coins.first().map(|coin| coin.epoch).filter(|&first| coins.iter().all(|coin| coin.epoch == first));
     let vault = epoch.and_then(|epoch| history.vaults.get(&epoch)).ok_or("spends from two addresses")?;
 
-    // All inputs are held to the way of the first. The leaf is signed, so any that takes another will lack signers.
-    let way = transaction.input.first().and_then(|input| vault.signers_of(&input.witness));
-    let (way, _) = way.ok_or("does not spend by a way that its address has")?;
-    if way.path() == Path::Emergency && height <= vault.signers().deadline() {
+    // All inputs are held to the spend path of the first. The leaf is signed, so any that takes another will lack signers.
+    let spend_path = transaction.input.first().and_then(|input| vault.signers_of(&input.witness));
+    let (spend_path, _) = spend_path.ok_or("does not spend by a way that its address has")?;
+    if spend_path.tier() == Tier::Emergency && height <= vault.signers().deadline() {
         return Err("uses the emergency leaf before its deadline");
     }
     let spent: Vec<_> = coins.iter().map(|coin| vault.output(coin.value)).collect();
-    let (checks, sighashes) = checks_of(vault, way, transaction, &spent).ok_or("has no sighashes")?;
+    let (checks, sighashes) = checks_of(vault, spend_path, transaction, &spent).ok_or("has no sighashes")?;
     transaction.input.par_iter().zip(&sighashes).try_for_each(|(input, sighash)| {
-        check_quorum(vault.signers(), way.path(), who_signed(&checks, &input.witness, sighash))
+        check_quorum(vault.signers(), spend_path.tier(), who_signed(&checks, &input.witness, sighash))
     })?;
-    Ok(way)
+    Ok(spend_path)
 }
 
 fn checks_of(
     vault: &Vault,
-    way: Way,
+    spend_path: SpendPath,
     transaction: &Transaction,
     spent: &[TxOut],
 ) -> Option<(Checks, Vec<Digest>)> {
-    if let Way::Script { path, .. } = way {
+    if let SpendPath::Script { tier, .. } = spend_path {
         let signers = vault.signers();
         let checks = signers.seats().filter_map(|seat| Some((signers.key_at(seat)?, vec![seat]))).collect();
-        return Some((checks, vault.leaf(path).sighashes(transaction, spent).ok()?));
+        return Some((checks, vault.leaf(tier).sighashes(transaction, spent).ok()?));
     }
-    let spend = vault.expand(way).ok()?;
+    let spend = vault.expand(spend_path).ok()?;
     let checks = spend.groups().iter().map(|group| (group.key.key(), group.seats.clone())).collect();
     Some((checks, spend.sighashes(transaction, spent).ok()?))
 }
@@ -86,12 +87,12 @@ fn who_signed(checks: &Checks, witness: &Witness, sighash: &Digest) -> Vec<Seat>
     signed.flat_map(|((_, seats), _)| seats).copied().collect()
 }
 
-fn check_quorum(signers: &SignerSet, path: Path, seats: Vec<Seat>) -> Result<(), &'static str> {
+fn check_quorum(signers: &SignerSet, tier: Tier, seats: Vec<Seat>) -> Result<(), &'static str> {
     let devices = seats.iter().filter(|seat| matches!(seat, Seat::Device(_))).count();
     let weight = u64::from(signers.weight_of(seats).0);
-    let (devices_needed, one_part_in) = match path {
-        Path::Normal => (signers.federation().threshold(), 2),
-        Path::Emergency => (signers.federation().emergency_threshold(), 3),
+    let (devices_needed, one_part_in) = match tier {
+        Tier::Normal => (signers.federation().threshold(), 2),
+        Tier::Emergency => (signers.federation().emergency_threshold(), 3),
     };
     if devices < devices_needed {
         return Err("is signed by too few devices");

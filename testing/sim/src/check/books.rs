@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, OutPoint, TxOut};
 use oracle::Audit;
-use vault::{Epoch, Sats};
+use primitives::{Epoch, Sats};
 
 use super::{Checker, Violation};
 use crate::{Cluster, Users};

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Transaction};
-use vault::Epoch;
+use primitives::Epoch;
 
 use super::{Checker, Violation};
 use crate::cluster::Signed;
@@ -90,9 +90,8 @@ impl Checker {
 mod tests {
     use std::sync::Arc;
 
-    use chain::Millis;
     use oracle::{Mark, promises};
-    use vault::Sats;
+    use primitives::{Millis, Sats};
 
     use super::*;
     use crate::check::records::audit_of;

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use chain::{Millis, SealNumber};
+use primitives::{Millis, SealNumber};
 
 use super::{Checker, Violation};
 use crate::{Cluster, HostId};

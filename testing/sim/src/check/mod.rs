@@ -16,10 +16,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use api::{BlockSummary, RequestKind};
 use bitcoin::{OutPoint, Script, Txid};
-use chain::{BlockId, Chain, Height, RequestId};
+use chain::Chain;
 use oracle::promises;
+use primitives::{BlockId, Epoch, Height, Key, RequestId, Weight};
 use replica::SyncState;
-use vault::{Epoch, Key, Vault, Weight};
+use vault::Vault;
 
 pub(crate) use self::elections::Accomplice;
 use self::records::{audit_of, require};

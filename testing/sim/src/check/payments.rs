@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, TxOut, absolute};
-use chain::RequestId;
+use primitives::RequestId;
 
 use super::{Checker, Violation};
 use crate::cluster::Signed;
@@ -76,7 +76,7 @@ impl Checker {
 #[cfg(test)]
 mod tests {
     use bitcoin::{Amount, Txid};
-    use chain::Millis;
+    use primitives::Millis;
 
     use super::*;
     use crate::{Topology, Trial};

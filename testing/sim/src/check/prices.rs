@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use oracle::{Audit, Mark};
-use vault::FeeRate;
+use primitives::FeeRate;
 
 use super::{Checker, Violation};
 use crate::Cluster;

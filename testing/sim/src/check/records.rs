@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use api::{Candidate, Committee};
 use oracle::{Audit, Books, Promise, Records, Submitted, Totals, Verdict};
+use primitives::BasaltHeight;
 use replica::Replica;
-use vault::{BasaltHeight, Vault};
+use vault::Vault;
 
 use super::{Checker, Violation};
 use crate::{Cluster, Users};

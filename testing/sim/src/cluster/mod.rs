@@ -10,8 +10,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use bitcoin::{Transaction, Txid};
-use chain::{Genesis, Millis, Seq};
+use chain::Genesis;
 use cosign::testing::NonceWatch;
+use primitives::{Millis, Seq};
 use rand::{Rng, SeedableRng};
 use replica::{Action, Event, Misbehaviour};
 

@@ -1,8 +1,7 @@
 //! However long the next address takes to derive, withdrawals are paid meanwhile.
 
-use chain::{Millis, Seq};
+use primitives::{Epoch, Millis, Seq};
 use sim::{Cluster, FederationSize, HostId, Topology};
-use vault::Epoch;
 
 use crate::{busy_network, chain, seconds};
 

@@ -1,8 +1,8 @@
 //! All 15 devices keep back what is signed, and replay it later. `Trial` checks the three guarantees on fees throughout.
 
 use basalt::Divergence;
+use primitives::Sats;
 use sim::{FederationSize, Topology, Trial};
-use vault::Sats;
 
 use crate::seconds;
 

@@ -1,6 +1,7 @@
 //! Rigs mine when they run, for the key that they are pointed at.
 
-use chain::{Hashrate, Header, Height};
+use chain::{Hashrate, Header};
+use primitives::Height;
 use sim::{Cluster, HostId, Topology};
 
 use crate::{busy_network, chain, run_until, seconds};

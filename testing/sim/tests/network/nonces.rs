@@ -1,7 +1,7 @@
 //! The simulation signs with aggregated keys, and would notice a nonce that came up twice.
 
+use primitives::Sats;
 use sim::{HostId, Topology, Trial, Violation};
-use vault::Sats;
 
 use crate::{run_until, seconds};
 

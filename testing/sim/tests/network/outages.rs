@@ -1,8 +1,8 @@
 //! Splits and outages cost time, and stop only what they must.
 
 use chain::{RequestStatus, SAVED_DEPTH};
+use primitives::{Epoch, Sats};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
-use vault::{Epoch, Sats};
 
 use crate::{busy_network, chain, run_until, run_while, seconds};
 

@@ -1,8 +1,8 @@
 //! Prices are in consensus, so a moving market and reorgs of the mark must cost no more than time.
 
-use chain::{Height, Obstacle, Peg, RequestError};
+use chain::{Obstacle, Peg, RequestError};
+use primitives::{Height, Sats};
 use sim::{Cluster, HostId, Topology, Trial};
-use vault::Sats;
 
 use crate::{chain, run_until, seconds};
 

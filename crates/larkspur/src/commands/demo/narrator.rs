@@ -7,8 +7,8 @@ use api::{AddressRole, Client, Status, VaultSummary};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use lab::Scenario;
 use lab::run::{Options, Phase, Progress};
+use primitives::{Epoch, Sats};
 use tokio::sync::watch;
-use vault::{Epoch, Sats};
 
 use super::EPOCH_SECONDS;
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::Context;
 use api::DepositAddress;
 use bitcoin::TxOut;
+use primitives::Sats;
 use serde_json::json;
-use vault::Sats;
 
 use super::Wallet;
 use super::follow::spinner;

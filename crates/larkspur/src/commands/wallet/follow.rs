@@ -4,8 +4,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use api::{ClientError, ErrorCode, RequestStatus, State, WaitingCause};
-use chain::{Request, RequestId, SAVED_DEPTH, Seq};
+use chain::{Request, SAVED_DEPTH};
 use indicatif::ProgressBar;
+use primitives::{RequestId, Seq};
 
 use super::Wallet;
 use crate::amount::Amount;

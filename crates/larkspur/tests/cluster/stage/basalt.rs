@@ -6,8 +6,8 @@ use basalt::Rate;
 use basalt::log::Event;
 use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut, Txid};
 use lab::scenario::Limit;
+use primitives::{BasaltHeight, Key, Sats};
 use serde_json::{Value, json};
-use vault::{BasaltHeight, Key, Sats};
 
 use super::Stage;
 

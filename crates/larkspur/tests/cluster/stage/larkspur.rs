@@ -1,10 +1,10 @@
 //! Steering Larkspur: who mines, and blocks made by hand with the spare rig.
 
 use api::{Committee, PageQuery, State, Status};
-use chain::{Block, Header, Height, Lottery, Request, RigId, Ticket};
+use chain::{Block, Header, Lottery, Request, RigId, Ticket};
 use futures::future::join_all;
 use lab::cluster::NodeId;
-use vault::{Epoch, Key, Sats};
+use primitives::{Epoch, Height, Key, Sats};
 
 use super::Stage;
 

@@ -6,7 +6,7 @@ use lab::scenario::{
     OPENING_MARKET_RATE, Recipient,
 };
 use lab::{Cluster, Scenario};
-use vault::Sats;
+use primitives::Sats;
 
 pub(crate) const COIN: Sats = Sats(100_000_000);
 

@@ -6,7 +6,7 @@ use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, BlockHash, ScriptBuf, TxIn, TxOut, Witness};
 use cosign::basalt::{BasaltBlock, PackageStats};
-use vault::{BasaltHeight, Sats, VBytes};
+use primitives::{BasaltHeight, Sats, VBytes};
 
 use super::*;
 

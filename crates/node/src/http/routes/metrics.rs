@@ -186,7 +186,7 @@ impl Metrics {
         if !signers.hears_all {
             return;
         }
-        let each = |weight: &dyn Fn(&Layer) -> vault::Weight| {
+        let each = |weight: &dyn Fn(&Layer) -> primitives::Weight| {
             [("devices", &signers.devices), ("members", &signers.members)]
                 .map(|(name, layer)| (name, weight(layer).0.into()))
         };

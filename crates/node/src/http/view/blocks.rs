@@ -1,7 +1,8 @@
 //! Pages of blocks and seals.
 
 use api::{Page, PageQuery};
-use chain::{Block, Height, Seal, SealNumber};
+use chain::{Block, Seal};
+use primitives::{Height, SealNumber};
 
 use super::View;
 

@@ -8,10 +8,10 @@ mod status;
 
 use std::collections::BTreeSet;
 
-use chain::{Chain, Genesis, Now};
+use chain::{Chain, Genesis};
 use cosign::Custody;
+use primitives::{Key, Now};
 use replica::Replica;
-use vault::Key;
 
 pub(super) struct View<'a> {
     replica: &'a Replica,

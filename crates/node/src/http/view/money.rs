@@ -10,7 +10,8 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Script, ScriptBuf, WPubkeyHash};
 use chain::{BURIED_DEPTH, RequestError};
 use cosign::Address;
-use vault::{Epoch, Key, Sats, Vault};
+use primitives::{Epoch, Key, Sats};
+use vault::Vault;
 
 use super::View;
 use crate::http::error::HttpError;

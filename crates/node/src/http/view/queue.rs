@@ -5,9 +5,9 @@ use std::cell::RefCell;
 use api::{
     Counts, Delay, DelayCause, Payment, RequestStatus, State, Waiting, WaitingCause, WithdrawalStatus,
 };
-use chain::{Obstacle, RequestError, RequestId, SAVED_DEPTH, Seq, Withdrawal};
+use chain::{Obstacle, RequestError, SAVED_DEPTH, Withdrawal};
 use cosign::{Baton, PayoutRecord};
-use vault::BasaltHeight;
+use primitives::{BasaltHeight, RequestId, Seq};
 
 use super::View;
 

@@ -1,8 +1,9 @@
 //! The node's sync state, the reason why payments are late, and the alarms.
 
 use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, ErrorCode, Sample, Standing, Status};
-use chain::{BURIED_DEPTH, Header, Millis, SAVED_DEPTH, Seq};
+use chain::{BURIED_DEPTH, Header, SAVED_DEPTH};
 use p2p::IndependentPeers;
+use primitives::{Millis, Seq};
 
 use super::View;
 use crate::http::error::HttpError;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use vault::Sats;
+use primitives::Sats;
 
 use super::Scale;
 use super::traffic::{HOUR, Traffic};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use vault::Sats;
+use primitives::Sats;
 
 use super::load::{
     DEPOSITS_PER_HOUR, HARD_HOURS, LEAD_BLOCKS, MEAN_COIN, PEAK_PER_HOUR, USUAL_PER_HOUR, before_boundary,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use vault::Sats;
+use primitives::Sats;
 
 use super::Scale;
 use super::load::{PEAK_PER_HOUR, USUAL_PER_HOUR};

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
+use primitives::Sats;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vault::Sats;
 
 use super::Scale;
 use super::load::{

@@ -4,11 +4,11 @@
 use std::ops::Range;
 
 use chain::testing::BITCOIN_POOLS;
+use primitives::Sats;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal};
-use vault::Sats;
 
 use crate::scenario::{AccountId, Action, ChainTime, Event, Kind, Recipient};
 

@@ -1,14 +1,15 @@
 //! Measures what the vault's tree costs to derive and to keep, and what an input costs under outages.
 //!
-//! `cargo run --release -p vault --example ways`. The figures are in `journal/aggregate-keys.md`.
+//! `cargo run --release -p vault --example spend_paths`. The figures are in `journal/aggregate-keys.md`.
 
 use std::time::Instant;
 
+use primitives::{BasaltHeight, Epoch};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS};
-use vault::{BasaltHeight, Epoch, Seat, SignerSet, Vault, Way};
+use vault::{Seat, SignerSet, SpendPath, Vault};
 
 const SAMPLES: usize = 20_000;
 
@@ -56,18 +57,21 @@ fn hard_hour(signers: &SignerSet, percent: u32, random: &mut ChaCha8Rng) -> Vec<
     [&devices[4..], &members[6..]].concat()
 }
 
-/// Prints the cost of the cheapest way, over those draws of live seats that can spend at all.
+/// Prints the cost of the cheapest spend path, over those draws of live seats that can spend at all.
 fn report(case: &str, vault: &Vault, mut live: impl FnMut() -> Vec<Seat>) {
-    let ways: Vec<Way> =
-        std::iter::repeat_with(|| vault.cheapest_way(live())).flatten().take(SAMPLES).collect();
-    let vbytes = |&way: &Way| vault.input_weight(way).expect("the way exists").to_wu() as f64 / 4.0;
-    let mean = ways.iter().map(vbytes).sum::<f64>() / SAMPLES as f64;
-    let worst = ways.iter().map(vbytes).fold(0.0, f64::max);
-    let share = |is: fn(&&Way) -> bool| 100.0 * ways.iter().filter(is).count() as f64 / SAMPLES as f64;
+    let spend_paths: Vec<SpendPath> =
+        std::iter::repeat_with(|| vault.cheapest_spend_path(live())).flatten().take(SAMPLES).collect();
+    let vbytes = |&spend_path: &SpendPath| {
+        vault.input_weight(spend_path).expect("the spend path exists").to_wu() as f64 / 4.0
+    };
+    let mean = spend_paths.iter().map(vbytes).sum::<f64>() / SAMPLES as f64;
+    let worst = spend_paths.iter().map(vbytes).fold(0.0, f64::max);
+    let share =
+        |is: fn(&&SpendPath) -> bool| 100.0 * spend_paths.iter().filter(is).count() as f64 / SAMPLES as f64;
     println!(
         "  {case:<42} mean {mean:5.1} vB, worst {worst:5.1}; key path {:.1}%, one key {:.1}%, script {:.1}%",
-        share(|way| matches!(way, Way::KeyPath)),
-        share(|way| matches!(way, Way::OneKey(_))),
-        share(|way| matches!(way, Way::Script { .. })),
+        share(|spend_path| matches!(spend_path, SpendPath::KeyPath)),
+        share(|spend_path| matches!(spend_path, SpendPath::OneKey(_))),
+        share(|spend_path| matches!(spend_path, SpendPath::Script { .. })),
     );
 }

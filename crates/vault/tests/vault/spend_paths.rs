@@ -7,11 +7,12 @@ use bitcoin::hashes::Hash;
 use bitcoin::key::Secp256k1;
 use bitcoin::taproot::ControlBlock;
 use bitcoin::{Script, TapNodeHash, Witness, XOnlyPublicKey};
+use primitives::{BasaltHeight, Epoch, Signature, Weight};
 use proptest::prelude::*;
 use proptest::sample::{select, subsequence};
 use vault::musig::AggregateKey;
 use vault::testing::{EQUAL_WEIGHTS, Keyring, POOL_WEIGHTS, federation, forge_witness, producer};
-use vault::{BasaltHeight, Epoch, Path, Seat, Signature, SignerSet, Vault, Way, WayError, Weight};
+use vault::{Seat, SignerSet, SpendPath, SpendPathError, Tier, Vault};
 
 const DEADLINE: BasaltHeight = BasaltHeight(4032);
 
@@ -44,28 +45,28 @@ fn is_quorum(signers: &SignerSet, seats: &[Seat]) -> bool {
     devices >= signers.federation().threshold() && 2 * weight > total
 }
 
-/// `way(0)`, `way(1)` and so on, for as long as the vault has them.
-fn all(vault: &Vault, way: impl Fn(u16) -> Way) -> Vec<Way> {
-    (0..).map(way).take_while(|&way| vault.seats_of(way).is_ok()).collect()
+/// `spend_path(0)`, `spend_path(1)` and so on, for as long as the vault has them.
+fn all(vault: &Vault, spend_path: impl Fn(u16) -> SpendPath) -> Vec<SpendPath> {
+    (0..).map(spend_path).take_while(|&spend_path| vault.seats_of(spend_path).is_ok()).collect()
 }
 
 /// The key path, every one-key leaf, and a two-key leaf for every coalition of either layer.
-fn ways_with_every_key(vault: &Vault) -> Vec<Way> {
-    let devices = all(vault, |devices| Way::TwoKeys { devices, members: 0 });
-    let members = all(vault, |members| Way::TwoKeys { devices: 0, members });
-    [vec![Way::KeyPath], all(vault, Way::OneKey), devices, members].concat()
+fn spend_paths_with_every_key(vault: &Vault) -> Vec<SpendPath> {
+    let devices = all(vault, |devices| SpendPath::TwoKeys { devices, members: 0 });
+    let members = all(vault, |members| SpendPath::TwoKeys { devices: 0, members });
+    [vec![SpendPath::KeyPath], all(vault, SpendPath::OneKey), devices, members].concat()
 }
 
-fn every_leaf(vault: &Vault) -> Vec<Way> {
-    let with = |devices| all(vault, |members| Way::TwoKeys { devices, members });
-    all(vault, Way::OneKey)
+fn every_leaf(vault: &Vault) -> Vec<SpendPath> {
+    let with = |devices| all(vault, |members| SpendPath::TwoKeys { devices, members });
+    all(vault, SpendPath::OneKey)
         .into_iter()
         .chain((0..).map(with).take_while(|it| !it.is_empty()).flatten())
         .collect()
 }
 
-fn blank_witness(vault: &Vault, way: Way) -> Witness {
-    let spend = vault.expand(way).unwrap();
+fn blank_witness(vault: &Vault, spend_path: SpendPath) -> Witness {
+    let spend = vault.expand(spend_path).unwrap();
     spend.witness(&vec![Signature([1; 64]); spend.groups().len()]).unwrap()
 }
 
@@ -83,28 +84,28 @@ fn key_of(vault: &Vault, seats: &[Seat]) -> [u8; 32] {
     AggregateKey::new(&keys).unwrap().key().0
 }
 
-/// The script that the signers of `way` must have, worked out from their seats alone.
-fn script_for(vault: &Vault, way: Way) -> Vec<u8> {
-    let seats = vault.seats_of(way).unwrap();
+/// The script that the signers of `spend_path` must have, worked out from their seats alone.
+fn script_for(vault: &Vault, spend_path: SpendPath) -> Vec<u8> {
+    let seats = vault.seats_of(spend_path).unwrap();
     let check = |seats: &[Seat], opcode: u8| [&[32][..], &key_of(vault, seats), &[opcode]].concat();
     let (devices, members) = seats.split_at(seats.partition_point(|seat| matches!(seat, Seat::Device(_))));
-    match way {
-        Way::OneKey(_) => check(&seats, 0xac),
+    match spend_path {
+        SpendPath::OneKey(_) => check(&seats, 0xac),
         _ => [check(devices, 0xad), check(members, 0xac)].concat(),
     }
 }
 
 fn assert_every_key_is_a_quorums(vault: &Vault) {
-    for way in ways_with_every_key(vault) {
-        let seats = vault.seats_of(way).unwrap();
-        assert!(is_quorum(vault.signers(), &seats), "{way}");
-        if way == Way::KeyPath {
-            let proof = proven(vault, &forge_witness(vault.leaf(Path::Normal), |_| None));
+    for spend_path in spend_paths_with_every_key(vault) {
+        let seats = vault.seats_of(spend_path).unwrap();
+        assert!(is_quorum(vault.signers(), &seats), "{spend_path}");
+        if spend_path == SpendPath::KeyPath {
+            let proof = proven(vault, &forge_witness(vault.leaf(Tier::Normal), |_| None));
             assert_eq!(proof.internal_key.serialize(), key_of(vault, &seats));
         } else {
             // This looks the script up among the keys that were hashed into the address.
-            let witness = Witness::from_slice(&[vec![], script_for(vault, way), vec![]]);
-            assert_eq!(vault.signers_of(&witness), Some((way, seats)));
+            let witness = Witness::from_slice(&[vec![], script_for(vault, spend_path), vec![]]);
+            assert_eq!(vault.signers_of(&witness), Some((spend_path, seats)));
         }
     }
 }
@@ -116,11 +117,11 @@ proptest! {
     #[test]
     fn the_tree_holds_nothing_but_the_two_scripts_and_keys_of_quorums(vault in vaults(6, 7)) {
         assert_every_key_is_a_quorums(&vault);
-        let mut witnesses = [Path::Normal, Path::Emergency].map(|path| forge_witness(vault.leaf(path), |_| None)).to_vec();
-        for way in every_leaf(&vault) {
-            let witness = blank_witness(&vault, way);
-            prop_assert!(is_quorum(vault.signers(), &vault.seats_of(way).unwrap()));
-            prop_assert_eq!(witness.second_to_last().unwrap(), script_for(&vault, way));
+        let mut witnesses = [Tier::Normal, Tier::Emergency].map(|tier| forge_witness(vault.leaf(tier), |_| None)).to_vec();
+        for spend_path in every_leaf(&vault) {
+            let witness = blank_witness(&vault, spend_path);
+            prop_assert!(is_quorum(vault.signers(), &vault.seats_of(spend_path).unwrap()));
+            prop_assert_eq!(witness.second_to_last().unwrap(), script_for(&vault, spend_path));
             witnesses.push(witness);
         }
 
@@ -137,22 +138,22 @@ proptest! {
     }
 
     #[test]
-    fn the_cheapest_way_is_the_cheapest_of_all_that_the_live_seats_can_sign(
+    fn the_cheapest_spend_path_is_the_cheapest_of_all_that_the_live_seats_can_sign(
         (vault, live) in vaults(6, 7).prop_flat_map(|vault| {
             let seats = Vec::from_iter(vault.signers().seats());
             (Just(vault), subsequence(seats.clone(), seats.len().saturating_sub(4)..=seats.len()))
         })
     ) {
-        let can_sign = |&way: &Way| vault.seats_of(way).unwrap().iter().all(|seat| live.contains(seat));
-        let script = vault.leaf(Path::Normal).smallest_quorum(live.clone());
-        let script = script.map(|quorum| Way::Script { path: Path::Normal, members: quorum.members() as u8 });
-        let usable = every_leaf(&vault).into_iter().chain([Way::KeyPath]).filter(can_sign).chain(script);
+        let can_sign = |&spend_path: &SpendPath| vault.seats_of(spend_path).unwrap().iter().all(|seat| live.contains(seat));
+        let script = vault.leaf(Tier::Normal).smallest_quorum(live.clone());
+        let script = script.map(|quorum| SpendPath::Script { tier: Tier::Normal, members: quorum.members() as u8 });
+        let usable = every_leaf(&vault).into_iter().chain([SpendPath::KeyPath]).filter(can_sign).chain(script);
 
-        let cheapest = vault.cheapest_way(live.clone());
+        let cheapest = vault.cheapest_spend_path(live.clone());
 
         prop_assert_eq!(cheapest.is_some(), is_quorum(vault.signers(), &live));
         prop_assert!(cheapest.iter().all(can_sign));
-        let weight = |way| vault.input_weight(way).unwrap();
+        let weight = |spend_path| vault.input_weight(spend_path).unwrap();
         prop_assert_eq!(cheapest.map(weight), usable.map(weight).min());
     }
 }
@@ -175,30 +176,30 @@ proptest! {
     ) {
         let live = [devices, members].concat();
         for vault in DEFAULTS.iter().filter(|vault| is_quorum(vault.signers(), &live)) {
-            let way = vault.cheapest_way(live.clone()).unwrap();
+            let spend_path = vault.cheapest_spend_path(live.clone()).unwrap();
 
-            prop_assert!(!matches!(way, Way::Script { .. }), "{}", way);
-            let witness = blank_witness(vault, way);
-            if way != Way::KeyPath {
+            prop_assert!(!matches!(spend_path, SpendPath::Script { .. }), "{}", spend_path);
+            let witness = blank_witness(vault, spend_path);
+            if spend_path != SpendPath::KeyPath {
                 proven(vault, &witness);
             }
-            prop_assert_eq!(vault.signers_of(&witness).map(|(way, _)| way), Some(way));
+            prop_assert_eq!(vault.signers_of(&witness).map(|(spend_path, _)| spend_path), Some(spend_path));
         }
     }
 
     #[test]
-    fn a_way_from_the_network_is_refused_by_every_method_or_by_none(kind in 0..4u8, a in 0..2000u16, b: u16, shift in 0..16) {
+    fn a_spend_path_from_the_network_is_refused_by_every_method_or_by_none(kind in 0..4u8, a in 0..2000u16, b: u16, shift in 0..16) {
         let (vault, b) = (&DEFAULTS[0], b >> shift);
-        let path = if a % 2 == 0 { Path::Normal } else { Path::Emergency };
-        let way = [Way::KeyPath, Way::OneKey(b), Way::TwoKeys { devices: a, members: b }, Way::Script { path, members: b as u8 }];
-        let way = way[usize::from(kind)];
+        let tier = if a % 2 == 0 { Tier::Normal } else { Tier::Emergency };
+        let spend_path = [SpendPath::KeyPath, SpendPath::OneKey(b), SpendPath::TwoKeys { devices: a, members: b }, SpendPath::Script { tier, members: b as u8 }];
+        let spend_path = spend_path[usize::from(kind)];
 
-        let error = vault.input_weight(way).err();
+        let error = vault.input_weight(spend_path).err();
 
-        prop_assert!(matches!(error, None | Some(WayError::Unknown)));
-        prop_assert_eq!(vault.seats_of(way).err(), error);
-        prop_assert_eq!(vault.spend_size(way, usize::MAX, 1, 43).err(), error);
-        prop_assert_eq!(vault.expand(way).err(), if kind == 3 { Some(WayError::NotAggregate) } else { error });
+        prop_assert!(matches!(error, None | Some(SpendPathError::Unknown)));
+        prop_assert_eq!(vault.seats_of(spend_path).err(), error);
+        prop_assert_eq!(vault.spend_size(spend_path, usize::MAX, 1, 43).err(), error);
+        prop_assert_eq!(vault.expand(spend_path).err(), if kind == 3 { Some(SpendPathError::NotAggregate) } else { error });
     }
 
     #[test]
@@ -220,9 +221,11 @@ fn every_key_of_the_default_trees_belongs_to_a_quorum() {
 #[test]
 fn the_deepest_leaf_of_the_default_trees_costs_about_half_of_the_script() {
     let largest = |vault: &Vault| {
-        let weight = |way: &Way| vault.input_weight(*way).unwrap();
-        let devices = (0..1365).max_by_key(|&devices| weight(&Way::TwoKeys { devices, members: 0 })).unwrap();
-        let leaves = [all(vault, Way::OneKey), all(vault, |members| Way::TwoKeys { devices, members })];
+        let weight = |spend_path: &SpendPath| vault.input_weight(*spend_path).unwrap();
+        let devices =
+            (0..1365).max_by_key(|&devices| weight(&SpendPath::TwoKeys { devices, members: 0 })).unwrap();
+        let leaves =
+            [all(vault, SpendPath::OneKey), all(vault, |members| SpendPath::TwoKeys { devices, members })];
         leaves.concat().iter().map(weight).max().unwrap().to_vbytes_ceil()
     };
 
@@ -244,8 +247,10 @@ fn a_restored_vault_spends_as_the_derived_one_does() {
     let restored = Vault::from_bytes(&vault.to_bytes()).unwrap();
 
     assert_eq!(restored.script_pubkey(), vault.script_pubkey());
-    for way in [Way::KeyPath, Way::OneKey(63), Way::TwoKeys { devices: 1364, members: 500 }] {
-        assert_eq!(restored.expand(way).unwrap(), vault.expand(way).unwrap());
+    for spend_path in
+        [SpendPath::KeyPath, SpendPath::OneKey(63), SpendPath::TwoKeys { devices: 1364, members: 500 }]
+    {
+        assert_eq!(restored.expand(spend_path).unwrap(), vault.expand(spend_path).unwrap());
     }
 }
 
@@ -257,11 +262,14 @@ fn a_pruned_vault_is_small_and_still_spends_by_the_key_path_and_the_scripts() {
 
     assert!(stored.len() < 1500);
     assert_eq!((&pruned, pruned.script_pubkey()), (vault, vault.script_pubkey()));
-    assert_eq!(pruned.expand(Way::KeyPath), vault.expand(Way::KeyPath));
-    assert_eq!(pruned.leaf(Path::Normal), vault.leaf(Path::Normal));
-    assert_eq!(pruned.expand(Way::OneKey(0)), Err(WayError::Pruned));
+    assert_eq!(pruned.expand(SpendPath::KeyPath), vault.expand(SpendPath::KeyPath));
+    assert_eq!(pruned.leaf(Tier::Normal), vault.leaf(Tier::Normal));
+    assert_eq!(pruned.expand(SpendPath::OneKey(0)), Err(SpendPathError::Pruned));
     let all_but_one = vault.signers().seats().skip(1);
-    assert_eq!(pruned.cheapest_way(all_but_one), Some(Way::Script { path: Path::Normal, members: 2 }));
+    assert_eq!(
+        pruned.cheapest_spend_path(all_but_one),
+        Some(SpendPath::Script { tier: Tier::Normal, members: 2 })
+    );
 }
 
 #[test]

@@ -1,0 +1,195 @@
+//! The spend paths of a vault: how one is named, chosen, checked, expanded and recognized.
+
+use bitcoin::Witness;
+use borsh::{BorshDeserialize, BorshSerialize};
+use derive_more::Display;
+use primitives::VBytes;
+use serde::{Deserialize, Serialize};
+
+use crate::aggregate_spend::{key_path_weight, leaf_weight};
+use crate::tree::{self, Tree};
+use crate::{AggregateSpend, Group, Seat, Tier, Vault, transaction};
+
+/// One spend path of a vault. It fixes the size of the witness, so it is chosen before the fee is.
+///
+/// A coordinator sends only this. Each signer works out the keys, the leaf and the sighashes from its own [`Vault`], so
+/// no value can make it sign for anything but a quorum of that vault.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum SpendPath {
+    /// One signature, by the lowest-numbered devices and the heaviest members.
+    #[display("key path")]
+    KeyPath,
+    /// One signature, by the devices and members of the one-key leaf with this number.
+    #[display("one-key leaf {_0}")]
+    OneKey(u16),
+    /// One signature by a coalition of devices, and one by a coalition of members.
+    #[display("two-key leaf {devices}/{members}")]
+    TwoKeys {
+        /// The number of the devices' coalition.
+        devices: u16,
+        /// The number of the members' coalition.
+        members: u16,
+    },
+    /// One signature by each signer. It works for any quorum, in one round.
+    #[display("{tier} leaf")]
+    Script {
+        /// Which leaf is used.
+        #[serde(rename = "path")]
+        tier: Tier,
+        /// How many members' signatures each input has room for.
+        members: u8,
+    },
+}
+
+/// Why a vault cannot spend by some spend path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SpendPathError {
+    /// Whoever named it is at fault.
+    #[error("the vault has no such spend path")]
+    Unknown,
+    /// This copy of the vault was [pruned](Vault::pruned), so it cannot tell.
+    #[error("the vault's leaves with aggregate keys were not kept")]
+    Pruned,
+    /// A script was to be expanded. It is spent through [`Vault::leaf`].
+    #[error("a script has no aggregate keys")]
+    NotAggregate,
+}
+
+impl SpendPath {
+    /// What kind of spend path it is, for reports.
+    pub fn kind(self) -> &'static str {
+        match self {
+            Self::KeyPath => "key path",
+            Self::OneKey(_) => "one-key leaf",
+            Self::TwoKeys { .. } => "two-key leaf",
+            Self::Script { tier: Tier::Normal, .. } => "normal leaf",
+            Self::Script { tier: Tier::Emergency, .. } => "emergency leaf",
+        }
+    }
+
+    /// Which thresholds its signers must meet.
+    pub fn tier(self) -> Tier {
+        match self {
+            Self::Script { tier, .. } => tier,
+            Self::KeyPath | Self::OneKey(_) | Self::TwoKeys { .. } => Tier::Normal,
+        }
+    }
+}
+
+impl Vault {
+    /// The spend path with the smallest witness that needs only `live` seats. `None` if the normal leaf would refuse them.
+    pub fn cheapest_spend_path(&self, live: impl IntoIterator<Item = Seat>) -> Option<SpendPath> {
+        let live = Vec::from_iter(live);
+        let quorum = self.leaf(Tier::Normal).smallest_quorum(live.iter().copied())?;
+        if quorum.seats().eq(self.key_path_seats()) {
+            return Some(SpendPath::KeyPath);
+        }
+        let script = SpendPath::Script { tier: Tier::Normal, members: quorum.members() as u8 };
+        let leaves = self.tree().into_iter().flat_map(|tree| tree.shallowest(&live));
+        // The script comes first so that it wins a tie: it takes one round and not two.
+        [script].into_iter().chain(leaves).min_by_key(|&spend_path| self.input_weight(spend_path).ok())
+    }
+
+    /// The exact weight of one input and its witness.
+    pub fn input_weight(&self, spend_path: SpendPath) -> Result<bitcoin::Weight, SpendPathError> {
+        let depth =
+            || Ok(self.in_tree(|tree| tree.depth(spend_path))? + self.siblings_above(spend_path).len());
+        match spend_path {
+            SpendPath::KeyPath => Ok(key_path_weight()),
+            SpendPath::OneKey(_) => Ok(leaf_weight(1, depth()?)),
+            SpendPath::TwoKeys { .. } => Ok(leaf_weight(2, depth()?)),
+            SpendPath::Script { tier, members } => {
+                let (leaf, members) = (self.leaf(tier), usize::from(members));
+                let is_possible = (leaf.fewest_members()..=self.signers().members().len()).contains(&members);
+                is_possible.then(|| leaf.input_weight(members)).ok_or(SpendPathError::Unknown)
+            }
+        }
+    }
+
+    /// The exact size of a signed transaction whose inputs all spend by `spend_path`.
+    ///
+    /// `output_bytes` is the sum of the serialized sizes of its `outputs` outputs.
+    pub fn spend_size(
+        &self,
+        spend_path: SpendPath,
+        inputs: usize,
+        outputs: usize,
+        output_bytes: u64,
+    ) -> Result<VBytes, SpendPathError> {
+        Ok(transaction::size(inputs, self.input_weight(spend_path)?, outputs, output_bytes))
+    }
+
+    /// The seats that `spend_path` cannot do without, in order. A script names none, since any quorum can sign it.
+    pub fn seats_of(&self, spend_path: SpendPath) -> Result<Vec<Seat>, SpendPathError> {
+        match spend_path {
+            SpendPath::KeyPath => Ok(self.key_path_seats()),
+            SpendPath::OneKey(_) | SpendPath::TwoKeys { .. } => {
+                Ok(self.in_tree(|tree| tree.groups(spend_path))?.concat())
+            }
+            SpendPath::Script { .. } => self.input_weight(spend_path).map(|_| Vec::new()),
+        }
+    }
+
+    /// Works out the keys and the leaf of `spend_path`. It takes a millisecond or two, so keep the result for all the inputs.
+    pub fn expand(&self, spend_path: SpendPath) -> Result<AggregateSpend, SpendPathError> {
+        let groups = match spend_path {
+            SpendPath::Script { .. } => return Err(SpendPathError::NotAggregate),
+            SpendPath::KeyPath => {
+                let Group { seats, key } = Group::new(self.signers(), self.seats_of(spend_path)?);
+                let key = key.tweaked(self.tweak()).expect("the address was made with this tweak");
+                return Ok(AggregateSpend { groups: vec![Group { seats, key }], leaf: None });
+            }
+            SpendPath::OneKey(_) | SpendPath::TwoKeys { .. } => {
+                self.in_tree(|tree| tree.groups(spend_path))?
+            }
+        };
+        let groups: Vec<_> = groups.into_iter().map(|seats| Group::new(self.signers(), seats)).collect();
+        let script = match &groups[..] {
+            [both] => tree::one_key_script(&both.key.key()).to_vec(),
+            [devices, members] => tree::two_key_script(&devices.key.key(), &members.key.key()).to_vec(),
+            _ => return Err(SpendPathError::Unknown),
+        };
+        let proof = [self.in_tree(|tree| tree.proof(spend_path))?, self.siblings_above(spend_path)].concat();
+        Ok(AggregateSpend { groups, leaf: Some([script, self.control_block(&proof)]) })
+    }
+
+    /// How a UTXO of this vault was spent, and who signed. `None` if the witness fits no spend path that this copy knows.
+    ///
+    /// Signatures are not verified here, so the answer is evidence only for a witness that Basalt accepted.
+    pub fn signers_of(&self, witness: &Witness) -> Option<(SpendPath, Vec<Seat>)> {
+        for tier in [Tier::Normal, Tier::Emergency] {
+            if let Some(seats) = self.leaf(tier).signers_of(witness) {
+                let members = seats.iter().filter(|seat| matches!(seat, Seat::Member(_))).count() as u8;
+                return Some((SpendPath::Script { tier, members }, seats));
+            }
+        }
+        let spend_path = match witness.len() {
+            1 => SpendPath::KeyPath,
+            _ => self.tree()?.find(witness.second_to_last()?)?,
+        };
+        Some((spend_path, self.seats_of(spend_path).ok()?))
+    }
+
+    fn key_path_seats(&self) -> Vec<Seat> {
+        crate::address::key_path_seats(self.signers())
+    }
+
+    fn in_tree<T>(&self, look_up: impl FnOnce(&Tree) -> Option<T>) -> Result<T, SpendPathError> {
+        look_up(self.tree().ok_or(SpendPathError::Pruned)?).ok_or(SpendPathError::Unknown)
+    }
+}
