@@ -86,7 +86,7 @@ impl Adversary {
         }
     }
 
-    /// Otherwise it tries each theft by the script, and by each of [`AGGREGATED_WAYS`] in turn.
+    /// Otherwise it tries each theft by the script, and by each of [`AGGREGATED_SPEND_PATHS`] in turn.
     pub fn stealing_only_by(self, spend_path: SpendPath) -> Self {
         Self { only_spend_path: Some(spend_path), ..self }
     }
