@@ -51,6 +51,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
             .as_array()
             .into_iter()
             .flatten()
+            .filter(|it| it["in"] == "query")
             .filter_map(|it| it["name"].as_str());
         let query = |value: u64| names.clone().map(|name| format!("{name}={value}&")).collect::<String>();
         [format!("{path}?{}", query(1)), format!("{path}?{}", query(u64::MAX)), path]

@@ -57,14 +57,19 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
 
     let mut answered = Vec::new();
     let document = document(&network).await;
-    for (route, _) in document["paths"].as_object().unwrap().iter().filter(|(_, it)| it.get("get").is_some())
+    for (route, methods) in
+        document["paths"].as_object().unwrap().iter().filter(|(_, it)| it.get("get").is_some())
     {
         let path = route
             .replace("{key}", &key)
             .replace("{id}", &"00".repeat(32))
             .replace("{seq}", "0")
             .replace("{epoch}", "0");
-        match get(&format!("{path}?amount=1000&limit=1")).await {
+        let listed = methods["get"]["parameters"].as_array().into_iter().flatten();
+        let names = listed.filter_map(|parameter| parameter["name"].as_str());
+        let needed = names.filter(|name| ["amount", "limit", "reference"].contains(name));
+        let query = Vec::from_iter(needed.map(|name| format!("{name}=1"))).join("&");
+        match get(&format!("{path}?{query}")).await {
             (200, _) => answered.push(route.as_str()),
             (status, text) => {
                 assert!(status == 503 && text.contains("not_ready"), "{route}: {status} {text}")
@@ -109,6 +114,10 @@ async fn every_mistake_is_answered_in_the_one_format_and_a_real_node_has_no_faul
         (Method::GET, "/v1/requests/nonsense", String::new(), ErrorCode::Malformed),
         (Method::GET, "/v1/blocks?from=-1", String::new(), ErrorCode::Malformed),
         (Method::GET, "/v1/events?cursor=yesterday", String::new(), ErrorCode::Malformed),
+        (Method::GET, "/v1/events?cursur=0-0", String::new(), ErrorCode::Malformed),
+        (Method::GET, "/v1/withdrawals?limit=1&state=paid", String::new(), ErrorCode::Malformed),
+        (Method::GET, "/v1/genesis?limit=1", String::new(), ErrorCode::Malformed),
+        (Method::POST, "/v1/requests/lookup?limit=1", r#"{"ids": []}"#.into(), ErrorCode::Malformed),
         (Method::POST, "/v1/requests", "{".into(), ErrorCode::Malformed),
         (Method::POST, "/v1/blocks", r#"{"hex": "ff"}"#.into(), ErrorCode::Malformed),
         (Method::POST, "/v1/requests/lookup", too_many, ErrorCode::TooLarge),

@@ -9,6 +9,7 @@ mod listener;
 mod memory;
 mod monitor;
 mod monotonic_reads;
+mod parameters;
 mod routes;
 mod stream_position;
 mod view;

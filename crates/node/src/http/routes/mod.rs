@@ -23,13 +23,13 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::limits::LONG_ANSWERS_AT_ONCE;
-use super::{App, memory};
+use super::{App, memory, parameters};
 
 #[derive(OpenApi)]
 #[openapi(
     info(
         title = "Larkspur",
-        description = "Amounts are whole satoshis. Every call may be repeated safely. A node that is not up to date answers 503. A signed request is dead only once an error says `\"final\": true`."
+        description = "Amounts are whole satoshis. Every call may be repeated safely. An unknown query parameter is an error. A node that is not up to date answers 503. A signed request is dead only once an error says `\"final\": true`."
     ),
     components(schemas(api::Error))
 )]
@@ -66,8 +66,10 @@ pub(super) fn all(testing: bool) -> Router<App> {
     let (router, mut document) =
         OpenApiRouter::with_openapi(Document::openapi()).nest("/v1", v1).split_for_parts();
     describe_outcomes(&mut document);
+    let document = Arc::new(serde_json::to_value(document).expect("the document has a JSON form"));
 
     let router = router
+        .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
         .route("/v1/openapi.json", get(async move || Json(document.clone())))
         .route("/healthz", get(status::health))
         .route("/readyz", get(status::readiness))
