@@ -13,25 +13,31 @@ use crate::{RequestStatus, Status};
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// The node's status, whenever it changes. Only the latest is ever sent.
-    Status(Status),
+    Status(Box<Status>),
     /// A withdrawal was saved. Each is sent once, in the order of the queue.
     Saved(RequestStatus),
     /// A withdrawal was mined, in the order of the queue. After a Basalt reorg it is sent again.
     Paid(RequestStatus),
+    /// A withdrawal's payout has six confirmations, so its `txid` can be relied on. These too come in the order of the queue.
+    Confirmed(RequestStatus),
 }
 
-/// How many withdrawals a reader has seen saved and paid. It is each event's `id`, written `SAVED-PAID`.
+/// How many withdrawals a reader has seen saved, paid and confirmed. It is each event's `id`, written
+/// `SAVED-PAID-CONFIRMED`, or `SAVED-PAID` for a reader that wants no `confirmed` events.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cursor {
     /// The `seq` of the next `saved` event.
     pub saved: u64,
     /// The `seq` of the next `paid` event.
     pub paid: u64,
+    /// The `seq` of the next `confirmed` event, if the reader wants them.
+    pub confirmed: Option<u64>,
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.saved, self.paid)
+        write!(f, "{}-{}", self.saved, self.paid)?;
+        self.confirmed.map_or(Ok(()), |confirmed| write!(f, "-{confirmed}"))
     }
 }
 
@@ -39,8 +45,10 @@ impl FromStr for Cursor {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        text.split_once('-')
-            .and_then(|(saved, paid)| Some(Self { saved: saved.parse().ok()?, paid: paid.parse().ok()? }))
-            .ok_or("a cursor is two numbers, such as 120-95")
+        match text.split('-').map(str::parse).collect::<Result<Vec<u64>, _>>().as_deref() {
+            Ok(&[saved, paid]) => Ok(Self { saved, paid, confirmed: None }),
+            Ok(&[saved, paid, confirmed]) => Ok(Self { saved, paid, confirmed: Some(confirmed) }),
+            _ => Err("a cursor is two or three numbers, such as 120-95-80"),
+        }
     }
 }

@@ -83,6 +83,8 @@ pub struct Counts {
     pub accepted: u64,
     /// In a mined payout.
     pub paid: u64,
+    /// In a payout that has six confirmations.
+    pub confirmed: u64,
 }
 
 /// Why payments are late.

@@ -231,7 +231,7 @@ async fn read(stream: &mut EventStream, heard: &mut [Vec<u64>; 2], paid: usize) 
             match stream.next().await.unwrap().unwrap() {
                 Event::Saved(request) => heard[0].push(request.withdrawal.unwrap().seq.0),
                 Event::Paid(request) => heard[1].push(request.withdrawal.unwrap().seq.0),
-                Event::Status(_) => {}
+                Event::Status(_) | Event::Confirmed(_) => {}
             }
             assert!(heard[1].len() <= heard[0].len(), "a withdrawal was paid before it was saved");
         }
@@ -274,7 +274,7 @@ async fn an_event_stream_that_is_resumed_just_after_a_payment_does_not_tell_it_a
     for nonce in 0..5 {
         answer(async || node.submit(&sign(nonce, recipient(), 1_000)).await).await.unwrap();
         network.until("device-1", "it is paid", |status| status.withdrawals.paid > nonce).await;
-        let cursor = Some(Cursor { saved: nonce + 1, paid: nonce + 1 });
+        let cursor = Some(Cursor { saved: nonce + 1, paid: nonce + 1, confirmed: None });
         let mut stream = answer(async || node.events(cursor).await).await.unwrap();
         for _ in 0..3 {
             let event = stream.next().await.unwrap().unwrap();

@@ -27,7 +27,8 @@ struct Mined(Txid, Option<BasaltHeight>);
 /// The furthest that a stream may advance. In an emergency a payout is mined before its withdrawals are saved, but a
 /// subscriber still gets `saved` before `paid`.
 pub(super) fn end(counts: Counts) -> Cursor {
-    Cursor { saved: counts.saved, paid: counts.paid.min(counts.saved) }
+    let Counts { saved, paid, confirmed, .. } = counts;
+    Cursor { saved, paid: paid.min(saved), confirmed: Some(confirmed.min(saved)) }
 }
 
 impl StreamPosition {
@@ -41,7 +42,9 @@ impl StreamPosition {
 
     /// Whether a node with this status has no further events for this stream.
     pub(super) fn is_up_to_date(&self, status: &Status) -> bool {
-        let has_read_all = self.cursor.saved >= self.end.saved && self.cursor.paid >= self.end.paid;
+        let has_read_all = self.cursor.saved >= self.end.saved
+            && self.cursor.paid >= self.end.paid
+            && self.cursor.confirmed.is_none_or(|next| Some(next) >= self.end.confirmed);
         has_read_all && end(status.withdrawals) == self.end && status.basalt_height == self.basalt_height
     }
 
@@ -50,6 +53,7 @@ impl StreamPosition {
         match event {
             Event::Status(_) => {}
             Event::Saved(_) => self.cursor.saved += 1,
+            Event::Confirmed(_) => self.cursor.confirmed = self.cursor.confirmed.map(|next| next + 1),
             Event::Paid(request) => {
                 self.advance_past_payment(request.withdrawal.as_ref().and_then(|it| it.payment))
             }
@@ -83,6 +87,8 @@ impl StreamPosition {
         while let Some((seq, _)) = self.sent.pop_back_if(is_undone) {
             self.cursor.paid = self.cursor.paid.min(seq.0);
         }
+        // A payment that is reported again is confirmed again.
+        self.cursor.confirmed = self.cursor.confirmed.map(|next| next.min(self.cursor.paid));
         (self.end, self.basalt_height) = (end, basalt_height);
     }
 }
@@ -99,7 +105,7 @@ mod tests {
 
     use super::*;
 
-    const ALL: Cursor = Cursor { saved: 4, paid: 4 };
+    const ALL: Cursor = Cursor { saved: 4, paid: 4, confirmed: Some(4) };
 
     /// Four payments, each in the payout that `payouts` names.
     fn paid_by(payouts: [u8; 4]) -> impl Fn(Seq) -> Option<Payment> {
@@ -111,22 +117,22 @@ mod tests {
 
     #[test]
     fn payments_that_a_reorg_has_moved_to_another_payout_are_told_again_though_their_count_never_fell() {
-        let mut position = StreamPosition::new(Cursor { saved: 4, paid: 0 }, ALL);
+        let mut position = StreamPosition::new(Cursor { saved: 4, paid: 0, confirmed: Some(0) }, ALL);
         (0..4).map(Seq).map(paid_by([1, 2, 2, 3])).for_each(|payment| position.advance_past_payment(payment));
 
         position.rewind_after_reorg(ALL, None, paid_by([1, 2, 2, 3]));
-        assert_eq!(position.cursor(), ALL);
+        assert_eq!(position.cursor(), Cursor { confirmed: Some(0), ..ALL });
         position.rewind_after_reorg(ALL, None, paid_by([1, 7, 7, 7]));
         assert_eq!(position.cursor().paid, 1);
     }
 
     #[test]
     fn a_cursor_goes_back_when_the_count_falls_but_not_because_this_node_lags_the_last() {
-        let mut position = StreamPosition::new(ALL, Cursor { saved: 4, paid: 3 });
+        let mut position = StreamPosition::new(ALL, Cursor { saved: 4, paid: 3, confirmed: Some(3) });
 
-        position.rewind_after_reorg(Cursor { saved: 4, paid: 3 }, None, |_| None);
+        position.rewind_after_reorg(Cursor { saved: 4, paid: 3, confirmed: Some(3) }, None, |_| None);
         assert_eq!(position.cursor(), ALL);
-        position.rewind_after_reorg(Cursor { saved: 4, paid: 2 }, None, |_| None);
-        assert_eq!(position.cursor().paid, 2);
+        position.rewind_after_reorg(Cursor { saved: 4, paid: 2, confirmed: Some(2) }, None, |_| None);
+        assert_eq!(position.cursor(), Cursor { saved: 4, paid: 2, confirmed: Some(2) });
     }
 }

@@ -41,7 +41,8 @@ impl View<'_> {
         };
         let paid = self.custody.baton().copied().map_or(0, agreed);
         let pending = self.custody.pending_baton().map_or(0, agreed);
-        Counts { recorded, saved, accepted: pending.max(paid), paid }
+        let confirmed = self.custody.buried_payments().unwrap_or_default().0.min(paid);
+        Counts { recorded, saved, accepted: pending.max(paid), paid, confirmed }
     }
 
     pub(in crate::http) fn basalt_height(&self) -> Option<BasaltHeight> {

@@ -1,0 +1,46 @@
+//! Following money to the end, and finding it again.
+
+use api::{Event, EventStream};
+
+use crate::http::{answer, recipient, signer};
+use crate::network::{Network, TIMEOUT};
+
+/// The next event that is about a withdrawal.
+async fn next(stream: &mut EventStream) -> Event {
+    let reading = async {
+        loop {
+            match stream.next().await.unwrap().unwrap() {
+                Event::Status(_) => {}
+                event => return event,
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, reading).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_payment_is_confirmed_at_six_confirmations_and_not_at_five() {
+    let network = Network::running().await;
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    let request = signer(&network).await(0, recipient(), 1_000);
+    let mut stream = answer(async || node.events(None).await).await.unwrap();
+    basalt.pause().await.unwrap();
+    answer(async || node.submit(&request).await).await.unwrap();
+    network.until("device-1", "it is pending", |status| status.withdrawals.accepted == 1).await;
+    basalt.mine(5).await.unwrap();
+    assert!(matches!(next(&mut stream).await, Event::Saved(_)));
+    let Event::Paid(paid) = next(&mut stream).await else { panic!("it was not paid") };
+    let fifth = paid.withdrawal.unwrap().payment.unwrap().basalt_height.unwrap().plus(4);
+    let status = network.until("device-1", "five blocks", |status| status.basalt_height == Some(fifth)).await;
+    assert_eq!(status.withdrawals.confirmed, 0);
+
+    let elsewhere = network.client("producer-1");
+    let resumed = answer(async || elsewhere.events(stream.cursor()).await).await.unwrap();
+    basalt.mine(1).await.unwrap();
+    for mut stream in [stream, resumed] {
+        let Event::Confirmed(confirmed) = next(&mut stream).await else { panic!("it was not confirmed") };
+        assert_eq!(confirmed.id, request.id());
+        assert_eq!(confirmed.withdrawal.unwrap().payment.unwrap().confirmations, 6);
+        assert_eq!(stream.cursor().unwrap().to_string(), "1-1-1");
+    }
+}
