@@ -20,6 +20,9 @@ pub struct Error {
     /// payment under a new nonce. While this is false, either send the same request again or sign under the same nonce.
     #[serde(rename = "final")]
     pub is_final: bool,
+    /// Whether the code is `nonce_used` because the account cancelled the request.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cancelled: bool,
 }
 
 /// Why a call failed.
@@ -79,7 +82,14 @@ impl Error {
             what_to_do,
             retryable: code.is_retryable(),
             is_final: code == ErrorCode::NonceUsed,
+            cancelled: false,
         }
+    }
+
+    /// The error for a request whose nonce a saved cancellation has used.
+    pub fn cancelled() -> Self {
+        let message = "this request was cancelled, so it will never be recorded or paid";
+        Self { cancelled: true, ..Self::new(ErrorCode::NonceUsed, message) }
     }
 
     /// Whether the trouble is the node's, so that the call can be repeated at once. The other retryable errors wait

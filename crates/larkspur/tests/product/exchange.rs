@@ -3,7 +3,7 @@
 use api::{Event, EventStream};
 
 use crate::http::{answer, recipient, signer};
-use crate::network::{Network, TIMEOUT};
+use crate::network::{Network, RECIPIENT, TIMEOUT};
 
 /// The next event that is about a withdrawal.
 async fn next(stream: &mut EventStream) -> Event {
@@ -42,5 +42,25 @@ async fn a_payment_is_confirmed_at_six_confirmations_and_not_at_five() {
         assert_eq!(confirmed.id, request.id());
         assert_eq!(confirmed.withdrawal.unwrap().payment.unwrap().confirmations, 6);
         assert_eq!(stream.cursor().unwrap().to_string(), "1-1-1");
+    }
+}
+
+#[tokio::test]
+async fn a_cancelled_withdrawal_says_so_and_one_that_lost_to_another_payment_does_not() {
+    let network = Network::running().await;
+    let (node, sign) = (network.client("device-1"), signer(&network).await);
+    let waiting = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    let id = waiting["id"].as_str().unwrap();
+    network.run(&["wallet", "cancel", id, "--wait"]).await.unwrap();
+    answer(async || node.submit(&sign(1, recipient(), 1_000)).await).await.unwrap();
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+
+    assert_eq!(network.run(&["wallet", "status", id]).await.unwrap_err(), api::Error::cancelled());
+    for (request, cancelled) in
+        [(sign(0, recipient(), 100_000_000), true), (sign(1, recipient(), 2_000), false)]
+    {
+        let refusal = answer(async || node.submit(&request).await).await.unwrap_err();
+        let api::ClientError::Api(error) = refusal else { panic!("{refusal}") };
+        assert_eq!((error.is_final, error.cancelled), (true, cancelled));
     }
 }

@@ -60,6 +60,18 @@ impl Wallet {
         if let Some(status) = find().await?.filter(|status| status.waiting.is_none() || signed.is_none()) {
             return Ok(status);
         }
+        // The chain never saw a cancelled request, but the wallet knows its nonce.
+        if let Name::Id(id) = name
+            && let Ok(Some(Request { account, nonce, .. })) =
+                super::outbox::Outbox::new(&self.key_file).find(id)
+            && self
+                .node
+                .request(chain::Action::Cancel.id(account, nonce))
+                .await?
+                .is_some_and(|it| it.is_saved())
+        {
+            return Err(api::Error::cancelled().into());
+        }
         self.node.submit(signed.ok_or_else(unknown)?).await?;
         Ok(find().await?.ok_or_else(unknown)?)
     }
