@@ -95,6 +95,9 @@ pub struct Api {
     pub listen: SocketAddr,
     /// What one client address may ask in a second. A node with `testing = true` has no such limit.
     pub calls_per_second: NonZeroU32,
+    /// The origins whose web pages may call the API, such as `https://wallet.example`, or `*` for all. None of them
+    /// may call the operator's routes.
+    pub cors_origins: Vec<String>,
 }
 
 /// A Basalt server that this node's operator trusts.
@@ -195,7 +198,11 @@ impl Default for Elections {
 
 impl Default for Api {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 7780).into(), calls_per_second: CALLS_PER_SECOND }
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 7780).into(),
+            calls_per_second: CALLS_PER_SECOND,
+            cors_origins: Vec::new(),
+        }
     }
 }
 

@@ -122,7 +122,11 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         rigs: genesis.advertised.contains(&secret.key()).then_some(rig).into_iter().collect(),
         elections: Default::default(),
         p2p,
-        api: Api { listen: api, calls_per_second: NonZeroU32::new(10_000_000).expect("it is not zero") },
+        api: Api {
+            listen: api,
+            calls_per_second: NonZeroU32::new(10_000_000).expect("it is not zero"),
+            ..Api::default()
+        },
         basalt: Basalt { url: format!("http://{basalt}"), p2p: None },
         faults: Default::default(),
     }

@@ -1,6 +1,7 @@
 //! Following money to the end, and finding it again.
 
 use api::{Event, EventStream};
+use reqwest::Method;
 
 use crate::http::{answer, recipient, signer};
 use crate::network::{Network, RECIPIENT, TIMEOUT};
@@ -62,5 +63,42 @@ async fn a_cancelled_withdrawal_says_so_and_one_that_lost_to_another_payment_doe
         let refusal = answer(async || node.submit(&request).await).await.unwrap_err();
         let api::ClientError::Api(error) = refusal else { panic!("{refusal}") };
         assert_eq!((error.is_final, error.cancelled), (true, cancelled));
+    }
+}
+
+/// Changes a node's API settings, for its next start.
+fn configure(network: &Network, node: &str, change: impl FnOnce(&mut node::config::Api)) {
+    let file = format!("{node}.toml");
+    let mut config: node::Config = toml::from_str(&network.read(&file)).unwrap();
+    change(&mut config.api);
+    network.write(&file, &config.to_toml().unwrap());
+}
+
+#[tokio::test]
+async fn only_a_configured_origin_may_call_from_a_browser_and_never_an_operators_route() {
+    const WALLET: &str = "https://wallet.example";
+    let mut network = Network::founded().await;
+    configure(&network, "device-2", |api| api.cors_origins = vec![WALLET.into()]);
+    configure(&network, "device-3", |api| api.cors_origins = vec!["*".into()]);
+    for node in ["device-1", "device-2", "device-3"] {
+        network.start(node);
+        network.until(node, "anything", |_| true).await;
+    }
+
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for (node, origin, method, path, is_allowed) in [
+        ("device-1", WALLET, Method::GET, "/v1/status", false),
+        ("device-2", WALLET, Method::GET, "/v1/status", true),
+        ("device-2", WALLET, Method::GET, "/v1/requests/nonsense", true),
+        ("device-2", WALLET, Method::OPTIONS, "/v1/requests", true),
+        ("device-2", "https://wallet.example.org", Method::GET, "/v1/status", false),
+        ("device-3", WALLET, Method::GET, "/v1/status", true),
+        ("device-3", WALLET, Method::OPTIONS, "/v1/operator/vote", false),
+        ("device-3", WALLET, Method::POST, "/v1/operator/vote", false),
+    ] {
+        let answer =
+            http.request(method, network.url(node) + path).header("origin", origin).send().await.unwrap();
+        let allowed = answer.headers().get("access-control-allow-origin").map(|it| it.to_str().unwrap());
+        assert_eq!(allowed, is_allowed.then_some(origin), "{node} {origin} {path}");
     }
 }

@@ -52,6 +52,10 @@ impl Cookie {
     }
 }
 
+pub(super) fn is_operator_path(path: &str) -> bool {
+    OPERATOR_PATHS.iter().any(|prefix| path.starts_with(prefix))
+}
+
 /// Refuses a call to an operator's route that lacks the cookie, before its body is read.
 pub(super) async fn require(
     State(cookie): State<Cookie>,
@@ -59,7 +63,7 @@ pub(super) async fn require(
     request: Request,
     next: Next,
 ) -> Response {
-    if OPERATOR_PATHS.iter().any(|prefix| route.as_str().starts_with(prefix)) && !cookie.is_in(&request) {
+    if is_operator_path(route.as_str()) && !cookie.is_in(&request) {
         let failure = HttpError::new(ErrorCode::Unauthorized, "only the node's operator may call this");
         return ([(WWW_AUTHENTICATE, "Bearer")], failure).into_response();
     }

@@ -3,6 +3,7 @@
 
 mod app;
 mod cookie;
+mod cors;
 mod error;
 mod limits;
 mod listener;
@@ -39,6 +40,7 @@ pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::A
         .layer(middleware::from_fn_with_state(rates.clone(), limits::admit))
         .layer(middleware::map_response(error::into_json_error))
         .with_state(app.clone());
+    let router = cors::allow(router, config.cors_origins);
     tokio::join!(
         listener::accept(listener, router, ConnectionLimiter::new(limits::limits(testing))),
         app.monitor.watch(&app.node),

@@ -98,7 +98,7 @@ impl ManagedNode {
             rigs,
             elections: wiring.elections,
             p2p: wiring.p2p,
-            api: Api { listen: wiring.api, calls_per_second: CALLS_PER_SECOND },
+            api: Api { listen: wiring.api, calls_per_second: CALLS_PER_SECOND, ..Api::default() },
             basalt: wiring.basalt,
             faults: wiring.faults,
         };
