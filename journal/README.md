@@ -44,6 +44,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
 - [history](history.md): what a long history costs, and what only seemed to.
 - [api](api.md): answers that stay true.
+- [search-index](search-index.md): an optional index that never has to undo anything.
 - [final-answers](final-answers.md): when a request is dead, and signing again is safe.
 - [client-mistakes](client-mistakes.md): ways in which a careful client still paid twice, never, or to the vault.
 - [request-fees](request-fees.md): what a request pays, floods that pay, and repricing.

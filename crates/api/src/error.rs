@@ -37,6 +37,8 @@ pub enum ErrorCode {
     Unauthorized,
     /// This node knows of no such thing. A request that it does not know may be waiting at another.
     NotFound,
+    /// The call needs the optional index, which this node does not keep.
+    NoIndex,
     /// The body is too large, or names too many things.
     TooLarge,
     /// This client calls too often.
@@ -105,7 +107,7 @@ impl ErrorCode {
         match self {
             Self::Malformed => 400,
             Self::Unauthorized => 401,
-            Self::NoSuchRoute | Self::NotFound => 404,
+            Self::NoSuchRoute | Self::NotFound | Self::NoIndex => 404,
             Self::NonceContested | Self::NonceUsed => 409,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
@@ -145,6 +147,7 @@ impl ErrorCode {
             Self::NotFound => {
                 "Check the id. A request that this node does not know may still be recorded, so never sign it again under a new nonce. Send the same signed request again: that is always safe."
             }
+            Self::NoIndex => "Ask a node that has `index = true` under `[api]` in its settings.",
             Self::TooLarge => "Split it into smaller calls.",
             Self::RateLimited => "Wait a second and call again, or run a node of your own.",
             Self::NotReady => "Call again in a few seconds, or ask another node.",

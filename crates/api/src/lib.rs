@@ -15,6 +15,7 @@ mod money;
 mod paging;
 mod requests;
 pub mod schema;
+mod search;
 mod seen;
 mod signers;
 mod status;
@@ -36,6 +37,7 @@ pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use requests::{
     Lookup, Outcome, Payment, RequestStatus, State, Submitted, Waiting, WaitingCause, WithdrawalStatus,
 };
+pub use search::{Entry, EntryKind, SearchQuery};
 pub use seen::{SEEN_HEADER, Seen};
 pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
 pub use status::{

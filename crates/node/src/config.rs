@@ -98,6 +98,8 @@ pub struct Api {
     /// The origins whose web pages may call the API, such as `https://wallet.example`, or `*` for all. None of them
     /// may call the operator's routes.
     pub cors_origins: Vec<String>,
+    /// Whether to keep the index for searches and accounts' histories. A signer does not need it.
+    pub index: bool,
 }
 
 /// A Basalt server that this node's operator trusts.
@@ -202,6 +204,7 @@ impl Default for Api {
             listen: (Ipv4Addr::LOCALHOST, 7780).into(),
             calls_per_second: CALLS_PER_SECOND,
             cors_origins: Vec::new(),
+            index: false,
         }
     }
 }

@@ -116,6 +116,7 @@ async fn every_mistake_is_answered_in_the_one_format_and_a_real_node_has_no_faul
         (Method::GET, "/v1/events?cursor=yesterday", String::new(), ErrorCode::Malformed),
         (Method::GET, "/v1/events?cursur=0-0", String::new(), ErrorCode::Malformed),
         (Method::GET, "/v1/withdrawals?limit=1&state=paid", String::new(), ErrorCode::Malformed),
+        (Method::GET, "/v1/search", String::new(), ErrorCode::Malformed),
         (Method::GET, "/v1/genesis?limit=1", String::new(), ErrorCode::Malformed),
         (Method::POST, "/v1/requests/lookup?limit=1", r#"{"ids": []}"#.into(), ErrorCode::Malformed),
         (Method::POST, "/v1/requests", "{".into(), ErrorCode::Malformed),

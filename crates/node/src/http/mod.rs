@@ -5,6 +5,7 @@ mod app;
 mod cookie;
 mod cors;
 mod error;
+mod index;
 mod limits;
 mod listener;
 mod memory;
@@ -18,10 +19,12 @@ mod view;
 use std::sync::Arc;
 
 use axum::middleware;
+use store::SharedStore;
 use tokio::net::TcpListener;
 
 use self::app::App;
 pub(crate) use self::cookie::Cookie;
+use self::index::Index;
 use self::limits::ClientRateLimits;
 pub(crate) use self::listener::listen;
 use self::monitor::Monitor;
@@ -29,10 +32,18 @@ use crate::{Handle, config};
 use p2p::connection_limiter::ConnectionLimiter;
 
 /// Serves until it is dropped.
-pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::Api, cookie: Cookie) {
+pub(crate) async fn serve(
+    listener: TcpListener,
+    node: Handle,
+    config: config::Api,
+    cookie: Cookie,
+    store: SharedStore,
+) {
     let testing = node.testing;
     let rates = Arc::new(ClientRateLimits::new((!testing).then_some(config.calls_per_second)));
-    let app = App { monitor: Arc::new(Monitor::new(node.genesis())), genesis_json: Arc::default(), node };
+    let index = config.index.then(|| Index::new(store));
+    let app =
+        App { index, monitor: Arc::new(Monitor::new(node.genesis())), genesis_json: Arc::default(), node };
     let router = routes::all(testing)
         .route_layer(middleware::from_fn_with_state(cookie, cookie::require))
         .layer(middleware::from_fn_with_state(app.node.seen.subscribe(), monotonic_reads::enforce))
@@ -44,6 +55,7 @@ pub(crate) async fn serve(listener: TcpListener, node: Handle, config: config::A
     tokio::join!(
         listener::accept(listener, router, ConnectionLimiter::new(limits::limits(testing))),
         app.monitor.watch(&app.node),
+        futures::future::OptionFuture::from(app.index.as_ref().map(|index| index.follow(&app.node))),
         rates.prune_idle()
     );
 }

@@ -36,6 +36,8 @@ pub(super) struct Wiring {
     pub(super) api: SocketAddr,
     /// Where its API is reached, since `api` may stand for every address of its machine.
     pub(super) api_address: SocketAddr,
+    /// Whether it keeps the search index.
+    pub(super) index: bool,
     pub(super) basalt: Basalt,
     pub(super) elections: Elections,
     /// Whether it has fault controls.
@@ -98,7 +100,12 @@ impl ManagedNode {
             rigs,
             elections: wiring.elections,
             p2p: wiring.p2p,
-            api: Api { listen: wiring.api, calls_per_second: CALLS_PER_SECOND, ..Api::default() },
+            api: Api {
+                listen: wiring.api,
+                calls_per_second: CALLS_PER_SECOND,
+                index: wiring.index,
+                ..Api::default()
+            },
             basalt: wiring.basalt,
             faults: wiring.faults,
         };

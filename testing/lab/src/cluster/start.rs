@@ -104,9 +104,8 @@ impl Cluster {
         let source = Basalt { url: format!("http://{}", site.address), p2p };
         let faults = if testing { opening_faults(options)? } else { Faults::default() };
         let mut nodes = Vec::new();
-        for (id, at, wiring) in
-            wire(scenario, &sites(scenario, options, layout, &mut ports)?, keyring, &source, testing, &faults)
-        {
+        let sites = sites(scenario, options, layout, &mut ports)?;
+        for (id, at, wiring) in wire(scenario, options, &sites, keyring, &source, testing, &faults) {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
             let service = service(program.clone(), &managed::dir_name(id), at)?;
@@ -236,6 +235,7 @@ fn opening_faults(Options { derivation, dir, .. }: &Options) -> std::io::Result<
 
 fn wire(
     scenario: &Scenario,
+    options: &Options,
     sites: &[(NodeId, [Site; 2])],
     keyring: Keyring,
     basalt: &Basalt,
@@ -259,6 +259,8 @@ fn wire(
                 p2p,
                 api: api.listen,
                 api_address: api.address,
+                // The dashboard that people are sent to needs the index for its search.
+                index: place == 0 && options.api_address.is_some(),
                 basalt,
                 elections,
                 testing,

@@ -9,6 +9,7 @@ mod metrics;
 mod money;
 mod operator;
 mod requests;
+mod search;
 mod signers;
 mod status;
 
@@ -40,6 +41,8 @@ pub(super) fn all(testing: bool) -> Router<App> {
     let long_answers = OpenApiRouter::new()
         .routes(routes!(requests::lookup))
         .routes(routes!(requests::withdrawals))
+        .routes(routes!(search::search))
+        .routes(routes!(search::account_history))
         .routes(routes!(money::coins))
         .routes(routes!(signers::committees))
         .routes(routes!(signers::election))

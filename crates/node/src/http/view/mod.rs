@@ -3,6 +3,7 @@
 mod blocks;
 mod money;
 mod queue;
+mod search;
 mod signers;
 mod status;
 

@@ -1,0 +1,68 @@
+//! An account's history, and finding payments by what a client knows of them.
+
+use bitcoin::{OutPoint, Txid};
+use chain::Reference;
+use primitives::{Bech32Key, Height, Sats};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::RequestStatus;
+
+/// What to search for. Give exactly one of `reference`, `recipient` and `txid`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SearchQuery {
+    /// Finds the requests that were signed with this reference.
+    #[param(value_type = Option<String>)]
+    pub reference: Option<Reference>,
+    /// Narrows `reference` to the requests of one account, since anyone can use any reference.
+    #[param(value_type = Option<String>)]
+    pub account: Option<Bech32Key>,
+    /// Finds the withdrawals to this Basalt address.
+    pub recipient: Option<String>,
+    /// Finds the withdrawals that this Basalt transaction pays, or the deposits that it made.
+    #[param(value_type = Option<String>)]
+    pub txid: Option<Txid>,
+}
+
+/// A deposit or a request, in an account's history or in the results of a search.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Entry {
+    /// What happened.
+    pub kind: EntryKind,
+    /// The Larkspur block that records it.
+    pub height: Height,
+    /// The account that was credited with the deposit, or that signed the request.
+    #[schema(value_type = String)]
+    pub account: Bech32Key,
+    /// The account that received it, if it is a transfer.
+    #[schema(value_type = Option<String>)]
+    pub to: Option<Bech32Key>,
+    /// What the recipient got. Fees are not included.
+    pub amount: Sats,
+    /// The reference that the request was signed with, if any.
+    pub reference: Option<String>,
+    /// The output that paid the vault, if it is a deposit.
+    #[schema(value_type = Option<String>)]
+    pub deposit: Option<OutPoint>,
+    /// Where the request is now, unless it is a deposit.
+    pub request: Option<RequestStatus>,
+}
+
+/// What an entry records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EntryKind {
+    /// A credit for a payment to the vault.
+    Deposit,
+    /// A payment to another Larkspur account.
+    Transfer,
+    /// A payment on Basalt.
+    Withdraw,
+    /// A key's candidacy for the committee.
+    Advertise,
+    /// A cancellation.
+    Cancel,
+    /// A vote to lower the usual rate of elections.
+    Vote,
+}

@@ -1,0 +1,66 @@
+//! The routes that need the optional index.
+
+use api::{Entry, ErrorCode, Page, PageQuery, SearchQuery};
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use primitives::Bech32Key;
+
+use crate::http::App;
+use crate::http::error::{HttpError, Result};
+use crate::http::index::{Index, account_term, recipient_term, reference_term};
+use crate::http::limits::ClientQuota;
+use crate::http::view::View;
+
+/// An account's saved deposits and requests, and the transfers to it, newest first.
+///
+/// It needs `api.index`. To page, pass an answer's `next` as `from`.
+#[utoipa::path(get, path = "/accounts/{key}/history", tag = "accounts", params(("key" = String, Path), PageQuery), responses((status = OK, body = Page<Entry>)))]
+pub(super) async fn account_history(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Path(Bech32Key(key)): Path<Bech32Key>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<Entry>>> {
+    quota.spend_on(page.length())?;
+    read(&app, move |view, index| view.matches(index, account_term(key), page)).await
+}
+
+/// Find saved requests and deposits by reference, recipient or Basalt transaction, newest first.
+///
+/// It needs `api.index`. To page, pass an answer's `next` as `from`. A request that is not found may still be recorded.
+#[utoipa::path(get, path = "/search", tag = "requests", params(SearchQuery, PageQuery), responses((status = OK, body = Page<Entry>)))]
+pub(super) async fn search(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Query(SearchQuery { reference, account, recipient, txid }): Query<SearchQuery>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<Entry>>> {
+    quota.spend_on(page.length())?;
+    let term = match (reference, account, recipient, txid) {
+        (Some(reference), account, None, None) => reference_term(&reference, account.map(|key| key.0)),
+        (None, None, Some(address), None) => recipient_term(&api::script_of(&address)?),
+        (None, None, None, Some(txid)) => {
+            return read(&app, move |view, index| view.transaction(index, txid, page)).await;
+        }
+        _ => {
+            let message =
+                "give one of `reference`, `recipient` and `txid`; `account` goes only with `reference`";
+            return Err(HttpError::new(ErrorCode::Malformed, message));
+        }
+    };
+    read(&app, move |view, index| view.matches(index, term, page)).await
+}
+
+/// Completes the index in the same step as the read, so that an answer never lacks what the node has called saved.
+async fn read(
+    app: &App,
+    read: impl FnOnce(&View, &Index) -> Page<Entry> + Send + 'static,
+) -> Result<Json<Page<Entry>>> {
+    let index = app.index.clone();
+    let answer = app.read(move |view| match index {
+        Some(index) if view.complete(&index) => Ok(Json(read(view, &index))),
+        Some(_) => Err(HttpError::new(ErrorCode::NotReady, "this node is still building its index")),
+        None => Err(HttpError::new(ErrorCode::NoIndex, "this node keeps no index")),
+    });
+    answer.await?
+}

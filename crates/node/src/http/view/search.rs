@@ -1,0 +1,89 @@
+//! The index's results as the API shows them, newest first.
+
+use api::{Entry, EntryKind, Page, PageQuery, RequestStatus};
+use bitcoin::Txid;
+use chain::Action;
+use primitives::{Bech32Key, Height, Seq};
+
+use super::View;
+use super::queue::Queue;
+use crate::http::index::{self, Index, Item, Term};
+
+impl View<'_> {
+    /// Whether the index is complete, after one more step.
+    pub(in crate::http) fn complete(&self, index: &Index) -> bool {
+        index.step(self.chain, self.custody)
+    }
+
+    pub(in crate::http) fn matches(&self, index: &Index, term: Term, page: PageQuery) -> Page<Entry> {
+        let (queue, mut positions) = (self.queue(), index.positions(term, page.from.unwrap_or(u64::MAX)));
+        let items = positions.by_ref().take(page.length()).filter_map(|position| index.item(position));
+        let items = items.map(|(height, item)| entry(&queue, height, item)).collect();
+        Page { items, next: positions.next() }
+    }
+
+    /// The withdrawals that a payout pays, or else the deposits that the transaction made.
+    pub(in crate::http) fn transaction(&self, index: &Index, txid: Txid, page: PageQuery) -> Page<Entry> {
+        let Some(payout) = index.payout(self.custody, txid) else {
+            return self.matches(index, index::deposit_term(txid), page);
+        };
+        let queue = self.queue();
+        let end =
+            payout.end.0.min(queue.counts.accepted).min(page.from.unwrap_or(u64::MAX).saturating_add(1));
+        let start = end.saturating_sub(page.length() as u64).max(payout.first.0);
+        let paid = queue.withdrawals(Seq(start), end.saturating_sub(start) as usize);
+        Page {
+            items: paid.into_iter().rev().filter_map(withdrawal_entry).collect(),
+            next: (start > payout.first.0).then(|| start - 1),
+        }
+    }
+}
+
+fn entry(queue: &Queue, height: Height, item: Item) -> Entry {
+    let plain = |kind, account, amount| Entry {
+        kind,
+        height,
+        account: Bech32Key(account),
+        to: None,
+        amount,
+        reference: None,
+        deposit: None,
+        request: None,
+    };
+    let request = match item {
+        Item::Credit(credit) => {
+            return Entry {
+                deposit: Some(credit.deposit),
+                ..plain(EntryKind::Deposit, credit.account, credit.amount)
+            };
+        }
+        Item::Request(request) => request,
+    };
+    let (kind, to) = match request.action {
+        Action::Transfer { to, .. } => (EntryKind::Transfer, Some(Bech32Key(to))),
+        Action::Withdraw { .. } => (EntryKind::Withdraw, None),
+        Action::Advertise { .. } => (EntryKind::Advertise, None),
+        Action::Cancel => (EntryKind::Cancel, None),
+        Action::Vote { .. } => (EntryKind::Vote, None),
+    };
+    Entry {
+        to,
+        reference: (!request.reference.is_empty()).then(|| request.reference.to_string()),
+        request: queue.request(request.id()),
+        ..plain(kind, request.account, request.action.amount())
+    }
+}
+
+fn withdrawal_entry(request: RequestStatus) -> Option<Entry> {
+    let withdrawal = request.withdrawal.as_ref()?;
+    Some(Entry {
+        kind: EntryKind::Withdraw,
+        height: request.height?,
+        account: Bech32Key(withdrawal.account),
+        to: None,
+        amount: withdrawal.amount,
+        reference: withdrawal.reference.clone(),
+        deposit: None,
+        request: Some(request),
+    })
+}
