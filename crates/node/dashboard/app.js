@@ -3,6 +3,7 @@
 import { card, h, pill, render } from "./dom.js";
 import { count, duration, plural, sentence } from "./format.js";
 import { overview } from "./overview.js";
+import { results } from "./search.js";
 import { withdrawal } from "./withdrawal.js";
 
 const REFRESH_MS = 1000;
@@ -47,6 +48,8 @@ async function load() {
     genesis ??= await get("genesis");
     const id = location.hash.match(/^#\/withdrawal\/(.+)$/)?.[1];
     const context = { get, history, status, genesis };
+    const [, text, from] = location.hash.match(/^#\/search\/([^/]+)(?:\/(\d+))?$/) ?? [];
+    if (text) return { status, content: await results(context, decodeURIComponent(text), from) };
     return { status, content: await (id ? withdrawal(context, id) : overview(context)) };
   } catch (error) {
     if (!error.what_to_do) return { status: { ...status, standing: "unreachable", reason: "this node does not answer" } };
@@ -111,7 +114,7 @@ async function refresh() {
 
 search.addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = `#/withdrawal/${encodeURIComponent(search.elements.id.value.replace(/[\s#,]/g, ""))}`;
+  location.hash = `#/search/${encodeURIComponent(search.elements.id.value.replace(/\s/g, ""))}`;
   search.reset();
 });
 addEventListener("hashchange", () => {

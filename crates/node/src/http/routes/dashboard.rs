@@ -15,7 +15,7 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html", include_str!("../../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("logo.svg", "image/svg+xml"),
@@ -24,6 +24,7 @@ const FILES: [(&str, &str, &str); 10] = [
     asset!("dom.js", "text/javascript"),
     asset!("format.js", "text/javascript"),
     asset!("overview.js", "text/javascript"),
+    asset!("search.js", "text/javascript"),
     asset!("signers.js", "text/javascript"),
     asset!("withdrawal.js", "text/javascript"),
 ];

@@ -1,0 +1,80 @@
+// What a search finds: a request by its id or number, or a list by account, recipient, transaction or reference.
+
+import { card, h, pill, table } from "./dom.js";
+import { STATES, btc, count, short } from "./format.js";
+import { withdrawal } from "./withdrawal.js";
+
+const PAGE = 25;
+const KINDS = {
+  deposit: "Deposit",
+  transfer: "Transfer",
+  withdraw: "Withdrawal",
+  advertise: "Advertisement",
+  cancel: "Cancellation",
+  vote: "Vote",
+};
+
+export async function results(context, text, from) {
+  let lacksIndex;
+  const find = (path) =>
+    context.get(path).catch((error) => {
+      if (error.retryable !== false) throw error;
+      lacksIndex ||= error.code === "no_index";
+    });
+
+  // Text can have several meanings: a reference may look like a number or a txid. All that match are shown.
+  const encoded = encodeURIComponent(text);
+  const isHash = /^[0-9a-f]{64}$/i.test(text);
+  const number = text.replace(/[#,]/g, "");
+  const isNumber = /^\d{1,15}$/.test(number);
+  const request = (isHash || isNumber) && (await find(isHash ? `requests/${text}` : `withdrawals/${number}`));
+  const lists = [
+    /^lark1/i.test(text) && ["History of the account", `accounts/${encoded}/history?`],
+    isHash && ["In this Basalt transaction", `search?txid=${encoded}&`],
+    !isHash && text.length > 25 && ["Withdrawals to this address", `search?recipient=${encoded}&`],
+    ["With this reference", `search?reference=${encoded}&`],
+  ];
+  const cards = [];
+  for (const [title, path] of lists.filter(Boolean)) {
+    const page = await find(`${path}limit=${PAGE}${from ? `&from=${from}` : ""}`);
+    if (page?.items.length) cards.push(list(title, text, page));
+  }
+
+  const back = h("a.back", { href: "#/" }, "← Overview");
+  if (request && !from) {
+    const [, ...found] = await withdrawal(context, request.id);
+    return [back, ...cards, ...found];
+  }
+  const advice = lacksIndex
+    ? "This node keeps no index, so it finds a request only by its id or its number."
+    : "Until it is saved, a request can be found only by its id or its number. One that is not found may still be paid.";
+  if (!cards.length) cards.push(card("hero.full", "Search", null, h("p.answer", "Not found"), h("p.detail", advice)));
+  return [back, ...cards];
+}
+
+const link = (text, label) => h("a", { href: `#/search/${encodeURIComponent(text)}` }, h("code", label ?? short(text, 7)));
+
+function kind({ kind, request }) {
+  if (!request) return KINDS[kind];
+  const number = request.withdrawal ? ` #${count(request.withdrawal.seq)}` : "";
+  return h("a", { href: `#/withdrawal/${request.id}` }, KINDS[kind] + number);
+}
+
+function recipient({ account, to, deposit, request }) {
+  const name = deposit ? account : (to ?? request?.withdrawal?.address);
+  return name && link(name);
+}
+
+function list(title, text, { items, next }) {
+  const columns = [
+    ["What", "", kind],
+    ["From", "wide", ({ account, deposit }) => link(deposit?.split(":")[0] ?? account)],
+    ["To", "wide", recipient],
+    ["Reference", "wide", ({ reference }) => reference && link(reference, short(reference, 10))],
+    ["Block", "number.wide", ({ height }) => count(height)],
+    ["Amount", "number", ({ amount }) => btc(amount, 8, 8)],
+    ["State", "number", ({ request: it }) => (it ? pill(it.state, STATES[it.state].split(" ")[0]) : pill("paid", "Credited"))],
+  ];
+  const older = next !== null && h("a", { href: `#/search/${encodeURIComponent(text)}/${next}` }, "Older →");
+  return card("full", title, older, h("p.detail", h("code", text)), table(columns, items));
+}
