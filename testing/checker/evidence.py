@@ -198,7 +198,7 @@ class Evidence:
 
     @cached_property
     def payouts(self):
-        """The whole tree of the baton's descent, by txid. Places are counted, not read from the marks."""
+        """The whole tree of the baton's descent, by txid. Places are counted, not read from the commitments."""
         paid_before, payouts = {self.first_baton: 0}, {}
         for tx in self.transactions.values():
             start = paid_before.get(tx.inputs[0].spends)
@@ -233,15 +233,15 @@ class Evidence:
         return [payout for txid, payout in self.payouts.items() if txid in self.mined_at]
 
     @cached_property
-    def marks(self):
-        """For each Basalt height, the mark of the newest baton. The first baton's is made up from genesis."""
-        params, marks = self.genesis["params"], []
-        mark = formats.Mark(0, 0, "", 0, params["opening_price"], params["opening_deposit_fee"])
+    def commitments(self):
+        """For each Basalt height, the commitment of the newest baton. The first baton's is made up from genesis."""
+        params, commitments = self.genesis["params"], []
+        commitment = formats.Commitment(0, 0, "", 0, params["opening_price"], params["opening_deposit_fee"])
         for block in self.basalt:
             for tx in block.transactions:
-                mark = (tx.txid in self.payouts and formats.Mark.of(tx)) or mark
-            marks.append(mark)
-        return marks
+                commitment = (tx.txid in self.payouts and formats.Commitment.of(tx)) or commitment
+            commitments.append(commitment)
+        return commitments
 
     @cached_property
     def paid_by(self):

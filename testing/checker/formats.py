@@ -1,4 +1,4 @@
-"""What docs/formats.md and docs/api.md say: the election, a signer set's address, the mark, the memo, a request's id."""
+"""What docs/formats.md and docs/api.md say: the election, a signer set's address, the commitment, the memo, a request's id."""
 
 import struct
 from collections import Counter
@@ -118,7 +118,7 @@ def elect(genesis, blocks):
     return sets
 
 
-class Mark(NamedTuple):
+class Commitment(NamedTuple):
     """A payout's second output: how far the queue is paid, the Larkspur block that it relies on, and what users pay."""
 
     paid: int
@@ -135,7 +135,7 @@ class Mark(NamedTuple):
         data = script[{b"\x4c": 3, b"\x4d": 4}.get(script[1:2], 2) :]
         if len(data) < 67 or not data.startswith(b"LKB") or script != b"\x6a" + push(data):
             return None
-        return Mark(*struct.unpack("<QQ", data[3:19]), data[19:51].hex(), *struct.unpack("<QII", data[51:67]), data[67:])
+        return Commitment(*struct.unpack("<QQ", data[3:19]), data[19:51].hex(), *struct.unpack("<QII", data[51:67]), data[67:])
 
     def script(self):
         queue = struct.pack("<QQ", self.paid, self.height) + bytes.fromhex(self.hash)

@@ -4,7 +4,7 @@ from bisect import bisect_right
 
 from basalt import Outpoint
 from fees import fees_by_block
-from formats import Mark
+from formats import Commitment
 
 from .deposits import follow_deposits
 
@@ -57,22 +57,22 @@ def fees_are_exact(run):
 
 
 def prices_follow_the_baton(run):
-    """Each block repeats the price at its buried height, and each mined mark adds up the fees that it has earned."""
-    posted = {(mark.price, mark.paid) for payout in run.payouts.values() if (mark := Mark.of(payout.tx))}
-    posted.add((run.marks[0].price, 0))
+    """Each block repeats the price at its buried height, and each mined commitment adds up the fees that it has earned."""
+    posted = {(commitment.price, commitment.paid) for payout in run.payouts.values() if (commitment := Commitment.of(payout.tx))}
+    posted.add((run.commitments[0].price, 0))
     for block in run.larkspur:
         height, stated = block["basalt_height"], (block["price"], block["paid"])
-        mark = run.marks[min(height, len(run.marks) - 1)]
+        commitment = run.commitments[min(height, len(run.commitments) - 1)]
         # A block that was sealed before a reorg keeps the price that it saw.
-        if stated != (mark.price, mark.paid) and not (height in run.undone and stated in posted):
-            yield "wrong price", f"block {block['height']} has {stated}, and Basalt {mark}"
-    for mark in filter(None, (Mark.of(payout.tx) for payout in run.mined_payouts)):
-        unpaid = run.queue[mark.paid : mark.paid + 1]
-        whole = min([mark.height, len(run.larkspur)] + [each.height - 1 for each in unpaid])
-        rest = run.queue[bisect_right(run.queue, whole, key=lambda each: each.height) : mark.paid]
+        if stated != (commitment.price, commitment.paid) and not (height in run.undone and stated in posted):
+            yield "wrong price", f"block {block['height']} has {stated}, and Basalt {commitment}"
+    for commitment in filter(None, (Commitment.of(payout.tx) for payout in run.mined_payouts)):
+        unpaid = run.queue[commitment.paid : commitment.paid + 1]
+        whole = min([commitment.height, len(run.larkspur)] + [each.height - 1 for each in unpaid])
+        rest = run.queue[bisect_right(run.queue, whole, key=lambda each: each.height) : commitment.paid]
         earned = (run.larkspur[whole - 1]["fees"] if whole else 0) + sum(run.fees[each.id] for each in rest)
-        if mark.fees != earned and run.larkspur_hash(mark.height) == mark.hash:
-            yield "wrong total in a mark", f"{mark} has earned {earned} sat"
+        if commitment.fees != earned and run.larkspur_hash(commitment.height) == commitment.hash:
+            yield "wrong total in a commitment", f"{commitment} has earned {earned} sat"
     return f"{len({block['price'] for block in run.larkspur})} prices in {len(run.larkspur)} blocks"
 
 
@@ -89,7 +89,7 @@ def books_balance(run):
                 held -= sum(run.fee_outputs.get(coin, 0) for coin in tx.coins())
                 owed -= sum(output.sats for output in run.payouts[tx.txid].payments.values())
             owed += claimed[tx.txid]
-        owed, earned = owed - (run.marks[height].fees - earned), run.marks[height].fees
+        owed, earned = owed - (run.commitments[height].fees - earned), run.commitments[height].fees
         if held < owed and height >= run.genesis["basalt"]["height"] and not run.halted:
             yield "holds less than it owes", f"{held} sat against {owed} at Basalt's height {height}"
 
@@ -99,8 +99,8 @@ def books_balance(run):
         if payout and payout.end == len(run.queue) and line["deposits"] == deposits and not run.halted:
             compared += 1
             # A later payout that pays nobody, such as a handover, can still collect the fees of other requests.
-            mark = payout.tx.txid in run.mined_at and Mark.of(payout.tx)
-            owed_then = owed + earned - (mark.fees if mark else earned)
+            commitment = payout.tx.txid in run.mined_at and Commitment.of(payout.tx)
+            owed_then = owed + earned - (commitment.fees if commitment else earned)
             if line["owed"] != owed_then:
                 yield "a node's books differ", f"{line['node']} owes {line['owed']} sat, and the chains say {owed_then}"
     return f"{held} sat held for {owed} owed, after {deposits} deposits; {compared} final statements of nodes agree"

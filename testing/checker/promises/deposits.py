@@ -22,11 +22,11 @@ class Credit:
 
 
 def deposit_fee(run, signers, height):
-    """The fee in the newest mark below a deposit's block, or below the handover that names its address."""
+    """The fee in the newest commitment below a deposit's block, or below the handover that names its address."""
     if signers.epoch > 0:
         moves = ((run.mined_at[payout.tx.txid], run.owner(Outpoint(payout.tx.txid, 0))) for payout in run.mined_payouts)
         height = max(height, next((at for at, to in moves if to and to.epoch >= signers.epoch), len(run.basalt)))
-    return run.marks[max(height - 1, 0)].deposit_fee
+    return run.commitments[max(height - 1, 0)].deposit_fee
 
 
 def follow_deposits(run):

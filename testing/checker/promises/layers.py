@@ -5,7 +5,7 @@ from functools import cache
 from typing import NamedTuple
 
 import taproot
-from formats import Leaf, Mark
+from formats import Leaf, Commitment
 
 WAYS = ("key path", "one-key leaf", "two-key leaf", "normal leaf", "emergency leaf")
 SMALL_ALLOWANCE = 2_500
@@ -83,10 +83,10 @@ def posts_a_price(run, tx):
     The new price may lie anywhere from 3/4 of the fair one to 5/4 of it plus 2 sat/vB.
     """
     baton = tx.inputs[0].spends
-    standing = Mark.of(run.transactions[baton.txid]) if baton.txid in run.payouts else run.marks[0]
-    marks = (Mark.of(payout.tx) for payout in run.payouts.values() if payout.tx.inputs[0].spends == baton and not payout.payments)
+    standing = Commitment.of(run.transactions[baton.txid]) if baton.txid in run.payouts else run.commitments[0]
+    commitments = (Commitment.of(payout.tx) for payout in run.payouts.values() if payout.tx.inputs[0].spends == baton and not payout.payments)
     old = standing.price if standing else 0
-    return any(mark.price >= old * 2 * 3 // 4 or mark.price <= min(old - 1, old * 5 // 8 + 2_000) for mark in marks if mark)
+    return any(commitment.price >= old * 2 * 3 // 4 or commitment.price <= min(old - 1, old * 5 // 8 + 2_000) for commitment in commitments if commitment)
 
 
 def allowance(run, tx):

@@ -3,14 +3,14 @@
 from bisect import bisect_right
 from collections import Counter
 
-from formats import SAVED_DEPTH, Mark
+from formats import SAVED_DEPTH, Commitment
 
 # The final chain does not show the orphans that were once its tip, so it can understate how deep a block was.
 ORPHANS = 3
 
 
 def once_and_in_order(run):
-    """Compares all that left the vault with the queue. It needs neither the baton nor the marks to be right."""
+    """Compares all that left the vault with the queue. It needs neither the baton nor the commitments to be right."""
     paid = []
     for tx in run.vault_spends:
         if tx.txid in run.mined_at:
@@ -49,12 +49,12 @@ def overruled(run):
 
 def is_for_a_lost_branch(run, payout):
     """By the emergency leaf, for a block that is not on the final chain, before any node had called its height sealed."""
-    mark, baton = Mark.of(payout.tx), payout.tx.inputs[0]
-    if mark is None or mark.paid != payout.end or run.larkspur_hash(mark.height) == mark.hash:
+    commitment, baton = Commitment.of(payout.tx), payout.tx.inputs[0]
+    if commitment is None or commitment.paid != payout.end or run.larkspur_hash(commitment.height) == commitment.hash:
         return False
     signers, accepted_ms = run.owner(baton.spends), run.accepted_ms[payout.tx.txid]
     sealed = (line["sealed"][0] for line in run.recorded("status") if line["ms"] < accepted_ms)
-    return signers is not None and signers.emergency.script in baton.witness and max(sealed, default=0) < mark.height
+    return signers is not None and signers.emergency.script in baton.witness and max(sealed, default=0) < commitment.height
 
 
 def pays_only_what_was_asked(run, payout):
@@ -82,15 +82,15 @@ def rivals_exclude_each_other(run):
     for txid, payout in run.payouts.items():
         if txid in lost:
             continue
-        due, mark = run.queue[payout.start : payout.end], Mark.of(payout.tx)
+        due, commitment = run.queue[payout.start : payout.end], Commitment.of(payout.tx)
         if list(payout.payments.values()) != [withdrawal.output for withdrawal in due]:
             yield "does not follow its parent", f"{txid} should pay the places from {payout.start}"
-        elif mark is None or mark.paid != payout.end:
-            yield "wrong mark", f"{txid} pays up to {payout.end} and says {mark}"
-        elif run.larkspur_hash(mark.height) != mark.hash:
-            yield "relies on a lost block", f"{txid}: {mark}"
-        elif due and due[-1].height > mark.height:
-            yield "pays beyond its block", f"{txid}: {mark}"
+        elif commitment is None or commitment.paid != payout.end:
+            yield "wrong commitment", f"{txid} pays up to {payout.end} and says {commitment}"
+        elif run.larkspur_hash(commitment.height) != commitment.hash:
+            yield "relies on a lost block", f"{txid}: {commitment}"
+        elif due and due[-1].height > commitment.height:
+            yield "pays beyond its block", f"{txid}: {commitment}"
     return f"{len(run.payouts)} signed payouts, {len(run.payouts) - len(run.mined_payouts)} of them never mined"
 
 

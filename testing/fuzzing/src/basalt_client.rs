@@ -99,7 +99,7 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     let reply = RUNTIME.block_on(LazyLock::force(&IMPOSTOR).serve(request.clone()));
     let taken = match (&request, &reply) {
         (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Unreachable),
-        (Request::Mempool { .. }, Reply::Mempool(survey)) => survey.is_some(),
+        (Request::Mempool { .. }, Reply::Mempool(snapshot)) => snapshot.is_some(),
         (Request::Broadcast(_), Reply::Broadcast { outcome, .. }) => outcome.is_ok(),
         _ => unreachable!("{reply:?} does not answer {request:?}"),
     };

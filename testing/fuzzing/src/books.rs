@@ -26,7 +26,7 @@ const MOST_BLOCKS: usize = 12;
 /// coin, a claim, and their copies in the undo data each time that they move on or meet the baton.
 const BYTES_PER_BLOCK: usize = 300;
 const BYTES_PER_OUTPUT: usize = 1_200;
-/// What each mark says that a withdrawal paid.
+/// What each commitment says that a withdrawal paid.
 const WITHDRAWAL_FEE: Sats = Sats(2_000);
 /// The books leave out smaller payments.
 const DUST: Amount = Amount::from_sat(330);
@@ -73,8 +73,8 @@ enum Payee {
     Vault(u8),
     /// An amount for each of two accounts, which may be the same one.
     Memo([(bool, u32); 2]),
-    /// The mark that would be right for a payout, or off by so much. An odd one names the second address as skipped.
-    Mark(u8),
+    /// The commitment that would be right for a payout, or off by so much. An odd one names the second address as skipped.
+    Commitment(u8),
     Stranger,
     /// A stranger whose address could be the vault's, for all that the books know.
     Taproot(u8),
@@ -99,7 +99,7 @@ struct Sheet {
 }
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
-    use Payee::{Mark, Memo, Odd, Stranger, Taproot, Vault};
+    use Payee::{Commitment, Memo, Odd, Stranger, Taproot, Vault};
     let tx = |spends_baton, spend, brings, pays| Sketch {
         spends_baton,
         spends: [spend, None, None],
@@ -110,12 +110,13 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let deposit = |epoch| {
         tx(false, None, 90_000, vec![(Vault(epoch), 80_000), (memo(40_000), 0), (Odd(vec![0x51]), 1)])
     };
-    let payout = |epoch| tx(true, None, 0, vec![(Vault(epoch), 900_000), (Mark(0), 0), (Stranger, 9_000)]);
-    let look_alike = tx(false, None, 9_000, vec![(Vault(0), 5_000), (Mark(0), 0), (Stranger, 1_000)]);
+    let payout =
+        |epoch| tx(true, None, 0, vec![(Vault(epoch), 900_000), (Commitment(0), 0), (Stranger, 9_000)]);
+    let look_alike = tx(false, None, 9_000, vec![(Vault(0), 5_000), (Commitment(0), 0), (Stranger, 1_000)]);
     let sweep = |place| tx(false, Some(place), 0, vec![(Vault(1), 70_000)]);
     let to_itself =
         || tx(false, None, 900_000, (0..30).flat_map(|_| [(Taproot(0), 9_000), (memo(100), 0)]).collect());
-    let skipping = tx(true, None, 0, vec![(Vault(2), 900_000), (Mark(1), 0)]);
+    let skipping = tx(true, None, 0, vec![(Vault(2), 900_000), (Commitment(1), 0)]);
     let stories = [
         vec![Step::Mine(vec![to_itself()]), Step::Mine(vec![sweep(3)])],
         vec![Step::Mine(vec![deposit(1)]), Step::Mine(vec![skipping, to_itself()]), Step::TakeBack],
@@ -205,7 +206,7 @@ impl Sheet {
         }
         if tx.inputs.contains(baton) {
             self.named.extend(tx.outputs.first().map(|output| output.script_pubkey.clone()));
-            if matches!(sketch.pays.get(1), Some((Payee::Mark(kind), _)) if kind % 2 == 1) {
+            if matches!(sketch.pays.get(1), Some((Payee::Commitment(kind), _)) if kind % 2 == 1) {
                 self.named.insert(START.1[1].script_pubkey().into());
             }
             (*baton, *paid) = (OutPoint::new(tx.txid, 0), paid_after);
@@ -290,7 +291,7 @@ impl Payee {
             Self::Memo(amounts) => chain::deposit_memo(
                 &amounts.map(|(owner, sats)| (account(owner.into()).key(), Sats(sats.into()))),
             ),
-            Self::Mark(kind) => {
+            Self::Commitment(kind) => {
                 let skipped = &START.1[1..][..usize::from(kind % 2)];
                 // Never below the opening fee, so that each credit can be held against that.
                 let deposit_fee = START.0.params.opening_deposit_fee + Sats(u64::from(*kind));

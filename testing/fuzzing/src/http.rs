@@ -10,7 +10,7 @@ use reqwest::{Client, Response};
 use tokio::runtime::{Builder, Runtime};
 
 /// Some calls wait for news by design, so an answer that takes longer is not waited for.
-const PATIENCE: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(crate) const CREDENTIAL: &str = "fuzzing";
 
@@ -26,7 +26,7 @@ pub(crate) async fn send(server: SocketAddr, input: &[u8]) -> Option<Response> {
     let (path, body) = input.split_at(input.iter().position(|&byte| byte == b'\n').unwrap_or(input.len()));
     let url = reqwest::Url::parse(&format!("http://{server}/{}", str::from_utf8(path).ok()?)).ok()?;
     let request = if body.is_empty() { CLIENT.get(url) } else { CLIENT.post(url).body(body.to_vec()) };
-    match request.header("content-type", "application/json").timeout(PATIENCE).send().await {
+    match request.header("content-type", "application/json").timeout(TIMEOUT).send().await {
         Err(error) if error.is_timeout() || error.is_builder() => None,
         answer => Some(answer.expect("the server neither hangs up nor dies")),
     }

@@ -8,7 +8,7 @@ use chain::Params;
 use primitives::{BasaltHeight, Epoch, Key, Sats, VBytes};
 use vault::Vault;
 
-use crate::Mark;
+use crate::Commitment;
 
 /// An output at one of the vault's addresses.
 #[derive(Clone, Debug)]
@@ -52,8 +52,8 @@ pub struct Spend {
     pub fee_outputs_spent: Sats,
     /// The address that it passes the baton to, if it spends the baton.
     pub baton_to: Option<Epoch>,
-    /// Its mark, if it is a payout.
-    pub mark: Option<Mark>,
+    /// Its commitment, if it is a payout.
+    pub commitment: Option<Commitment>,
     /// Its outputs that leave the vault, by their places in [`VaultHistory::payments`].
     pub payments: Range<usize>,
 }
@@ -114,29 +114,30 @@ impl VaultHistory {
         !is_note && self.epoch_of(&output.script_pubkey).is_none()
     }
 
-    /// The payouts that have a mark, in the chain's order.
-    pub fn marks(&self) -> impl DoubleEndedIterator<Item = (&Spend, Mark)> {
-        self.spends.iter().filter_map(|spend| Some((spend, spend.mark?)))
+    /// The payouts that have a commitment, in the chain's order.
+    pub fn commitments(&self) -> impl DoubleEndedIterator<Item = (&Spend, Commitment)> {
+        self.spends.iter().filter_map(|spend| Some((spend, spend.commitment?)))
     }
 
     /// The users' fees that the newest baton at `height` counts as earned.
     pub fn fees_earned(&self, height: BasaltHeight) -> Sats {
-        self.mark_below(height.plus(1)).map_or(Sats::ZERO, |mark| mark.fees)
+        self.commitment_below(height.plus(1)).map_or(Sats::ZERO, |commitment| commitment.fees)
     }
 
-    /// What a deposit pays: the fee in the newest mark below its block, or below the handover that names its address.
+    /// What a deposit pays: the fee in the newest commitment below its block, or below the handover that names its address.
     pub fn deposit_fee(&self, coin: &Coin, params: &Params) -> Sats {
         let named = || self.spends.iter().find(|spend| spend.baton_to >= Some(coin.epoch));
         let height = match coin.epoch > coin.baton_then {
             true => named().map_or(BasaltHeight(u32::MAX), |handover| handover.height),
             false => coin.made,
         };
-        self.mark_below(height).map_or(params.opening_deposit_fee, |mark| Sats(mark.deposit_fee.into()))
+        self.commitment_below(height)
+            .map_or(params.opening_deposit_fee, |commitment| Sats(commitment.deposit_fee.into()))
     }
 
-    fn mark_below(&self, height: BasaltHeight) -> Option<Mark> {
+    fn commitment_below(&self, height: BasaltHeight) -> Option<Commitment> {
         let below = self.spends.partition_point(|spend| spend.height < height);
-        self.spends.iter().take(below).rev().find_map(|spend| spend.mark)
+        self.spends.iter().take(below).rev().find_map(|spend| spend.commitment)
     }
 
     fn epoch_of(&self, script: &Script) -> Option<Epoch> {
@@ -213,7 +214,7 @@ impl VaultHistory {
             fee_outputs_made,
             fee_outputs_spent,
             baton_to,
-            mark: baton_to.and(Mark::of(transaction)),
+            commitment: baton_to.and(Commitment::of(transaction)),
             payments: first..self.payments.len(),
         });
     }

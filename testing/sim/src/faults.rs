@@ -36,7 +36,7 @@ enum Kind {
     HideBasalt,
     SlowBlocks,
     BasaltReorg,
-    /// One that changes buried marks, and so the prices of Larkspur's newest blocks.
+    /// One that changes buried commitments, and so the prices of Larkspur's newest blocks.
     DeepBasaltReorg,
     LarkspurReorg,
     FeeJump,

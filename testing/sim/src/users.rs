@@ -147,27 +147,27 @@ impl Users {
     }
 
     /// A stranger pays the vault in a transaction that is a copy of the newest payout in all but its inputs: a baton,
-    /// a mark, and one payment more. Only its descent tells it from a real one. False if there is nothing to copy.
+    /// a commitment, and one payment more. Only its descent tells it from a real one. False if there is nothing to copy.
     pub fn forge_baton(&mut self, cluster: &mut Cluster) -> bool {
         let custody = cluster.hosts().find_map(|host| Some(cluster.replica(host)?.custody()));
         let Some(baton) = custody.and_then(|custody| custody.baton()) else { return false };
         // The payment is the faucet's change.
-        let mut mark = b"LKB".to_vec();
-        mark.extend(baton.paid.next().0.to_le_bytes());
-        mark.extend(baton.relies_on.height.0.to_le_bytes());
-        mark.extend(baton.relies_on.hash.0);
-        mark.extend(baton.fees.0.to_le_bytes());
-        mark.extend(
+        let mut commitment = b"LKB".to_vec();
+        commitment.extend(baton.paid.next().0.to_le_bytes());
+        commitment.extend(baton.relies_on.height.0.to_le_bytes());
+        commitment.extend(baton.relies_on.hash.0);
+        commitment.extend(baton.fees.0.to_le_bytes());
+        commitment.extend(
             [baton.prices.rate.sat_per_kvb(), baton.prices.deposit_fee.0]
                 .into_iter()
                 .flat_map(|it| (it as u32).to_le_bytes()),
         );
-        let Ok(mark) = PushBytesBuf::try_from(mark) else { return false };
+        let Ok(commitment) = PushBytesBuf::try_from(commitment) else { return false };
         let payout = cluster.ledger().coins().into_iter().find(|&(coin, _)| coin == baton.outpoint);
         let Some((_, home)) = payout else { return false };
         let outputs = [
             TxOut { value: FORGED_BATON, script_pubkey: home.output.script_pubkey.clone() },
-            TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return(mark) },
+            TxOut { value: Amount::ZERO, script_pubkey: ScriptBuf::new_op_return(commitment) },
         ];
         self.pay_the_vault(cluster, &outputs).is_some()
     }

@@ -8,8 +8,8 @@ use crate::stage::{Play, Stage, TIMEOUT};
 /// The first running device in the newest seal's order.
 async fn coordinator(stage: &Stage) -> NodeId {
     let newest = async || stage.witness().raw_seals(PageQuery::starting_at(0)).await.ok()?.items.pop();
-    let succession = stage.until("there is a seal", newest).await.statement.proposer_order;
-    let mut devices = succession.into_iter().map(|number| NodeId::Device(number.into()));
+    let proposer_order = stage.until("there is a seal", newest).await.statement.proposer_order;
+    let mut devices = proposer_order.into_iter().map(|number| NodeId::Device(number.into()));
     devices.find(|&device| stage.cluster().is_working(device)).unwrap()
 }
 

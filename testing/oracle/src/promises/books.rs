@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use primitives::{BasaltHeight, Key, Sats, VBytes};
 use vault::Tier;
 
-use crate::{Audit, Books, Claims, Coin, Mark, Promise, Records, Totals};
+use crate::{Audit, Books, Claims, Coin, Commitment, Promise, Records, Totals};
 
 /// No coin at an old address is worth more than the most expensive input that could sweep it, at the closing market fee rate.
 pub fn nothing_stranded(Audit { history, .. }: &Audit, records: &Records) -> Promise {
@@ -114,19 +114,21 @@ fn credited_too_soon(Audit { history, .. }: &Audit, records: &Records) -> Vec<St
         .collect()
 }
 
-/// The payouts whose marks misstate the users' fees. A payout has earned those of every block, up to the one that it
+/// The payouts whose commitments misstate the users' fees. A payout has earned those of every block, up to the one that it
 /// relies on, whose withdrawals are all paid, and those of the paid withdrawals of the next block.
 fn miscounts(audit: &Audit, records: &Records) -> Vec<String> {
-    let due = |mark: Mark| {
-        let blocks = records.larkspur.get(..usize::try_from(mark.relies_on.0).ok()?)?;
-        let whole =
-            blocks.iter().take(blocks.partition_point(|block| block.withdrawals <= mark.paid)).next_back();
+    let due = |commitment: Commitment| {
+        let blocks = records.larkspur.get(..usize::try_from(commitment.relies_on.0).ok()?)?;
+        let whole = blocks
+            .iter()
+            .take(blocks.partition_point(|block| block.withdrawals <= commitment.paid))
+            .next_back();
         let (first, fees) = whole.map_or((0, Sats::ZERO), |block| (block.withdrawals, block.fees));
-        let rest = (first..mark.paid).map(|seq| audit.queued(seq as usize)?.fee);
+        let rest = (first..commitment.paid).map(|seq| audit.queued(seq as usize)?.fee);
         Some(fees + rest.sum::<Option<Sats>>()?)
     };
     let wrong = audit.history.spends.iter().filter_map(|spend| {
-        let (stated, due) = (spend.mark?.fees, due(spend.mark?)?);
+        let (stated, due) = (spend.commitment?.fees, due(spend.commitment?)?);
         (stated != due).then(|| format!("payout {} counts {stated} of fees as earned, not {due}", spend.txid))
     });
     wrong.collect()

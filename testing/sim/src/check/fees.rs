@@ -1,6 +1,6 @@
 //! The guarantees on fees that concern transactions which the devices keep back or replay.
 //!
-//! A payout's outputs are the baton, the mark, the payments and then the fee outputs, which pay retired addresses.
+//! A payout's outputs are the baton, the commitment, the payments and then the fee outputs, which pay retired addresses.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -90,7 +90,7 @@ impl Checker {
 mod tests {
     use std::sync::Arc;
 
-    use oracle::{Mark, promises};
+    use oracle::{Commitment, promises};
     use primitives::{Millis, Sats};
 
     use super::*;
@@ -112,7 +112,7 @@ mod tests {
             cluster.signed().iter().find(|it| it.tx.output.len() == 1 && it.tx.input.len() > 1).unwrap();
         let carried = sweep.tx.input.iter().map(|input| input.previous_output).filter_map(|coin| {
             let source = cluster.ledger().transaction(&coin.txid).unwrap();
-            Some(source.output[coin.vout as usize].value).filter(|_| Mark::of(source).is_none())
+            Some(source.output[coin.vout as usize].value).filter(|_| Commitment::of(source).is_none())
         });
         let carried: Amount = carried.sum();
         let verdict = |value| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use oracle::{Audit, Mark};
+use oracle::{Audit, Commitment};
 use primitives::FeeRate;
 
 use super::{Checker, Violation};
@@ -13,13 +13,16 @@ impl Checker {
     /// that of any payout that was ever signed.
     pub(super) fn check_prices(&self, audit: &Audit, cluster: &Cluster) -> Result<(), Violation> {
         let opening = (cluster.genesis().params.opening_price, 0);
-        let signed = cluster.signed().iter().filter_map(|signed| Mark::of(&signed.tx)).map(posted);
+        let signed = cluster.signed().iter().filter_map(|signed| Commitment::of(&signed.tx)).map(posted);
         let ever: BTreeSet<_> =
             signed.chain([opening]).filter(|_| cluster.has_undone_buried_blocks()).collect();
         for block in &self.blocks {
-            let newest = audit.history.marks().rfind(|(payout, _)| payout.height <= block.basalt_height);
+            let newest =
+                audit.history.commitments().rfind(|(payout, _)| payout.height <= block.basalt_height);
             let stated = (block.price, block.paid);
-            if stated != newest.map_or(opening, |(_, mark)| posted(mark)) && !ever.contains(&stated) {
+            if stated != newest.map_or(opening, |(_, commitment)| posted(commitment))
+                && !ever.contains(&stated)
+            {
                 return Err(Violation::WrongPrice(block.height));
             }
         }
@@ -27,7 +30,7 @@ impl Checker {
     }
 }
 
-/// A mark's price, and how far the queue is paid.
-fn posted(mark: Mark) -> (FeeRate, u64) {
-    (FeeRate::from_sat_per_kvb(mark.price.into()), mark.paid)
+/// A commitment's price, and how far the queue is paid.
+fn posted(commitment: Commitment) -> (FeeRate, u64) {
+    (FeeRate::from_sat_per_kvb(commitment.price.into()), commitment.paid)
 }

@@ -1,4 +1,4 @@
-//! Prices are in consensus, so a moving market and reorgs of the mark must cost no more than time.
+//! Prices are in consensus, so a moving market and reorgs of the commitment must cost no more than time.
 
 use chain::{Obstacle, Peg, RequestError};
 use primitives::{Height, Sats};

@@ -36,11 +36,11 @@ impl Accepted {
     }
 }
 
-/// How many withdrawals are paid once `payout` is mined, as its mark says. The lab's check counts the payments.
+/// How many withdrawals are paid once `payout` is mined, as its commitment says. The lab's check counts the payments.
 fn paid_by(payout: &Transaction) -> u64 {
     let push = payout.output[1].script_pubkey.instructions().nth(1).unwrap().unwrap();
-    let mark = push.push_bytes().unwrap().as_bytes().strip_prefix(b"LKB").unwrap();
-    u64::from_le_bytes(*mark.first_chunk().unwrap())
+    let commitment = push.push_bytes().unwrap().as_bytes().strip_prefix(b"LKB").unwrap();
+    u64::from_le_bytes(*commitment.first_chunk().unwrap())
 }
 
 impl Stage {

@@ -1,11 +1,11 @@
-//! A payout's mark, read as docs/formats.md describes it.
+//! A payout's commitment, read as docs/formats.md describes it.
 
 use bitcoin::Transaction;
 use primitives::Sats;
 
 /// What a payout commits to in its `OP_RETURN`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshDeserialize)]
-pub struct Mark {
+pub struct Commitment {
     /// How many withdrawals are paid with it.
     pub paid: u64,
     /// The height and hash of the Larkspur block that it relies on.
@@ -18,8 +18,8 @@ pub struct Mark {
     pub deposit_fee: u32,
 }
 
-impl Mark {
-    /// The mark in the second output, if there is one.
+impl Commitment {
+    /// The commitment in the second output, if there is one.
     pub fn of(payout: &Transaction) -> Option<Self> {
         let push = payout.output.get(1)?.script_pubkey.instructions().nth(1)?.ok()?;
         borsh::BorshDeserialize::deserialize(&mut push.push_bytes()?.as_bytes().strip_prefix(b"LKB")?).ok()
