@@ -43,4 +43,5 @@ cannot tell such a block from one that cheated, because Basalt keeps no trace of
 - We expected a jump during a flood to be a problem of loss. The loss was 2.5 BTC, and the gain that followed was over 200, because the
   surcharge for the backlog multiplies the new price as well as the old one.
 
-[docs/performance.md](../docs/performance.md) has the figures.
+Those are single runs of `scenarios/fees/` at f6e2360, which spent by the script. At 1f51e72, with sweeps by the key path, the reserve stayed at 94.9% or more in every
+steady market. Users paid 1.06 times the cost at 50 and 500 sat/vB. At 5 sat/vB they paid 1.92 times, against a goal of 1.3, since every deposit pays at least the 1,000 sat that opens an account.
