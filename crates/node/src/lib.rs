@@ -24,6 +24,7 @@ mod worker_pool;
 pub use config::Config;
 pub use error::Error;
 use handle::{Handle, Stopped};
+pub use http::Index;
 pub use p2p::{Host, Identity, InvalidPeerAddress, PeerAddress};
 pub use run::run;
 pub use usage::Usage;

@@ -79,13 +79,15 @@ impl Item {
     }
 }
 
+/// What a search can find, in tables of its own in the node's store.
 #[derive(Clone)]
-pub(super) struct Index {
+pub struct Index {
     store: SharedStore,
 }
 
 impl Index {
-    pub(super) fn new(store: SharedStore) -> Self {
+    /// Continues whatever index `store` holds.
+    pub fn new(store: SharedStore) -> Self {
         Self { store }
     }
 
@@ -102,7 +104,7 @@ impl Index {
     }
 
     /// Indexes a bounded part of what is missing, and says whether the index is now complete.
-    pub(super) fn step(&self, chain: &Chain, custody: &Custody) -> bool {
+    pub fn step(&self, chain: &Chain, custody: &Custody) -> bool {
         let has_all_blocks = self.add_blocks(chain);
         self.add_payouts(custody) && has_all_blocks
     }

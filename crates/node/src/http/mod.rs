@@ -24,7 +24,7 @@ use tokio::net::TcpListener;
 
 use self::app::App;
 pub(crate) use self::cookie::Cookie;
-use self::index::Index;
+pub use self::index::Index;
 use self::limits::ClientRateLimits;
 pub(crate) use self::listener::listen;
 use self::monitor::Monitor;
