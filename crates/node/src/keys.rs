@@ -1,6 +1,7 @@
 //! Key files: one secret a line, in bech32m with its checksum, readable by their owner alone.
 //!
 //! No error from here quotes a file's contents, so a secret cannot reach a log by way of a typing mistake.
+//! The text is zeroed once it has been read or written.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Write};
@@ -9,6 +10,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use primitives::{Bech32Key, KeyTextError, SecretKey};
+use zeroize::Zeroizing;
 
 use crate::{Identity, PeerAddress};
 
@@ -56,11 +58,12 @@ pub fn generate() -> SecretKey {
 
 /// Writes a new key file. It refuses to replace one, since that could destroy the only copy of a key.
 pub fn write(path: &Path, keys: &[SecretKey]) -> Result<(), KeyFileError> {
-    let line = |key: &SecretKey| format!("{} # public key {}\n", key.to_bech32(), Bech32Key(key.key()));
-    let text: String = keys.iter().map(line).collect();
     let create = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
+        for key in keys {
+            let comment = format!(" # public key {}\n", Bech32Key(key.key()));
+            file.write_all(Zeroizing::new([key.to_bech32().as_str(), &comment].concat()).as_bytes())?;
+        }
         file.sync_all()?;
         // Money may be sent to the key from now on, so a power cut must not lose the file's name either.
         File::open(path.with_file_name("."))?.sync_all()
@@ -76,8 +79,11 @@ pub fn read(path: &Path) -> Result<Vec<SecretKey>, KeyFileError> {
 
 /// Reads a file that holds a single key.
 pub fn read_one(path: &Path) -> Result<SecretKey, KeyFileError> {
-    let one = <[SecretKey; 1]>::try_from(read(path)?).map(|[key]| key);
-    one.map_err(|keys| KeyFileError { path: path.into(), problem: KeyFileProblem::NotOneKey(keys.len()) })
+    match read(path)?.as_slice() {
+        // Moving the key out of the vector would leave it there unerased.
+        [key] => Ok(key.clone()),
+        keys => Err(KeyFileError { path: path.into(), problem: KeyFileProblem::NotOneKey(keys.len()) }),
+    }
 }
 
 /// The address at which others reach a node that has this identity key and listens on `socket`.
@@ -85,12 +91,14 @@ pub fn peer_address(identity: &SecretKey, socket: SocketAddr) -> PeerAddress {
     PeerAddress { identity: Identity::of(identity), host: socket.ip().into(), port: socket.port() }
 }
 
-fn read_private(path: &Path) -> Result<String, KeyFileProblem> {
+fn read_private(path: &Path) -> Result<Zeroizing<String>, KeyFileProblem> {
     let file = File::open(path)?;
-    if file.metadata()?.permissions().mode() & 0o077 != 0 {
+    let metadata = file.metadata()?;
+    if metadata.permissions().mode() & 0o077 != 0 {
         return Err(KeyFileProblem::Exposed);
     }
-    let mut text = String::new();
+    // A string that grew would leave pieces of the file behind.
+    let mut text = Zeroizing::new(String::with_capacity(metadata.len().min(MAX_FILE_BYTES) as usize));
     if file.take(MAX_FILE_BYTES).read_to_string(&mut text)? as u64 == MAX_FILE_BYTES {
         return Err(KeyFileProblem::TooLarge);
     }
@@ -138,7 +146,7 @@ mod tests {
 
     #[test]
     fn an_error_names_the_line_but_does_not_quote_it() {
-        let secret = generate().to_bech32();
+        let secret = generate().to_bech32().to_string();
         let problem = parse(&format!("# a comment\n{secret}0\n")).unwrap_err();
 
         assert_eq!(

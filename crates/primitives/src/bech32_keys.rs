@@ -10,6 +10,7 @@ use std::str::FromStr;
 use bitcoin::bech32::primitives::decode::CheckedHrpstring;
 use bitcoin::bech32::{self, Bech32m, Hrp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use zeroize::Zeroizing;
 
 use crate::keys::{Key, SecretKey};
 
@@ -80,8 +81,8 @@ pub mod as_bech32 {
 
 impl SecretKey {
     /// The secret itself as `larksecret1…`, for a key file.
-    pub fn to_bech32(&self) -> String {
-        encode(SECRET, &self.to_bytes())
+    pub fn to_bech32(&self) -> Zeroizing<String> {
+        Zeroizing::new(encode(SECRET, &Zeroizing::new(self.to_bytes())))
     }
 
     /// Reads what [`to_bech32`](Self::to_bech32) wrote.
@@ -90,9 +91,15 @@ impl SecretKey {
     }
 }
 
+/// The limit of BIP 173.
+const MAX_LENGTH: usize = 90;
+
 fn encode(prefix: &str, bytes: &[u8; 32]) -> String {
-    bech32::encode::<Bech32m>(Hrp::parse_unchecked(prefix), bytes)
-        .expect("32 bytes are within bech32m's length")
+    // A string that grew would leave pieces of a secret behind.
+    let mut text = String::with_capacity(MAX_LENGTH);
+    bech32::encode_to_fmt::<Bech32m, _>(&mut text, Hrp::parse_unchecked(prefix), bytes)
+        .expect("32 bytes are within bech32m's length");
+    text
 }
 
 fn decode(prefix: &'static str, text: &str) -> Result<[u8; 32], KeyTextError> {
@@ -109,5 +116,5 @@ fn decode(prefix: &'static str, text: &str) -> Result<[u8; 32], KeyTextError> {
     }
     // The four bits that fill up the last character must be zero, or one key would have sixteen spellings.
     checked.validate_segwit_padding().map_err(|_| damaged)?;
-    Vec::from_iter(checked.byte_iter()).try_into().map_err(|_| damaged)
+    Zeroizing::new(Vec::from_iter(checked.byte_iter())).as_slice().try_into().map_err(|_| damaged)
 }

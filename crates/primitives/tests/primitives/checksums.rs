@@ -28,7 +28,7 @@ fn typos(text: &str) -> Vec<String> {
 #[test]
 fn every_typo_and_transposition_in_an_account_or_a_secret_key_is_refused() {
     for secret in (0..8).map(device) {
-        let (account, in_file) = (Bech32Key(secret.key()).to_string(), secret.to_bech32());
+        let (account, in_file) = (Bech32Key(secret.key()).to_string(), secret.to_bech32().to_string());
         assert_eq!(account.parse(), Ok(Bech32Key(secret.key())));
         assert_eq!(SecretKey::from_bech32(&in_file), Ok(secret));
 
