@@ -50,6 +50,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [request-fees](request-fees.md): what a request pays, floods that pay, and repricing.
 - [connection-limits](connection-limits.md): one budget for each port, and eviction instead of refusal.
 - [checksums](checksums.md): accounts and key files that a typo cannot turn into others.
+- [backup](backup.md): why the 24 words encode the key, and not a seed.
 - [dust](dust.md): how the reserve pays for sweeping coins that are worth less than their inputs.
 - [deriving-addresses](deriving-addresses.md): which addresses a node derives, when, and why a set is seated only once its address is derived.
 
