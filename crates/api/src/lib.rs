@@ -19,6 +19,8 @@ mod search;
 mod seen;
 mod signers;
 mod status;
+#[cfg(feature = "tls")]
+mod tls;
 mod turnout;
 
 pub use address::{NETWORK, address_of, script_of};

@@ -48,6 +48,10 @@ pub(crate) fn advise(message: impl ToString, what_to_do: impl ToString) -> api::
 pub(crate) fn explain(error: &anyhow::Error) -> api::Error {
     match (error.downcast_ref(), error.downcast_ref()) {
         (Some(error), _) | (_, Some(ClientError::Api(error))) => error.clone(),
+        (_, Some(refusal @ ClientError::Untrusted(_))) => advise(
+            refusal,
+            "Check the URL. If the node has its own certificate authority, name that with --ca-cert.",
+        ),
         (_, Some(silence)) => {
             let advice = "Check that the node is running, or name another with --node.";
             api::Error { retryable: true, ..advise(silence, advice) }

@@ -1,0 +1,32 @@
+//! Which certificates the client trusts, and how it recognizes one that was refused.
+
+use std::error::Error;
+use std::io;
+use std::path::Path;
+
+use reqwest::Certificate;
+use rustls::RootCertStore;
+
+/// The certificates in the PEM file `authority`, or else the system's.
+pub(crate) fn roots(authority: Option<&Path>) -> io::Result<Vec<Certificate>> {
+    let Some(file) = authority else {
+        // A system's store can hold certificates that are too old to parse, which would fail the whole client.
+        let system = rustls_native_certs::load_native_certs().certs.into_iter();
+        let usable = system.filter(|der| RootCertStore::empty().add(der.clone()).is_ok());
+        return usable.map(|der| Certificate::from_der(&der).map_err(io::Error::other)).collect();
+    };
+    let roots = Certificate::from_pem_bundle(&std::fs::read(file)?).map_err(io::Error::other)?;
+    if roots.is_empty() { Err(io::Error::other("it holds no certificate in PEM format")) } else { Ok(roots) }
+}
+
+/// What was wrong with the server's certificate, if that is what caused `error`.
+pub(crate) fn certificate_problem(error: &(dyn Error + 'static)) -> Option<String> {
+    if let Some(problem @ rustls::Error::InvalidCertificate(_)) = error.downcast_ref() {
+        return Some(problem.to_string());
+    }
+    // The `source` of an I/O error skips the error that it wraps.
+    match error.downcast_ref::<io::Error>() {
+        Some(wrapper) => certificate_problem(wrapper.get_ref()?),
+        None => certificate_problem(error.source()?),
+    }
+}
