@@ -263,3 +263,26 @@ async fn two_workers_of_the_python_example_that_pay_the_same_make_two_payments_a
     references.sort();
     assert_eq!(references, ["order-1", "order-2"].map(|it| Some(it.to_owned())));
 }
+
+#[tokio::test]
+async fn withdrawing_all_empties_the_account_once_and_a_maximum_fee_leaves_room() {
+    let network = Network::running().await;
+    let wallet = async |arguments: &[&str]| network.run(&[&["wallet"], arguments].concat()).await;
+    let balance = async || wallet(&["balance"]).await.unwrap()["latest"]["balance"].as_u64().unwrap();
+    let amount_and_fee = |paid: Value| ["amount", "fee"].map(|it| paid["withdrawal"][it].as_u64().unwrap());
+
+    // The price cannot change while Basalt stands still.
+    network.basalt().pause().await.unwrap();
+    let sent = wallet(&["withdraw", "all", RECIPIENT]).await.unwrap();
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+    network.basalt().resume().await.unwrap();
+    let [amount, fee] =
+        amount_and_fee(wallet(&["status", sent["id"].as_str().unwrap(), "--wait"]).await.unwrap());
+    assert_eq!((amount + fee, balance().await), (1_000_000_000, 0));
+    assert!(wallet(&["withdraw", "all", RECIPIENT]).await.unwrap_err().message.contains("too little"));
+
+    let credited = wallet(&["deposit", "--faucet", "1btc"]).await.unwrap()["balance"].as_u64().unwrap();
+    let paid = wallet(&["withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--wait"]).await.unwrap();
+    let [amount, fee] = amount_and_fee(paid);
+    assert_eq!((amount, balance().await), (credited - 50_000, 50_000 - fee));
+}

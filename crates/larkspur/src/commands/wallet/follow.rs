@@ -41,8 +41,11 @@ impl Wallet {
     ) -> anyhow::Result<RequestStatus> {
         let status = if wait { self.follow(name, signed).await? } else { self.look(name, signed).await? };
         let mut rows = rows(&status);
-        if status.waiting.as_ref().is_some_and(|it| it.cause == WaitingCause::FeeTooLow) {
+        let cause = status.waiting.as_ref().map(|it| it.cause);
+        if cause == Some(WaitingCause::FeeTooLow) {
             rows.push(("offer more", format!("larkspur wallet reprice {}", status.id)));
+        }
+        if matches!(cause, Some(WaitingCause::FeeTooLow | WaitingCause::InsufficientBalance)) {
             rows.push(("take it back", format!("larkspur wallet cancel {}", status.id)));
         }
         if !is_done(&status) {
