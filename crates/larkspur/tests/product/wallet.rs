@@ -286,3 +286,25 @@ async fn withdrawing_all_empties_the_account_once_and_a_maximum_fee_leaves_room(
     let [amount, fee] = amount_and_fee(paid);
     assert_eq!((amount, balance().await), (credited - 50_000, 50_000 - fee));
 }
+
+#[tokio::test]
+async fn the_wallet_says_what_it_is_waiting_for() {
+    let network = Network::running().await;
+    let says = async |words: &str| {
+        until(words, async || network.read("wallet.log").contains(words).then_some(())).await
+    };
+    let start =
+        |arguments: &[&str]| Process::start(&mut network.command(arguments), &network.path("wallet.log"));
+    let node = network.client("device-1");
+    answer(async || node.vault().await).await.unwrap();
+    network.basalt().pause().await.unwrap();
+
+    let _withdrawal = start(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]);
+    says("pending on Basalt").await;
+    let mut deposit = start(&["wallet", "deposit", "--faucet", "1btc"]);
+    says("waiting for a Basalt block").await;
+    network.basalt().mine(2).await.unwrap();
+    says("of 6 confirmations").await;
+    network.basalt().resume().await.unwrap();
+    assert!(deposit.succeeds().await);
+}

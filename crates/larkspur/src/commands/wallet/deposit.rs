@@ -7,10 +7,10 @@ use anyhow::Context;
 use api::DepositAddress;
 use bitcoin::TxOut;
 use primitives::Sats;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::Wallet;
-use super::follow::spinner;
+use super::progress::Progress;
 use crate::amount::Amount;
 use crate::output::advise;
 
@@ -63,19 +63,24 @@ impl Wallet {
         let outputs = vec![output(to.amount, to.script), output(Sats::ZERO, to.memo)];
         let txid = basalt.faucet(outputs, None).await.context("asking the faucet")?;
 
-        let progress = spinner();
-        progress.set_message(format!(
-            "sent as {txid:.16}; waiting for {} Basalt confirmations",
-            to.confirmations
-        ));
+        let (mut progress, mut depth, needed) = (Progress::new(), 0, u64::from(to.confirmations));
         let balance = loop {
+            let stage = match depth {
+                0 => format!("sent as {txid:.16}, waiting for a Basalt block"),
+                _ if depth < needed => format!("mined, with {depth} of {needed} confirmations"),
+                _ => "confirmed, waiting for a Larkspur block to credit it".into(),
+            };
+            progress.show((depth > 0, depth == needed), stage);
+            // Once the vault has spent the UTXO, the last count stands.
+            let utxo: Value = basalt.rpc("gettxout", json!([txid, 0])).await.unwrap_or_default();
+            depth = utxo["confirmations"].as_u64().unwrap_or(depth).min(needed);
             match self.node.account(to.account).await {
                 Ok(account) if account.latest.balance > before => break account.latest.balance,
                 Err(error) if !error.is_retryable() => return Err(error.into()),
                 _ => tokio::time::sleep(POLL).await,
             }
         };
-        progress.finish_and_clear();
+        drop(progress);
         let rows = [("transaction", txid.to_string()), ("balance", Amount(balance).to_string())];
         self.output.show(&json!({"txid": txid, "balance": balance}), &rows)
     }

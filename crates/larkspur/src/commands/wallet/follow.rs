@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use api::{ClientError, ErrorCode, RequestStatus, State, WaitingCause};
 use chain::{Request, SAVED_DEPTH};
-use indicatif::ProgressBar;
 use primitives::{RequestId, Seq};
 
 use super::Wallet;
+use super::progress::Progress;
 use crate::amount::Amount;
 use crate::output::{explain, roughly};
 
@@ -79,9 +79,8 @@ impl Wallet {
         Ok(find().await?.ok_or_else(unknown)?)
     }
 
-    /// Progress goes to standard error: a line for each new stage, and on a terminal a live one.
     async fn follow(&self, mut name: Name, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
-        let (progress, mut announced) = (spinner(), None);
+        let mut progress = Progress::new();
         loop {
             let (stage, line) = match self.look(name, signed).await {
                 Ok(status) if is_done(&status) => return Ok(status),
@@ -99,20 +98,10 @@ impl Wallet {
                 }
                 Err(error) => return Err(error),
             };
-            if announced.replace(stage) != Some(stage) {
-                progress.suspend(|| eprintln!("  {line}"));
-            }
-            progress.set_message(line);
+            progress.show(stage, line);
             tokio::time::sleep(POLL).await;
         }
     }
-}
-
-/// One live line on standard error, if that is a terminal. It is wiped when dropped.
-pub(super) fn spinner() -> ProgressBar {
-    let spinner = ProgressBar::new_spinner();
-    spinner.enable_steady_tick(POLL / 2);
-    spinner
 }
 
 fn unknown() -> api::Error {
