@@ -3,6 +3,7 @@
 mod audit;
 mod basalt;
 mod bench;
+mod completions;
 mod demo;
 mod generate;
 mod genesis;
@@ -13,6 +14,8 @@ mod spread;
 mod wallet;
 
 use std::process::ExitCode;
+
+use clap::Subcommand;
 
 /// What to do.
 #[derive(clap::Subcommand)]
@@ -43,6 +46,8 @@ pub(crate) enum Command {
     Genesis(genesis::Args),
     /// Recompute the committees, the payments and the reserve from the two chains.
     Audit(audit::Args),
+    /// Print the script with which a shell completes these commands.
+    Completions(completions::Args),
 }
 
 impl Command {
@@ -61,6 +66,9 @@ impl Command {
             Self::Pubkey(args) => keygen::inspect(args),
             Self::Genesis(args) => genesis::run(args),
             Self::Audit(args) => audit::run(args),
+            Self::Completions(args) => {
+                completions::run(args, Self::augment_subcommands(clap::Command::new("larkspur")))
+            }
         }
     }
 }

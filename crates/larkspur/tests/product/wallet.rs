@@ -308,3 +308,12 @@ async fn the_wallet_says_what_it_is_waiting_for() {
     network.basalt().resume().await.unwrap();
     assert!(deposit.succeeds().await);
 }
+
+#[test]
+fn bash_completes_a_wallet_command() {
+    let script = r#"source <("$0" completions bash); COMP_WORDS=(larkspur wallet with); COMP_CWORD=2
+        _larkspur larkspur with wallet; echo "${COMPREPLY[@]}""#;
+    let bash =
+        std::process::Command::new("bash").args(["-c", script, env!("CARGO_BIN_EXE_larkspur")]).output();
+    assert_eq!(String::from_utf8(bash.unwrap().stdout).unwrap(), "withdraw\n");
+}
