@@ -126,6 +126,10 @@ pub struct VaultSummary {
     pub reserve: Sats,
     /// What the reserve has sent to old addresses to pay for sweeps. What they do not need comes back.
     pub fee_outputs: Sats,
+    /// This node's estimate of Basalt's market fee rate, in satoshis per 1,000 vB, if it has one.
+    pub market_rate: Option<FeeRate>,
+    /// What is taken from a deposit.
+    pub deposit_fee: Sats,
     /// What is left of the daily limit for the fees of payouts, beyond what their users pay.
     pub limit_left_for_payouts: Sats,
     /// What is left of the daily limit for fee outputs.

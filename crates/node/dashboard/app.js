@@ -1,6 +1,6 @@
 // Reads the public API once a second, and shows the page that the address names.
 
-import { card, h, pill, render } from "./dom.js";
+import { card, copy, h, pill, render } from "./dom.js";
 import { count, duration, plural, sentence } from "./format.js";
 import { overview } from "./overview.js";
 import { results } from "./search.js";
@@ -91,6 +91,12 @@ function show({ status, content }) {
   render(
     notices,
     !content && h(`p.notice.${tone}`, h("b", `${word}. `), sentence(status.reason), age),
+    genesis?.speed > 1 &&
+      h(
+        "p.clocks.muted",
+        `Chain time runs at ${count(genesis.speed)}× speed here, so a chain day lasts ${duration(86400 / genesis.speed)}. `,
+        "Every other time and duration is wall time.",
+      ),
     alarms.map((alarm) =>
       h(`p.notice.${alarm.stops_signing ? "bad" : "warn"}`, h("b", "Alarm. "), sentence(alarm.message)),
     ),
@@ -117,6 +123,7 @@ search.addEventListener("submit", (event) => {
   location.hash = `#/search/${encodeURIComponent(search.elements.id.value.replace(/\s/g, ""))}`;
   search.reset();
 });
+page.addEventListener("click", ({ target }) => target.matches("button.copy") && copy(target));
 addEventListener("hashchange", () => {
   render(page);
   shownAt = undefined;

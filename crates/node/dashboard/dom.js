@@ -47,6 +47,29 @@ export const card = (kind, title, aside, ...body) =>
 /** A word in a coloured capsule. */
 export const pill = (tone, text) => h(`span.pill.${tone}`, text);
 
+const COPIED_MS = 1500;
+// It outlives the next update of the page, which would otherwise wipe the button's answer at once.
+let copied = {};
+
+/** `content`, with a button that copies its text. */
+export const copyable = (name, content) => {
+  const word = copied.text === content.textContent && Date.now() < copied.until ? copied.word : "Copy";
+  return [content, h("button.copy", { type: "button", "aria-label": `Copy the ${name}` }, word)];
+};
+
+/** Handles a click on such a button. Browsers offer `navigator.clipboard` only over HTTPS and on loopback. */
+export async function copy(button) {
+  const source = button.previousElementSibling;
+  try {
+    await navigator.clipboard.writeText(source.textContent);
+    button.textContent = "Copied";
+  } catch {
+    getSelection().selectAllChildren(source);
+    button.textContent = document.execCommand("copy") ? "Copied" : "Selected";
+  }
+  copied = { text: source.textContent, word: button.textContent, until: Date.now() + COPIED_MS };
+}
+
 /** A bar filled to `fraction`. */
 export const meter = (fraction) => h("div.meter", h("i", { style: `width:${100 * Math.min(1, fraction || 0)}%` }));
 

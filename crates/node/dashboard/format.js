@@ -18,6 +18,12 @@ export function duration(seconds) {
   return `${Math.round(seconds / 86400)} days`;
 }
 
+/** Rates are counted in chain time, which differs from wall time on a network that is sped up. */
+export const day = (speed) => (speed > 1 ? "chain day" : "day");
+
+/** A wall time, in the reader's time zone. */
+export const moment = (ms) => new Date(ms).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
+
 export const short = (text, ends = 6) =>
   text.length > 2 * ends + 3 ? `${text.slice(0, ends + 2)}…${text.slice(-ends)}` : text;
 

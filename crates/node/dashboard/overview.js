@@ -2,7 +2,7 @@
 
 import { chart } from "./chart.js";
 import { card, figures, h, meter, pill, table } from "./dom.js";
-import { STATES, btc, count, duration, percent, plural, sentence, short } from "./format.js";
+import { STATES, btc, count, day, duration, percent, plural, sentence, short } from "./format.js";
 import { whoCanSign } from "./signers.js";
 
 const LATEST = 6;
@@ -26,8 +26,8 @@ export async function overview({ get, history, status, genesis }) {
   return [
     money(vault),
     payments(status, samples.at(-1)),
-    election.void && voidElection(election, status),
-    prices(status),
+    election.void && voidElection(election, status, genesis),
+    prices(status, vault, genesis),
     queue(samples),
     wait(samples),
     whoCanSign(signers, election.turnout),
@@ -109,8 +109,9 @@ function payments({ withdrawals: { recorded, saved, accepted, paid }, delay }, s
   );
 }
 
-function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_fee, account_fee } }) {
+function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_fee, account_fee } }, vault, { params }) {
   const perVbyte = (perThousand) => `${count(+(perThousand / 1000).toFixed(2))} sat/vB`;
+  const left = (sats) => `${btc(sats, 4)} of ${btc(params.daily_fee_limit / 2, 4)}`;
   const why =
     rate > base_rate
       ? `a backlog of ${count(backlog)} has raised the price from ${perVbyte(base_rate)}`
@@ -121,9 +122,21 @@ function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_f
     why,
     figures(
       ["Price", perVbyte(rate)],
+      ["Market fee rate", vault.market_rate === null ? "unknown" : perVbyte(vault.market_rate)],
+      ["Deposit", `${count(vault.deposit_fee)} sat`],
       ["Withdrawal to P2WPKH", `${count(withdrawal_fee)} sat`],
       ["Transfer", `${count(transfer_fee)} sat`],
       ["New account", `${count(account_fee)} sat`],
+    ),
+    h(
+      "div.recycle",
+      h(
+        "div.row",
+        h("h3", "Left of the daily fee limit"),
+        h("span", `payouts ${left(vault.limit_left_for_payouts)}`),
+        h("span", `sweeps ${left(vault.limit_left_for_sweeps)}`),
+        h("span.muted", "it refills over 144 Basalt blocks"),
+      ),
     ),
   );
 }
@@ -184,22 +197,22 @@ function race({ epoch, blocks_counted, epoch_blocks, seats, leaders, turnout }, 
         ),
     ),
     figures(
-      ["Winners' blocks a day", isMeasured ? count(open.rate) : "too early"],
+      [`Winners' blocks a ${day(speed)}`, isMeasured ? count(open.rate) : "too early"],
       ["Usual", count(open.usual_rate)],
       ["Void below", count(open.min_rate)],
     ),
-    closed && lastElection(closed, signers.epoch),
+    closed && lastElection(closed, signers.epoch, speed),
   );
 }
 
-function lastElection({ epoch, rate, min_rate, void: isVoid }, office) {
+function lastElection({ epoch, rate, min_rate, void: isVoid }, office, speed) {
   const verdict = isVoid ? ["warn", "Void"] : office >= epoch ? ["good", "In office"] : ["plain", "Elected"];
-  const text = `${count(rate)} a day, ${count(min_rate)} needed`;
+  const text = `${count(rate)} a ${day(speed)}, ${count(min_rate)} needed`;
   return h("div.recycle", h("div.row", h("h3", `Epoch ${epoch}`), h("span.muted", text), pill(...verdict)));
 }
 
 // What an operator who has been paged needs, to decide whether the hashrate has quit or is being silenced.
-function voidElection({ turnout: { closed }, void: { since, voters, voted, needed, total, self_vote_ms, objection } }, { now_ms }) {
+function voidElection({ turnout: { closed }, void: { since, voters, voted, needed, total, self_vote_ms, objection } }, { now_ms }, { speed }) {
   const lost = ({ elected_rate, rate }) => elected_rate - rate;
   const slowed = voters.filter((voter) => voter.rate < SLOWED * voter.elected_rate).sort((a, b) => lost(b) - lost(a));
   const wait = Math.ceil((self_vote_ms - now_ms) / 1000);
@@ -221,7 +234,7 @@ function voidElection({ turnout: { closed }, void: { since, voters, voted, neede
       `The committee in office stays, and payments go on. ${ownVote}`,
     ),
     figures(
-      ["Winners' blocks a day", count(closed.rate)],
+      [`Winners' blocks a ${day(speed)}`, count(closed.rate)],
       ["Usual", count(closed.usual_rate)],
       ["Voted for a lower rate", percent(voted, total)],
       ["Votes needed", `over ${percent(needed - 1, total)}`],
@@ -231,7 +244,7 @@ function voidElection({ turnout: { closed }, void: { since, voters, voted, neede
           [
             ["Stopped or slowed", "", ({ key }) => h("code", { title: key }, short(key, 4))],
             ["Weight", "number", ({ weight }) => percent(weight, total)],
-            ["A day, when elected", "number", ({ elected_rate }) => count(elected_rate)],
+            [`A ${day(speed)}, when elected`, "number", ({ elected_rate }) => count(elected_rate)],
             ["Now", "number", ({ rate }) => count(rate)],
           ],
           slowed,

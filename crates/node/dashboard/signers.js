@@ -36,10 +36,11 @@ export function whoCanSign({ epoch, emergency, hears_all, devices, members, fewe
 
 function bar(name, { signers, live, total }, needed, hearsAll, text) {
   const [tone, word] = live >= needed ? ["good", "Quorum"] : hearsAll ? ["bad", "Below quorum"] : ["plain", "Unknown"];
+  const blame = tone === "bad" ? "bad" : "";
   const seats = signers
     .toSorted((a, b) => b.live - a.live)
     .map(({ key, weight, live }) =>
-      h(`i.${live ? tone : "off"}`, {
+      h(`i.${live ? (blame ? "plain" : tone) : `off.${blame}`}`, {
         style: `width:${(100 * weight) / total}%`,
         title: `${short(key)}: weight ${weight}, ${live ? "online" : "not heard"}`,
       }),
@@ -48,13 +49,13 @@ function bar(name, { signers, live, total }, needed, hearsAll, text) {
     "div.layer",
     h("div.row", h("h3", name), h("span.muted", text), pill(tone, word)),
     h("div.seats", seats, h("b.threshold", { style: `left:${(100 * needed) / total}%`, title: "threshold" })),
-    hearsAll && absentees(signers.filter((signer) => !signer.live)),
+    hearsAll && absentees(signers.filter((signer) => !signer.live), blame),
   );
 }
 
 // Members come heaviest first, which is the order in which to call them.
-function absentees(absent) {
+function absentees(absent, tone) {
   const named = absent.slice(0, ABSENT_NAMED).map(({ key }) => h("code", { title: key }, short(key, 4)));
   const others = absent.length - named.length;
-  return absent.length > 0 && h("p.absent", "Missing:", named, others > 0 && `and ${others} more`);
+  return absent.length > 0 && h(`p.absent.${tone}`, "Missing:", named, others > 0 && `and ${others} more`);
 }

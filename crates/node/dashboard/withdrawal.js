@@ -1,15 +1,21 @@
 // One withdrawal's page: where it is, when it will arrive, in which transaction, and why it is late.
 
-import { card, h, meter } from "./dom.js";
-import { STATES, btc, count, duration, plural, sentence } from "./format.js";
+import { card, copyable, h, meter } from "./dom.js";
+import { STATES, btc, count, duration, moment, plural, sentence } from "./format.js";
 
 const SAVED_DEPTH = 12;
+
+const blockPath = (height) => `blocks?from=${height}&limit=1`;
 
 export async function withdrawal({ get, status }, id) {
   const back = h("a.back", { href: "#/" }, "← Overview");
   try {
     const request = await get(/^\d{1,15}$/.test(id) ? `withdrawals/${id}` : `requests/${encodeURIComponent(id)}`);
-    return [back, progress(request, status), details(request)];
+    // A depth counts the block itself, and is 0 until there is one.
+    const blockAt = async (depth) =>
+      request.depth >= depth && (await get(blockPath(request.height + depth - 1))).items[0];
+    const blocks = await Promise.all([blockAt(1), blockAt(SAVED_DEPTH)]);
+    return [back, progress(request, status), details(request, blocks, status)];
   } catch (error) {
     if (error.retryable !== false) throw error;
     const advice =
@@ -77,23 +83,33 @@ function note({ height, depth, withdrawal }, step, reached) {
   }[step];
 }
 
-function details({ id, state, withdrawal }) {
+function details({ id, state, withdrawal }, [recorded, deep], { now_ms }) {
+  const link = (path, text) => h("a", { href: `/v1/${path}` }, text);
+  const when = ({ height, time_ms }) => [
+    `${moment(time_ms)}, ${duration(Math.max(0, now_ms - time_ms) / 1000)} ago, in `,
+    link(blockPath(height), `block ${count(height)}`),
+  ];
+  const address = `${location.origin}/#/withdrawal/${id}`;
   const payment = withdrawal?.payment;
   const rows = [
-    ["Request id", h("code", id)],
-    withdrawal && ["Recipient", h("code", withdrawal.address ?? withdrawal.script)],
+    ["Request id", copyable("request id", link(`requests/${id}`, h("code", id)))],
+    withdrawal && ["Recipient", copyable("recipient", h("code", withdrawal.address ?? withdrawal.script))],
     withdrawal && ["Amount", `${btc(withdrawal.amount)} (${count(withdrawal.amount)} sat)`],
     withdrawal && ["Fee", `${count(withdrawal.fee)} sat, paid by the account`],
-    withdrawal && ["Account", h("code", withdrawal.account)],
+    withdrawal && ["Account", copyable("account", link(`accounts/${withdrawal.account}`, h("code", withdrawal.account)))],
+    recorded && ["Recorded", when(recorded)],
+    deep && [`Reached depth ${SAVED_DEPTH}`, when(deep)],
+    withdrawal?.expected_seconds && ["Expected", `around ${moment(now_ms + 1000 * withdrawal.expected_seconds)}`],
     payment && [
       "Basalt transaction",
       [
-        h("code", payment.txid),
+        copyable("transaction id", h("code", payment.txid)),
         state === "pending" && h("div.muted", "A longer payout may replace it before it is mined."),
       ],
     ],
     payment && ["Output", String(payment.vout)],
     state === "paid" && payment && ["Basalt block", count(payment.basalt_height)],
+    ["Link to this page", copyable("link", h("a", { href: address }, h("code", address)))],
   ];
   return card(
     "full",

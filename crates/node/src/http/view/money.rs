@@ -127,6 +127,8 @@ impl View<'_> {
             owed: balance.owed + balance.uncredited,
             reserve: balance.reserve,
             fee_outputs: balance.fee_outputs,
+            market_rate: self.custody.market_rate(),
+            deposit_fee: self.custody.baton()?.prices.deposit_fee,
             limit_left_for_payouts,
             limit_left_for_sweeps,
             safe_to_forget: api::SafeToForget { before, except },
