@@ -1,4 +1,4 @@
-# Example Prometheus rules, for a network at real speed whose nodes are scraped as the job "larkspur".
+# Example Prometheus rules, for a network at real speed whose operator's ports (7790) are scraped as the job "larkspur".
 # Scrape at least two of the federation's hosts: only they hear every signer. docs/runbook.md has a section for each.
 # After a change, run `promtool test rules deploy/alerts.test.yml`.
 

@@ -41,6 +41,9 @@ pub struct Config {
     /// The HTTP API and the dashboard.
     #[serde(default)]
     pub api: Api,
+    /// The port for health checks, metrics and the operator's routes.
+    #[serde(default)]
+    pub operator: Operator,
     /// The node's own source of Basalt's blocks and mempool.
     pub basalt: Basalt,
     /// Faults that apply from startup. They need `testing`.
@@ -95,11 +98,18 @@ pub struct Api {
     pub listen: SocketAddr,
     /// What one client address may ask in a second. A node with `testing = true` has no such limit.
     pub calls_per_second: NonZeroU32,
-    /// The origins whose web pages may call the API, such as `https://wallet.example`, or `*` for all. None of them
-    /// may call the operator's routes.
+    /// The origins whose web pages may call the API, such as `https://wallet.example`, or `*` for all.
     pub cors_origins: Vec<String>,
     /// Whether to keep the index for searches and accounts' histories. A signer does not need it.
     pub index: bool,
+}
+
+/// The operator's port. It has no rate limit, so the public must not be able to reach it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Operator {
+    /// Where to serve it.
+    pub listen: SocketAddr,
 }
 
 /// A Basalt server that this node's operator trusts.
@@ -209,6 +219,12 @@ impl Default for Api {
     }
 }
 
+impl Default for Operator {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 7790).into() }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -228,7 +244,9 @@ mod tests {
     fn a_node_that_is_told_nothing_listens_on_loopback_and_has_no_fault_controls() {
         let config = parse("").unwrap();
 
-        assert!(config.p2p.listen.ip().is_loopback() && config.api.listen.ip().is_loopback());
+        for address in [config.p2p.listen, config.api.listen, config.operator.listen] {
+            assert!(address.ip().is_loopback());
+        }
         assert!(!config.testing);
     }
 

@@ -7,7 +7,7 @@ use chain::Genesis;
 #[cfg(feature = "faults")]
 use chain::{Hashrate, RigId};
 use p2p::inbox::{Call, Inbox, Input, Priority};
-use p2p::queue_limit::QueueLimit;
+use p2p::queue_limit::{Capacity, QueueLimit};
 use p2p::{Network, Traffic};
 use primitives::Now;
 use replica::{Replica, Report};
@@ -16,6 +16,8 @@ use tokio::sync::{broadcast, oneshot, watch};
 use crate::Identity;
 use crate::block_metrics::BlockMetrics;
 use crate::clock::Clock;
+
+const MAX_CALLS: u32 = 256;
 
 /// A handle to a running node. It is cheap to clone.
 #[derive(Clone)]
@@ -43,6 +45,11 @@ pub(crate) struct Stopped;
 pub(crate) struct Controls<'a>(&'a Handle);
 
 impl Handle {
+    /// A new limit on the calls that wait for the replica's thread.
+    pub(crate) fn call_limit() -> QueueLimit {
+        QueueLimit::new(Capacity { bytes: MAX_CALLS, messages: MAX_CALLS })
+    }
+
     /// Runs `call` on the replica's thread, and answers once everything that it saw is on disk.
     ///
     /// Signing waits while it runs, so it should copy out what it needs and leave formatting to the caller.

@@ -3,7 +3,6 @@
 //! Oracle: the node answers, never with an internal error, and has no fault controls.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::num::NonZeroU32;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
@@ -11,7 +10,7 @@ use api::Encoded;
 use bitcoin::OutPoint;
 use chain::testing::{Network, Setup, account, device, federation, producer};
 use chain::{Body, Genesis, Request};
-use node::config::{Api, Basalt, Config, Keys, P2p, RigConfig};
+use node::config::{Api, Basalt, Config, Keys, Operator, P2p, RigConfig};
 use node::keys;
 use primitives::{Bech32Key, Millis, Sats, SecretKey};
 use reqwest::StatusCode;
@@ -122,11 +121,9 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         rigs: genesis.advertised.contains(&secret.key()).then_some(rig).into_iter().collect(),
         elections: Default::default(),
         p2p,
-        api: Api {
-            listen: api,
-            calls_per_second: NonZeroU32::new(10_000_000).expect("it is not zero"),
-            ..Api::default()
-        },
+        api: Api { listen: free_port(), ..Api::default() },
+        // This port serves every route, and has no rate limit.
+        operator: Operator { listen: api },
         basalt: Basalt { url: format!("http://{basalt}"), p2p: None },
         faults: Default::default(),
     }

@@ -14,7 +14,7 @@ use crate::stage::wait_for_turn;
 struct Machines {
     dir: TempDir,
     start_at: u64,
-    /// Whoever listens here has the twenty ports that follow.
+    /// Whoever listens here has the thirty ports that follow.
     claim: TcpListener,
 }
 
@@ -39,7 +39,7 @@ impl Machines {
         });
         let dir = TempDir::new().unwrap();
         fs::write(dir.path().join("in.json"), file.to_string()).unwrap();
-        let claim = (11_000..11_980).step_by(21).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
+        let claim = (11_000..11_970).step_by(31).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
         Self { dir, start_at: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3, claim: claim.unwrap() }
     }
 

@@ -14,7 +14,7 @@ const NODE: NodeId = NodeId::Device(0);
 async fn fault_controls_obey_only_the_cookie_of_this_run_of_this_node() {
     let mut network = Network::start().await;
     let (stranger, harmless) =
-        (network.cluster.client(NODE).unwrap().clone(), Fault::SkewClock { millis: 0 });
+        (network.cluster.operator_port(NODE).unwrap().clone(), Fault::SkewClock { millis: 0 });
     let neighbour = stranger.as_operator(&network.config(NodeId::Device(1)).data_dir).unwrap();
     let earlier = network.cluster.operator(NODE).unwrap();
     earlier.inject(&harmless).await.unwrap();

@@ -95,13 +95,16 @@ async fn only_a_configured_origin_may_call_from_a_browser_and_never_an_operators
         ("device-2", WALLET, Method::OPTIONS, "/v1/requests", true),
         ("device-2", "https://wallet.example.org", Method::GET, "/v1/status", false),
         ("device-3", WALLET, Method::GET, "/v1/status", true),
-        ("device-3", WALLET, Method::OPTIONS, "/v1/operator/vote", false),
-        ("device-3", WALLET, Method::POST, "/v1/operator/vote", false),
     ] {
         let answer =
             http.request(method, network.url(node) + path).header("origin", origin).send().await.unwrap();
         let allowed = answer.headers().get("access-control-allow-origin").map(|it| it.to_str().unwrap());
         assert_eq!(allowed, is_allowed.then_some(origin), "{node} {origin} {path}");
+    }
+    for method in [Method::OPTIONS, Method::POST] {
+        let call = http.request(method, network.operator_url("device-3") + "/v1/operator/vote");
+        let answer = call.header("origin", WALLET).send().await.unwrap();
+        assert_eq!(answer.headers().get("access-control-allow-origin"), None);
     }
 }
 

@@ -44,9 +44,9 @@ fn unfinished_body(length: usize) -> Vec<u8> {
     format!("{head}: {}\r\n\r\n{}", length + 1, " ".repeat(length)).into_bytes()
 }
 
-/// At the first attempt, a health check is answered and a large body is read to its end.
+/// At the first attempt, a small call is answered and a large body is read to its end.
 async fn assert_serves_others(network: &Network) {
-    assert_eq!(call(Method::GET, network.url(VICTIM) + "/healthz", "").await.0, 200);
+    assert_eq!(call(Method::GET, network.url(VICTIM) + "/v1/status", "").await.0, 200);
     let batch = format!("{}[]", " ".repeat(400_000));
     assert_eq!(call(Method::POST, network.url(VICTIM) + "/v1/requests/batch", batch).await.0, 200);
 }
@@ -71,7 +71,7 @@ async fn unfinished_bodies_from_twenty_addresses_stay_within_the_budget() {
 async fn slow_heads_and_idle_connections_from_a_hundred_addresses_shut_nobody_out() {
     let (_turn, network) = (ONE_FLOOD.lock().await, lone_node().await);
 
-    for bytes in ["GET /healthz HTTP/1.1\r\nHost: ", "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n", ""] {
+    for bytes in ["GET /v1/status HTTP/1.1\r\nHost: ", "GET /v1/status HTTP/1.1\r\nHost: x\r\n\r\n", ""] {
         let _held = flood(&network, 100, 8, bytes.as_bytes()).await;
         assert_serves_others(&network).await;
     }

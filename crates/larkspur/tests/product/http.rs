@@ -44,8 +44,10 @@ pub(crate) async fn lone_node() -> Network {
 }
 
 async fn document(network: &Network) -> Value {
-    serde_json::from_str(&call(Method::GET, network.url("device-1") + "/v1/openapi.json", "").await.1)
-        .unwrap()
+    serde_json::from_str(
+        &call(Method::GET, network.operator_url("device-1") + "/v1/openapi.json", "").await.1,
+    )
+    .unwrap()
 }
 
 #[tokio::test]
@@ -81,6 +83,7 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
 
     let submitted = network.client("device-1").submit(&signer(&network).await(0, recipient(), 1_000)).await;
     assert_eq!(submitted.unwrap_err().code(), Some(ErrorCode::NotReady));
+    let get = async |path: &str| call(Method::GET, network.operator_url("device-1") + path, "").await;
     assert_eq!((get("/healthz").await.0, get("/readyz").await.0), (200, 503));
     let metrics = get("/metrics").await.1;
     assert!(metrics.contains("larkspur_ready 0") && !metrics.contains("larkspur_vault_sats"), "{metrics}");
@@ -104,13 +107,12 @@ async fn a_node_that_loses_basalt_still_records_requests_but_shows_no_books_and_
 }
 
 #[tokio::test]
-async fn every_mistake_is_answered_in_the_one_format_and_a_real_node_has_no_fault_controls() {
+async fn every_mistake_is_answered_in_the_one_format() {
     let network = lone_node().await;
     let too_many = serde_json::json!({"ids": vec!["00".repeat(32); 1001]}).to_string();
     for (method, path, body, code) in [
         (Method::GET, "/v2/status", String::new(), ErrorCode::NoSuchRoute),
         (Method::DELETE, "/v1/status", String::new(), ErrorCode::NoSuchRoute),
-        (Method::POST, "/test/fault", r#"{"do": "compromise"}"#.into(), ErrorCode::NoSuchRoute),
         (Method::GET, "/v1/requests/nonsense", String::new(), ErrorCode::Malformed),
         (Method::GET, "/v1/blocks?from=-1", String::new(), ErrorCode::Malformed),
         (Method::GET, "/v1/events?cursor=yesterday", String::new(), ErrorCode::Malformed),

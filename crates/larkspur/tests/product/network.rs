@@ -67,6 +67,7 @@ pub(crate) struct Network {
     basalt_port: u16,
     basalt_p2p: std::net::SocketAddr,
     api_ports: BTreeMap<&'static str, u16>,
+    operator_ports: BTreeMap<&'static str, u16>,
 }
 
 impl Network {
@@ -89,6 +90,7 @@ impl Network {
             basalt_port: free_port(),
             basalt_p2p: ([127, 0, 0, 1], free_port()).into(),
             api_ports,
+            operator_ports: NODES.map(|node| (node, free_port())).into(),
         };
         let keys = network.write_genesis().await;
         network.write_configs(&keys).await;
@@ -147,6 +149,7 @@ impl Network {
                 (addresses[..4].to_vec(), addresses[..2].to_vec());
             config.p2p.listen.set_port(address.port);
             config.api.listen.set_port(self.api_ports[node]);
+            config.operator.listen.set_port(self.operator_ports[node]);
             config.basalt.url = format!("http://127.0.0.1:{}", self.basalt_port);
             config.basalt.p2p = Some(self.basalt_p2p);
             self.write(&format!("{node}.toml"), &config.to_toml().unwrap());
@@ -172,6 +175,10 @@ impl Network {
 
     pub(crate) fn url(&self, node: &str) -> String {
         format!("http://127.0.0.1:{}", self.api_ports[node])
+    }
+
+    pub(crate) fn operator_url(&self, node: &str) -> String {
+        format!("http://127.0.0.1:{}", self.operator_ports[node])
     }
 
     pub(crate) fn client(&self, node: &str) -> Client {

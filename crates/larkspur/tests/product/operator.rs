@@ -95,7 +95,7 @@ async fn a_node_that_cannot_start_says_why_in_its_json_log() {
 #[tokio::test]
 async fn every_metric_that_an_example_alert_reads_is_exported() {
     let network = Network::running().await;
-    let scrape = async || Some(call(Method::GET, network.url("device-1") + "/metrics", "").await.1);
+    let scrape = async || Some(call(Method::GET, network.operator_url("device-1") + "/metrics", "").await.1);
     let metrics =
         until("it has books", async || scrape().await.filter(|it| it.contains("larkspur_owed_sats"))).await;
     let alerts = fs::read_to_string(repository("deploy/alerts.yml")).unwrap();

@@ -52,7 +52,7 @@ impl Cookie {
     }
 }
 
-pub(super) fn is_operator_path(path: &str) -> bool {
+fn is_operator_path(path: &str) -> bool {
     OPERATOR_PATHS.iter().any(|prefix| path.starts_with(prefix))
 }
 

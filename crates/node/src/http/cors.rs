@@ -5,17 +5,14 @@ use axum::http::Method;
 use axum::http::header::{CONTENT_TYPE, HeaderName, RETRY_AFTER};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
-use super::cookie::is_operator_path;
-
 /// Apply this last, so that a page can read errors too.
 pub(super) fn allow(router: Router, origins: Vec<String>) -> Router {
     if origins.is_empty() {
         return router;
     }
     let seen = HeaderName::from_static("larkspur-seen");
-    let origins = AllowOrigin::predicate(move |origin, request| {
-        !is_operator_path(request.uri.path())
-            && origins.iter().any(|allowed| allowed == "*" || origin == allowed)
+    let origins = AllowOrigin::predicate(move |origin, _| {
+        origins.iter().any(|allowed| allowed == "*" || origin == allowed)
     });
     router.layer(
         CorsLayer::new()

@@ -27,6 +27,9 @@ const MAX_CONNECTIONS: usize = 512;
 /// A test cluster simulates thousands of clients from one address.
 const MAX_TEST_CONNECTIONS: usize = 4096;
 
+/// What all the connections to the operator's port may hold together.
+pub(super) const OPERATOR_LIMITS: Limits = Limits { connections: 64, bytes: 16 << 20 };
+
 /// By default Linux buffers several megabytes for each socket whose other end does not read. The kernel doubles this
 /// figure.
 pub(super) const SOCKET_BUFFER_BYTES: u32 = 128 << 10;
@@ -39,7 +42,7 @@ const ITEMS_PER_CALL: usize = 20;
 /// However low the rate, a client that has been quiet can afford the largest page.
 const MIN_BURST: NonZeroU32 = NonZeroU32::new(2 * (MAX_PAGE / ITEMS_PER_CALL) as u32).unwrap();
 
-/// The rate limit of each client address. A test node has none.
+/// The rate limit of each client address. A test node has none, and nor has the operator's port.
 pub(super) struct ClientRateLimits {
     per_second: Option<NonZeroU32>,
     clients: Mutex<BTreeMap<IpAddr, RateLimiter>>,
@@ -113,7 +116,7 @@ pub(super) async fn admit(
     answer.map_err(|_| HttpError::new(ErrorCode::Busy, "the call took too long"))
 }
 
-/// What all clients may hold together.
+/// What all clients of the public port may hold together.
 pub(super) fn limits(testing: bool) -> Limits {
     Limits {
         connections: if testing { MAX_TEST_CONNECTIONS } else { MAX_CONNECTIONS },

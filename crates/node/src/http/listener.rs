@@ -21,7 +21,7 @@ use crate::timeouts;
 
 const BACKLOG: u32 = 1024;
 
-/// Opens the API's port. Its connections inherit the sizes of its buffers.
+/// Opens an HTTP port. Its connections inherit the sizes of its buffers.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;

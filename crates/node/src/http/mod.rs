@@ -18,11 +18,11 @@ mod view;
 
 use std::sync::Arc;
 
-use axum::middleware;
+use axum::{Router, middleware};
 use store::SharedStore;
 use tokio::net::TcpListener;
 
-use self::app::App;
+use self::app::{App, Port};
 pub(crate) use self::cookie::Cookie;
 pub use self::index::Index;
 use self::limits::ClientRateLimits;
@@ -31,9 +31,17 @@ use self::monitor::Monitor;
 use crate::{Handle, config};
 use p2p::connection_limiter::ConnectionLimiter;
 
+/// The node's two HTTP ports.
+pub(crate) struct Listeners {
+    pub(crate) public: TcpListener,
+    pub(crate) operator: TcpListener,
+}
+
 /// Serves until it is dropped.
+///
+/// The ports share no limit on calls, connections or memory, so the public cannot crowd out a health check.
 pub(crate) async fn serve(
-    listener: TcpListener,
+    listeners: Listeners,
     node: Handle,
     config: config::Api,
     cookie: Cookie,
@@ -41,21 +49,28 @@ pub(crate) async fn serve(
 ) {
     let testing = node.testing;
     let rates = Arc::new(ClientRateLimits::new((!testing).then_some(config.calls_per_second)));
-    let index = config.index.then(|| Index::new(store));
-    let app =
-        App { index, monitor: Arc::new(Monitor::new(node.genesis())), genesis_json: Arc::default(), node };
-    let router = routes::all(testing)
-        .route_layer(middleware::from_fn_with_state(cookie, cookie::require))
-        .layer(middleware::from_fn_with_state(app.node.seen.subscribe(), monotonic_reads::enforce))
-        .layer(middleware::from_fn(memory::charge))
-        .layer(middleware::from_fn_with_state(rates.clone(), limits::admit))
-        .layer(middleware::map_response(error::into_json_error))
-        .with_state(app.clone());
-    let router = cors::allow(router, config.cors_origins);
+    let (index, monitor) = (config.index.then(|| Index::new(store)), Arc::new(Monitor::new(node.genesis())));
+    let app = App { port: Port::Public, index, monitor, genesis_json: Arc::default(), node };
+    let public = cors::allow(router(app.clone(), cookie.clone(), rates.clone()), config.cors_origins);
+
+    let node = Handle { calls: Handle::call_limit(), ..app.node.clone() };
+    let unlimited = Arc::new(ClientRateLimits::new(None));
+    let operator = router(App { port: Port::Operator, node, ..app.clone() }, cookie, unlimited);
     tokio::join!(
-        listener::accept(listener, router, ConnectionLimiter::new(limits::limits(testing))),
+        listener::accept(listeners.public, public, ConnectionLimiter::new(limits::limits(testing))),
+        listener::accept(listeners.operator, operator, ConnectionLimiter::new(limits::OPERATOR_LIMITS)),
         app.monitor.watch(&app.node),
         futures::future::OptionFuture::from(app.index.as_ref().map(|index| index.follow(&app.node))),
         rates.prune_idle()
     );
+}
+
+fn router(app: App, cookie: Cookie, rates: Arc<ClientRateLimits>) -> Router {
+    routes::all(app.port, app.node.testing)
+        .route_layer(middleware::from_fn_with_state(cookie, cookie::require))
+        .layer(middleware::from_fn_with_state(app.node.seen.subscribe(), monotonic_reads::enforce))
+        .layer(middleware::from_fn(memory::charge))
+        .layer(middleware::from_fn_with_state(rates, limits::admit))
+        .layer(middleware::map_response(error::into_json_error))
+        .with_state(app)
 }

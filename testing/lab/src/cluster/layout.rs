@@ -77,17 +77,17 @@ impl Layout {
         Ok(self.ports(0)?.map(|port| Site::open((self.basalt, port).into(), self.has_basalt())))
     }
 
-    /// The API and the peers' socket of the node at `place`, counting the devices first.
-    pub(super) fn node(&self, place: usize) -> anyhow::Result<[Site; 2]> {
+    /// The API, the peers' socket and the operator's port of the node at `place`, counting the devices first.
+    pub(super) fn node(&self, place: usize) -> anyhow::Result<[Site; 3]> {
         let machine = place % self.others.len();
         let ip = *self.others.get(machine).context("no such host")?;
-        Ok(self.ports(1 + place)?.map(|port| Site::open((ip, port).into(), self.me == Some(machine))))
+        Ok(self.ports(2 + 3 * place)?.map(|port| Site::open((ip, port).into(), self.me == Some(machine))))
     }
 
-    fn ports(&self, process: usize) -> anyhow::Result<[u16; 2]> {
-        let last = u16::try_from(usize::from(self.first_port) + 2 * process + 1)
-            .with_context(|| format!("there are too few ports above {}", self.first_port))?;
-        Ok([last - 1, last])
+    fn ports<const N: usize>(&self, skip: usize) -> anyhow::Result<[u16; N]> {
+        let first = usize::from(self.first_port) + skip;
+        ensure!(first + N <= 1 << 16, "there are too few ports above {}", self.first_port);
+        Ok(std::array::from_fn(|place| (first + place) as u16))
     }
 }
 

@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use api::Fault;
 use chain::RigId;
-use node::config::{Api, Basalt, Elections, Faults, Keys, P2p, RigConfig};
+use node::config::{Api, Basalt, Elections, Faults, Keys, Operator, P2p, RigConfig};
 use node::{Config, Identity, PeerAddress};
 use primitives::{Key, SecretKey};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::founding::HashrateScale;
+use super::layout::Site;
 use super::service::{DATA_DIR, Service};
 use super::{Keyring, NodeId};
 
@@ -33,9 +34,8 @@ const RETRY: Duration = Duration::from_millis(50);
 /// Where a node is, and whom it knows at the start.
 pub(super) struct Wiring {
     pub(super) p2p: P2p,
-    pub(super) api: SocketAddr,
-    /// Where its API is reached, since `api` may stand for every address of its machine.
-    pub(super) api_address: SocketAddr,
+    pub(super) api: Site,
+    pub(super) operator: Site,
     /// Whether it keeps the search index.
     pub(super) index: bool,
     pub(super) basalt: Basalt,
@@ -50,6 +50,7 @@ pub(super) struct ManagedNode {
     pub(super) id: NodeId,
     pub(super) identity: Identity,
     pub(super) client: api::Client,
+    pub(super) operator_port: api::Client,
     pub(super) service: Service,
     wanted: watch::Sender<Config>,
     applied: watch::Receiver<Config>,
@@ -101,15 +102,22 @@ impl ManagedNode {
             elections: wiring.elections,
             p2p: wiring.p2p,
             api: Api {
-                listen: wiring.api,
+                listen: wiring.api.listen,
                 calls_per_second: CALLS_PER_SECOND,
                 index: wiring.index,
                 ..Api::default()
             },
+            operator: Operator { listen: wiring.operator.listen },
             basalt: wiring.basalt,
             faults: wiring.faults,
         };
-        Self::configured(id, &keyring.identity(id), service, config, wiring.api_address)
+        Self::configured(
+            id,
+            &keyring.identity(id),
+            service,
+            config,
+            [wiring.api.address, wiring.operator.address],
+        )
     }
 
     /// Another machine with this one's settings and keys, but for its identity and its sockets.
@@ -117,16 +125,15 @@ impl ManagedNode {
         &self,
         id: NodeId,
         identity: &SecretKey,
-        api: SocketAddr,
-        p2p: SocketAddr,
+        [api, p2p, operator]: [SocketAddr; 3],
     ) -> anyhow::Result<Self> {
         let (service, mut config) = (self.service.sibling(&dir_name(id))?, self.wanted.borrow().clone());
         for file in config.keys.signing.iter().chain(&config.keys.rig_owners) {
             fs::copy(self.service.dir.join(file), service.dir.join(file))?;
         }
         node::keys::write(&service.dir.join(&config.keys.identity), std::slice::from_ref(identity))?;
-        (config.api.listen, config.p2p.listen) = (api, p2p);
-        Self::configured(id, identity, service, config, api)
+        (config.api.listen, config.p2p.listen, config.operator.listen) = (api, p2p, operator);
+        Self::configured(id, identity, service, config, [api, operator])
     }
 
     fn configured(
@@ -134,15 +141,25 @@ impl ManagedNode {
         identity: &SecretKey,
         service: Service,
         config: Config,
-        api_address: SocketAddr,
+        [api, operator]: [SocketAddr; 2],
     ) -> anyhow::Result<Self> {
         service.configure(&config.to_toml()?)?;
-        let client = api::Client::new(format!("http://{api_address}"));
+        let client = api::Client::new(format!("http://{api}"));
+        let operator_port = client.at(&operator.to_string());
         let ((wanted, news), (told, applied)) = (watch::channel(config.clone()), watch::channel(config));
         let telling =
-            keep_telling(client.clone().with_timeout(NEVER), service.dir.join(DATA_DIR), news, told);
+            keep_telling(operator_port.clone().with_timeout(NEVER), service.dir.join(DATA_DIR), news, told);
         let messenger = service.is_here().then(|| tokio::spawn(telling));
-        Ok(Self { id, identity: Identity::of(identity), client, service, wanted, applied, messenger })
+        Ok(Self {
+            id,
+            identity: Identity::of(identity),
+            client,
+            operator_port,
+            service,
+            wanted,
+            applied,
+            messenger,
+        })
     }
 
     /// Changes the node's faults or rigs, now and for its later lives.

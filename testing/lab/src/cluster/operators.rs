@@ -14,8 +14,8 @@ impl Cluster {
     /// Killing `node` afterwards makes it a move. Its rigs stay as they were copied.
     pub fn add_twin(&mut self, node: NodeId) -> anyhow::Result<NodeId> {
         let id = NodeId::Twin(self.nodes().filter(|node| matches!(node, NodeId::Twin(_))).count());
-        let (api, p2p) = (self.ports.take()?, self.ports.take()?);
-        let mut twin = self.managed(node)?.twin(id, &self.keyring.identity(id), api, p2p)?;
+        let sockets = [self.ports.take()?, self.ports.take()?, self.ports.take()?];
+        let mut twin = self.managed(node)?.twin(id, &self.keyring.identity(id), sockets)?;
         twin.service.start()?;
         self.nodes.push(twin);
         self.partition(self.sides.clone())?;

@@ -18,7 +18,8 @@ pub struct Options {
     pub speed: u32,
     /// Seeds the keys, the warm-up election, Basalt's miner and the clients' choice of nodes.
     pub seed: u64,
-    /// Where the first device should serve its API, if that port is free. Any other port is the lab's choice.
+    /// Where the first device should serve its API, if that port is free. It then takes the default operator's port
+    /// too. Any other port is the lab's choice.
     pub api_address: Option<SocketAddr>,
     /// How the nodes derive addresses.
     pub derivation: Derivation,

@@ -55,10 +55,17 @@ impl Cluster {
         Ok(&self.managed(node)?.client)
     }
 
-    /// A client with the cookie of a node on this machine. It is good until that node restarts.
+    /// A client of one node's operator's port, without the cookie. It stays good across restarts.
+    pub fn operator_port(&self, node: NodeId) -> anyhow::Result<&api::Client> {
+        Ok(&self.managed(node)?.operator_port)
+    }
+
+    /// A client of that port with the cookie of a node on this machine. It is good until that node restarts.
     pub fn operator(&self, node: NodeId) -> anyhow::Result<api::Client> {
-        let ManagedNode { client, service, .. } = self.managed(node)?;
-        client.as_operator(&service.dir.join(DATA_DIR)).with_context(|| format!("reading {node}'s cookie"))
+        let ManagedNode { operator_port, service, .. } = self.managed(node)?;
+        operator_port
+            .as_operator(&service.dir.join(DATA_DIR))
+            .with_context(|| format!("reading {node}'s cookie"))
     }
 
     /// Basalt's RPC and test controls.

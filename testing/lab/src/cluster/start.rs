@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bitcoin::TxOut;
 use chain::Genesis;
-use node::config::{Basalt, Faults, P2p};
+use node::config::{Basalt, Faults, Operator, P2p};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -205,21 +205,24 @@ fn divergence(scenario: &Scenario, speed: u32) -> basalt::Divergence {
     basalt::Divergence { estimate_spread, mempool_lag_ms: (mempool_lag.0 * 1000.0 / f64::from(speed)) as u64 }
 }
 
-/// Each node, with the sites of its API and of its socket for peers.
+/// Each node, with the sites of its API, its socket for peers and its operator's port.
 fn sites(
     scenario: &Scenario,
     options: &Options,
     layout: Option<&Layout>,
     ports: &mut Ports,
-) -> anyhow::Result<Vec<(NodeId, [Site; 2])>> {
+) -> anyhow::Result<Vec<(NodeId, [Site; 3])>> {
     let ids = (0..scenario.federation.n).map(NodeId::Device).chain((0..options.nodes).map(NodeId::Producer));
     if let Some(layout) = layout {
         return ids.enumerate().map(|(place, id)| Ok((id, layout.node(place)?))).collect();
     }
     let mut api_address = options.api_address.filter(|&address| ports.reserve(address));
+    let mut operator_address =
+        api_address.map(|_| Operator::default().listen).filter(|&address| ports.reserve(address));
     ids.map(|id| {
         let api = api_address.take().map_or_else(|| ports.take(), Ok)?;
-        Ok((id, [api, ports.take()?].map(Site::loopback)))
+        let operator = operator_address.take().map_or_else(|| ports.take(), Ok)?;
+        Ok((id, [api, ports.take()?, operator].map(Site::loopback)))
     })
     .collect()
 }
@@ -236,17 +239,18 @@ fn opening_faults(Options { derivation, dir, .. }: &Options) -> std::io::Result<
 fn wire(
     scenario: &Scenario,
     options: &Options,
-    sites: &[(NodeId, [Site; 2])],
+    sites: &[(NodeId, [Site; 3])],
     keyring: Keyring,
     basalt: &Basalt,
     testing: bool,
     faults: &Faults,
 ) -> Vec<(NodeId, Site, Wiring)> {
-    let address =
-        |&(id, [_, p2p]): &(NodeId, [Site; 2])| node::keys::peer_address(&keyring.identity(id), p2p.address);
+    let address = |&(id, [_, p2p, _]): &(NodeId, [Site; 3])| {
+        node::keys::peer_address(&keyring.identity(id), p2p.address)
+    };
     let mut federation: Vec<_> = sites.iter().map(address).collect();
     let producers = federation.split_off(scenario.federation.n);
-    let wiring = |(place, &(id, [api, p2p])): (usize, &(NodeId, [Site; 2]))| {
+    let wiring = |(place, &(id, [api, p2p, operator])): (usize, &(NodeId, [Site; 3]))| {
         let bootstrap = managed::bootstrap(place, &federation, &producers);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
         let basalt = Basalt { url: format!("{}/?client={place}", basalt.url), ..basalt.clone() };
@@ -257,8 +261,8 @@ fn wire(
             api,
             Wiring {
                 p2p,
-                api: api.listen,
-                api_address: api.address,
+                api,
+                operator,
                 // The dashboard that people are sent to needs the index for its search.
                 index: place == 0 && options.api_address.is_some(),
                 basalt,

@@ -11,7 +11,9 @@ use crate::evidence::Metrics;
 
 /// Those of every node that answers.
 pub(crate) async fn read(network: &Network) -> BTreeMap<NodeId, Metrics> {
-    let ask = async |endpoint: &Endpoint| Some((endpoint.node, parse(&endpoint.api.metrics().await.ok()?)));
+    let ask = async |endpoint: &Endpoint| {
+        Some((endpoint.node, parse(&endpoint.operator_port.metrics().await.ok()?)))
+    };
     let answers = futures::stream::iter(0..network.endpoints.len())
         .map(|place| async move { ask(network.endpoints.get(place)?).await })
         .buffer_unordered(64);

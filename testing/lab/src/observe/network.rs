@@ -28,6 +28,7 @@ const SEAL_SLACK: u64 = 3;
 pub(crate) struct Endpoint {
     pub(crate) node: NodeId,
     pub(crate) api: api::Client,
+    pub(crate) operator_port: api::Client,
 }
 
 /// What all the tasks of a run share.
@@ -72,8 +73,11 @@ pub(crate) struct View {
 
 impl Network {
     pub(crate) fn new(cluster: &Cluster, history: History, seed: u64) -> anyhow::Result<Self> {
-        let endpoint =
-            |node| Ok(Endpoint { node, api: cluster.client(node)?.clone().with_timeout(CALL_TIMEOUT) });
+        let endpoint = |node| {
+            let [api, operator_port] = [cluster.client(node)?, cluster.operator_port(node)?]
+                .map(|it| it.clone().with_timeout(CALL_TIMEOUT));
+            Ok(Endpoint { node, api, operator_port })
+        };
         let genesis = cluster.genesis().clone();
         let view = View {
             statuses: BTreeMap::new(),

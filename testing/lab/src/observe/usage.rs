@@ -70,7 +70,7 @@ impl UsageLog {
             }
             .into();
             if may_scrape && cluster.is_working(node) {
-                let api = cluster.client(node)?.clone().with_timeout(CALL_TIMEOUT);
+                let api = cluster.operator_port(node)?.clone().with_timeout(CALL_TIMEOUT);
                 self.scrapes.spawn(async move { Some((node, metrics::parse(&api.metrics().await.ok()?))) });
             }
         }

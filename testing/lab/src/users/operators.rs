@@ -44,7 +44,7 @@ async fn operate(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf, l
             }
             // Most nodes hold no voter's key, and refuse.
             if let Some(keep) = turnout.closed.map(|closed| closed.epoch.min(last))
-                && let Ok(operator) = endpoint.api.as_operator(&data_dir)
+                && let Ok(operator) = endpoint.operator_port.as_operator(&data_dir)
                 && operator.vote(CastVote { keep, force: true }).await.is_ok()
                 && noted.replace(keep) != Some(keep)
             {

@@ -24,7 +24,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::limits::LONG_ANSWERS_AT_ONCE;
-use super::{App, memory, parameters};
+use super::{App, Port, memory, parameters};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -36,7 +36,7 @@ use super::{App, memory, parameters};
 )]
 struct Document;
 
-pub(super) fn all(testing: bool) -> Router<App> {
+pub(super) fn all(port: Port, testing: bool) -> Router<App> {
     let permits = Arc::new(Semaphore::new(LONG_ANSWERS_AT_ONCE));
     let long_answers = OpenApiRouter::new()
         .routes(routes!(requests::lookup))
@@ -64,8 +64,8 @@ pub(super) fn all(testing: bool) -> Router<App> {
         .routes(routes!(money::deposit_address))
         .routes(routes!(money::quote))
         .routes(routes!(money::vault))
-        .routes(routes!(signers::signers))
-        .routes(routes!(operator::vote));
+        .routes(routes!(signers::signers));
+    let v1 = if port == Port::Operator { v1.merge(operator_routes()) } else { v1 };
     let (router, mut document) =
         OpenApiRouter::with_openapi(Document::openapi()).nest("/v1", v1).split_for_parts();
     describe_outcomes(&mut document);
@@ -74,15 +74,24 @@ pub(super) fn all(testing: bool) -> Router<App> {
     let router = router
         .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
         .route("/v1/openapi.json", get(async move || Json(document.clone())))
+        .merge(dashboard::files());
+    if port == Port::Public {
+        return router;
+    }
+    let router = router
         .route("/healthz", get(status::health))
         .route("/readyz", get(status::readiness))
-        .route("/metrics", get(metrics::metrics))
-        .merge(dashboard::files());
+        .route("/metrics", get(metrics::metrics));
     match testing {
         #[cfg(feature = "faults")]
         true => router.route("/test/fault", axum::routing::post(faults::inject)),
         _ => router,
     }
+}
+
+/// The routes under `/v1/operator/`, which only the operator's port serves.
+fn operator_routes() -> OpenApiRouter<App> {
+    OpenApiRouter::new().routes(routes!(operator::vote))
 }
 
 /// Adds the responses that all calls share: a plain description of success, and the one error format.
