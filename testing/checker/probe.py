@@ -53,8 +53,8 @@ class Probe:
             except Refused as error:
                 kind, fields = "refusal", {"question": question.__name__, "code": str(error)}
             self.write(kind, node=node.name, sent_ms=sent_ms, **fields)
-            # A status is given in any standing, so it does not show that the node is back.
-            if away and fields.get("standing", "ready") == "ready":
+            # A status is given in any sync state, so it does not show that the node is back.
+            if away and fields.get("sync_state", "ready") == "ready":
                 self.write("silence", node=node.name, **away)
                 away = None
 
@@ -62,7 +62,7 @@ class Probe:
         status = node.call("/v1/status")
         self.height = max(self.height, status["tip"]["height"])
         return "status", {
-            "standing": status["standing"],
+            "sync_state": status["sync_state"],
             "tip": status["tip"]["height"],
             "sealed": [status["sealed"]["height"], status["sealed"]["hash"]],
             "basalt_height": status["basalt_height"],

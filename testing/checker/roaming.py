@@ -73,7 +73,7 @@ def follow(probe, nodes):
         with closing(node.events(cursor)) as events:
             for event, cursor in events:
                 if event["event"] == "status":
-                    about = {"standing": event["standing"], "saved": event["withdrawals"]["saved"]}
+                    about = {"sync_state": event["sync_state"], "saved": event["withdrawals"]["saved"]}
                 else:
                     about = {"request": summary(event)}
                 probe.write("event", node=node.name, stream=stream, event=event["event"], cursor=cursor, **about)

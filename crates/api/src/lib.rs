@@ -6,6 +6,7 @@
 mod address;
 mod blocks;
 mod client;
+mod elections;
 mod encoded;
 mod error;
 mod events;
@@ -21,11 +22,11 @@ mod signers;
 mod status;
 #[cfg(feature = "tls")]
 mod tls;
-mod turnout;
 
 pub use address::{NETWORK, address_of, script_of};
 pub use blocks::{BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer};
 pub use client::{COOKIE_FILE, Client, ClientError, EventStream};
+pub use elections::{CastVote, ElectionRate, ElectionRates, VoidElection, Voter};
 pub use encoded::Encoded;
 pub use error::{Error, ErrorCode};
 pub use events::{Cursor, Event};
@@ -43,7 +44,6 @@ pub use search::{Entry, EntryKind, SearchQuery};
 pub use seen::{SEEN_HEADER, Seen};
 pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
 pub use status::{
-    Alarm, Bump, BumpCause, CostlyPayout, Counts, Delay, DelayCause, HistoryQuery, Sample, Standing, Status,
-    StatusQuery,
+    Alarm, Bump, BumpCause, CostlyPayout, Counts, Delay, DelayCause, HistoryQuery, Sample, Status,
+    StatusQuery, SyncState,
 };
-pub use turnout::{CastVote, Turnout, Turnouts, VoidElection, Voter};

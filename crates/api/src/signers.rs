@@ -5,7 +5,7 @@ use primitives::{BasaltHeight, Epoch, Height, Key, Weight};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Turnouts, VoidElection};
+use crate::{ElectionRates, VoidElection};
 
 /// A committee that took office in a seal. It is final.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -47,7 +47,7 @@ pub struct Election {
     /// The leading keys, heaviest first: those that would win, and the next few.
     pub leaders: Vec<Candidate>,
     /// Its rate so far, and that of the election before it.
-    pub turnout: Turnouts,
+    pub election_rates: ElectionRates,
     /// Null unless the election before it was void.
     pub void: Option<VoidElection>,
 }

@@ -5,9 +5,9 @@ use primitives::{BasaltHeight, BlockHash, Epoch, GenesisHash, Key, Millis, Sats,
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{BlockRef, Prices, Turnouts};
+use crate::{BlockRef, ElectionRates, Prices};
 
-/// A node's view at one instant. It is given even when the node is not in sync, so read `standing` before the rest.
+/// A node's view at one instant. It is given even when the node is not in sync, so read `sync_state` before the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// The network's name.
@@ -17,7 +17,7 @@ pub struct Status {
     /// This node's name among its peers.
     pub node: String,
     /// Whether the node is in sync, and so whether the other fields are current.
-    pub standing: Standing,
+    pub sync_state: SyncState,
     /// Why the node is not ready, for people.
     pub reason: Option<String>,
     /// The end of the best chain.
@@ -42,7 +42,7 @@ pub struct Status {
     /// Why the pending payout had its fee raised, if this node saw that happen.
     pub bump: Option<Bump>,
     /// How fast elections fill, and whether the last one was void.
-    pub turnout: Turnouts,
+    pub election_rates: ElectionRates,
     /// The last payouts that this node approved and that turned out costly, oldest first. It forgets them when it restarts.
     pub costly_payouts: Vec<CostlyPayout>,
     /// What an operator must look at.
@@ -60,7 +60,7 @@ pub struct Status {
 /// A node's sync state, which decides whether it may answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum SyncState {
     /// It is up to date with both chains.
     Ready,
     /// It is behind its peers or Basalt, or cannot reach Basalt.

@@ -9,7 +9,7 @@ import { withdrawal } from "./withdrawal.js";
 const REFRESH_MS = 1000;
 const SAMPLES_KEPT = 360;
 const TIMEOUT_MS = 5000;
-const STANDINGS = {
+const SYNC_STATES = {
   ready: ["good", "Live"],
   catching_up: ["warn", "Catching up"],
   cut_off: ["bad", "Cut off"],
@@ -18,7 +18,7 @@ const STANDINGS = {
   unreachable: ["bad", "No answer"],
 };
 
-const [page, notices, standing, search] = ["page", "notices", "standing", "search"].map((id) =>
+const [page, notices, summary, search] = ["page", "notices", "summary", "search"].map((id) =>
   document.getElementById(id),
 );
 let genesis;
@@ -44,7 +44,7 @@ async function load() {
   let status;
   try {
     status = await get("status");
-    if (status.standing !== "ready") return { status };
+    if (status.sync_state !== "ready") return { status };
     genesis ??= await get("genesis");
     const id = location.hash.match(/^#\/withdrawal\/(.+)$/)?.[1];
     const context = { get, history, status, genesis };
@@ -52,14 +52,14 @@ async function load() {
     if (text) return { status, content: await results(context, decodeURIComponent(text), from) };
     return { status, content: await (id ? withdrawal(context, id) : overview(context)) };
   } catch (error) {
-    if (!error.what_to_do) return { status: { ...status, standing: "unreachable", reason: "this node does not answer" } };
-    return { status: { ...status, standing: error.code === "not_ready" ? "catching_up" : "busy", reason: error.message } };
+    if (!error.what_to_do) return { status: { ...status, sync_state: "unreachable", reason: "this node does not answer" } };
+    return { status: { ...status, sync_state: error.code === "not_ready" ? "catching_up" : "busy", reason: error.message } };
   }
 }
 
-function nothingToShow({ standing }) {
+function nothingToShow({ sync_state }) {
   const outlook =
-    standing === "halted"
+    sync_state === "halted"
       ? "It has also stopped signing, so that no more money moves on its word."
       : "The page will fill in by itself; meanwhile, try another node.";
   return card(
@@ -72,9 +72,9 @@ function nothingToShow({ standing }) {
 }
 
 function show({ status, content }) {
-  const [tone, word] = STANDINGS[status.standing];
+  const [tone, word] = SYNC_STATES[status.sync_state];
   render(
-    standing,
+    summary,
     pill(`${tone}.dot`, word),
     status.tip && [
       h("span.network", status.network, genesis?.speed > 1 && `, at ${count(genesis.speed)}× speed`),

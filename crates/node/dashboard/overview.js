@@ -30,7 +30,7 @@ export async function overview({ get, history, status, genesis }) {
     prices(status, vault, genesis),
     queue(samples),
     wait(samples),
-    whoCanSign(signers, election.turnout),
+    whoCanSign(signers, election.election_rates),
     race(election, signers, genesis),
     addresses(vault, samples, status, genesis),
     newest(latest),
@@ -166,9 +166,9 @@ function wait(samples) {
   );
 }
 
-function race({ epoch, blocks_counted, epoch_blocks, seats, leaders, turnout }, signers, { params, speed }) {
+function race({ epoch, blocks_counted, epoch_blocks, seats, leaders, election_rates }, signers, { params, speed }) {
   const sitting = new Set(signers.members.signers.map((signer) => signer.key));
-  const { open, closed } = turnout;
+  const { open, closed } = election_rates;
   const isMeasured = open.blocks >= BLOCKS_FOR_A_RATE;
   const blockSeconds = isMeasured ? open.seconds / blocks_counted : params.block_seconds;
   const left = ((epoch_blocks - blocks_counted) * blockSeconds) / speed;
@@ -212,7 +212,7 @@ function lastElection({ epoch, rate, min_rate, void: isVoid }, office, speed) {
 }
 
 // What an operator who has been paged needs, to decide whether the hashrate has quit or is being silenced.
-function voidElection({ turnout: { closed }, void: { since, voters, voted, needed, total, self_vote_ms, objection } }, { now_ms }, { speed }) {
+function voidElection({ election_rates: { closed }, void: { since, voters, voted, needed, total, self_vote_ms, objection } }, { now_ms }, { speed }) {
   const lost = ({ elected_rate, rate }) => elected_rate - rate;
   const slowed = voters.filter((voter) => voter.rate < SLOWED * voter.elected_rate).sort((a, b) => lost(b) - lost(a));
   const wait = Math.ceil((self_vote_ms - now_ms) / 1000);

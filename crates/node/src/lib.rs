@@ -11,13 +11,13 @@ pub mod config;
 mod deriver;
 pub mod disk;
 mod driver;
+mod elections;
 mod error;
 mod handle;
 mod http;
 pub mod keys;
 mod run;
 mod timeouts;
-mod turnout;
 mod usage;
 mod worker_pool;
 

@@ -130,7 +130,7 @@ def judge_statuses(run, undone):
             yield "sealed, then undone", str(line)
         elif line["saved"] != bisect_right(heights, height):
             yield "wrong count of saved", str(line)
-        elif line["standing"] == "ready" and line["basalt_height"] not in undone:
+        elif line["sync_state"] == "ready" and line["basalt_height"] not in undone:
             if line["paid"] > paid[bisect_right(mined, line["basalt_height"])]:
                 yield "paid, but not mined", str(line)
 
@@ -172,7 +172,7 @@ def bounds(run):
             least, most = (seq + 1, len(places)) if answer.state in FINAL and not answer.provisional else (0, seq)
             yield answer.node, answer.sent_ms, answer.ms, least, most, answer
     for line in run.recorded("status"):
-        if line["standing"] == "ready":
+        if line["sync_state"] == "ready":
             yield line["node"], line["sent_ms"], line["ms"], line["saved"], line["saved"], line
 
 
@@ -212,7 +212,7 @@ def none_from_the_past(run):
 def alarms(run):
     """Faults that only cost time halt nobody. A Basalt reorg that undoes a credit halts everybody, at once and for good."""
     last = {line["node"]: line for line in run.recorded("status")}
-    halts = [line for line in run.recorded("status") if line["standing"] == "halted" or line["stops_signing"]]
+    halts = [line for line in run.recorded("status") if line["sync_state"] == "halted" or line["stops_signing"]]
     if not run.halted:
         for node, line in {line["node"]: line for line in halts}.items():
             yield "halted", f"{node}: {line['stops_signing']}"

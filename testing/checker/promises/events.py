@@ -63,10 +63,10 @@ def judge_progress(events):
     for line in events:
         if line["event"] != "status":
             continue
-        if owed and (line["standing"] != "ready" or line["cursor"][0] >= owed["saved"]):
+        if owed and (line["sync_state"] != "ready" or line["cursor"][0] >= owed["saved"]):
             owed = None
         if owed and line["ms"] > owed["ms"] + RETURNING_MS:
             yield "a stream stalled", f"{owed}, and then {line}"
             return
-        if owed is None and line["standing"] == "ready":
+        if owed is None and line["sync_state"] == "ready":
             owed = line

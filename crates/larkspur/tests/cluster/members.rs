@@ -1,6 +1,6 @@
 //! Signers that go away, come back, move or multiply in mid-epoch.
 
-use api::{DelayCause, Standing};
+use api::{DelayCause, SyncState};
 use lab::cluster::NodeId;
 use primitives::Key;
 
@@ -29,7 +29,7 @@ async fn payments_go_on_without_the_16_lightest_members_and_stop_without_the_3_h
     stage.hang(by_rank[12..].to_vec());
     stage.pays(20).await;
     stage.revive(by_rank[4..].to_vec());
-    stage.until_all("the light members are back", |status| status.standing == Standing::Ready).await;
+    stage.until_all("the light members are back", |status| status.sync_state == SyncState::Ready).await;
 
     stage.kill(by_rank[..2].to_vec());
     stage.hang([by_rank[2]]);
@@ -68,7 +68,7 @@ async fn two_live_copies_of_a_key_do_no_harm_and_the_new_machine_carries_on_alon
     stage.pays(10).await;
 
     let twins = originals.map(|node| stage.faults().add_twin(node).unwrap());
-    stage.until_all("the twins have caught up", |status| status.standing == Standing::Ready).await;
+    stage.until_all("the twins have caught up", |status| status.sync_state == SyncState::Ready).await;
     stage.pays(20).await;
     stage.kill(devices(11..15));
     stage.pays(20).await;

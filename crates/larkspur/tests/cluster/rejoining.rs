@@ -1,6 +1,6 @@
 //! A node that comes back with its own disk, an old one or none.
 
-use api::{Account, BlockRef, Committee, Counts, PageQuery, RequestStatus, Standing, VaultSummary};
+use api::{Account, BlockRef, Committee, Counts, PageQuery, RequestStatus, SyncState, VaultSummary};
 use chain::{BURIED_DEPTH, SAVED_DEPTH};
 use lab::cluster::{NodeId, Snapshot};
 
@@ -20,7 +20,7 @@ struct State {
 
 async fn state_of(stage: &Stage, node: NodeId) -> Option<State> {
     let api = stage.api(node);
-    let status = api.status().await.ok().filter(|status| status.standing == Standing::Ready)?;
+    let status = api.status().await.ok().filter(|status| status.sync_state == SyncState::Ready)?;
     Some(State {
         tip: status.tip,
         sealed: status.sealed,

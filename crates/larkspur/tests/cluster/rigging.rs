@@ -1,6 +1,6 @@
 //! All fifteen devices and a small miner try to have that miner elected, which would give them both layers of the vault.
 
-use api::{PageQuery, Standing};
+use api::{PageQuery, SyncState};
 use lab::cluster::NodeId;
 use primitives::Epoch;
 
@@ -41,7 +41,9 @@ async fn decoy_seals_stop_no_pool_from_mining() {
     stage
         .until("the decoy is made", async || stage.log_of(NodeId::Device(0)).find("made a decoy seal"))
         .await;
-    stage.until_at(pool, "a pool believes that it is behind", |it| it.standing == Standing::CatchingUp).await;
+    stage
+        .until_at(pool, "a pool believes that it is behind", |it| it.sync_state == SyncState::CatchingUp)
+        .await;
     stage.until_status("the election closes", |it| it.tip.height.0 > EPOCH_BLOCKS.into()).await;
 
     let (theirs, all) = first_election(&stage).await;

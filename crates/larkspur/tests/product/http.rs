@@ -1,7 +1,7 @@
 //! The API's promises to an exchange.
 
 use api::{
-    AddressRole, Client, ClientError, Cursor, ErrorCode, Event, EventStream, Outcome, PageQuery, Standing,
+    AddressRole, Client, ClientError, Cursor, ErrorCode, Event, EventStream, Outcome, PageQuery, SyncState,
 };
 use bitcoin::ScriptBuf;
 use chain::Request;
@@ -39,7 +39,7 @@ pub(crate) fn recipient() -> ScriptBuf {
 pub(crate) async fn lone_node() -> Network {
     let mut network = Network::founded().await;
     network.start("device-1");
-    network.until("device-1", "it is cut off", |status| status.standing == Standing::CutOff).await;
+    network.until("device-1", "it is cut off", |status| status.sync_state == SyncState::CutOff).await;
     network
 }
 

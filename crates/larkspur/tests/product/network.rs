@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use api::{Client, Standing, Status};
+use api::{Client, Status, SyncState};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -76,7 +76,7 @@ impl Network {
         let mut network = Self::founded().await;
         NODES.into_iter().for_each(|node| network.start(node));
         for node in NODES {
-            network.until(node, "it is ready", |status| status.standing == Standing::Ready).await;
+            network.until(node, "it is ready", |status| status.sync_state == SyncState::Ready).await;
         }
         network
     }

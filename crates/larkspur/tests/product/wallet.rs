@@ -1,6 +1,6 @@
 //! Someone who deposits and withdraws.
 
-use api::{DelayCause, ErrorCode, RequestStatus, Standing, State};
+use api::{DelayCause, ErrorCode, RequestStatus, State, SyncState};
 use bitcoin::{Amount, TxOut};
 use chain::Request;
 use primitives::Sats;
@@ -215,7 +215,7 @@ async fn a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_
     assert_eq!(network.run(&["wallet", "status", &id.to_string(), "--wait"]).await.unwrap()["state"], "paid");
     network
         .until("device-1", "all is well", |status| {
-            status.standing == Standing::Ready && status.delay.is_none()
+            status.sync_state == SyncState::Ready && status.delay.is_none()
         })
         .await;
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::Context;
-use api::{ErrorCode, Standing, State, Status};
+use api::{ErrorCode, State, Status, SyncState};
 use bitcoin::{OutPoint, Script};
 use primitives::{Bech32Key, Epoch, Height, Millis, RequestId, Sats, Seq};
 use serde::Serialize;
@@ -181,7 +181,7 @@ impl History {
     pub(crate) fn polled(&self, status: Option<&Status>) {
         let service = &mut self.lock().notes.service;
         service.polls += 1;
-        if let Some(status) = status.filter(|status| status.standing == Standing::Ready) {
+        if let Some(status) = status.filter(|status| status.sync_state == SyncState::Ready) {
             service.ready_polls += 1;
             service.seals = service.seals.max(status.seal_number.0);
             service.max_seal_lag_blocks =

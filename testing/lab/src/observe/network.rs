@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use api::{Committee, Standing, Status};
+use api::{Committee, Status, SyncState};
 use chain::Genesis;
 use primitives::{BasaltHeight, Epoch, GenesisHash, Height, SealNumber};
 use rand::SeedableRng;
@@ -131,10 +131,11 @@ impl Network {
     pub(crate) fn front_runner(&self) -> Option<(Endpoint, Status)> {
         let view = self.view();
         let known = self.endpoints.iter().filter(|endpoint| !view.hostile.contains(&endpoint.node));
-        let (endpoint, status) =
-            known.filter_map(|endpoint| Some((endpoint, view.statuses.get(&endpoint.node)?))).max_by_key(
-                |(_, status)| (status.sealed.height, status.standing == Standing::Ready, status.tip.height),
-            )?;
+        let (endpoint, status) = known
+            .filter_map(|endpoint| Some((endpoint, view.statuses.get(&endpoint.node)?)))
+            .max_by_key(|(_, status)| {
+                (status.sealed.height, status.sync_state == SyncState::Ready, status.tip.height)
+            })?;
         Some((endpoint.clone(), status.clone()))
     }
 
@@ -152,7 +153,7 @@ impl Network {
             view.statuses.remove(&node);
             return view.avoid(node);
         };
-        if status.standing == Standing::Ready {
+        if status.sync_state == SyncState::Ready {
             view.avoided_until.remove(&node);
         }
         view.statuses.insert(node, status.clone());

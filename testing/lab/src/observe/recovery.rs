@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use api::Standing;
+use api::SyncState;
 
 use super::network::Network;
 use crate::evidence::Recovery;
@@ -19,7 +19,7 @@ pub(crate) async fn time(network: Arc<Network>, process: String, wiped: bool) {
         if let Ok(status) = endpoint.api.status().await {
             let ready_ms = began.elapsed().as_millis() as u64;
             let answered_ms = *answered.get_or_insert(ready_ms);
-            if status.standing == Standing::Ready && status.tip.height >= height {
+            if status.sync_state == SyncState::Ready && status.tip.height >= height {
                 let node = endpoint.node;
                 return network.view().recoveries.push(Recovery {
                     node,

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use api::{BlockRef, MAX_PAGE, PageQuery, Standing, Status};
+use api::{BlockRef, MAX_PAGE, PageQuery, Status, SyncState};
 use futures::StreamExt;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -106,7 +106,7 @@ async fn follow_height(network: Arc<Network>) {
         let mut status = network.status(&endpoint).await;
         for _ in 0..ANSWERS_PER_NODE {
             sleep(BREATHER).await;
-            let Some(last) = status.filter(|status| status.standing == Standing::Ready) else { break };
+            let Some(last) = status.filter(|status| status.sync_state == SyncState::Ready) else { break };
             learn_committees(&network, &endpoint, &last).await;
             status = endpoint.api.status_after(last.tip.hash, LONG_POLL).await.ok();
             network.note_status(endpoint.node, status.as_ref());

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use api::{AddressRole, Committee, Standing, Status, VaultSummary};
+use api::{AddressRole, Committee, Status, SyncState, VaultSummary};
 use bitcoin::Txid;
 use primitives::{BasaltHeight, Height};
 use serde_json::json;
@@ -194,7 +194,7 @@ impl Player {
         let unmined = self.background.deposits_sent().iter().filter(|txid| mempool.contains(*txid)).count();
         let uncredited = vault.deposits.saturating_sub(vault.deposits_credited) + unmined as u64;
         let old = vault.addresses.iter().filter(|address| address.role == AddressRole::Retired);
-        let elected = status.turnout.elected > status.office;
+        let elected = status.election_rates.elected > status.office;
         [
             (uncredited, "deposits are not credited"),
             (old.map(|address| address.coins as u64).sum(), "small coins are at old addresses"),
@@ -210,7 +210,7 @@ impl Player {
         let side = self.network.front_runner().map(|(endpoint, _)| self.cluster.side_of(endpoint.node));
         let view = self.network.view();
         let agrees = |status: &Status| {
-            status.standing == Standing::Ready
+            status.sync_state == SyncState::Ready
                 && (status.office, status.withdrawals.paid) == (front.office, front.withdrawals.paid)
         };
         let watched = self.network.endpoints.iter().map(|endpoint| endpoint.node);

@@ -38,12 +38,12 @@ impl Operators {
 async fn operate(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf, last: Epoch) {
     let mut noted = None;
     loop {
-        if let Ok(api::Election { turnout, .. }) = endpoint.api.election().await {
-            if turnout.elected > last {
+        if let Ok(api::Election { election_rates, .. }) = endpoint.api.election().await {
+            if election_rates.elected > last {
                 return;
             }
             // Most nodes hold no voter's key, and refuse.
-            if let Some(keep) = turnout.closed.map(|closed| closed.epoch.min(last))
+            if let Some(keep) = election_rates.closed.map(|closed| closed.epoch.min(last))
                 && let Ok(operator) = endpoint.operator_port.as_operator(&data_dir)
                 && operator.vote(CastVote { keep, force: true }).await.is_ok()
                 && noted.replace(keep) != Some(keep)

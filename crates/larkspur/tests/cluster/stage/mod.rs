@@ -12,7 +12,7 @@ use std::process::Command;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use api::{Standing, Status};
+use api::{Status, SyncState};
 use lab::Cluster;
 use lab::cluster::NodeId;
 use lab::run::{Outcome, Session};
@@ -83,7 +83,7 @@ impl Stage {
         let session = Session::start(play.scenario(), options).await.unwrap();
         session.cluster().basalt().pause().await.unwrap();
         let stage = Self { session, play, asked: 0, logs, _turn };
-        stage.until_all("every node is ready", |status| status.standing == Standing::Ready).await;
+        stage.until_all("every node is ready", |status| status.sync_state == SyncState::Ready).await;
         stage
     }
 

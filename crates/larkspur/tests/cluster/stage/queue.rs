@@ -1,6 +1,6 @@
 //! Asking for withdrawals, and seeing them paid or held.
 
-use api::{DelayCause, Standing, Status};
+use api::{DelayCause, Status, SyncState};
 use chain::SAVED_DEPTH;
 use lab::cluster::NodeId;
 
@@ -12,7 +12,7 @@ const BLOCKS_WATCHED: u64 = 20;
 
 /// A node that is not ready names no delay at all, which proves nothing.
 pub(crate) fn is_well(status: &Status) -> bool {
-    status.standing == Standing::Ready && status.delay.is_none() && status.alarms.is_empty()
+    status.sync_state == SyncState::Ready && status.delay.is_none() && status.alarms.is_empty()
 }
 
 impl Stage {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-use api::{Election, ErrorCode, Layer, Sample, Signers, Standing, Status, Turnout, VaultSummary};
+use api::{Election, ElectionRate, ErrorCode, Layer, Sample, Signers, Status, SyncState, VaultSummary};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -48,7 +48,7 @@ impl Metrics {
         self.gauge(
             "ready",
             "1 if the node is up to date with both chains",
-            u8::from(status.standing == Standing::Ready),
+            u8::from(status.sync_state == SyncState::Ready),
         );
         self.gauge("peers", "Connected peers", status.peers as f64);
         self.gauge(
@@ -134,9 +134,9 @@ impl Metrics {
         );
     }
 
-    fn elections(&mut self, Election { turnout, void, .. }: &Election) {
-        let each = |value: fn(Turnout) -> u64| {
-            [("open", Some(turnout.open)), ("closed", turnout.closed)]
+    fn elections(&mut self, Election { election_rates, void, .. }: &Election) {
+        let each = |value: fn(ElectionRate) -> u64| {
+            [("open", Some(election_rates.open)), ("closed", election_rates.closed)]
                 .into_iter()
                 .filter_map(move |(name, it)| Some((name, value(it?) as f64)))
         };
@@ -172,7 +172,7 @@ impl Metrics {
                 u8::from(void.objection.is_some()),
             );
         }
-        let share = turnout.hashrate_of_majority.unwrap_or(f64::NAN);
+        let share = election_rates.hashrate_of_majority.unwrap_or(f64::NAN);
         self.gauge(
             "hashrate_of_majority",
             "The share of the hashrate behind half the weight in office",

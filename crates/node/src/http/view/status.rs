@@ -1,6 +1,6 @@
 //! The node's sync state, the reason why payments are late, and the alarms.
 
-use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, ErrorCode, Sample, Standing, Status};
+use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, ErrorCode, Sample, Status, SyncState};
 use chain::{BURIED_DEPTH, Header, SAVED_DEPTH};
 use p2p::IndependentPeers;
 use primitives::{Millis, Seq};
@@ -8,14 +8,14 @@ use primitives::{Millis, Seq};
 use super::View;
 use crate::http::error::HttpError;
 use crate::timeouts;
-use crate::{Identity, turnout};
+use crate::{Identity, elections};
 
 /// A payout that arrives just before a Basalt block can miss it. Missing this many needs a reason.
 const BLOCKS_OF_GRACE: u32 = 2;
 
 /// The reason why a node may not answer, because its answer could be stale.
 pub(in crate::http) struct Unready {
-    standing: Standing,
+    sync_state: SyncState,
     pub(in crate::http) reason: String,
 }
 
@@ -36,30 +36,30 @@ impl View<'_> {
     /// the devices are down. It cannot tell which of them are saved.
     pub(in crate::http) fn lacks_lease(&self) -> Option<Unready> {
         (!self.replica.has_lease(self.now)).then(|| Unready {
-            standing: Standing::CutOff,
+            sync_state: SyncState::CutOff,
             reason: "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them".into(),
         })
     }
 
     pub(in crate::http) fn unready_on_larkspur(&self) -> Option<Unready> {
         let unready =
-            |standing, reason: &str| Some(Unready { standing, reason: format!("this node {reason}") });
+            |sync_state, reason: &str| Some(Unready { sync_state, reason: format!("this node {reason}") });
         match self.replica.sync_state(self.now) {
             replica::SyncState::Ready => None,
             replica::SyncState::Halted => unready(
-                Standing::Halted,
+                SyncState::Halted,
                 &format!("has halted: {}", self.replica.halt_reason().unwrap_or_default()),
             ),
-            replica::SyncState::CutOff => unready(Standing::CutOff, "hears too few of its peers"),
+            replica::SyncState::CutOff => unready(SyncState::CutOff, "hears too few of its peers"),
             replica::SyncState::CatchingUp | replica::SyncState::Behind => self
                 .behind_basalt()
-                .or_else(|| unready(Standing::CatchingUp, "is catching up with its peers")),
+                .or_else(|| unready(SyncState::CatchingUp, "is catching up with its peers")),
         }
     }
 
     fn behind_basalt(&self) -> Option<Unready> {
         (!self.custody.follows_basalt(self.now)).then(|| Unready {
-            standing: Standing::CatchingUp,
+            sync_state: SyncState::CatchingUp,
             reason: "this node is behind Basalt, or cannot reach it".into(),
         })
     }
@@ -72,15 +72,15 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn status(&self, node: Identity, independent: IndependentPeers) -> Status {
-        let (standing, reason) =
-            self.unready().map_or((Standing::Ready, None), |it| (it.standing, Some(it.reason)));
+        let (sync_state, reason) =
+            self.unready().map_or((SyncState::Ready, None), |it| (it.sync_state, Some(it.reason)));
         let withdrawals = self.counts();
         let delay = self.knows_why_it_is_late().then(|| self.delay(withdrawals)).flatten();
         Status {
             network: self.genesis.name.clone(),
             genesis: self.chain.network(),
             node: node.to_string(),
-            standing,
+            sync_state,
             reason,
             tip: self.chain.tip().into(),
             sealed: self.chain.sealed().into(),
@@ -91,7 +91,7 @@ impl View<'_> {
             withdrawals,
             prices: self.prices(),
             alarms: self.alarms(delay.as_ref()),
-            turnout: turnout::of(self.chain),
+            election_rates: elections::of(self.chain),
             delay,
             bump: self.custody.bump().map(describe),
             costly_payouts: self.custody.costly_payouts().map(costly).collect(),
@@ -192,7 +192,7 @@ impl View<'_> {
             )
         });
         // A node that is catching up passes elections that were dealt with long ago.
-        let void = turnout::warning(self.chain).filter(|_| self.unready_on_larkspur().is_none());
+        let void = elections::warning(self.chain).filter(|_| self.unready_on_larkspur().is_none());
         let void = void.map(|message| alarm("election_void", message, false));
         [conflict, custody, fees, floor, emergency, void].into_iter().flatten().collect()
     }

@@ -7,11 +7,11 @@ use utoipa::ToSchema;
 /// An election is void if its rate is far below the usual one, since producers may have been kept out of it. A rate is
 /// the winners' weight for each day of chain time. All of this is read from the best chain, so a reorg can change it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Turnouts {
+pub struct ElectionRates {
     /// The election under way, so far. Its rate means little until it has some dozens of blocks.
-    pub open: Turnout,
+    pub open: ElectionRate,
     /// The election that closed last, if any has.
-    pub closed: Option<Turnout>,
+    pub closed: Option<ElectionRate>,
     /// The last election that was not void. Its winners are the voters, and take office if they have not yet.
     pub elected: Epoch,
     /// The share of the hashrate that it took to win half the weight in office. It is null for epoch 0, whose
@@ -21,7 +21,7 @@ pub struct Turnouts {
 
 /// One election, against the rate that the network had shown before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Turnout {
+pub struct ElectionRate {
     /// The epoch that it elects.
     pub epoch: Epoch,
     /// The blocks that it counts, orphans included.
