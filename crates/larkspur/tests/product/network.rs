@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use api::{Client, Status, SyncState};
+use lab::cluster::Ports;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -255,10 +255,8 @@ impl Drop for Network {
     }
 }
 
-/// From below the range that the system hands to outgoing connections, so that a stopped node gets its port back.
+/// One that no other test takes, even while the node that listens on it is stopped.
 fn free_port() -> u16 {
-    static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let first = 1_100 + (std::process::id() % 24) as u16 * 250;
-    let candidates = std::iter::repeat_with(|| first + TAKEN.fetch_add(1, Ordering::Relaxed));
-    candidates.take(1_000).find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()).unwrap()
+    static PORTS: LazyLock<Mutex<Ports>> = LazyLock::new(Mutex::default);
+    PORTS.lock().unwrap().take().unwrap().port()
 }

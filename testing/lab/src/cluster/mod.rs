@@ -21,5 +21,6 @@ pub use keyring::Keyring;
 pub use layout::Layout;
 pub use node::Usage;
 pub use options::{Derivation, NodeBinary, Options};
+pub use ports::Ports;
 pub use running::Cluster;
 pub use service::{Condition, Snapshot};
