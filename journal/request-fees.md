@@ -42,6 +42,13 @@ more each time allows two hundred free replacements. The rule is that a replacem
 replaces cannot, so each is about to pay. A cancellation replaces anything, once. At first any other reprice was acknowledged and dropped,
 which lost it if an earlier nonce was still waiting. A node now keeps it without relaying it.
 
+## Saying that a request was cancelled
+
+No block holds a cancelled request. A cancellation's id follows from the account and the nonce, so any node can answer someone who gives those, and
+at first we stopped there. But a customer has only the id, and the dashboard told them that the withdrawal "may still be recorded". Naming the id in
+the cancellation would prove nothing, since an id does not reveal its account, and carrying the whole request would change consensus for the sake of a message.
+So the mempool remembers the last 10,000 requests that cancellations displaced. Forgetting one is safe, because `not_found` tells a client to send it again.
+
 ## The pool did not get much simpler
 
 We expected fees to make eviction needless. They do not: a request that is never recorded never pays, and the pool must keep some of

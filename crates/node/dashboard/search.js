@@ -20,6 +20,7 @@ export async function results(context, text, from) {
     context.get(path).catch((error) => {
       if (error.retryable !== false) throw error;
       lacksIndex ||= error.code === "no_index";
+      if (error.cancelled) return { id: text };
     });
 
   // Text can have several meanings: a reference may look like a number or a txid. All that match are shown.

@@ -18,6 +18,8 @@ export async function withdrawal({ get, status }, id) {
     return [back, progress(request, status), details(request, blocks, status)];
   } catch (error) {
     if (error.retryable !== false) throw error;
+    if (error.cancelled)
+      return [back, card("hero.full", "Request", null, h("p.answer", "Cancelled"), h("p.detail", sentence(error.message)))];
     const advice =
       error.code === "not_found" ? error.what_to_do : "An id is 64 hex digits; a number is a place in the queue.";
     return [back, card("hero.full", "Withdrawal", null, h("p.answer", "Not found"), h("p.detail", advice))];

@@ -169,6 +169,28 @@ fn a_cancellation_uses_up_the_nonce_and_frees_the_requests_behind_it() {
 }
 
 #[test]
+fn a_request_is_called_cancelled_only_once_its_cancellation_has_won_and_is_sealed() {
+    let net = congested();
+    let (mean, other) = (offering(&net, 0, 0, Sats(100)), net.withdrawal(0, 0, Sats(7_000)));
+    let (cancellation, paying) = (cancellation(&net, 0), offering(&net, 0, 0, FEE));
+    for (is_relayed, winner) in
+        [(true, &cancellation), (false, &cancellation), (true, &paying), (true, &other)]
+    {
+        let (mut chain, mut miner) = (net.chain(), net.chain());
+        chain.submit(mean.clone()).unwrap();
+        if is_relayed {
+            chain.submit(cancellation.clone()).unwrap();
+        }
+        miner.submit(winner.clone()).unwrap();
+        net.feed(&mut chain, &net.grow(&mut miner, [0; 13]));
+        assert!(!chain.is_cancelled(mean.id()));
+
+        net.seal_deep(&mut chain);
+        assert_eq!(chain.is_cancelled(mean.id()), *winner == cancellation);
+    }
+}
+
+#[test]
 fn only_a_blocks_first_request_can_be_a_free_advertisement_and_only_its_producers() {
     let net = congested();
     let mut chain = net.chain();

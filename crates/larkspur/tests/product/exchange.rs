@@ -50,7 +50,7 @@ async fn a_payment_is_confirmed_at_six_confirmations_and_not_at_five() {
 
 #[tokio::test]
 async fn a_cancelled_withdrawal_says_so_and_one_that_lost_to_another_payment_does_not() {
-    let network = Network::running().await;
+    let mut network = Network::running().await;
     let (node, sign) = (network.client("device-1"), signer(&network).await);
     let waiting = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
     let id = waiting["id"].as_str().unwrap();
@@ -58,6 +58,14 @@ async fn a_cancelled_withdrawal_says_so_and_one_that_lost_to_another_payment_doe
     answer(async || node.submit(&sign(1, recipient(), 1_000)).await).await.unwrap();
     network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
 
+    let by_id = answer(async || node.request(id.parse().unwrap()).await).await;
+    assert!(matches!(by_id, Err(api::ClientError::Api(error)) if error == api::Error::cancelled()));
+    assert_eq!(network.run(&["wallet", "cancel", id]).await.unwrap()["state"], "saved");
+
+    // A node that has restarted needs the nonce, which the wallet and a signed request both give.
+    network.kill("device-1");
+    network.start("device-1");
+    assert_eq!(answer(async || node.request(id.parse().unwrap()).await).await.unwrap(), None);
     assert_eq!(network.run(&["wallet", "status", id]).await.unwrap_err(), api::Error::cancelled());
     for (request, cancelled) in
         [(sign(0, recipient(), 100_000_000), true), (sign(1, recipient(), 2_000), false)]

@@ -24,6 +24,10 @@ pub(in crate::http) struct Queue<'a> {
 }
 
 impl View<'_> {
+    pub(in crate::http) fn is_cancelled(&self, id: RequestId) -> bool {
+        self.chain.is_cancelled(id)
+    }
+
     /// Basalt counts payments along the chain that the baton relies on. On the losing side of a split this node's
     /// own chain gives those numbers to other withdrawals, so they count only as far as the two are known to agree.
     ///
