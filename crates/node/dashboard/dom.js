@@ -44,6 +44,9 @@ function set(element, name, value) {
 export const card = (kind, title, aside, ...body) =>
   h(`section.card.${kind}`, h("header", h("h2", title), aside && h("span.aside", aside)), body);
 
+/** A link to the search for `text`. */
+export const searchLink = (text, label = text) => h("a", { href: `#/search/${encodeURIComponent(text)}` }, h("code", label));
+
 /** A word in a coloured capsule. */
 export const pill = (tone, text) => h(`span.pill.${tone}`, text);
 

@@ -1,6 +1,6 @@
 // What a search finds: a request by its id or number, or a list by account, recipient, transaction or reference.
 
-import { card, h, pill, table } from "./dom.js";
+import { card, h, pill, searchLink, table } from "./dom.js";
 import { STATES, btc, count, short } from "./format.js";
 import { withdrawal } from "./withdrawal.js";
 
@@ -49,11 +49,12 @@ export async function results(context, text, from) {
   const advice = lacksIndex
     ? "This node keeps no index, so it finds a request only by its id or its number."
     : "Until it is saved, a request can be found only by its id or its number. One that is not found may still be paid.";
-  if (!cards.length) cards.push(card("hero.full", "Search", null, h("p.answer", "Not found"), h("p.detail", advice)));
+  const verdict = lacksIndex ? "This node cannot say" : "Not found";
+  if (!cards.length) cards.push(card("hero.full", "Search", null, h("p.answer", verdict), h("p.detail", advice)));
   return [back, ...cards];
 }
 
-const link = (text, label) => h("a", { href: `#/search/${encodeURIComponent(text)}` }, h("code", label ?? short(text, 7)));
+const link = (text, ends = 7) => searchLink(text, short(text, ends));
 
 function kind({ kind, request }) {
   if (!request) return KINDS[kind];
@@ -71,9 +72,9 @@ function list(title, text, { items, next }) {
     ["What", "", kind],
     ["From", "wide", ({ account, deposit }) => link(deposit?.split(":")[0] ?? account)],
     ["To", "wide", recipient],
-    ["Reference", "wide", ({ reference }) => reference && link(reference, short(reference, 10))],
+    ["Reference", "wide", ({ reference }) => reference && link(reference, 10)],
     ["Block", "number.wide", ({ height }) => count(height)],
-    ["Amount", "number", ({ amount }) => btc(amount, 8, 8)],
+    ["Amount", "number", ({ amount }) => amount > 0 && btc(amount, 8, 8)],
     ["State", "number", ({ request: it }) => (it ? pill(it.state, STATES[it.state].split(" ")[0]) : pill("paid", "Credited"))],
   ];
   const older = next !== null && h("a", { href: `#/search/${encodeURIComponent(text)}/${next}` }, "Older →");

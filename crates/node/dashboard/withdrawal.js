@@ -1,9 +1,10 @@
 // One withdrawal's page: where it is, when it will arrive, in which transaction, and why it is late.
 
-import { card, copyable, h, meter } from "./dom.js";
+import { card, copyable, h, meter, searchLink } from "./dom.js";
 import { STATES, btc, count, duration, moment, plural, sentence } from "./format.js";
 
 const SAVED_DEPTH = 12;
+const CONFIRMED_DEPTH = 6;
 
 const blockPath = (height) => `blocks?from=${height}&limit=1`;
 
@@ -95,18 +96,25 @@ function details({ id, state, withdrawal }, [recorded, deep], { now_ms }) {
   const payment = withdrawal?.payment;
   const rows = [
     ["Request id", copyable("request id", link(`requests/${id}`, h("code", id)))],
-    withdrawal && ["Recipient", copyable("recipient", h("code", withdrawal.address ?? withdrawal.script))],
+    withdrawal?.reference && ["Reference", copyable("reference", searchLink(withdrawal.reference))],
+    withdrawal && [
+      "Recipient",
+      copyable("recipient", withdrawal.address ? searchLink(withdrawal.address) : h("code", withdrawal.script)),
+    ],
     withdrawal && ["Amount", `${btc(withdrawal.amount)} (${count(withdrawal.amount)} sat)`],
     withdrawal && ["Fee", `${count(withdrawal.fee)} sat, paid by the account`],
-    withdrawal && ["Account", copyable("account", link(`accounts/${withdrawal.account}`, h("code", withdrawal.account)))],
+    withdrawal && ["Account", copyable("account", searchLink(withdrawal.account))],
     recorded && ["Recorded", when(recorded)],
     deep && [`Reached depth ${SAVED_DEPTH}`, when(deep)],
     withdrawal?.expected_seconds && ["Expected", `around ${moment(now_ms + 1000 * withdrawal.expected_seconds)}`],
     payment && [
       "Basalt transaction",
       [
-        copyable("transaction id", h("code", payment.txid)),
+        copyable("transaction id", searchLink(payment.txid)),
         state === "pending" && h("div.muted", "A longer payout may replace it before it is mined."),
+        state === "paid" &&
+          payment.confirmations < CONFIRMED_DEPTH &&
+          h("div.muted", `Until it has ${CONFIRMED_DEPTH} confirmations, a reorg can move the payment to another transaction.`),
       ],
     ],
     payment && ["Output", String(payment.vout)],
