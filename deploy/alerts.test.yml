@@ -3,7 +3,7 @@
 rule_files: [alerts.yml]
 
 tests:
-  - name: one host with a bad link, a slow start to an election, and dust past its deadline, alert nobody
+  - name: one host with a bad link, a restart, a slow start to an election, and dust past its deadline, alert nobody
     interval: 1m
     input_series:
       - { series: 'up{job="larkspur",instance="a"}', values: 1x20 }
@@ -14,6 +14,11 @@ tests:
       - { series: 'larkspur_weight_needed{instance="b",layer="devices"}', values: 11x20 }
       - { series: 'larkspur_weight_in_office{instance="a",layer="devices"}', values: 15x20 }
       - { series: 'larkspur_weight_in_office{instance="b",layer="devices"}', values: 15x20 }
+      - { series: 'larkspur_device_live{instance="a",seat="3",name="Acme"}', values: 1x20 }
+      - { series: 'larkspur_device_live{instance="b",seat="3",name="Acme Ltd"}', values: 0x20 }
+      - { series: 'larkspur_device_live{instance="a",seat="4",name="Restarting"}', values: 1x4 0x3 1x11 }
+      - { series: 'larkspur_fee_limit_sats{instance="a"}', values: 250000000x20 }
+      - { series: 'larkspur_fee_limit_left_sats{instance="a"}', values: 150000000x20 }
       - { series: 'larkspur_queue_age_basalt_blocks{instance="a"}', values: 2x20 }
       - { series: 'larkspur_vault_sats{instance="a"}', values: 1100000000x20 }
       - { series: 'larkspur_owed_sats{instance="a"}', values: 1000000000x20 }
@@ -30,6 +35,8 @@ tests:
       - { series: 'larkspur_configured_peers{instance="a"}', values: 0x20 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 15m, exp_samples: [] }
+    alert_rule_test:
+      - { alertname: LarkspurDeviceMissing, eval_time: 8m, exp_alerts: [] }
 
   - name: everything is wrong at once
     interval: 1m
@@ -43,6 +50,12 @@ tests:
       - { series: 'larkspur_weight_live{instance="a",layer="members"}', values: 50x20 }
       - { series: 'larkspur_weight_needed{instance="a",layer="members"}', values: 51x20 }
       - { series: 'larkspur_weight_in_office{instance="a",layer="members"}', values: 100x20 }
+      - { series: 'larkspur_device_live{instance="a",seat="2",name="Present"}', values: 1x20 }
+      - { series: 'larkspur_device_live{instance="a",seat="3",name="Acme"}', values: 0x20 }
+      - { series: 'larkspur_device_live{instance="d",seat="3",name="Acme"}', values: 0x20 }
+      - { series: 'larkspur_device_live{instance="a",seat="4",name="Globex"}', values: 0x20 }
+      - { series: 'larkspur_fee_limit_sats{instance="a"}', values: 250000000x20 }
+      - { series: 'larkspur_fee_limit_left_sats{instance="a"}', values: 100000000x20 }
       - { series: 'larkspur_queue_age_basalt_blocks{instance="a"}', values: 3x20 }
       - { series: 'larkspur_vault_sats{instance="a"}', values: 999999999x20 }
       - { series: 'larkspur_owed_sats{instance="a"}', values: 1000000000x20 }
@@ -63,6 +76,8 @@ tests:
           - { labels: '{alertname="LarkspurNodeNotReady"}', value: 2 }
           - { labels: '{alertname="LarkspurQuorumLost",layer="members"}', value: 1 }
           - { labels: '{alertname="LarkspurQuorumMarginThin",layer="devices"}', value: 1 }
+          - { labels: '{alertname="LarkspurDeviceMissing"}', value: 2 }
+          - { labels: '{alertname="LarkspurFeeLimitNear"}', value: 1 }
           - { labels: '{alertname="LarkspurQueueOld"}', value: 1 }
           - { labels: '{alertname="LarkspurElectionSlow"}', value: 1 }
           - { labels: '{alertname="LarkspurMajorityCheap"}', value: 1 }
@@ -71,6 +86,18 @@ tests:
           - { labels: '{alertname="LarkspurReserveLow"}', value: 1 }
           - { labels: '{alertname="LarkspurDeadlineNear"}', value: 1 }
     alert_rule_test:
+      - alertname: LarkspurDeviceMissing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warn, seat: "3", name: Acme }
+            exp_annotations: { summary: "The device in seat 3 is missing: Acme" }
+          - exp_labels: { severity: warn, seat: "4", name: Globex }
+            exp_annotations: { summary: "The device in seat 4 is missing: Globex" }
+      - alertname: LarkspurFeeLimitNear
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warn }
+            exp_annotations: { summary: Payouts or sweeps have 40% of their daily fee limit left }
       - alertname: LarkspurReserveLow
         eval_time: 15m
         exp_alerts:

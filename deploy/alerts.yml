@@ -14,7 +14,7 @@ groups:
         expr: up{job="larkspur"} == 0 or larkspur_ready == 0
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} is down, behind or cut off" }
+        annotations: { summary: "{{ $labels.instance }} is down, behind, cut off or without its seat; /readyz says which" }
 
       # The best-connected host's view, so that one host's bad link pages nobody.
       - alert: LarkspurQuorumLost
@@ -29,6 +29,13 @@ groups:
         for: 10m
         labels: { severity: warn }
         annotations: { summary: "The {{ $labels.layer }} have less than a tenth of their weight to spare" }
+
+      # Fires for each device that no host hears. Five minutes outlast a restart for an upgrade.
+      - alert: LarkspurDeviceMissing
+        expr: max by (seat, name) (larkspur_device_live) unless on (seat) larkspur_device_live == 1
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "The device in seat {{ $labels.seat }} is missing: {{ $labels.name }}" }
 
       # In blocks, not minutes: Basalt can go an hour without one through nobody's fault.
       - alert: LarkspurQueueOld
@@ -68,6 +75,13 @@ groups:
         for: 10m
         labels: { severity: warn }
         annotations: { summary: "The fee reserve is down to {{ printf \"%.0f\" $value }} sat" }
+
+      # The early warning. Once payments wait for the limit, the alarm fee_limit is raised.
+      - alert: LarkspurFeeLimitNear
+        expr: min(larkspur_fee_limit_left_sats / larkspur_fee_limit_sats) < 0.5
+        for: 2m
+        labels: { severity: warn }
+        annotations: { summary: "Payouts or sweeps have {{ $value | humanizePercentage }} of their daily fee limit left" }
 
       # A week's warning, at 144 blocks a day. Dust is left out.
       - alert: LarkspurDeadlineNear

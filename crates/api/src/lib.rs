@@ -15,6 +15,7 @@ mod faults;
 mod money;
 mod paging;
 mod requests;
+mod role;
 pub mod schema;
 mod search;
 mod seen;
@@ -40,6 +41,7 @@ pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use requests::{
     Lookup, Outcome, Payment, RequestStatus, State, Submitted, Waiting, WaitingCause, WithdrawalStatus,
 };
+pub use role::{HeldSeat, Role, RoleKind, Version};
 pub use search::{Entry, EntryKind, SearchQuery};
 pub use seen::{SEEN_HEADER, Seen};
 pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};

@@ -88,10 +88,12 @@ pub struct Layer {
 }
 
 /// A device or a member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Signer {
     /// Its key.
     pub key: Key,
+    /// The device's name, if this node's settings give one. A member never has one.
+    pub name: Option<String>,
     /// Its weight within its layer.
     pub weight: Weight,
     /// Whether it was heard from lately.

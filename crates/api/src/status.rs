@@ -5,7 +5,7 @@ use primitives::{BasaltHeight, BlockHash, Epoch, GenesisHash, Key, Millis, Sats,
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{BlockRef, ElectionRates, Prices};
+use crate::{BlockRef, ElectionRates, Prices, Role, Version};
 
 /// A node's view at one instant. It is given even when the node is not in sync, so read `sync_state` before the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -16,6 +16,10 @@ pub struct Status {
     pub genesis: GenesisHash,
     /// This node's name among its peers.
     pub node: String,
+    /// The build that it runs.
+    pub version: Version,
+    /// Its role and its seats. Members are anonymous, so only a device shows this outside the operator's port.
+    pub role: Option<Role>,
     /// Whether the node is in sync, and so whether the other fields are current.
     pub sync_state: SyncState,
     /// Why the node is not ready, for people.
@@ -55,6 +59,13 @@ pub struct Status {
     pub configured_peers: usize,
     /// The node's clock.
     pub now_ms: Millis,
+}
+
+impl Status {
+    /// Why `/readyz` fails, if it does: the node is not in sync, or it lacks a seat that it should hold.
+    pub fn why_not_ready(&self) -> Option<&str> {
+        self.reason.as_deref().or_else(|| self.role.as_ref()?.missing_seat.as_deref())
+    }
 }
 
 /// A node's sync state, which decides whether it may answer.

@@ -18,7 +18,7 @@ const SYNC_STATES = {
   unreachable: ["bad", "No answer"],
 };
 
-const [page, notices, summary, search] = ["page", "notices", "summary", "search"].map((id) =>
+const [page, notices, summary, search, about] = ["page", "notices", "summary", "search", "about"].map((id) =>
   document.getElementById(id),
 );
 let genesis;
@@ -71,6 +71,15 @@ function nothingToShow({ sync_state }) {
   );
 }
 
+// Outside the operator's port, only a device tells its role.
+function describe({ role, version }) {
+  const runs = `runs version ${version.release}`;
+  if (!role) return `It ${runs}.`;
+  const seats = role.seats.map(({ number, name }) => (name ? `${number} (${name})` : number));
+  const where = seats.length ? ` in seat${seats.length > 1 ? "s" : ""} ${seats.join(", ")}` : "";
+  return `Its role is ${role.kind.replace("_", " ")}${where}, and it ${runs}.`;
+}
+
 function show({ status, content }) {
   const [tone, word] = SYNC_STATES[status.sync_state];
   render(
@@ -85,12 +94,17 @@ function show({ status, content }) {
     ],
   );
 
+  if (status.version) render(about, describe(status));
+
   // A halted node gives one of its alarms as the reason.
   const alarms = (status.alarms ?? []).filter(({ message }) => !status.reason?.includes(message));
   const age = shownAt && ` What you see is ${duration((Date.now() - shownAt) / 1000)} old.`;
   render(
     notices,
     !content && h(`p.notice.${tone}`, h("b", `${word}. `), sentence(status.reason), age),
+    status.sync_state === "ready" &&
+      status.role?.missing_seat &&
+      h("p.notice.bad", h("b", "No seat. "), sentence(status.role.missing_seat)),
     genesis?.speed > 1 &&
       h(
         "p.clocks.muted",

@@ -39,10 +39,10 @@ function bar(name, { signers, live, total }, needed, hearsAll, text) {
   const blame = tone === "bad" ? "bad" : "";
   const seats = signers
     .toSorted((a, b) => b.live - a.live)
-    .map(({ key, weight, live }) =>
+    .map(({ key, name, weight, live }) =>
       h(`i.${live ? (blame ? "plain" : tone) : `off.${blame}`}`, {
         style: `width:${(100 * weight) / total}%`,
-        title: `${short(key)}: weight ${weight}, ${live ? "online" : "not heard"}`,
+        title: `${name ?? short(key)}: weight ${weight}, ${live ? "online" : "not heard"}`,
       }),
     );
   return h(
@@ -55,7 +55,7 @@ function bar(name, { signers, live, total }, needed, hearsAll, text) {
 
 // Members come heaviest first, which is the order in which to call them.
 function absentees(absent, tone) {
-  const named = absent.slice(0, ABSENT_NAMED).map(({ key }) => h("code", { title: key }, short(key, 4)));
+  const named = absent.slice(0, ABSENT_NAMED).map(({ key, name }) => h("code", { title: key }, name ?? short(key, 4)));
   const others = absent.length - named.length;
   return absent.length > 0 && h(`p.absent.${tone}`, "Missing:", named, others > 0 && `and ${others} more`);
 }

@@ -1,5 +1,6 @@
 //! The node's settings, as an operator writes them in TOML.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -27,6 +28,9 @@ pub struct Config {
     /// The keys of devices whose proposals this node will not sign. The status names those that ask for costly payouts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub refuse_coordinators: Vec<Bech32Key>,
+    /// What to call each device. A name goes with a key, so it never passes to the next holder of a seat.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub device_names: BTreeMap<Bech32Key, DeviceName>,
     /// The key files.
     pub keys: Keys,
     /// The rigs that this node mines with.
@@ -51,6 +55,11 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Faults::is_none")]
     pub faults: Faults,
 }
+
+/// A device's name, which tells an operator whom to call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct DeviceName(String);
 
 /// The key files, each in the format of [`keys`](crate::keys).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,6 +204,26 @@ impl Config {
     }
 }
 
+impl TryFrom<String> for DeviceName {
+    type Error = &'static str;
+
+    /// The metrics library does not escape a label, so one bad name would spoil the whole scrape.
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        if name.is_empty() || name.contains(|it: char| it.is_control() || it == '"' || it == '\\') {
+            return Err(
+                "a device's name must not be empty, or hold a double quote, a backslash or a line break",
+            );
+        }
+        Ok(Self(name))
+    }
+}
+
+impl From<DeviceName> for String {
+    fn from(name: DeviceName) -> Self {
+        name.0
+    }
+}
+
 #[cfg(feature = "faults")]
 impl Faults {
     fn is_none(&self) -> bool {
@@ -261,6 +290,16 @@ mod tests {
     #[test]
     fn a_misspelt_setting_is_refused_by_name() {
         assert!(parse("p2p.bootsrap = []").unwrap_err().to_string().contains("unknown field `bootsrap`"));
+    }
+
+    #[test]
+    fn a_name_that_would_break_out_of_a_metrics_label_is_refused() {
+        let named = |name| parse(&format!("device_names.{} = '{name}'", Bech32Key(Key([7; 32]))));
+
+        assert!(named("Zürich & Co., +41 00").is_ok());
+        for name in ["", "a\"b", "a\\", "a\tb"] {
+            assert!(named(name).unwrap_err().to_string().contains("a device's name"), "{name}");
+        }
     }
 
     #[test]

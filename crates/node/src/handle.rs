@@ -16,6 +16,7 @@ use tokio::sync::{broadcast, oneshot, watch};
 use crate::Identity;
 use crate::block_metrics::BlockMetrics;
 use crate::clock::Clock;
+use crate::role::Roles;
 
 const MAX_CALLS: u32 = 256;
 
@@ -24,6 +25,7 @@ const MAX_CALLS: u32 = 256;
 pub(crate) struct Handle {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) identity: Identity,
+    pub(crate) roles: Arc<Roles>,
     pub(crate) testing: bool,
     pub(crate) calls: QueueLimit,
     pub(crate) inbox: Inbox,

@@ -16,6 +16,7 @@ mod error;
 mod handle;
 mod http;
 pub mod keys;
+mod role;
 mod run;
 mod timeouts;
 mod usage;

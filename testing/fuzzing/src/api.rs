@@ -117,6 +117,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         data_dir: home.join("data"),
         testing: false,
         refuse_coordinators: Vec::new(),
+        device_names: Default::default(),
         keys: Keys { identity: key.clone(), signing: vec![key.clone()], rig_owners: vec![key] },
         rigs: genesis.advertised.contains(&secret.key()).then_some(rig).into_iter().collect(),
         elections: Default::default(),

@@ -78,10 +78,7 @@ async fn a_cancelled_withdrawal_says_so_and_one_that_lost_to_another_payment_doe
 
 /// Changes a node's API settings, for its next start.
 fn configure(network: &Network, node: &str, change: impl FnOnce(&mut node::config::Api)) {
-    let file = format!("{node}.toml");
-    let mut config: node::Config = toml::from_str(&network.read(&file)).unwrap();
-    change(&mut config.api);
-    network.write(&file, &config.to_toml().unwrap());
+    network.configure(node, |config| change(&mut config.api));
 }
 
 #[tokio::test]

@@ -147,6 +147,9 @@ impl Network {
             }
             (config.p2p.federation, config.p2p.bootstrap) =
                 (addresses[..4].to_vec(), addresses[..2].to_vec());
+            let name =
+                |device: &&str| (keys[device].parse().unwrap(), device.to_string().try_into().unwrap());
+            config.device_names = NODES[..4].iter().map(name).collect();
             config.p2p.listen.set_port(address.port);
             config.api.listen.set_port(self.api_ports[node]);
             config.operator.listen.set_port(self.operator_ports[node]);
@@ -154,6 +157,18 @@ impl Network {
             config.basalt.p2p = Some(self.basalt_p2p);
             self.write(&format!("{node}.toml"), &config.to_toml().unwrap());
         }
+    }
+
+    /// Changes a node's settings, for its next start.
+    pub(crate) fn configure(&self, node: &str, change: impl FnOnce(&mut node::Config)) {
+        let file = format!("{node}.toml");
+        let mut config = toml::from_str(&self.read(&file)).unwrap();
+        change(&mut config);
+        self.write(&file, &config.to_toml().unwrap());
+    }
+
+    pub(crate) fn key(&self, name: &str) -> primitives::Key {
+        node::keys::read_one(&self.path(&format!("{name}.key"))).unwrap().key()
     }
 
     async fn keygen(&self, file: &str, field: &str) -> String {

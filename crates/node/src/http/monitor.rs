@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use api::{Sample, Status};
+use api::{RoleKind, Sample, Status};
 use chain::Genesis;
 use primitives::Millis;
 use tokio::sync::watch;
@@ -51,7 +51,7 @@ impl Monitor {
             tokio::time::sleep(timeouts::STATUS_POLL_INTERVAL).await;
             if self.status.receiver_count() == 0 {
                 self.status.send_replace(None);
-            } else if let Ok(fresh) = read_status(node).await {
+            } else if let Ok(fresh) = read_public_status(node).await {
                 self.status.send_if_modified(|status| {
                     let old = status.take().map(|old| Status { now_ms: fresh.now_ms, ..old });
                     old.as_ref() != Some(status.insert(fresh))
@@ -83,6 +83,14 @@ impl Monitor {
 
 /// Reads the node's status, which is available whether or not the node is ready.
 pub(super) async fn read_status(node: &Handle) -> Result<Status> {
-    let (identity, independent) = (node.identity(), node.traffic().independent);
-    Ok(node.call(move |replica, now| View::new(replica, now).status(identity, independent)).await?)
+    let (identity, roles, independent) = (node.identity(), node.roles.clone(), node.traffic().independent);
+    Ok(node.call(move |replica, now| View::new(replica, now).status(identity, &roles, independent)).await?)
+}
+
+/// The status without what would give a member away. A producer and a follower hide their roles too, or a member would
+/// be known by its silence.
+pub(super) async fn read_public_status(node: &Handle) -> Result<Status> {
+    let mut status = read_status(node).await?;
+    status.role.take_if(|role| role.kind != RoleKind::Device);
+    Ok(status)
 }

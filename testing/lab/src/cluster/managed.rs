@@ -3,6 +3,7 @@
 //! A fault must hold across a restart, and reach a node that is hung when it is set. So it is written to the node's
 //! settings, and a task of its own tells the running node until the node has applied it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
@@ -11,9 +12,9 @@ use std::time::Duration;
 
 use api::Fault;
 use chain::RigId;
-use node::config::{Api, Basalt, Elections, Faults, Keys, Operator, P2p, RigConfig};
+use node::config::{Api, Basalt, DeviceName, Elections, Faults, Keys, Operator, P2p, RigConfig};
 use node::{Config, Identity, PeerAddress};
-use primitives::{Key, SecretKey};
+use primitives::{Bech32Key, Key, SecretKey};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
@@ -36,6 +37,7 @@ pub(super) struct Wiring {
     pub(super) p2p: P2p,
     pub(super) api: Site,
     pub(super) operator: Site,
+    pub(super) device_names: BTreeMap<Bech32Key, DeviceName>,
     /// Whether it keeps the search index.
     pub(super) index: bool,
     pub(super) basalt: Basalt,
@@ -97,6 +99,7 @@ impl ManagedNode {
             data_dir: DATA_DIR.into(),
             testing: wiring.testing,
             refuse_coordinators: Vec::new(),
+            device_names: wiring.device_names,
             keys,
             rigs,
             elections: wiring.elections,

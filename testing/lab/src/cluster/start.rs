@@ -11,6 +11,7 @@ use anyhow::{Context, bail, ensure};
 use bitcoin::TxOut;
 use chain::Genesis;
 use node::config::{Basalt, Faults, Operator, P2p};
+use primitives::Bech32Key;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -250,6 +251,13 @@ fn wire(
     };
     let mut federation: Vec<_> = sites.iter().map(address).collect();
     let producers = federation.split_off(scenario.federation.n);
+    let name = |number| {
+        Some((
+            Bech32Key(keyring.device(number).key()),
+            managed::dir_name(NodeId::Device(number)).try_into().ok()?,
+        ))
+    };
+    let device_names: BTreeMap<_, _> = (0..scenario.federation.n).filter_map(name).collect();
     let wiring = |(place, &(id, [api, p2p, operator])): (usize, &(NodeId, [Site; 3]))| {
         let bootstrap = managed::bootstrap(place, &federation, &producers);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
@@ -263,6 +271,7 @@ fn wire(
                 p2p,
                 api,
                 operator,
+                device_names: device_names.clone(),
                 // The dashboard that people are sent to needs the index for its search.
                 index: place == 0 && options.api_address.is_some(),
                 basalt,

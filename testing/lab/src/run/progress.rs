@@ -7,8 +7,8 @@ pub struct Progress {
     pub phase: Phase,
     /// How many of the events have fired.
     pub events_fired: usize,
-    /// The first device's API and Basalt's controls, once they answer.
-    pub clients: Option<(api::Client, basalt::control::Client)>,
+    /// The first device's API, its operator's port and Basalt's controls, once they answer.
+    pub clients: Option<(api::Client, api::Client, basalt::control::Client)>,
     /// What the node that is furthest along says.
     pub status: Option<api::Status>,
 }

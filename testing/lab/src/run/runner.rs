@@ -84,7 +84,10 @@ pub(super) async fn start(
     };
     history.record(Entry::Start { start_ms: cluster.genesis().start_ms, speed, seed });
     let network = Arc::new(Network::new(&cluster, history, seed)?);
-    let clients = network.endpoints.first().map(|first| (first.api.clone(), cluster.basalt().clone()));
+    let clients = network
+        .endpoints
+        .first()
+        .map(|first| (first.api.clone(), first.operator_port.clone(), cluster.basalt().clone()));
     progress.send_modify(|progress| progress.clients = clients);
     Ok(Player::new(cluster, network, scenario.clone(), seed, progress.clone()))
 }

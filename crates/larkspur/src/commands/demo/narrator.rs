@@ -38,8 +38,8 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     panel.enable_steady_tick(Duration::from_millis(120));
     let clients =
         progress.wait_for(|now| now.clients.is_some()).await.ok().and_then(|now| now.clients.clone());
-    if let Some((api, basalt)) = clients {
-        panel.suspend(|| show_endpoints(&api, &basalt));
+    if let Some((api, operator, basalt)) = clients {
+        panel.suspend(|| show_endpoints(&api, &operator, &basalt));
         let mut narration = Narration {
             began: Instant::now(),
             paid: 0,
@@ -65,9 +65,9 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     Ok(())
 }
 
-fn show_endpoints(api: &Client, basalt: &basalt::control::Client) {
+fn show_endpoints(api: &Client, operator: &Client, basalt: &basalt::control::Client) {
     let (url, credential, basalt) = (api.url(), basalt.credential(), basalt.address());
-    println!("Dashboard  {url}/\nAPI        {url}/v1/openapi.json\n");
+    println!("Dashboard  {url}/\nAPI        {url}/v1/openapi.json\nMetrics    {}/metrics\n", operator.url());
     println!("To try `larkspur wallet` and `larkspur audit`, paste this into another terminal:");
     if let Some(directory) = std::env::current_exe().ok().as_deref().and_then(Path::parent) {
         println!("  export PATH=\"{}:$PATH\"", directory.display());

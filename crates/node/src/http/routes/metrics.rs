@@ -2,11 +2,12 @@
 
 use std::sync::atomic::AtomicU64;
 
-use api::{Election, ElectionRate, ErrorCode, Layer, Sample, Signers, Status, SyncState, VaultSummary};
+use api::{Election, ElectionRate, ErrorCode, Layer, Sample, Signers, Status, VaultSummary};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use p2p::Traffic;
+use primitives::{Bech32Key, Sats};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -19,21 +20,27 @@ use crate::http::error::{HttpError, Result};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// A node that is not ready reports only on itself, so that stale data neither raises nor clears an alert.
+/// A node that is not in sync reports only on itself, so that stale data neither raises nor clears an alert.
 pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse> {
     let mut metrics = Metrics(Registry::with_prefix("larkspur"));
     let status = app.status().await?;
     metrics.node(&status);
+    metrics.role(&status);
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
     metrics.block_metrics(app.node.block_metrics.clone());
-    if let Ok((sample, signers, election, vault)) =
-        app.read(|view| (view.sample(), view.signers(), view.election(), view.vault())).await
+    // A device can lose its lease along with the quorum, and must then still say who is missing.
+    if let Some(signers) =
+        app.read_unchecked(|view| view.knows_why_it_is_late().then(|| view.signers())).await?
+    {
+        metrics.signers(&app.node.roles.name_devices(signers));
+    }
+    if let Ok((sample, election, vault)) =
+        app.read(|view| (view.sample(), view.election(), view.vault())).await
     {
         metrics.queue(&status, &sample);
         metrics.elections(&election);
-        metrics.signers(&signers);
-        vault.inspect(|vault| metrics.vault(vault, &status));
+        vault.inspect(|vault| metrics.vault(vault, &status, app.node.genesis().params.daily_fee_limit));
     }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &metrics.0)
@@ -47,8 +54,8 @@ impl Metrics {
     fn node(&mut self, status: &Status) {
         self.gauge(
             "ready",
-            "1 if the node is up to date with both chains",
-            u8::from(status.sync_state == SyncState::Ready),
+            "1 if the node is up to date with both chains, and holds the seat that it should",
+            u8::from(status.why_not_ready().is_none()),
         );
         self.gauge("peers", "Connected peers", status.peers as f64);
         self.gauge(
@@ -75,6 +82,20 @@ impl Metrics {
             "1 for each alarm that is raised",
             "name",
             status.alarms.iter().map(|alarm| (&alarm.name, 1.0)),
+        );
+    }
+
+    fn role(&mut self, Status { version, role, .. }: &Status) {
+        let build = [version.release.clone(), version.protocol.to_string(), version.store.to_string()];
+        self.family("build_info", "The node's versions", ["release", "protocol", "store"], [(build, 1.0)]);
+        self.gauges("role", "1 for the node's role", "role", role.iter().map(|role| (role.kind, 1.0)));
+        let seats = role.iter().flat_map(|role| &role.seats);
+        self.family(
+            "seat_weight",
+            "The weight of each seat that the node holds",
+            ["seat", "name"],
+            seats
+                .map(|it| ([it.number.to_string(), it.name.clone().unwrap_or_default()], it.weight.0.into())),
         );
     }
 
@@ -203,12 +224,23 @@ impl Metrics {
             each(&|layer| signers.needed(layer)),
         );
         self.gauges("weight_in_office", "All of a layer's weight", "layer", each(&|layer| layer.total));
+        let devices = signers.devices.signers.iter().enumerate().map(|(seat, device)| {
+            let name = device.name.clone().unwrap_or_else(|| Bech32Key(device.key).to_string());
+            ([seat.to_string(), name], u8::from(device.live).into())
+        });
+        self.family(
+            "device_live",
+            "1 if a device in office was heard from lately",
+            ["seat", "name"],
+            devices,
+        );
     }
 
-    fn vault(&mut self, vault: &VaultSummary, status: &Status) {
+    fn vault(&mut self, vault: &VaultSummary, status: &Status, daily_fee_limit: Sats) {
         self.gauge("vault_sats", "What the vault holds", vault.holdings.0 as f64);
         self.gauge("owed_sats", "What Larkspur owes", vault.owed.0 as f64);
         self.gauge("reserve_sats", "What is left for Basalt's fees", vault.reserve.0 as f64);
+        self.gauge("fee_limit_sats", "Each half of the daily fee limit", (daily_fee_limit.0 / 2) as f64);
         let left = vault.limit_left_for_payouts.min(vault.limit_left_for_sweeps);
         self.gauge(
             "fee_limit_left_sats",
@@ -242,9 +274,24 @@ impl Metrics {
         label: &'static str,
         values: impl IntoIterator<Item = (impl ToString, f64)>,
     ) {
-        let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+        self.family(
+            name,
+            help,
+            [label],
+            values.into_iter().map(|(which, value)| ([which.to_string()], value)),
+        );
+    }
+
+    fn family<const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        labels: [&'static str; N],
+        values: impl IntoIterator<Item = ([String; N], f64)>,
+    ) {
+        let family = Family::<Vec<(&str, String)>, Gauge<f64, AtomicU64>>::default();
         for (which, value) in values {
-            family.get_or_create(&[(label, which.to_string())]).set(value);
+            family.get_or_create(&labels.into_iter().zip(which).collect()).set(value);
         }
         self.0.register(name, help, family);
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use api::{HistoryQuery, Sample, Status, StatusQuery};
+use api::{ErrorCode, HistoryQuery, Sample, Status, StatusQuery};
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
@@ -11,7 +11,7 @@ use replica::Report;
 use tokio::time::{Instant, timeout_at};
 
 use crate::http::App;
-use crate::http::error::Result;
+use crate::http::error::{HttpError, Result};
 use crate::timeouts;
 
 /// Where this node stands.
@@ -56,7 +56,11 @@ pub(super) async fn health(State(app): State<App>) -> Result<&'static str> {
     app.read_unchecked(|_| "ok\n").await
 }
 
-/// Succeeds if the node is up to date, so that a load balancer may send it clients.
+/// Succeeds if the node is up to date, and holds the seat that its settings call for.
 pub(super) async fn readiness(State(app): State<App>) -> Result<&'static str> {
-    app.read(|_| "ready\n").await
+    let status = app.status().await?;
+    match status.why_not_ready() {
+        Some(reason) => Err(HttpError::new(ErrorCode::NotReady, reason)),
+        None => Ok("ready\n"),
+    }
 }

@@ -7,6 +7,7 @@ use primitives::{Millis, Seq};
 
 use super::View;
 use crate::http::error::HttpError;
+use crate::role::{self, Roles};
 use crate::timeouts;
 use crate::{Identity, elections};
 
@@ -66,12 +67,17 @@ impl View<'_> {
 
     /// A device is connected to the signers itself. If they fall below quorum in the middle of a seal, it cannot tell
     /// what is saved, but it can still report the cause, and that is when people need it.
-    fn knows_why_it_is_late(&self) -> bool {
+    pub(in crate::http) fn knows_why_it_is_late(&self) -> bool {
         self.unready_on_larkspur().or_else(|| self.behind_basalt()).is_none()
             && (self.replica.is_device() || self.lacks_lease().is_none())
     }
 
-    pub(in crate::http) fn status(&self, node: Identity, independent: IndependentPeers) -> Status {
+    pub(in crate::http) fn status(
+        &self,
+        node: Identity,
+        roles: &Roles,
+        independent: IndependentPeers,
+    ) -> Status {
         let (sync_state, reason) =
             self.unready().map_or((SyncState::Ready, None), |it| (it.sync_state, Some(it.reason)));
         let withdrawals = self.counts();
@@ -80,6 +86,8 @@ impl View<'_> {
             network: self.genesis.name.clone(),
             genesis: self.chain.network(),
             node: node.to_string(),
+            version: role::version(),
+            role: Some(roles.of(self.replica)),
             sync_state,
             reason,
             tip: self.chain.tip().into(),

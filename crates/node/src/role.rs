@@ -1,0 +1,96 @@
+//! Works out a node's role from its keys and its chain, and notices a signer that was given the wrong key.
+//!
+//! All of this is for operators. Nothing that signs or votes reads it.
+
+use std::collections::BTreeMap;
+
+use api::{HeldSeat, Role, RoleKind, Signers, Version};
+use primitives::{Bech32Key, Key, Weight};
+use replica::Replica;
+use vault::SignerSet;
+
+use crate::config::DeviceName;
+use crate::{Config, Identity, disk};
+
+/// The version of this build.
+pub(crate) fn version() -> Version {
+    Version {
+        release: env!("CARGO_PKG_VERSION").into(),
+        protocol: p2p::WIRE_VERSION,
+        store: disk::STORE_VERSION,
+    }
+}
+
+/// What the operator's settings say about who is who.
+pub(crate) struct Roles {
+    /// Whether the node lists itself in `p2p.federation`, and so is meant to be a device.
+    is_federation_host: bool,
+    device_names: BTreeMap<Bech32Key, DeviceName>,
+}
+
+impl Roles {
+    pub(crate) fn new(config: &Config, identity: Identity) -> Self {
+        let is_federation_host = config.p2p.federation.iter().any(|host| host.identity == identity);
+        Self { is_federation_host, device_names: config.device_names.clone() }
+    }
+
+    pub(crate) fn of(&self, replica: &Replica) -> Role {
+        let (kind, seats) = self.seated(replica).unwrap_or_else(|| (self.without_seat(replica), Vec::new()));
+        let is_device = matches!(kind, RoleKind::Device | RoleKind::IncomingDevice | RoleKind::RetiredDevice);
+        let missing_seat = if self.is_federation_host && !is_device {
+            Some("this node is listed in `p2p.federation`, but `keys.signing` holds no device's key".into())
+        } else {
+            (kind == RoleKind::Unseated).then(|| {
+                "no key in this node's `keys.signing` is a device's, or has been advertised as a producer's".into()
+            })
+        };
+        Role { kind, seats, missing_seat }
+    }
+
+    /// Members get no names, even if the settings list their keys.
+    pub(crate) fn name_devices(&self, mut signers: Signers) -> Signers {
+        signers.devices.signers.iter_mut().for_each(|device| device.name = self.name_of(device.key));
+        signers
+    }
+
+    fn seated(&self, replica: &Replica) -> Option<(RoleKind, Vec<HeldSeat>)> {
+        let set = &replica.chain().office().signers;
+        let is_ours = |seat: &HeldSeat| replica.keys().contains(&seat.key);
+        let devices = set.devices().iter().enumerate();
+        let mut devices =
+            devices.map(|(number, &key)| HeldSeat { number, key, weight: Weight(1), name: None });
+        if let Some(seat) = devices.find(is_ours) {
+            return Some((RoleKind::Device, vec![HeldSeat { name: self.name_of(seat.key), ..seat }]));
+        }
+        let members = set.members().iter().enumerate();
+        let members =
+            members.map(|(number, it)| HeldSeat { number, key: it.key, weight: it.weight, name: None });
+        let seats: Vec<_> = members.filter(is_ours).collect();
+        (!seats.is_empty()).then_some((RoleKind::Member, seats))
+    }
+
+    fn without_seat(&self, replica: &Replica) -> RoleKind {
+        let (chain, keys, rigs) = (replica.chain(), replica.keys(), replica.rigs());
+        if keys.is_empty() {
+            return if rigs.is_empty() { RoleKind::Follower } else { RoleKind::Producer };
+        }
+        // A node advertises the target of its own rig with the first block that it wins, which may take days.
+        let is_producer =
+            |&key: &Key| chain.candidacy(key).is_some() || rigs.iter().any(|rig| rig.target == key);
+        let has_our_device = |set: &SignerSet| set.devices().iter().any(|device| keys.contains(device));
+        if keys.iter().any(is_producer) {
+            RoleKind::Producer
+        } else if chain.offices().iter().any(|office| has_our_device(&office.signers)) {
+            RoleKind::RetiredDevice
+        } else if keys.iter().any(|&key| self.name_of(key).is_some()) {
+            // The operators expect this key, so it is not a mistake, although no chain may know it yet.
+            RoleKind::IncomingDevice
+        } else {
+            RoleKind::Unseated
+        }
+    }
+
+    fn name_of(&self, key: Key) -> Option<String> {
+        self.device_names.get(&Bech32Key(key)).cloned().map(String::from)
+    }
+}

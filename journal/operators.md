@@ -1,0 +1,22 @@
+# Knowing what is running
+
+## The operator's port
+
+Behind a proxy every call has one source address, so the public and the health checks shared one rate limit. With eight busy clients at the same address, a node
+refused 97 of 100 calls to `/healthz` and `/metrics`. On a port of their own it refuses none, and that run is now a test.
+
+We did not build the alternative, which was to exempt those paths from the rate limit. It would have left them sharing the limits on connections and memory, and would
+have given strangers an unlimited route to the replica's thread. The new port serves the whole API too, so an operator's tools need one URL, and can read the status during a flood.
+
+## Roles
+
+A device that was given the wrong key file ran as a follower and reported that it was ready. We considered a `role` setting, but the settings already state the intent:
+a device lists itself in `p2p.federation`, and a signer has a signing key. Readiness compares those two facts with the chain. It changes `/readyz` and
+`larkspur_ready` only, and not `sync_state`, because such a node's answers are still right.
+
+A member tells only the devices that it signs, and a seat in the public status would have told everyone. So the public port shows a role only on a device.
+
+## Names
+
+Names are local settings, by key. Names in genesis could never be corrected, and names by seat would send the page for a new device to the company that ran the old one.
+A name on the chain would add a rule that protects no money. The cost is that operators may spell a name differently, so the alert decides by seat and only displays the name.
