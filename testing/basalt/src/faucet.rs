@@ -100,7 +100,8 @@ fn is_held_up(ledger: &Ledger, coin: &OutPoint) -> bool {
 /// The faucet's unspent coins, the mined ones first.
 pub(crate) fn find_coins(ledger: &Ledger) -> VecDeque<OutPoint> {
     let ours = script().to_p2wsh();
-    let mined = ledger.coins().into_iter().map(|(outpoint, coin)| (outpoint, &coin.output));
+    let mined = ledger.coins_where(|coin| coin.output.script_pubkey == ours);
+    let mined = mined.into_iter().map(|(outpoint, coin)| (outpoint, &coin.output));
     let pending = ledger.mempool().entries().flat_map(|entry| {
         (0..).zip(&entry.tx.output).map(|(vout, output)| (OutPoint::new(entry.txid, vout), output))
     });

@@ -11,10 +11,12 @@
 //! | `observe` | follows the network while it runs |
 //! | `users`, `faults` | carry out the scenario's events |
 //! | [`run`] | puts these together |
+//! | [`history`] | writes a year of both chains, and measures a cluster that goes on from it |
 
 pub mod cluster;
 pub mod evidence;
 mod faults;
+pub mod history;
 mod observe;
 mod options;
 pub mod report;

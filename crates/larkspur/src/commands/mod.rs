@@ -7,6 +7,7 @@ mod completions;
 mod demo;
 mod generate;
 mod genesis;
+mod history;
 mod keygen;
 mod scenario;
 mod sim;
@@ -28,6 +29,8 @@ pub(crate) enum Command {
     Generate(generate::Args),
     /// Generate a scenario, play it, and print its figures.
     Bench(bench::Args),
+    /// Write a long history of both chains, or measure what one costs real nodes.
+    History(history::Args),
     /// Play a scenario over several machines, each of which runs one of these commands.
     Spread(spread::Args),
     /// Run a node that can have fault controls, for a test. A signer runs `larkspurd` instead.
@@ -57,6 +60,7 @@ impl Command {
             Self::Scenario(args) => scenario::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Bench(args) => bench::run(args),
+            Self::History(args) => history::run(args),
             Self::Spread(args) => spread::run(args),
             Self::Node(args) => larkspurd::run(args, larkspurd::Program::TestNode),
             Self::Basalt(args) => basalt::run(args),

@@ -7,6 +7,7 @@ mod elections;
 mod emergency;
 mod fees;
 mod flood;
+mod history;
 mod hostile;
 mod members;
 mod old_addresses;

@@ -9,7 +9,7 @@ use store::{Store, StoreError, Table};
 
 use super::{DiskStore, STORE_VERSION, version};
 
-const STORE: &str = "store";
+pub(super) const STORE: &str = "store";
 const SET_ASIDE: &str = "store.corrupt";
 
 const GENESIS: Table<(), GenesisHash> = Table::new("node/genesis");

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-const PAGE: usize = 4096;
+pub(super) const PAGE: usize = 4096;
 const SUM: usize = 4;
 const GROUP_PAGES: u64 = (PAGE / SUM) as u64;
 
@@ -21,7 +21,12 @@ const SECTOR: usize = 512;
 const HEADER: usize = SECTOR - SUM;
 
 #[derive(Debug)]
-pub(super) struct CheckedFile(File);
+pub(super) struct CheckedFile {
+    file: File,
+    /// Has the pages that a test node has not written itself.
+    #[cfg(feature = "faults")]
+    original: Option<File>,
+}
 
 /// Consecutive pages of one group.
 struct Run {
@@ -32,15 +37,29 @@ struct Run {
     sums_at: u64,
 }
 
+impl Run {
+    fn read(&self, file: &File, out: &mut [u8]) -> io::Result<()> {
+        let pages = &mut out[self.bytes.clone()];
+        let mut stored = vec![0; pages.len() / PAGE * SUM];
+        file.read_exact_at(pages, self.pages_at)?;
+        file.read_exact_at(&mut stored, self.sums_at)?;
+        if stored == checksums(self.first_page, pages) { Ok(()) } else { Err(damaged(self.first_page)) }
+    }
+}
+
 impl CheckedFile {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
-        File::options().read(true).write(true).create(true).truncate(false).open(path).map(Self)
+        Ok(Self {
+            file: File::options().read(true).write(true).create(true).truncate(false).open(path)?,
+            #[cfg(feature = "faults")]
+            original: super::shared::original_of(path),
+        })
     }
 
     /// The header's sector, which is all zeros until it is first written.
     fn header(&self) -> io::Result<[u8; SECTOR]> {
         let mut sector = [0; SECTOR];
-        self.0.read_exact_at(&mut sector, PAGE as u64)?;
+        self.file.read_exact_at(&mut sector, PAGE as u64)?;
         let (header, sum) = sector.split_at(HEADER);
         if sector == [0; SECTOR] || sum == checksum(0, header) { Ok(sector) } else { Err(damaged(0)) }
     }
@@ -48,14 +67,14 @@ impl CheckedFile {
 
 impl redb::StorageBackend for CheckedFile {
     fn len(&self) -> io::Result<u64> {
-        let pages = self.0.metadata()?.len().div_ceil(PAGE as u64);
+        let pages = self.file.metadata()?.len().div_ceil(PAGE as u64);
         // A truncated file must not be mistaken for a new one.
         if pages == 1 { Err(damaged(0)) } else { Ok((pages - pages.div_ceil(GROUP_PAGES + 1)) * PAGE as u64) }
     }
 
     fn set_len(&self, length: u64) -> io::Result<()> {
         let pages = length.div_ceil(PAGE as u64);
-        self.0.set_len((pages + pages.div_ceil(GROUP_PAGES)) * PAGE as u64)
+        self.file.set_len((pages + pages.div_ceil(GROUP_PAGES)) * PAGE as u64)
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
@@ -64,13 +83,10 @@ impl redb::StorageBackend for CheckedFile {
             return Ok(());
         }
         for run in runs(offset, out.len())? {
-            let pages = &mut out[run.bytes];
-            let mut stored = vec![0; pages.len() / PAGE * SUM];
-            self.0.read_exact_at(pages, run.pages_at)?;
-            self.0.read_exact_at(&mut stored, run.sums_at)?;
-            if stored != checksums(run.first_page, pages) {
-                return Err(damaged(run.first_page));
-            }
+            let outcome = run.read(&self.file, out);
+            #[cfg(feature = "faults")]
+            let outcome = outcome.or_else(|error| run.read(self.original.as_ref().ok_or(error)?, out));
+            outcome?;
         }
         Ok(())
     }
@@ -81,18 +97,18 @@ impl redb::StorageBackend for CheckedFile {
             let (header, sum) = sector.split_at_mut(HEADER);
             header[..data.len()].copy_from_slice(data);
             sum.copy_from_slice(&checksum(0, header));
-            return self.0.write_all_at(&sector, PAGE as u64);
+            return self.file.write_all_at(&sector, PAGE as u64);
         }
         for run in runs(offset, data.len())? {
             let pages = &data[run.bytes];
-            self.0.write_all_at(pages, run.pages_at)?;
-            self.0.write_all_at(&checksums(run.first_page, pages), run.sums_at)?;
+            self.file.write_all_at(pages, run.pages_at)?;
+            self.file.write_all_at(&checksums(run.first_page, pages), run.sums_at)?;
         }
         Ok(())
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 }
 

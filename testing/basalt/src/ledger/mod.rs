@@ -173,7 +173,13 @@ impl Ledger {
 
     /// Every mined coin that no block has spent, by outpoint.
     pub fn coins(&self) -> Vec<(OutPoint, &Coin)> {
-        let mut coins: Vec<_> = self.coins.iter().map(|(outpoint, coin)| (*outpoint, coin)).collect();
+        self.coins_where(|_| true)
+    }
+
+    /// Those of them that are `wanted`. It sorts only those, which matters once there are millions.
+    pub(crate) fn coins_where(&self, wanted: impl Fn(&Coin) -> bool) -> Vec<(OutPoint, &Coin)> {
+        let coins = self.coins.iter().filter(|(_, coin)| wanted(coin));
+        let mut coins: Vec<_> = coins.map(|(outpoint, coin)| (*outpoint, coin)).collect();
         coins.sort_unstable_by_key(|(outpoint, _)| *outpoint);
         coins
     }

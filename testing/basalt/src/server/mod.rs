@@ -24,6 +24,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::Instant;
 
 use self::service::Service;
+pub use self::store::Archive;
 use crate::{ChainError, Divergence, Rate, Reject, Rules, faucet};
 
 /// The file in the data directory that holds the bound address, once the server is ready.

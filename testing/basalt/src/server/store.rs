@@ -5,13 +5,14 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::sync::Arc;
 
 use axum::body::Bytes;
-use bitcoin::BlockHash;
 use bitcoin::hashes::Hash;
+use bitcoin::{Block, BlockHash, TxOut};
 use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition};
 
-use crate::Rate;
+use crate::{Rate, genesis_block};
 
 const BLOCKS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("blocks");
 const ORDER: TableDefinition<u64, [u8; 32]> = TableDefinition::new("order");
@@ -28,7 +29,7 @@ pub(super) struct EncodedBlock {
 }
 
 impl EncodedBlock {
-    pub(super) fn new(block: &bitcoin::Block) -> Self {
+    pub(super) fn new(block: &Block) -> Self {
         Self {
             hash: block.block_hash(),
             bytes: bitcoin::consensus::serialize(block).into(),
@@ -39,6 +40,21 @@ impl EncodedBlock {
 
 /// Every write is atomic, and synced before it returns.
 pub(super) struct Store(Database);
+
+/// Writes a server's data directory from blocks that a [`Ledger`](crate::Ledger) has mined elsewhere.
+pub struct Archive(Store);
+
+impl Archive {
+    /// Starts a chain in `dir`.
+    pub fn create(dir: &Path, genesis_outputs: &[TxOut], market_rate: Rate) -> Result<Self, redb::Error> {
+        Store::open(dir, EncodedBlock::new(&genesis_block(genesis_outputs)), market_rate).map(Self)
+    }
+
+    /// Adds the next blocks. A server does not check them again.
+    pub fn append(&self, blocks: &[Arc<Block>]) -> Result<(), redb::Error> {
+        self.0.append(&Vec::from_iter(blocks.iter().map(|block| EncodedBlock::new(block))))
+    }
+}
 
 impl Store {
     /// Opens the store in `dir`, or creates it with `genesis` and `market_rate`.

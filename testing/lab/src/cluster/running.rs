@@ -140,6 +140,11 @@ impl Cluster {
         self.services().filter(|(_, service)| service.is_here()).map(measure).collect()
     }
 
+    /// What a node has cost since it last started.
+    pub(crate) fn usage_since_start(&mut self, node: NodeId) -> anyhow::Result<Usage> {
+        Ok(self.service(node.into())?.usage_since_start())
+    }
+
     /// Stops every process and deletes the stores. Dropping a cluster stops it too, and leaves them.
     pub fn stop(mut self) -> anyhow::Result<()> {
         // All stand still first, so that the last to go do not fill their logs with the loss of the first.

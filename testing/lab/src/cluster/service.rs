@@ -159,6 +159,11 @@ impl Service {
         self.earlier_lives.then(self.this_life)
     }
 
+    pub(super) fn usage_since_start(&mut self) -> Usage {
+        self.measure();
+        self.this_life
+    }
+
     /// Copies the disk as a crash at this instant would leave it. The process stands still meanwhile.
     pub(super) fn snapshot(&mut self, name: Snapshot) -> io::Result<()> {
         let was_running = self.condition() == Condition::Running;
@@ -217,7 +222,7 @@ fn remove_dir(dir: &Path) -> io::Result<()> {
 }
 
 /// A directory that does not exist is copied as an empty one.
-fn copy_dir(from: &Path, to: &Path) -> io::Result<()> {
+pub(super) fn copy_dir(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
     if !from.exists() {
         return Ok(());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use super::ports::Ports;
 use super::process::Group;
 use super::running::ACCEPTANCE_LOG;
 use super::service::{DATA_DIR, Program, Service};
-use super::{Cluster, Keyring, NodeBinary, NodeId, Options};
+use super::{Cluster, Keyring, NodeBinary, NodeId, Options, Past};
 use crate::scenario::{FeeMarket, OPENING_MARKET_RATE, Scenario};
 
 const BASALT_DIR: &str = "basalt";
@@ -33,8 +34,17 @@ impl Cluster {
     /// Founds the network that `scenario` describes, and returns once every node answers and both chains have begun.
     /// The scenario's events only size the accounts and the rigs: playing them is up to the caller.
     pub async fn start(scenario: &Scenario, options: &Options) -> anyhow::Result<Self> {
+        Self::start_after(None, scenario, options).await
+    }
+
+    /// The same, but that both chains go on from a `past` of that network, if there is one.
+    pub(crate) async fn start_after(
+        past: Option<Past<'_>>,
+        scenario: &Scenario,
+        options: &Options,
+    ) -> anyhow::Result<Self> {
         make_room(&options.dir).with_context(|| format!("preparing {}", options.dir.display()))?;
-        let mut cluster = Self::found(scenario, options, None).await?;
+        let mut cluster = Self::found(scenario, options, None, past).await?;
         for ManagedNode { id, client, service, .. } in &mut cluster.nodes {
             wait_until_up(&id.to_string(), service, async || client.status().await.is_ok()).await?;
         }
@@ -51,15 +61,20 @@ impl Cluster {
         layout: &Layout,
     ) -> anyhow::Result<Self> {
         if !layout.has_basalt() {
-            return Self::found(scenario, options, Some(layout)).await;
+            return Self::found(scenario, options, Some(layout), None).await;
         }
         make_room(&options.dir).with_context(|| format!("preparing {}", options.dir.display()))?;
-        let cluster = Self::found(scenario, options, Some(layout)).await?;
+        let cluster = Self::found(scenario, options, Some(layout), None).await?;
         cluster.begin().await?;
         Ok(cluster)
     }
 
-    async fn found(scenario: &Scenario, options: &Options, layout: Option<&Layout>) -> anyhow::Result<Self> {
+    async fn found(
+        scenario: &Scenario,
+        options: &Options,
+        layout: Option<&Layout>,
+        past: Option<Past<'_>>,
+    ) -> anyhow::Result<Self> {
         scenario.validate()?;
         ensure!(options.nodes > 0, "a cluster needs at least one producer process");
         allow_many_sockets();
@@ -91,17 +106,11 @@ impl Cluster {
             ..basalt_settings(&basalt.dir, sockets, basalt_outputs, &genesis, options.seed)?
         };
         let control = basalt::control::Client::new(site.address, &settings.credential)?;
+        past.map(|past| past.give_to_basalt(&basalt)).transpose()?;
         start_basalt(&mut basalt, settings, &control).await?;
 
         let shares = HashrateScale::of(scenario);
-        let (program, testing, p2p) = match &options.node_binary {
-            None => (subcommand(&options.binary, "node"), true, Some(for_peers.address)),
-            // An older build would refuse the setting for Basalt's port for peers.
-            Some(NodeBinary::Larkspur(binary)) => (subcommand(binary, "node"), true, None),
-            Some(NodeBinary::Daemon(binary)) => {
-                (Program { binary: binary.clone(), subcommand: None }, false, Some(for_peers.address))
-            }
-        };
+        let (program, testing, p2p) = node_program(options, for_peers.address);
         let source = Basalt { url: format!("http://{}", site.address), p2p };
         let faults = if testing { opening_faults(options)? } else { Faults::default() };
         let mut nodes = Vec::new();
@@ -110,10 +119,12 @@ impl Cluster {
             let keys = scenario.producers.iter().copied().enumerate();
             let keys: Vec<_> = keys.filter(|(key, _)| id == NodeId::Producer(key % options.nodes)).collect();
             let service = service(program.clone(), &managed::dir_name(id), at)?;
+            past.map(|past| past.give_to_node(&service)).transpose()?;
             nodes.push(ManagedNode::new(id, service, wiring, keyring, (&keys, shares))?);
         }
         let soon = crate::time::now() + time_to_start(scenario, &genesis, nodes.len()).into();
         genesis.start_ms = layout.map_or(soon, |layout| layout.start);
+        let genesis = past.map_or(Ok(genesis), Past::genesis)?;
         if basalt.is_here() {
             write_for_clients(&dir, keyring, &nodes)?;
         }
@@ -137,6 +148,18 @@ impl Cluster {
     async fn begin(&self) -> anyhow::Result<()> {
         tokio::time::sleep(self.genesis.start_ms.since(crate::time::now()).into()).await;
         Ok(self.control.resume().await?)
+    }
+}
+
+/// What runs the nodes, whether it has fault controls, and Basalt's port for peers if it can use that.
+fn node_program(options: &Options, for_peers: SocketAddr) -> (Program, bool, Option<SocketAddr>) {
+    match &options.node_binary {
+        None => (subcommand(&options.binary, "node"), true, Some(for_peers)),
+        // An older build would refuse the setting for Basalt's port for peers.
+        Some(NodeBinary::Larkspur(binary)) => (subcommand(binary, "node"), true, None),
+        Some(NodeBinary::Daemon(binary)) => {
+            (Program { binary: binary.clone(), subcommand: None }, false, Some(for_peers))
+        }
     }
 }
 

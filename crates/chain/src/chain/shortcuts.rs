@@ -1,0 +1,21 @@
+//! Ways in that skip checks of signatures, for a test that writes a long history and has made those signatures itself.
+
+use super::Chain;
+use crate::mempool::Submitted;
+use crate::rules::Admission;
+use crate::types::{CheckedRequest, RequestError, Seal};
+
+impl Chain {
+    /// [`submit`](Self::submit) for a new request that another thread has checked.
+    pub fn submit_checked(&mut self, request: CheckedRequest) -> Result<Submitted, RequestError> {
+        let admission = Admission { genesis: &self.genesis, state: &self.tip_state, tariff: self.tariff() };
+        self.mempool.submit(request, admission, self.tree.tip().height)
+    }
+
+    /// [`add_seal`](Self::add_seal) for a valid seal in which nobody takes office.
+    pub fn add_seal_unchecked(&mut self, seal: Seal) {
+        let block = seal.block();
+        self.seals.append(&*self.store, seal, None);
+        self.finalize(block);
+    }
+}

@@ -1,0 +1,26 @@
+//! A short history is written, and real nodes go on from it.
+
+use std::fs;
+
+use lab::cluster::Derivation;
+use lab::history::{self, Size, Trial};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_pay_on_from_a_written_history_and_an_empty_one_checks_all_of_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let size = Size { epochs: 3, epoch_blocks: 200, accounts: 500 };
+
+    let written = history::write(dir.path(), size, drop).unwrap();
+    // The last election has only just closed, and the newest withdrawals and deposits are still on their way.
+    assert_eq!((written.blocks, written.offices), (600, 2));
+    assert!((2_800..3_150).contains(&written.withdrawals), "{written:?}");
+    assert!(written.deposits >= 38 * u64::from(written.basalt_blocks - 8), "{written:?}");
+
+    let store = || fs::read(dir.path().join("node/store/tree.redb")).unwrap();
+    let (before, binary) = (store(), env!("CARGO_BIN_EXE_larkspur").into());
+    // It fails unless the vault is recycled, every withdrawal is paid, and the empty node reaches the newest seal.
+    let trial = Trial { binary, blocks: 10, sync: true, derivation: Derivation::SHARED };
+    let costs = history::measure(dir.path(), trial).await.unwrap();
+    assert!(costs.payouts.count > 0 && costs.sync.is_some());
+    assert!(store() == before, "the nodes wrote to the history that they share");
+}

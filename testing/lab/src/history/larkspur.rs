@@ -1,0 +1,100 @@
+//! Larkspur's side of a history: the producers' blocks, and a seal for each of them.
+
+use std::collections::BTreeMap;
+
+use chain::testing::Network;
+use chain::{Attestation, Chain, Genesis, Peg, RigId, SAVED_DEPTH, Seal, Statement, precommit_digest};
+use primitives::{BasaltHeight, GenesisHash, Height, Key, SecretKey, Weight};
+use rayon::prelude::*;
+use vault::{SignerSet, Tier};
+
+use super::Size;
+use super::plan::PlannedBlock;
+
+/// Everyone who mines or signs.
+pub(super) struct Signers {
+    network: GenesisHash,
+    owners: Vec<SecretKey>,
+    pub(super) by_key: BTreeMap<Key, SecretKey>,
+}
+
+impl Signers {
+    pub(super) fn new(genesis: &Genesis) -> Self {
+        let (keyring, producers) = (Size::KEYRING, 0..genesis.advertised.len());
+        let devices = (0..genesis.federation.devices().len()).map(|number| keyring.device(number));
+        let secrets = devices.chain(producers.clone().map(|number| keyring.producer(number)));
+        Self {
+            network: genesis.hash(),
+            owners: producers.map(|number| keyring.rig(RigId(number as u32))).collect(),
+            by_key: secrets.map(|secret| (secret.key(), secret)).collect(),
+        }
+    }
+
+    /// Builds a block from the mempool and Basalt's credits, and validates it, as a producer does.
+    pub(super) fn mine(&self, chain: &mut Chain, planned: PlannedBlock, peg: &dyn Peg) -> anyhow::Result<()> {
+        planned.requests.into_iter().try_for_each(|request| chain.submit_checked(request).map(drop))?;
+        let rig = planned.ticket.rig.0 as usize;
+        let block =
+            chain.build_block(planned.ticket, chain.genesis().advertised[rig], &self.owners[rig], peg)?;
+        chain.add_block(block, Network::LATE, peg)?;
+        Ok(())
+    }
+
+    /// Seals each block that has reached depth 12 since the last call.
+    pub(super) fn seal(&self, chain: &mut Chain, basalt_height: BasaltHeight) -> anyhow::Result<()> {
+        let (mut number, mut sitting) = (chain.last_seal_number(), &chain.office().signers);
+        let heights = chain.sealed().height.next().0..=chain.tip().height.minus(SAVED_DEPTH - 1).0;
+        let mut drafts = Vec::new();
+        for block in heights.filter_map(|height| chain.id_at(Height(height))) {
+            let elected = chain.newest_election(block).unwrap_or(sitting);
+            number = number.next();
+            let statement = Statement {
+                number,
+                block,
+                sitting: sitting.epoch(),
+                office: elected.epoch(),
+                proposer_order: chain.proposer_order(),
+                basalt_height,
+            };
+            drafts.push((statement, [std::mem::replace(&mut sitting, elected), elected]));
+        }
+        let mut seals: Vec<_> =
+            drafts.into_par_iter().map(|(statement, sets)| self.sign(statement, sets)).collect();
+
+        // Checking the signatures that were just made would take longer than all else, so only some seals are checked.
+        let last = seals.pop();
+        for seal in seals {
+            if seal.statement.changes_office() {
+                chain.add_seal(seal)?;
+            } else {
+                chain.add_seal_unchecked(seal);
+            }
+        }
+        last.map(|seal| chain.add_seal(seal)).transpose()?;
+        Ok(())
+    }
+
+    /// With the fewest signatures that will do, as devices make a seal.
+    fn sign(&self, statement: Statement, sets @ [sitting, _]: [&SignerSet; 2]) -> Seal {
+        let mut members: Vec<Key> = sets.into_iter().flat_map(heaviest_quorum).collect();
+        members.sort_unstable();
+        members.dedup();
+        let attest = |key| {
+            Attestation::sign(self.network, &self.by_key[key], statement.block, statement.number.minus(1))
+        };
+        let attestations = members.iter().map(attest).collect();
+
+        let digest = precommit_digest(self.network, statement.number, 0, statement.id());
+        let devices = (0..=u8::MAX).zip(sitting.devices()).take(sitting.devices_needed(Tier::Normal));
+        let commit = devices.map(|(number, key)| (number, self.by_key[key].sign(&digest))).collect();
+        Seal { statement, round: 0, commit, attestations }
+    }
+}
+
+fn heaviest_quorum(set: &SignerSet) -> impl Iterator<Item = Key> {
+    set.members().iter().scan(Weight::ZERO, |weight, member| {
+        let is_needed = *weight < set.weight_needed(Tier::Normal);
+        *weight += member.weight;
+        is_needed.then_some(member.key)
+    })
+}

@@ -1,0 +1,271 @@
+//! What a history costs a cluster of real processes that goes on from it.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use api::{Status, SyncState};
+use primitives::{Digest, Height};
+use serde::Serialize;
+
+use super::Size;
+use super::traffic::{self, Users};
+use crate::cluster::{Cluster, Derivation, NodeId, Options, Past, ProcessId, Usage};
+
+const PRODUCER_NODES: usize = 6;
+/// It leads the seals and the payouts.
+const DEVICE: NodeId = NodeId::Device(0);
+/// It has the least hashrate, so the others do not wait for it.
+const PRODUCER: NodeId = NodeId::Producer(PRODUCER_NODES - 1);
+
+const POLL: Duration = Duration::from_millis(20);
+/// A node writes to its disk before it answers, so asking often would lower its memory.
+const SYNC_POLL: Duration = Duration::from_secs(2);
+/// A wait ends in an error if nothing has changed for this long.
+const STALL: Duration = Duration::from_secs(180);
+const SYNC_CORES: usize = 4;
+
+/// What to measure, and with what.
+#[derive(Clone, Debug)]
+pub struct Trial {
+    /// The `larkspur` binary.
+    pub binary: PathBuf,
+    /// For how many Larkspur blocks withdrawals are sent.
+    pub blocks: u64,
+    /// Whether a producer also starts from an empty disk.
+    pub sync: bool,
+    /// How the nodes derive addresses.
+    pub derivation: Derivation,
+}
+
+/// What a history costs.
+#[derive(Clone, Debug, Serialize)]
+pub struct Costs {
+    /// The store of a node that has every seal, in bytes.
+    pub store_bytes: u64,
+    /// Paying withdrawals at the history's own rate.
+    pub payouts: Payouts,
+    /// The most memory of any device through a recycle and those payouts, in KiB.
+    pub device_peak_kib: u64,
+    /// The same for the producers, which are members too.
+    pub producer_peak_kib: u64,
+    /// A device that is killed and started again.
+    pub device_restart: Restart,
+    /// A producer that is.
+    pub producer_restart: Restart,
+    /// A producer that starts with nothing.
+    pub sync: Option<Sync>,
+}
+
+/// The work of paying. Nearly every block brings a seal, and every seal a payout that replaces the pending one.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Payouts {
+    /// How many Basalt accepted.
+    pub count: usize,
+    /// The CPU time of all the devices, for everything that they did meanwhile.
+    pub device_cpu: Duration,
+    /// How long checking one signature took the lab meanwhile, as a median. It shows how fast a shared machine was.
+    pub signature_check: Duration,
+}
+
+/// The time from starting a process.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Restart {
+    /// Until its API answered.
+    pub answered: Duration,
+    /// Until it was ready.
+    pub ready: Duration,
+}
+
+/// What it took an empty node, on four cores, to be ready.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Sync {
+    /// By the wall clock.
+    pub time: Duration,
+    /// Its CPU time.
+    pub cpu: Duration,
+    /// Its most memory, in KiB.
+    pub peak_kib: u64,
+    /// Its store, in bytes. It has only the seals that it needed.
+    pub store_bytes: u64,
+    /// A restart afterwards.
+    pub restart: Restart,
+}
+
+/// Starts a cluster on the history in `dir`, and measures it. The processes' logs stay in `dir/cluster`.
+pub async fn measure(dir: &Path, trial: Trial) -> anyhow::Result<Costs> {
+    let (size, past) = (Size::load(dir)?, Past(dir));
+    let options = Options {
+        binary: trial.binary,
+        node_binary: None,
+        dir: dir.join("cluster"),
+        nodes: PRODUCER_NODES,
+        speed: Size::SPEED,
+        seed: Size::KEYRING.seed,
+        api_address: None,
+        derivation: trial.derivation,
+    };
+    let mut cluster = Cluster::start_after(Some(past), &size.scenario(), &options).await?;
+    wait_for_recycle(&mut cluster, size).await.context("waiting for the recycle")?;
+    let payouts = pay(&mut cluster, size, trial.blocks).await.context("paying withdrawals")?;
+    let costs = Costs {
+        store_bytes: bytes_in(&past.node_dir())?,
+        payouts,
+        device_peak_kib: usage_of(&mut cluster, |node| matches!(node, NodeId::Device(_))).peak_kib,
+        producer_peak_kib: usage_of(&mut cluster, |node| matches!(node, NodeId::Producer(_))).peak_kib,
+        device_restart: restart(&mut cluster, DEVICE).await?,
+        producer_restart: restart(&mut cluster, PRODUCER).await?,
+        sync: if trial.sync { Some(sync(&mut cluster).await.context("syncing")?) } else { None },
+    };
+    cluster.stop()?;
+    Ok(costs)
+}
+
+/// A history ends as an election closes, so the cluster begins with a recycle, unless that election was void.
+async fn wait_for_recycle(cluster: &mut Cluster, size: Size) -> anyhow::Result<()> {
+    let is_seated = |it: &Status| it.sync_state == SyncState::Ready && it.sealed.height.0 > size.blocks();
+    for node in Vec::from_iter(cluster.nodes()) {
+        wait_for(cluster, node, POLL, is_seated).await?;
+    }
+    let client = cluster.client(DEVICE)?.clone();
+    let office = client.status().await?.office;
+    let is_over = async |_: &Status| {
+        let vault = client.vault().await;
+        vault.is_ok_and(|it| it.addresses.iter().all(|it| it.epoch >= office))
+    };
+    wait_until(cluster, DEVICE, POLL, is_over).await.map(drop)
+}
+
+async fn pay(cluster: &mut Cluster, size: Size, blocks: u64) -> anyhow::Result<Payouts> {
+    let (users, network) = (Users::new(size), cluster.genesis().hash());
+    let (client, is_device) = (cluster.client(PRODUCER)?.clone(), |node| matches!(node, NodeId::Device(_)));
+    let (payouts_before, cpu_before) = (accepted(cluster)?, usage_of(cluster, is_device).cpu);
+    let (first, mut checks, mut sent) = (client.status().await?.tip.height, Vec::new(), 0);
+    for block in 1..=blocks {
+        let numbers = traffic::withdrawals_at(Height(size.blocks() + block));
+        sent = numbers.end;
+        for request in numbers.map(|number| users.withdrawal(network, number)) {
+            while let Err(error) = client.submit(&request).await {
+                ensure!(error.is_retryable(), error);
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        checks.push(time_signature_check());
+        wait_for(cluster, PRODUCER, POLL, |it| it.tip.height >= first.plus(block)).await?;
+    }
+    wait_for(cluster, PRODUCER, POLL, |it| it.withdrawals.accepted >= sent).await?;
+    checks.sort_unstable();
+    let payouts = Payouts {
+        device_cpu: usage_of(cluster, is_device).cpu - cpu_before,
+        count: accepted(cluster)? - payouts_before,
+        signature_check: checks.get(checks.len() / 2).copied().unwrap_or_default(),
+    };
+    let paid = wait_for(cluster, PRODUCER, POLL, |it| it.withdrawals.paid >= sent).await?.withdrawals.paid;
+    ensure!(paid == sent, "{paid} withdrawals were paid, of {sent}");
+    Ok(payouts)
+}
+
+/// How many payouts Basalt has accepted. Nobody deposits, and a sweep has one output.
+fn accepted(cluster: &Cluster) -> anyhow::Result<usize> {
+    let records = basalt::log::read(&cluster.acceptance_log())?.collect::<Result<Vec<_>, _>>()?;
+    let is_payout =
+        |event: &_| matches!(event, basalt::log::Event::Accepted { tx, .. } if tx.output.len() > 1);
+    Ok(records.iter().filter(|record| is_payout(&record.event)).count())
+}
+
+fn time_signature_check() -> Duration {
+    const CHECKS: u32 = 10;
+    let (secret, digest) = (Size::KEYRING.bystander(), Digest([0; 32]));
+    let (signature, began) = (secret.sign(&digest), Instant::now());
+    (0..CHECKS).for_each(|_| _ = std::hint::black_box(secret.key().verify(&digest, &signature)));
+    began.elapsed() / CHECKS
+}
+
+async fn restart(cluster: &mut Cluster, node: NodeId) -> anyhow::Result<Restart> {
+    cluster.kill(node)?;
+    let began = Instant::now();
+    cluster.restart(node)?;
+    wait_for(cluster, node, POLL, |_| true).await?;
+    let answered = began.elapsed();
+    wait_for(cluster, node, POLL, |it| it.sync_state == SyncState::Ready).await?;
+    Ok(Restart { answered, ready: began.elapsed() })
+}
+
+async fn sync(cluster: &mut Cluster) -> anyhow::Result<Sync> {
+    let sealed = cluster.client(DEVICE)?.status().await?.sealed.height;
+    cluster.kill(PRODUCER)?;
+    cluster.wipe(PRODUCER)?;
+    let began = Instant::now();
+    on_cores(SYNC_CORES, || cluster.restart(PRODUCER))??;
+    let status = wait_for(cluster, PRODUCER, SYNC_POLL, |it| it.sync_state == SyncState::Ready).await?;
+    let (time, Usage { peak_kib, cpu }) = (began.elapsed(), cluster.usage_since_start(PRODUCER)?);
+    ensure!(status.sealed.height >= sealed, "the node was ready at height {}", status.sealed.height);
+    let store_bytes = bytes_in(&cluster.data_dir(PRODUCER).context("the node has no directory")?)?;
+    Ok(Sync { time, cpu, peak_kib, store_bytes, restart: restart(cluster, PRODUCER).await? })
+}
+
+/// A process that `start` begins inherits this thread's cores.
+#[cfg(target_os = "linux")]
+fn on_cores<T>(cores: usize, start: impl FnOnce() -> T) -> anyhow::Result<T> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+    let (all, mut few) = (sched_getaffinity(None)?, CpuSet::new());
+    (0..CpuSet::MAX_CPU).rev().filter(|&core| all.is_set(core)).take(cores).for_each(|core| few.set(core));
+    sched_setaffinity(None, &few)?;
+    let started = start();
+    sched_setaffinity(None, &all)?;
+    Ok(started)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn on_cores<T>(_: usize, start: impl FnOnce() -> T) -> anyhow::Result<T> {
+    Ok(start())
+}
+
+/// The CPU time of some nodes together, and the most memory of any.
+fn usage_of(cluster: &mut Cluster, is_counted: impl Fn(NodeId) -> bool) -> Usage {
+    let counted =
+        |(process, usage)| matches!(process, ProcessId::Node(node) if is_counted(node)).then_some(usage);
+    cluster.usage().into_iter().filter_map(counted).fold(Usage::default(), Usage::then)
+}
+
+/// What the files of a node's store take on the disk. The database's is longer than that, since it grows in large steps.
+fn bytes_in(data_dir: &Path) -> anyhow::Result<u64> {
+    use std::os::unix::fs::MetadataExt;
+    std::fs::read_dir(data_dir.join("store"))?.map(|file| Ok(file?.metadata()?.blocks() * 512)).sum()
+}
+
+async fn wait_for(
+    cluster: &mut Cluster,
+    node: NodeId,
+    every: Duration,
+    holds: impl Fn(&Status) -> bool,
+) -> anyhow::Result<Status> {
+    wait_until(cluster, node, every, async |status| holds(status)).await
+}
+
+/// Polls a node's status until it `holds`. It gives up if a process ends, or if the node neither pays nor catches up.
+async fn wait_until(
+    cluster: &mut Cluster,
+    node: NodeId,
+    every: Duration,
+    holds: impl AsyncFn(&Status) -> bool,
+) -> anyhow::Result<Status> {
+    let (mut progress, mut since) = (None, Instant::now());
+    loop {
+        let status = cluster.client(node)?.status().await;
+        if let Ok(status) = &status {
+            if holds(status).await {
+                return Ok(status.clone());
+            }
+            let now = Some((status.withdrawals.saved, status.withdrawals.paid));
+            if std::mem::replace(&mut progress, now) != now {
+                since = Instant::now();
+            }
+        }
+        if let Some((_, last_words)) = cluster.crashes().pop() {
+            bail!(last_words);
+        }
+        ensure!(since.elapsed() < STALL, "{node} makes no progress: {status:?}");
+        tokio::time::sleep(every).await;
+    }
+}

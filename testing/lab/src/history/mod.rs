@@ -1,0 +1,16 @@
+//! A long history of both chains, written far faster than a network could live it, and what it then costs real nodes.
+//!
+//! [`write()`] plays every part in one process, with the builders and the rules that nodes use. It leaves a node's store and
+//! Basalt's. [`measure()`] starts a cluster that goes on from them, and changes neither.
+
+mod basalt;
+mod larkspur;
+mod measure;
+mod plan;
+mod size;
+mod traffic;
+mod write;
+
+pub use measure::{Costs, Payouts, Restart, Sync, Trial, measure};
+pub use size::Size;
+pub use write::{Written, write};
