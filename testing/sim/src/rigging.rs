@@ -38,6 +38,8 @@ pub struct Rigging {
     pub trial: Trial,
     /// The accomplice's machine.
     pub accomplice: HostId,
+    /// Whether an honest pool has gone over to the branch of a [`Tactic::LateSeal`].
+    pub has_reorganized: bool,
     rng: SeededRng,
 }
 
@@ -63,7 +65,7 @@ impl Rigging {
         trial.cluster.connect_to_all(accomplice);
         trial.checker.set_accomplice(Accomplice { keys: trial.cluster.keys(accomplice), percent });
         trial.cluster.devices().chain([accomplice]).for_each(|host| trial.cluster.compromise(host));
-        Self { trial, accomplice, rng: crate::run::stream(seed, 3) }
+        Self { trial, accomplice, has_reorganized: false, rng: crate::run::stream(seed, 3) }
     }
 
     /// The short run that a seed stands for.
@@ -136,6 +138,8 @@ impl Rigging {
         let (pool, cluster) = (HostId(self.accomplice.0 + 1), &mut self.trial.cluster);
         let depth = cluster.replica(pool).map_or(0, |replica| depth(replica.chain()));
         faults::fork(cluster, pool, depth, &mut self.rng);
+        let (spare, _) = cluster.topology().spare_rig();
+        self.has_reorganized |= cluster.replica(pool).is_some_and(|it| it.chain().tip_header().rig == spare);
         Ok(())
     }
 
