@@ -66,6 +66,7 @@ tests:
       - { series: 'larkspur_election_min_rate{instance="a",election="open"}', values: 2095x20 }
       - { series: 'larkspur_election_blocks{instance="a",election="open"}', values: 500x20 }
       - { series: 'larkspur_hashrate_of_majority{instance="a"}', values: 0.3x20 }
+      - { series: 'larkspur_incoming_device{instance="a"}', values: 1x20 }
       - { series: 'larkspur_configured_peers{instance="c",role="producer"}', values: 0x20 }
       - { series: 'larkspur_configured_peers{instance="a"}', values: 0x20 }
     promql_expr_test:
@@ -81,6 +82,7 @@ tests:
           - { labels: '{alertname="LarkspurQueueOld"}', value: 1 }
           - { labels: '{alertname="LarkspurElectionSlow"}', value: 1 }
           - { labels: '{alertname="LarkspurMajorityCheap"}', value: 1 }
+          - { labels: '{alertname="LarkspurDeviceChangeApproved"}', value: 1 }
           - { labels: '{alertname="LarkspurProducerAlone"}', value: 1 }
           - { labels: '{alertname="LarkspurVaultShort"}', value: 1 }
           - { labels: '{alertname="LarkspurReserveLow"}', value: 1 }

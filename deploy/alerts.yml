@@ -57,6 +57,11 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "Less than a third of the hashrate stands behind half the committee's weight" }
 
+      - alert: LarkspurDeviceChangeApproved
+        expr: max(larkspur_incoming_device) == 1
+        labels: { severity: warn }
+        annotations: { summary: "Both layers have approved a new device; `larkspur device inspect` shows it" }
+
       # Give the scrape targets that are producers the label role="producer".
       - alert: LarkspurProducerAlone
         expr: larkspur_configured_peers{role="producer"} == 0

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import basalt
 import formats
 from basalt import Block, Outpoint, Output, Reader, Transaction
+from devices import with_devices
 from fees import fees_by_block
 
 
@@ -132,7 +133,7 @@ class Evidence:
     @cached_property
     def signer_sets(self):
         """By the script of the address that each must have."""
-        return {each.script: each for each in formats.elect(self.genesis, self.larkspur)}
+        return {each.script: each for each in with_devices(self.genesis, self.larkspur, formats.elect(self.genesis, self.larkspur))}
 
     @cached_property
     def first_deadline(self):

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// A block or a seal in its Borsh encoding.
+/// A block, a seal or a proposal of a device in its Borsh encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Encoded {
     /// The bytes, in hex.

@@ -12,6 +12,7 @@ mod error;
 mod events;
 #[cfg(feature = "faults")]
 mod faults;
+mod federation;
 mod money;
 mod paging;
 mod requests;
@@ -33,6 +34,7 @@ pub use error::{Error, ErrorCode};
 pub use events::{Cursor, Event};
 #[cfg(feature = "faults")]
 pub use faults::Fault;
+pub use federation::{Approval, ApprovedChange, DeviceChange, Federation, ProposedChange};
 pub use money::{
     Account, AddressRole, AtRisk, Balance, Coin, DepositAddress, DepositQuery, Prices, Quote, QuoteQuery,
     SafeToForget, VaultAddress, VaultSummary,

@@ -65,4 +65,6 @@ pub enum EntryKind {
     Cancel,
     /// A vote to lower the usual rate of elections.
     Vote,
+    /// An approval of a change of device.
+    Approve,
 }

@@ -14,6 +14,8 @@ pub struct Committee {
     pub epoch: Epoch,
     /// Its vault's output script.
     pub script: ScriptBuf,
+    /// The keys of its devices, by seat.
+    pub devices: Vec<Key>,
     /// Heaviest first.
     pub members: Vec<Candidate>,
     /// The Basalt height from which the emergency thresholds apply to its UTXOs.

@@ -5,7 +5,7 @@ use primitives::{BasaltHeight, BlockHash, Epoch, GenesisHash, Key, Millis, Sats,
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{BlockRef, ElectionRates, Prices, Role, Version};
+use crate::{ApprovedChange, BlockRef, ElectionRates, Prices, Role, Version};
 
 /// A node's view at one instant. It is given even when the node is not in sync, so read `sync_state` before the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -47,6 +47,8 @@ pub struct Status {
     pub bump: Option<Bump>,
     /// How fast elections fill, and whether the last one was void.
     pub election_rates: ElectionRates,
+    /// The change of device that both layers have approved, until the new device is in office.
+    pub incoming_device: Option<ApprovedChange>,
     /// The last payouts that this node approved and that turned out costly, oldest first. It forgets them when it restarts.
     pub costly_payouts: Vec<CostlyPayout>,
     /// What an operator must look at.

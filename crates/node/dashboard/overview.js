@@ -3,6 +3,7 @@
 import { chart } from "./chart.js";
 import { card, figures, h, meter, pill, table } from "./dom.js";
 import { STATES, btc, count, day, duration, percent, plural, sentence, short } from "./format.js";
+import { deviceChange } from "./federation.js";
 import { whoCanSign } from "./signers.js";
 
 const LATEST = 6;
@@ -16,17 +17,19 @@ const NEAR_DEADLINE = 1 / 4;
 const ROLES = { current: ["good", "Current"], incoming: ["accent", "Incoming"], retired: ["plain", "Retired"] };
 
 export async function overview({ get, history, status, genesis }) {
-  const [samples, vault, signers, election, latest] = await Promise.all([
+  const [samples, vault, signers, election, federation, latest] = await Promise.all([
     history(),
     get("vault"),
     get("signers"),
     get("election"),
+    get("federation"),
     newestByState(get, status),
   ]);
   return [
     money(vault),
     payments(status, samples.at(-1)),
     election.void && voidElection(election, status, genesis),
+    deviceChange(federation, status),
     prices(status, vault, genesis),
     queue(samples),
     wait(samples),

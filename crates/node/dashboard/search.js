@@ -12,6 +12,7 @@ const KINDS = {
   advertise: "Advertisement",
   cancel: "Cancellation",
   vote: "Vote",
+  approve: "Approval",
 };
 
 export async function results(context, text, from) {

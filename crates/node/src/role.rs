@@ -82,8 +82,8 @@ impl Roles {
             RoleKind::Producer
         } else if chain.offices().iter().any(|office| has_our_device(&office.signers)) {
             RoleKind::RetiredDevice
-        } else if keys.iter().any(|&key| self.name_of(key).is_some()) {
-            // The operators expect this key, so it is not a mistake, although no chain may know it yet.
+        } else if keys.iter().any(|&key| chain.is_device_key(key) || self.name_of(key).is_some()) {
+            // The operators expect this key, so it is not a mistake, even before any of them has approved it.
             RoleKind::IncomingDevice
         } else {
             RoleKind::Unseated

@@ -37,16 +37,25 @@ impl Context {
         secrets: Vec<SecretKey>,
         run: u64,
     ) -> Result<Self, OpenError> {
-        Ok(Self {
+        let mut cx = Self {
             chain: Chain::open(genesis.clone(), store.clone())?,
             custody: Custody::open(genesis.clone(), store.clone(), secrets.clone()),
-            keys: Keys::new(secrets, &genesis.federation),
+            keys: Keys::new(secrets),
             peers: Peers::default(),
             outbox: Outbox::default(),
             requeued: BTreeSet::new(),
             genesis,
             run,
-        })
+        };
+        cx.assign_seats();
+        Ok(cx)
+    }
+
+    /// Gives the devices in office their numbers. A retired device has none, and so is a signer like any member.
+    fn assign_seats(&mut self) {
+        let federation = self.chain.federation();
+        self.keys.take_seat(federation);
+        self.peers.values_mut().for_each(|peer| peer.take_seat(federation));
     }
 
     pub(crate) fn timestamp(&self, now: Now) -> Timestamp {
@@ -102,6 +111,7 @@ impl Context {
         // decide it again, nobody would know the baton's address, and even the emergency path would be closed.
         if self.chain.office().epoch() != office {
             self.outbox.hold_for_sync();
+            self.assign_seats();
         }
         // Nodes on either side of a conflict must stop, so both seals are shown to everyone.
         if let Some(conflict) = self.chain.conflict().filter(|_| !knew_of_conflict) {

@@ -13,10 +13,14 @@ pub(crate) struct Keys {
 }
 
 impl Keys {
-    pub(crate) fn new(secrets: Vec<SecretKey>, federation: &Federation) -> Self {
+    pub(crate) fn new(secrets: Vec<SecretKey>) -> Self {
         let public = secrets.iter().map(SecretKey::key).collect();
-        let device = secrets.iter().find_map(|secret| federation.index_of(&secret.key()));
-        Self { secrets, public, device }
+        Self { secrets, public, device: None }
+    }
+
+    /// Takes this node's seat in `federation`, or gives up the one that it had.
+    pub(crate) fn take_seat(&mut self, federation: &Federation) {
+        self.device = self.public.iter().find_map(|key| federation.index_of(key));
     }
 
     pub(crate) fn secrets(&self) -> &[SecretKey] {
@@ -31,7 +35,7 @@ impl Keys {
         self.public.contains(key)
     }
 
-    /// This node's number in the federation, if it is a device.
+    /// This node's number in the federation, if it is a device in office.
     pub(crate) fn device(&self) -> Option<u8> {
         self.device
     }

@@ -1,4 +1,4 @@
-//! The fixed layer: the devices, and how many of them a spend needs.
+//! The first layer: the devices, and how many of them a spend needs.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -89,6 +89,13 @@ impl Federation {
     /// The number of the device that holds `key`.
     pub fn index_of(&self, key: &Key) -> Option<u8> {
         (0..=u8::MAX).zip(self.devices()).find_map(|(index, device)| (device == key).then_some(index))
+    }
+
+    /// The same federation, with `key` in place of the device with that `number`.
+    pub fn with_device(&self, number: u8, key: Key) -> Result<Self, FederationError> {
+        let devices =
+            (0..=u8::MAX).zip(self.devices()).map(|(at, &old)| if at == number { key } else { old });
+        Self::new(devices.collect(), self.threshold(), self.emergency_threshold())
     }
 
     /// How many devices a normal spend, and a seal, needs.

@@ -187,7 +187,7 @@ impl SignerSet {
         self.epoch
     }
 
-    /// The fixed layer.
+    /// The devices and their thresholds.
     pub fn federation(&self) -> &Federation {
         &self.federation
     }

@@ -3,7 +3,7 @@
 //! Faults overlap freely, within the limits of `docs/security.md`: one lost disk at a time, or else one gang of
 //! hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block
 //! unless the run has no deposits.
-//! Devices that are hostile throughout use up that allowance.
+//! Devices that are hostile throughout use up that allowance. Retired devices count in it, since they guard old addresses.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -57,6 +57,8 @@ enum Kind {
     Withhold,
     /// The devices keep back some or all of what is signed.
     KeepBack,
+    /// Operators approve a spare device, often for the seat of a hostile one. A few approve it for another seat.
+    ReplaceDevice,
 }
 
 /// Each kind, and how often it is drawn.
@@ -127,6 +129,7 @@ impl Faults {
         let mut kinds: Vec<_> = KINDS.iter().copied().filter(|_| rng.random_ratio(2, 3)).collect();
         // Long outages are then common, so that the emergency comes.
         kinds.extend(cluster.topology().has_deadline_in_reach().then_some((Kind::Outage, 6)));
+        kinds.extend((cluster.topology().spare_devices > 0).then_some((Kind::ReplaceDevice, 20)));
         let mean_gap = Millis(rng.random_range(500..=3_000));
         let (repairs, backups) = (Vec::new(), BTreeMap::new());
         Self {
@@ -235,6 +238,7 @@ impl Faults {
             }
             Kind::Squeeze => self.squeeze(cluster),
             Kind::Vote => self.vote(cluster),
+            Kind::ReplaceDevice => self.replace_device(cluster),
             Kind::Withhold => {
                 cluster.call(host, |replica, _| replica.withhold());
                 return Some(Repair::Reinstall(vec![host]));
@@ -266,6 +270,15 @@ impl Faults {
                 replica.vote_to_keep(last, true).ok()
             });
         }
+    }
+
+    fn replace_device(&mut self, cluster: &mut Cluster) {
+        let seats = cluster.topology().federation.devices as u8;
+        let hostile = cluster.hosts().take(seats.into()).filter(|&host| cluster.is_hostile(host));
+        let [any, other] = [(); 2].map(|()| self.rng.random_range(0..seats));
+        let seat = hostile.choose(&mut self.rng).map_or(any, |host| host.0);
+        let (most, few): (Vec<_>, Vec<_>) = cluster.hosts().partition(|_| self.rng.random_ratio(9, 10));
+        note(Kind::ReplaceDevice, cluster.approve_spare(seat, most) && cluster.approve_spare(other, few));
     }
 
     fn squeeze(&mut self, cluster: &mut Cluster) {

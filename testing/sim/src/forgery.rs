@@ -41,13 +41,13 @@ pub(crate) fn seal(topology: &Topology, chain: &Chain, block: BlockId) -> Seal {
     };
     let digest = precommit_digest(network, statement.number, 0, statement.id());
     let precommit = |secret: primitives::SecretKey| {
-        Some((chain.genesis().federation.index_of(&secret.key())?, secret.sign(&digest)))
+        Some((chain.federation().index_of(&secret.key())?, secret.sign(&digest)))
     };
-    let commit = (0..topology.federation.devices).map(device).filter_map(precommit).collect();
+    let commit = (0..topology.device_hosts()).map(device).filter_map(precommit).collect();
     let producers = topology
         .outfits()
         .into_iter()
-        .skip(topology.federation.devices)
+        .skip(topology.device_hosts())
         .flat_map(|process_config| process_config.keys);
     let attestations = producers.map(|secret| Attestation::sign(network, &secret, block, last)).collect();
     Seal { statement, round: 0, commit, attestations }

@@ -2,7 +2,7 @@
 
 use primitives::Sats;
 
-use super::turnout;
+use super::{device_change, turnout};
 use crate::state::State;
 use crate::types::{Action, Genesis, Request, RequestError, Tariff};
 
@@ -25,8 +25,8 @@ impl Admission<'_> {
             }
             Action::Transfer { .. } | Action::Cancel => params.transfer_fee,
             Action::Advertise { .. } => params.account_fee,
-            // Votes are free, because funding a member's key could reveal who holds it.
-            Action::Vote { .. } => Sats::ZERO,
+            // Votes and approvals are free, because funding a member's key could reveal who holds it.
+            Action::Vote { .. } | Action::Approve { .. } => Sats::ZERO,
         }
     }
 
@@ -46,9 +46,12 @@ impl Admission<'_> {
             Action::Vote { keep, closing } => {
                 turnout::check_vote(self.state, request.account, *keep, *closing)?
             }
+            Action::Approve { proposal, elected } => {
+                device_change::check_approval(self.state, request.account, proposal.change, *elected)?
+            }
             Action::Advertise { replaces } => {
                 // No key sits in both layers.
-                if self.genesis.federation.index_of(&request.account).is_some() {
+                if self.state.is_device_key(request.account) {
                     return Err(RequestError::DeviceKey);
                 }
                 // A key is advertised once, so whoever steals a replaced key cannot bring it back.

@@ -1,6 +1,7 @@
 //! The consensus rules. They read no clock, disk or Basalt, so every node reaches the same verdict.
 
 mod admit;
+pub(crate) mod device_change;
 pub(crate) mod election;
 mod execute;
 pub mod lottery;

@@ -2,6 +2,7 @@
 
 mod block;
 mod credit;
+mod device_change;
 mod genesis;
 mod invalid_block;
 mod params;
@@ -19,6 +20,7 @@ pub use block::{
     SignedHeader,
 };
 pub use credit::{Credit, Peg, deposit_memo, memo_amounts};
+pub use device_change::{ApprovedChange, DeviceChange, DeviceProposal};
 pub use genesis::{BasaltStart, Genesis, GenesisError, first_vault};
 pub use invalid_block::InvalidBlock;
 pub use params::{BURIED_DEPTH, DAY_SLOTS, Params, SAVED_DEPTH};

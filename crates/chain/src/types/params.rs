@@ -32,6 +32,8 @@ pub struct Params {
     pub min_rate_percent: u8,
     /// Basalt blocks from the close of an election to its address's deadline.
     pub emergency_delay_blocks: u32,
+    /// Seconds of chain time for which an approved change of device is public before an election can have the new device.
+    pub device_change_delay_seconds: u64,
     /// The fee rate that withdrawals pay until a payout is buried, in satoshis per 1,000 vB.
     pub opening_price: FeeRate,
     /// What is kept back from a deposit until a payout is mined.
@@ -73,6 +75,7 @@ impl Default for Params {
             winners_percent: 97,
             min_rate_percent: 75,
             emergency_delay_blocks: 4_032,
+            device_change_delay_seconds: 7 * DAY_SLOTS,
             opening_price: FeeRate::from_sat_per_vb(5),
             opening_deposit_fee: Sats(5_000),
             free_backlog: 8_000,

@@ -7,6 +7,7 @@ use primitives::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::device_change::DeviceProposal;
 use super::reference::Reference;
 use super::request_error::RequestError;
 
@@ -71,6 +72,13 @@ pub enum Action {
         keep: Epoch,
         /// The last block of the newest election that the member had seen.
         closing: BlockId,
+    },
+    /// A device's or a member's consent to replacing a device.
+    Approve {
+        /// The change, and the new device's proof.
+        proposal: DeviceProposal,
+        /// The epoch of the last election that was not void. The approval lapses at the next.
+        elected: Epoch,
     },
 }
 
@@ -191,6 +199,12 @@ impl Request {
                     return Err(RequestError::Dust { amount: *amount, least });
                 }
             }
+            // A seat that nobody can sign for would weaken every later address.
+            Action::Approve { proposal, .. } => {
+                if !proposal.verify(network) {
+                    return Err(RequestError::BadSignature);
+                }
+            }
             // Only a key's holder can retire it.
             Action::Advertise { replaces: Some(old) } => {
                 if !old.key.verify(&replacement_digest(network, self.account), &old.signature) {
@@ -219,7 +233,7 @@ impl Action {
                 "payment-id",
                 &(account, nonce, 1_u8, bitcoin::consensus::serialize(script), amount),
             ),
-            Self::Transfer { .. } | Self::Cancel | Self::Vote { .. } => {
+            Self::Transfer { .. } | Self::Cancel | Self::Vote { .. } | Self::Approve { .. } => {
                 Digest::of("payment-id", &(account, nonce, self))
             }
         };
@@ -230,7 +244,7 @@ impl Action {
     pub fn amount(&self) -> Sats {
         match *self {
             Self::Transfer { amount, .. } | Self::Withdraw { amount, .. } => amount,
-            Self::Advertise { .. } | Self::Cancel | Self::Vote { .. } => Sats::ZERO,
+            Self::Advertise { .. } | Self::Cancel | Self::Vote { .. } | Self::Approve { .. } => Sats::ZERO,
         }
     }
 

@@ -82,6 +82,26 @@ pub enum RequestError {
         "a vote must keep a later election than the voter's last vote, and none before the one that it won"
     )]
     StaleVote,
+    /// Changes are made in order, and each number once.
+    #[error("the next change of device is number {next}")]
+    NotTheNextChange {
+        /// One more than the changes that have been approved.
+        next: u32,
+    },
+    /// The federation is not that large.
+    #[error("there is no device {0}")]
+    NoSuchSeat(u8),
+    /// One signature could count in both layers, or a retired key could come back.
+    #[error("a new device needs a key that has never been a device's or a producer's")]
+    KeyInUse,
+    /// The approver is neither a device nor a member of the last set that was elected.
+    #[error("only the devices and the winners of the last election that was not void can approve a change")]
+    NotAnApprover,
+    /// The approval came too early, too late or twice.
+    #[error(
+        "a signer approves once between two elections, and only when no other change awaits its election"
+    )]
+    StaleApproval,
     /// A balance or a nonce would not fit in 64 bits.
     #[error("the request would overflow an account")]
     Overflow,

@@ -22,7 +22,7 @@ pub enum NotYet {
     /// Wait for the clock, or for Basalt.
     #[error("{0} is parked")]
     Parked(BlockId),
-    /// Fetch the seals in which the office changed.
+    /// Fetch the seals in which the office changed. That epoch's devices are unknown here, so the seal proves nothing.
     #[error("{0} has not taken office here")]
     MissedOffice(Epoch),
 }

@@ -87,7 +87,7 @@ proptest! {
 fn a_genesis_file_keeps_its_hash_and_may_leave_settings_out() {
     let genesis = Setup::default().genesis();
     let mut json = serde_json::to_value(&genesis).unwrap();
-    json["params"] = serde_json::json!({ "epoch_blocks": 20 });
+    json["params"] = serde_json::json!({ "epoch_blocks": 20, "device_change_delay_seconds": 1 });
 
     assert_eq!(serde_json::from_value::<Genesis>(json).unwrap().hash(), genesis.hash());
 }

@@ -26,7 +26,7 @@ pub(super) struct Reports {
 impl Reports {
     /// Returns whether it tells of a new payout.
     pub(super) fn receive(&mut self, cx: &Context, from: Key, report: Report) -> bool {
-        if cx.chain.genesis().federation.index_of(&from).is_none() {
+        if cx.chain.federation().index_of(&from).is_none() {
             return false;
         }
         let last =
@@ -46,7 +46,7 @@ impl Reports {
         let report = Report { urgent_rate, patient_rate, signing, payout: self.own_payout };
         if self.sent.is_none_or(|(sent, repeat)| sent != report || !repeat.is_running(cx.now)) {
             self.sent = Some((report, Timer::started(cx.now, timeouts::REPORT_EVERY)));
-            let others = view.genesis.federation.devices().iter().filter(|&&key| key != own_key);
+            let others = view.chain.federation().devices().iter().filter(|&&key| key != own_key);
             cx.send(own_key, others.copied().collect(), Message::Report(report));
         }
     }

@@ -192,7 +192,7 @@ impl Adversary {
             self.thefts_tried += 1;
         }
         let is_time = self.due_since.is_some_and(|since| now.since(since) >= dawdle);
-        let is_device = self.keys.iter().any(|key| view.genesis.federation.index_of(&key.key()).is_some());
+        let is_device = self.keys.iter().any(|key| view.chain.is_device_key(key.key()));
         if is_device && !self.after_waste.is_running(now) {
             let in_turn = wastes.iter().cycle().skip(self.wastes_tried % wastes.len().max(1));
             let possible = in_turn.take(wastes.len()).filter(|&&attack| is_time || attack.is_sweep());

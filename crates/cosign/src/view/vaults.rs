@@ -28,6 +28,8 @@ const AHEAD_AT_DEPTH: u64 = 4;
 pub(crate) struct Vaults {
     store: SharedStore,
     own_keys: Vec<Key>,
+    /// Whether this node is a device, or may become one. It must then coordinate for addresses at which it has no seat.
+    is_device: bool,
     /// The vaults in use. All have taken office.
     loaded: BTreeMap<Epoch, Vault>,
     /// The signer sets whose vaults are needed and not derived yet, the most pressing first.
@@ -50,7 +52,17 @@ struct Ahead {
 impl Vaults {
     pub(crate) fn open(store: SharedStore, own_keys: Vec<Key>) -> Self {
         let (loaded, missing, ahead, running, is_awaited) = Default::default();
-        Self { store, own_keys, loaded, missing, chosen_from: None, ahead, running, is_awaited }
+        Self {
+            store,
+            own_keys,
+            is_device: false,
+            loaded,
+            missing,
+            chosen_from: None,
+            ahead,
+            running,
+            is_awaited,
+        }
     }
 
     pub(crate) fn of(&self, epoch: Epoch) -> Option<&Vault> {
@@ -93,11 +105,12 @@ impl Vaults {
         if std::mem::replace(&mut self.chosen_from, chosen_from) == chosen_from {
             return;
         }
+        self.is_device = self.own_keys.iter().any(|&key| chain.is_device_key(key));
         let mut before = std::mem::take(&mut self.loaded);
         self.missing.clear();
         for Office { signers, .. } in needed_offices(chain, books) {
             let vault = before.remove(&signers.epoch()).or_else(|| self.load(signers));
-            match vault.or_else(|| self.adopt_ahead(signers)) {
+            match vault.or_else(|| self.adopt_ahead(signers)).filter(|vault| !self.lacks_tables(vault)) {
                 Some(vault) => drop(self.loaded.insert(signers.epoch(), vault)),
                 None => self.missing.push(signers.clone()),
             }
@@ -153,9 +166,9 @@ impl Vaults {
         Some((priority, signers.clone()))
     }
 
-    /// Takes the result of a job. Only those who sign for an address need its tables of leaves.
+    /// Takes the result of a job. Only those who sign or coordinate for an address need its tables of leaves.
     pub(crate) fn derived(&mut self, now: Millis, vault: Vault) {
-        let vault = if self.has_seat(vault.signers()) { vault } else { vault.pruned() };
+        let vault = if self.needs_tables(&vault) { vault } else { vault.pruned() };
         for (priority, (_, since)) in
             self.running.extract_if(.., |_, (signers, _)| signers == vault.signers())
         {
@@ -186,11 +199,19 @@ impl Vaults {
         vault
     }
 
-    /// A stored vault that does not fit is derived again. So is one that was pruned before this node was given a seat's key.
+    /// A stored vault that does not fit is derived again.
     fn load(&self, signers: &SignerSet) -> Option<Vault> {
         let vault = Vault::from_bytes(&STORED.get(&*self.store, &signers.epoch().0.into())?).ok()?;
-        let lacks_tables = vault.is_pruned() && self.has_seat(signers);
-        (vault.signers() == signers && !lacks_tables).then_some(vault)
+        (vault.signers() == signers).then_some(vault)
+    }
+
+    /// Whether it was pruned before this node had a use for its tables, and so must be derived again.
+    fn lacks_tables(&self, vault: &Vault) -> bool {
+        vault.is_pruned() && self.needs_tables(vault)
+    }
+
+    fn needs_tables(&self, vault: &Vault) -> bool {
+        self.is_device || self.has_seat(vault.signers())
     }
 
     fn has_seat(&self, signers: &SignerSet) -> bool {

@@ -5,6 +5,7 @@ mod basalt;
 mod bench;
 mod completions;
 mod demo;
+mod device;
 mod generate;
 mod genesis;
 mod history;
@@ -47,6 +48,8 @@ pub(crate) enum Command {
     Pubkey(keygen::Args),
     /// Build a network's genesis from its founders' public keys.
     Genesis(genesis::Args),
+    /// Propose, inspect and approve the replacement of a device.
+    Device(device::Args),
     /// Recompute the committees, the payments and the reserve from the two chains.
     Audit(audit::Args),
     /// Print the script with which a shell completes these commands.
@@ -69,6 +72,7 @@ impl Command {
             Self::Keygen(args) => keygen::generate(args),
             Self::Pubkey(args) => keygen::inspect(args),
             Self::Genesis(args) => genesis::run(args),
+            Self::Device(args) => device::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Completions(args) => {
                 completions::run(args, Self::augment_subcommands(clap::Command::new("larkspur")))

@@ -45,12 +45,13 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let total = |part: fn(&Summary) -> usize| passed.iter().map(part).sum::<usize>();
     println!("{} of {count} seeds kept every promise, in {:.0?}.", passed.len(), began.elapsed());
     println!(
-        "They paid {} withdrawals and credited {} deposits through {} faults and {} recycles; \
+        "They paid {} withdrawals and credited {} deposits through {} faults, {} recycles and {} changes of device; \
          {} payouts were signed on the emergency leaf.",
         total(|run| run.withdrawals),
         total(|run| run.deposits),
         total(|run| run.faults),
         total(|run| run.recycles),
+        total(|run| run.new_devices),
         total(|run| run.emergency_payouts),
     );
     if passed.len() as u64 == count {

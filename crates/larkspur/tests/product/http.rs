@@ -62,6 +62,10 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
     for (route, methods) in
         document["paths"].as_object().unwrap().iter().filter(|(_, it)| it.get("get").is_some())
     {
+        // The public port has none of the operator's routes.
+        if route.starts_with("/v1/operator/") {
+            continue;
+        }
         let path = route
             .replace("{key}", &key)
             .replace("{id}", &"00".repeat(32))

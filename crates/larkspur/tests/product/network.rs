@@ -116,6 +116,7 @@ impl Network {
         plan = plan
             .replace("<account>", self.run(&["wallet", "new"]).await.unwrap()["account"].as_str().unwrap());
         plan = plan.replace("delay_blocks = 4032", &format!("delay_blocks = {EMERGENCY_DELAY}"));
+        plan = plan.replace("delay_seconds = 604800", "delay_seconds = 300");
         let mut keys = BTreeMap::new();
         for name in NODES.into_iter().chain(["rig-1", "rig-2", "rig-3"]) {
             keys.insert(name, self.keygen(&format!("{name}.key"), "key").await);

@@ -66,6 +66,32 @@ async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
 }
 
 #[tokio::test]
+async fn operators_replace_a_dead_device_and_an_outsider_sees_it() {
+    let mut network = Network::running().await;
+    network.kill("device-4");
+    let new = network.run(&["keygen", "new.key"]).await.unwrap()["hex"].clone();
+    let at = |node| network.operator_url(node);
+    let propose = ["device", "propose", "--seat", "3", "--key", "new.key", "--node", &at("device-1")];
+    let proposal = network.run(&propose).await.unwrap()["proposal"].as_str().unwrap().to_owned();
+    let inspect = ["device", "inspect", &proposal, "--node", &at("producer-1")];
+    assert_eq!(network.run(&inspect).await.unwrap()["change"], json!({"number": 1, "seat": 3, "key": new}));
+
+    let uninvited = network.client("device-1").at(&at("device-1")).approve(None).await.unwrap_err();
+    assert_eq!(uninvited.code(), Some(api::ErrorCode::Unauthorized));
+    for node in NODES.into_iter().filter(|&node| node != "device-4") {
+        network
+            .run(&["device", "approve", &proposal, "--node", &at(node), "--data-dir", node])
+            .await
+            .unwrap();
+    }
+    let in_office = async || network.run(&inspect).await.ok()?["approved"]["in_office"].as_u64();
+    until("the new device is in office", in_office).await;
+
+    let audit = network.run(&["audit"]).await.unwrap();
+    assert_eq!(audit["committees"].as_array().unwrap().last().unwrap()["devices"][3], new);
+}
+
+#[tokio::test]
 async fn a_node_that_hears_no_member_sees_their_quorum_in_the_seals_for_as_long_as_those_come() {
     let mut network = Network::founded().await;
     // Without its key, producer-3 still mines but only follows.

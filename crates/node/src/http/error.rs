@@ -63,6 +63,11 @@ impl From<RequestError> for HttpError {
             | RequestError::NotAVoter
             | RequestError::UnknownElection
             | RequestError::StaleVote
+            | RequestError::NotTheNextChange { .. }
+            | RequestError::NoSuchSeat(_)
+            | RequestError::KeyInUse
+            | RequestError::NotAnApprover
+            | RequestError::StaleApproval
             | RequestError::Overflow => ErrorCode::InvalidRequest,
         };
         Self::new(code, refusal)

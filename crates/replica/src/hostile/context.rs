@@ -34,7 +34,7 @@ impl AttackContext<'_> {
     }
 
     pub(super) fn holds_the_federation(&self) -> bool {
-        self.hostile_devices().len() >= self.node.genesis.federation.threshold()
+        self.hostile_devices().len() >= self.node.chain.federation().threshold()
     }
 
     /// Whether this is the hostile device with the lowest number, which acts for them all.
@@ -46,10 +46,11 @@ impl AttackContext<'_> {
         self.accomplices.iter().any(|peer| self.node.peers.get(peer).is_some_and(|peer| peer.holds(key)))
     }
 
-    /// This process's number in the federation, and its key.
+    /// This process's number in the federation, and its key. A retired device goes on using the number that it had.
     pub(super) fn device(&self) -> Option<(u8, &primitives::SecretKey)> {
-        let federation = &self.node.genesis.federation;
-        let mut secrets = self.node.keys.secrets().iter();
-        secrets.find_map(|secret| Some((federation.index_of(&secret.key())?, secret)))
+        self.node.chain.offices().iter().rev().find_map(|office| {
+            let mut secrets = self.node.keys.secrets().iter();
+            secrets.find_map(|secret| Some((office.signers.federation().index_of(&secret.key())?, secret)))
+        })
     }
 }

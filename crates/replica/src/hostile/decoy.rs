@@ -62,7 +62,8 @@ impl Decoy {
             }
         }
         if self.is_on && cx.is_leader() {
-            let signed = self.forgery.as_ref().and_then(|forgery| forgery.finish(cx));
+            let is_current = |it: &&Forgery| it.statement.sitting == cx.node.chain.office().epoch();
+            let signed = self.forgery.as_ref().filter(is_current).and_then(|forgery| forgery.finish(cx));
             match signed {
                 Some((seal, _)) => self.show(cx, seal),
                 None => self.forgery = Some(start_forgery(cx)),
@@ -78,9 +79,8 @@ impl Decoy {
 fn start_forgery(cx: &mut AttackContext) -> Forgery {
     let next = forgery::statement(cx, NOWHERE);
     tracing::warn!("hostile: made a decoy seal");
-    // No real seal overtakes this number or this epoch, so it is never found to be stale.
-    let (number, epoch) = (next.number.plus(1 << 30), primitives::Epoch(u32::MAX));
-    Forgery::start(cx, Statement { number, sitting: epoch, office: epoch, ..next }, &[])
+    // No real seal overtakes this number. Only the devices in office are believed, so each office needs a new decoy.
+    Forgery::start(cx, Statement { number: next.number.plus(1 << 30), ..next }, &[])
 }
 
 /// Members are left in peace early in each epoch, so that they attest the last one's election. For the rest of an odd

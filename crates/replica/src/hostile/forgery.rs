@@ -45,7 +45,7 @@ impl Forgery {
 
     /// The seal and the polka before it, if a quorum of devices has signed. The attestations may still fall short.
     pub(super) fn finish(&self, cx: &AttackContext) -> Option<(Seal, Lock)> {
-        let threshold = cx.node.genesis.federation.threshold();
+        let threshold = cx.node.chain.federation().threshold();
         let votes = self.votes.iter().take(threshold);
         let (prevotes, commit): (Vec<_>, Vec<_>) =
             votes.map(|(&device, &(prevote, precommit))| ((device, prevote), (device, precommit))).unzip();

@@ -80,6 +80,6 @@ pub(super) fn vote_for(cx: &mut AttackContext, proposal: &Proposal) {
 
 /// How many devices the federation can do without.
 pub(super) fn max_faulty(node: &Context) -> usize {
-    let federation = &node.genesis.federation;
+    let federation = node.chain.federation();
     federation.devices().len() - federation.threshold()
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use primitives::{BlockId, Epoch, Height, Key, Millis, SealNumber};
+use vault::Federation;
 
 use super::rate_limit::RateLimit;
 use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE};
@@ -30,7 +31,7 @@ pub(crate) struct Peer {
     pub(crate) rate_limit: RateLimit,
     /// The keys that it has proved, once it has sent its presence.
     pub(crate) keys: Option<BTreeSet<Key>>,
-    /// Its number in the federation, if it has proved a device's key.
+    /// Its number in the federation, if it has proved the key of a device in office.
     pub(crate) device: Option<u8>,
     /// See [`Event::Neighbour`](crate::Event::Neighbour).
     pub(crate) is_neighbour: bool,
@@ -78,6 +79,10 @@ pub(crate) struct InFlight {
 impl Peer {
     pub(crate) fn holds(&self, key: &Key) -> bool {
         self.keys.as_ref().is_some_and(|keys| keys.contains(key))
+    }
+
+    pub(crate) fn take_seat(&mut self, federation: &Federation) {
+        self.device = self.keys.iter().flatten().find_map(|key| federation.index_of(key));
     }
 
     /// Whether it says that it is a signer, and has proved some key.

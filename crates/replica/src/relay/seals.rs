@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use chain::{Never, Seal, SealError};
+use chain::{Never, NotYet, Seal, SealError};
 use primitives::{Millis, Now};
 
 use super::route::Route;
@@ -52,9 +52,11 @@ impl SealRelay {
                 }
                 Ok(Verdict::Accept)
             }
-            // Its commit is valid, so this node really has missed something.
-            Err(SealError::NotYet(_)) => {
-                tracker.record_proof_of_lag(now);
+            Err(SealError::NotYet(lack)) => {
+                // A valid commit shows that this node really has missed something. That of an unknown epoch was not checked.
+                if !matches!(lack, NotYet::MissedOffice(_)) {
+                    tracker.record_proof_of_lag(now);
+                }
                 cx.peers.entry(from).and_modify(|peer| peer.download.wanted = Some(block));
                 Ok(Verdict::Ignore)
             }

@@ -11,8 +11,8 @@ use vault::{SignerSet, Tier};
 use crate::context::Context;
 use crate::presence::Presence;
 
-/// Whether this node has derived the address of `elected`, and so have the three quorums that a change of office
-/// needs anyway. Those who could put it off by lying could therefore also do so by keeping silent.
+/// Whether this node has derived the address of `elected`, and so have the quorums that a change of office
+/// and the seals after it need anyway. Those who could put it off by lying could therefore also do so by keeping silent.
 pub(super) fn is_derived_by_quorums(cx: &Context, presence: &Presence, elected: &SignerSet) -> bool {
     let (chain, epoch) = (&cx.chain, Some(elected.epoch()));
     if cx.custody.derived_up_to(chain) < epoch {
@@ -25,8 +25,12 @@ pub(super) fn is_derived_by_quorums(cx: &Context, presence: &Presence, elected: 
         let members = set.members().iter().filter(|member| has_it(member.key));
         set.weight_needed(tier) <= members.map(|member| member.weight).sum()
     };
+    let has_devices = |set: &SignerSet| {
+        set.devices().iter().filter(|&&key| has_it(key)).count() >= set.devices_needed(Tier::Normal)
+    };
     let sitting = &chain.office().signers;
-    sitting.devices().iter().filter(|&&key| has_it(key)).count() >= sitting.devices_needed(Tier::Normal)
+    has_devices(sitting)
+        && has_devices(elected)
         && has_weight(sitting, chain.attest_tier(chain.deep()).unwrap_or(Tier::Normal))
         && has_weight(elected, Tier::Normal)
 }

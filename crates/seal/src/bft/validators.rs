@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chain::Genesis;
+use chain::Chain;
 use primitives::{GenesisHash, SecretKey};
 use vault::Federation;
 
@@ -16,11 +16,11 @@ pub(crate) struct Validators {
 }
 
 impl Validators {
-    /// `None` unless `secret` is a device's.
-    pub(crate) fn new(genesis: &Genesis, secret: SecretKey) -> Option<Self> {
-        let federation = genesis.federation.clone();
+    /// `None` unless `secret` is that of a device in office.
+    pub(crate) fn new(chain: &Chain, secret: SecretKey) -> Option<Self> {
+        let federation = chain.federation().clone();
         let me = federation.index_of(&secret.key())?;
-        Some(Self { network: genesis.hash(), federation, me, secret: Arc::new(secret) })
+        Some(Self { network: chain.network(), federation, me, secret: Arc::new(secret) })
     }
 
     /// The genesis hash, to which every signature is bound.

@@ -224,14 +224,14 @@ impl Network {
 
     fn open(&self, node: usize, index: Option<u8>, store: Arc<MemoryStore>) -> Node {
         let genesis = &self.fixture.testnet.genesis;
+        let chain = Chain::open(genesis.clone(), store.clone()).unwrap();
         let role = match index {
             Some(index) => {
-                let voter = Voter::open(genesis.clone(), store.clone(), device(index.into())).unwrap();
+                let voter = Voter::open(&chain, store.clone(), device(index.into())).unwrap();
                 Role::Device { index, voter: Box::new(voter) }
             }
             None => Role::Members(Attester::new(Fixture::keys_of(node - self.devices()))),
         };
-        let chain = Chain::open(genesis.clone(), store.clone()).unwrap();
         let blocks = chain.tip().height.0 as usize;
         Node {
             role,

@@ -37,7 +37,7 @@ impl Harness {
         let [main, rival] =
             [(4, 15), (5, 14)].map(|(by, len)| testnet.branch(&testnet.genesis.header(), vec![by; len]));
         testnet.feed(&mut chain, main.iter().chain(&rival));
-        let voter = Voter::open(testnet.genesis.clone(), store.clone(), device(me)).unwrap();
+        let voter = Voter::open(&chain, store.clone(), device(me)).unwrap();
         Self {
             testnet,
             me,
@@ -112,7 +112,7 @@ impl Harness {
         self.now = self.now + Millis(1);
         self.store = self.store.after_crash();
         self.chain = self.testnet.open(self.store.clone());
-        self.voter = Voter::open(self.testnet.genesis.clone(), self.store.clone(), device(self.me)).unwrap();
+        self.voter = Voter::open(&self.chain, self.store.clone(), device(self.me)).unwrap();
         self.give([]);
     }
 

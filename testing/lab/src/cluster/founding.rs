@@ -43,6 +43,7 @@ impl Founding {
             block_seconds: BLOCK_SECONDS,
             epoch_blocks: scenario.epoch_blocks.into(),
             emergency_delay_blocks: scenario.emergency_delay_blocks,
+            device_change_delay_seconds: u64::from(scenario.epoch_blocks) * BLOCK_SECONDS,
             min_rate_percent: scenario.min_rate_percent,
             reserve_target: scenario.funding().reserve,
             max_tx_size: VBytes(usual.max_tx_size.0 * scenario.basalt_limits),
@@ -50,8 +51,7 @@ impl Founding {
             ..usual
         };
         let size = scenario.federation;
-        let devices = (0..size.n).map(|number| keyring.device(number).key()).collect();
-        let federation = Federation::new(devices, size.m, size.emergency())?;
+        let federation = Federation::new(keyring.device_keys(size.n), size.m, size.emergency())?;
         let advertised: Vec<Key> =
             (0..scenario.producers.len()).map(|number| keyring.producer(number).key()).collect();
         let committee = warm_up(scenario, &advertised, &params, keyring.seed)?;

@@ -6,7 +6,7 @@ use serde::Serialize;
 /// A Larkspur process.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeId {
-    /// A device, by its number in the federation.
+    /// A device: those of genesis by their seats, and after them the spares, in the order in which they replace others.
     #[display("device:{_0}")]
     Device(usize),
     /// Producer process I of N, which holds keys I, I + N and so on.

@@ -1,7 +1,7 @@
 //! The keys of everyone in a cluster, derived from its seed.
 
 use chain::RigId;
-use primitives::SecretKey;
+use primitives::{Key, SecretKey};
 
 use super::NodeId;
 use crate::scenario::AccountId;
@@ -16,6 +16,11 @@ impl Keyring {
     /// A device's signing key.
     pub fn device(self, number: usize) -> SecretKey {
         self.derive("device", number)
+    }
+
+    /// The public keys of the first `count` devices.
+    pub(super) fn device_keys(self, count: usize) -> Vec<Key> {
+        (0..count).map(|number| self.device(number).key()).collect()
     }
 
     /// A producer's signing key.

@@ -21,8 +21,10 @@ pub(super) const ACCEPTANCE_LOG: &str = "acceptance.jsonl";
 pub struct Cluster {
     pub(super) genesis: Arc<Genesis>,
     pub(super) keyring: Keyring,
+    /// The key of each [`NodeId::Device`].
+    pub(super) devices: Vec<Key>,
     pub(super) shares: HashrateScale,
-    /// The devices, then the producers, then any twins.
+    /// The devices, then the producers, then the spare devices, then any twins.
     pub(super) nodes: Vec<ManagedNode>,
     pub(super) basalt: Service,
     pub(super) basalt_address: SocketAddr,
@@ -45,7 +47,7 @@ impl Cluster {
         self.keyring
     }
 
-    /// The devices, then the producers, then any twins.
+    /// The devices, then the producers, then the spare devices, then any twins.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.iter().map(|managed| managed.id)
     }
@@ -91,7 +93,7 @@ impl Cluster {
 
     /// The process that holds `key`, if it is a device's or a producer's.
     pub fn holder_of(&self, key: &Key) -> Option<NodeId> {
-        let device = self.genesis.federation.index_of(key).map(|number| NodeId::Device(number.into()));
+        let device = self.devices.iter().position(|device| device == key).map(NodeId::Device);
         device.or_else(|| Some(self.holder(self.number_of(key)?)))
     }
 

@@ -45,7 +45,8 @@ impl Cluster {
     ) -> anyhow::Result<Self> {
         make_room(&options.dir).with_context(|| format!("preparing {}", options.dir.display()))?;
         let mut cluster = Self::found(scenario, options, None, past).await?;
-        for ManagedNode { id, client, service, .. } in &mut cluster.nodes {
+        let founders = cluster.nodes.iter_mut().take(scenario.federation.n + options.nodes);
+        for ManagedNode { id, client, service, .. } in founders {
             wait_until_up(&id.to_string(), service, async || client.status().await.is_ok()).await?;
         }
         cluster.begin().await?;
@@ -129,11 +130,13 @@ impl Cluster {
             write_for_clients(&dir, keyring, &nodes)?;
         }
         fs::write(dir.join(GENESIS_FILE), serde_json::to_vec(&genesis)?)?;
-        nodes.iter_mut().try_for_each(|managed| managed.service.start())?;
+        let mut founders = nodes.iter_mut().take(scenario.federation.n + options.nodes);
+        founders.try_for_each(|managed| managed.service.start())?;
 
         Ok(Self {
             genesis: Arc::new(genesis),
             keyring,
+            devices: keyring.device_keys(scenario.federation.n + scenario.replacements()),
             shares,
             nodes,
             basalt,
@@ -237,6 +240,7 @@ fn sites(
     ports: &mut Ports,
 ) -> anyhow::Result<Vec<(NodeId, [Site; 3])>> {
     let ids = (0..scenario.federation.n).map(NodeId::Device).chain((0..options.nodes).map(NodeId::Producer));
+    let ids = ids.chain((scenario.federation.n..).take(scenario.replacements()).map(NodeId::Device));
     if let Some(layout) = layout {
         return ids.enumerate().map(|(place, id)| Ok((id, layout.node(place)?))).collect();
     }
@@ -272,17 +276,20 @@ fn wire(
     let address = |&(id, [_, p2p, _]): &(NodeId, [Site; 3])| {
         node::keys::peer_address(&keyring.identity(id), p2p.address)
     };
-    let mut federation: Vec<_> = sites.iter().map(address).collect();
-    let producers = federation.split_off(scenario.federation.n);
+    let mut founders: Vec<_> = sites.iter().map(address).collect();
+    let spares = founders.split_off(scenario.federation.n + options.nodes);
+    let producers = founders.split_off(scenario.federation.n);
+    // Operators list a new device's host before they approve it. Here they have done so from the start.
+    let federation = [founders.as_slice(), &spares].concat();
     let name = |number| {
         Some((
             Bech32Key(keyring.device(number).key()),
             managed::dir_name(NodeId::Device(number)).try_into().ok()?,
         ))
     };
-    let device_names: BTreeMap<_, _> = (0..scenario.federation.n).filter_map(name).collect();
+    let device_names: BTreeMap<_, _> = (0..federation.len()).filter_map(name).collect();
     let wiring = |(place, &(id, [api, p2p, operator])): (usize, &(NodeId, [Site; 3]))| {
-        let bootstrap = managed::bootstrap(place, &federation, &producers);
+        let bootstrap = managed::bootstrap(place, &founders, &producers);
         let p2p = P2p { listen: p2p.listen, bootstrap, federation: federation.clone() };
         let basalt = Basalt { url: format!("{}/?client={place}", basalt.url), ..basalt.clone() };
         let elections =

@@ -152,15 +152,23 @@ fn partition(cluster: &mut Cluster, network: &Network, sides: &[Vec<Who>]) -> an
 fn resolve(cluster: &Cluster, network: &Network, who: Who) -> anyhow::Result<ProcessId> {
     Ok(match who {
         Who::Basalt => ProcessId::Basalt,
-        Who::Device(number) => NodeId::Device(number).into(),
+        Who::Device(seat) => sitting_device(cluster, network, seat).into(),
         Who::Producer(key) => cluster.holder(key).into(),
-        Who::Leader => NodeId::Device(network.view().lead.1.into()).into(),
+        Who::Leader => {
+            let seat = network.view().lead.1;
+            sitting_device(cluster, network, seat.into()).into()
+        }
         Who::Member(rank) => {
             let members = sitting_members(cluster, network);
             (*members.get(rank).with_context(|| format!("only {} members are in office", members.len()))?)
                 .into()
         }
     })
+}
+
+pub(crate) fn sitting_device(cluster: &Cluster, network: &Network, seat: usize) -> NodeId {
+    let key = network.view().offices.last().and_then(|office| office.devices.get(seat).copied());
+    key.and_then(|key| cluster.holder_of(&key)).unwrap_or(NodeId::Device(seat))
 }
 
 /// By rank.

@@ -8,11 +8,12 @@ use bitcoin::Txid;
 use primitives::{BasaltHeight, Height};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use vault::{Member, SignerSet};
+use vault::{Federation, Member, SignerSet};
 
 use super::Phase;
 use super::early_end::HURRIED_BLOCK_SECONDS;
 use super::player::Player;
+use crate::faults::injector::sitting_device;
 use crate::observe::network::Endpoint;
 use crate::observe::watcher;
 
@@ -27,6 +28,9 @@ const MOST_BLOCKS_FOR_DUST: u64 = 60;
 const HALTED_BLOCKS: u32 = 6;
 /// Larkspur has stopped if it makes no block in the time of this many.
 const STALL_BLOCKS: u64 = 100;
+/// A replacement waits for the last one to be buried, for its delay of one epoch, and for an election. The run gives it
+/// this many epochs and this many Basalt blocks.
+const FOR_A_REPLACEMENT: (u64, u64) = (4, 40);
 /// How long the nodes may take to read Basalt's last block.
 const CATCH_UP: Duration = Duration::from_secs(10);
 
@@ -55,9 +59,16 @@ impl Player {
         let (mut last_block, mut done_since, mut halted_since) = (countdown, None, None);
         let (mut hurried, hurry_every) =
             (countdown.instant, self.network.genesis.real_time(HURRIED_BLOCK_SECONDS));
+        let mut replacing = (self.replacements.left(), countdown.instant);
         loop {
             self.keep_house();
             let now = self.mark();
+            if replacing.0 > 0 && now.instant - replacing.1 < self.time_for_a_replacement() {
+                countdown = now;
+            }
+            if replacing.0 != self.replacements.left() {
+                (replacing, countdown) = ((self.replacements.left(), now.instant), now);
+            }
             if self.cut_at.is_some() && now.instant - hurried >= Duration::from_millis(hurry_every.0) {
                 hurried = now.instant;
                 self.network.basalt.mine(1).await.map_err(|error| error.to_string())?;
@@ -97,6 +108,13 @@ impl Player {
         }
     }
 
+    fn time_for_a_replacement(&self) -> Duration {
+        let (genesis, (epochs, basalt_blocks)) = (&self.network.genesis, FOR_A_REPLACEMENT);
+        let on_basalt: Duration =
+            genesis.real_time(basalt_blocks * genesis.params.basalt_block_seconds).into();
+        self.network.blocks_time(epochs * genesis.params.epoch_blocks) + on_basalt
+    }
+
     fn blocks_for_dust(&self, vault: &VaultSummary) -> u32 {
         let params = &self.network.genesis.params;
         let blocks = (2 * params.epoch_blocks * params.block_seconds).div_ceil(params.basalt_block_seconds);
@@ -133,22 +151,24 @@ impl Player {
 
     fn needs_the_deadline(&self, office: &Committee) -> bool {
         let members = office.members.iter().map(|member| Member { key: member.key, weight: member.weight });
-        SignerSet::new(
-            office.epoch,
-            self.network.genesis.federation.clone(),
-            members.collect(),
-            office.deadline,
-        )
-        .is_ok_and(|signers| self.cluster.needs_the_deadline(&signers))
+        let first = &self.network.genesis.federation;
+        Federation::new(office.devices.clone(), first.threshold(), first.emergency_threshold())
+            .ok()
+            .and_then(|devices| {
+                SignerSet::new(office.epoch, devices, members.collect(), office.deadline).ok()
+            })
+            .is_some_and(|signers| self.cluster.needs_the_deadline(&signers))
     }
 
     /// Why the signing has stopped, if too few devices are free of alarms for it to go on.
     fn alarm(&self) -> Option<String> {
-        let view = self.network.view();
         let federation = &self.network.genesis.federation;
-        let devices = self.cluster.nodes().take(federation.devices().len());
-        let alarms =
-            devices.filter_map(|node| view.status_of(node)?.alarms.iter().find(|alarm| alarm.stops_signing));
+        let in_seat = |seat| sitting_device(&self.cluster, &self.network, seat);
+        let devices: Vec<_> = (0..federation.devices().len()).map(in_seat).collect();
+        let view = self.network.view();
+        let alarms = devices
+            .into_iter()
+            .filter_map(|node| view.status_of(node)?.alarms.iter().find(|alarm| alarm.stops_signing));
         let alarm = alarms.into_iter().nth(federation.devices().len() - federation.threshold())?;
         Some(format!("signing has stopped: {}", alarm.message))
     }
@@ -175,6 +195,7 @@ impl Player {
         let coins: usize = old().map(|address| address.coins_worth_sweeping).sum();
         for (count, what) in [
             (background as u64, "events are still under way"),
+            (self.replacements.left() as u64, "devices are not replaced"),
             (unsaved as u64, "requests are not saved"),
             (unpaid, "withdrawals are not paid"),
             (handing_over.into(), "handover is not mined"),

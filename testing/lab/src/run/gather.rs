@@ -32,7 +32,7 @@ impl Player {
         ending: Result<FinalState, String>,
     ) -> Evidence {
         self.tasks.shutdown().await;
-        drop(std::mem::take(&mut self.operators));
+        drop((std::mem::take(&mut self.operators), std::mem::take(&mut self.replacements)));
         let network = self.network.clone();
         let (history, ended) = (&network.history, crate::time::now());
         let warn = |what: &str, error: anyhow::Error| history.warn(format!("{what}: {error:#}"));

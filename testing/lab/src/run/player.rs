@@ -24,6 +24,7 @@ use crate::users::depositors::Deposit;
 use crate::users::operators::Operators;
 use crate::users::pin;
 use crate::users::queue;
+use crate::users::replacements::Replacements;
 
 /// How often progress is published.
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -37,6 +38,7 @@ pub(super) struct Player {
     pub(super) clients: Clients,
     pub(super) background: Tasks,
     pub(super) operators: Operators,
+    pub(super) replacements: Replacements,
     pub(super) tasks: JoinSet<()>,
     pub(super) progress: watch::Sender<Progress>,
     pub(super) scenario: Arc<Scenario>,
@@ -78,6 +80,7 @@ impl Player {
             clock: EventClock::new(now, network.genesis.speed.into()),
             height: network.height.subscribe(),
             operators: Operators::default(),
+            replacements: Replacements::default(),
             cut_at: None,
             injector: FaultInjector::default(),
             wiped: BTreeSet::new(),
@@ -123,13 +126,14 @@ impl Player {
         }
     }
 
-    /// Publishes progress and looks for crashes, if it is time to.
+    /// Publishes progress, replaces devices and looks for crashes, if it is time to.
     pub(super) fn keep_house(&mut self) {
         let now = Instant::now();
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + HEARTBEAT;
             let status = self.network.view().latest.clone();
             self.progress.send_modify(|progress| progress.status = status);
+            self.replacements.step(&mut self.cluster, &self.network);
             self.network.history.flush();
         }
         if now >= self.next_roll_call {
@@ -186,6 +190,7 @@ impl Player {
                 self.network.history.fault(event, action, Vec::new(), "done");
                 self.operators.accept_pace(&self.cluster, &self.network);
             }
+            Action::ReplaceDevice { who } => self.replacements.add(event, who),
             _ => self.sabotage(event, action),
         }
     }

@@ -37,6 +37,9 @@ pub fn playable_apart(scenario: &Scenario) -> anyhow::Result<()> {
         {
             bail!("events[{index}]: faults of disks cannot be played over several machines")
         }
+        if let Action::ReplaceDevice { .. } = event.action {
+            bail!("events[{index}]: a device cannot be replaced over several machines");
+        }
         if let Some(who) = event.action.targets().iter().find(|who| matches!(who, Who::Member(_))) {
             bail!("events[{index}]: machines could differ on who {who} is; name a device or a producer");
         }

@@ -132,6 +132,7 @@ enum Verb {
     Compromise,
     Withhold,
     AcceptPace,
+    ReplaceDevice,
 }
 
 /// Every field that any event can have. Serde reads a tagged enum through a buffer, which loses the name of a
@@ -200,6 +201,7 @@ impl Fields {
             }
             Verb::Withhold => Action::Withhold { producer: self.producer.ok_or("producer")? },
             Verb::AcceptPace => Action::AcceptPace,
+            Verb::ReplaceDevice => Action::ReplaceDevice { who: who? },
             Verb::Pin => Action::Pin { sat_per_vb: self.sat_per_vb, blocks: self.blocks },
             Verb::Fill => Action::Fill {
                 by: self.by.ok_or("by")?,

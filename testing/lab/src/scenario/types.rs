@@ -28,7 +28,7 @@ pub struct Scenario {
     pub reserve: Option<Sats>,
     /// The relative hashrate of each producer key.
     pub producers: Vec<f64>,
-    /// The fixed layer.
+    /// The devices.
     pub federation: FederationSize,
     /// The length of an epoch, in Larkspur blocks.
     pub epoch_blocks: u32,
@@ -188,6 +188,8 @@ pub enum Action {
     Withhold { producer: usize },
     /// Every member's operator votes for the present rate of blocks.
     AcceptPace,
+    /// A new key on a new process is proposed for a device's seat, and every operator approves.
+    ReplaceDevice { who: Who },
 }
 
 /// One of the two limits on a Basalt block.
@@ -264,6 +266,11 @@ impl Scenario {
             Action::Withdraw { account, recipient, sats } => Some(Order { event, account, recipient, sats }),
             _ => None,
         })
+    }
+
+    /// How many devices will be replaced.
+    pub fn replacements(&self) -> usize {
+        self.events.iter().filter(|event| matches!(event.action, Action::ReplaceDevice { .. })).count()
     }
 
     /// Each key's highest share at any time.

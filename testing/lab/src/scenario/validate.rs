@@ -128,6 +128,10 @@ impl Scenario {
             Action::Compromise { who } | Action::FillDisk { who } | Action::SkewClock { who, .. } => {
                 self.validate_node(*who, "who")
             }
+            Action::ReplaceDevice { who } => {
+                require(matches!(who, Who::Device(_)), "who", || "expected `device:I`".into())?;
+                self.validate_who(*who, "who")
+            }
             Action::Heal | Action::AcceptPace => Ok(()),
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Who {
-    /// A device, by its number in the federation.
+    /// The device in office, by its number in the federation.
     #[display("device:{_0}")]
     Device(usize),
     /// The process that holds this producer key.

@@ -7,3 +7,4 @@ pub(crate) mod fill;
 pub(crate) mod operators;
 pub(crate) mod pin;
 pub(crate) mod queue;
+pub(crate) mod replacements;

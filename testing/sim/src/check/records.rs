@@ -54,6 +54,7 @@ fn committee(vault: &Vault) -> Committee {
     Committee {
         epoch: vault.epoch(),
         script: vault.script_pubkey().into(),
+        devices: vault.signers().devices().to_vec(),
         members: members.collect(),
         deadline: vault.signers().deadline(),
         // The oracle only compares this between nodes, and here all hosts' answers are merged into one list.

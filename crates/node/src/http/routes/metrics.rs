@@ -77,6 +77,11 @@ impl Metrics {
             "The height of Basalt's best chain",
             status.basalt_height.unwrap_or_default().0,
         );
+        self.gauge(
+            "incoming_device",
+            "1 from the approval of a change of device until the new device is in office",
+            u8::from(status.incoming_device.is_some()),
+        );
         self.gauges(
             "alarm",
             "1 for each alarm that is raised",

@@ -46,6 +46,7 @@ pub(super) fn all(port: Port, testing: bool) -> Router<App> {
         .routes(routes!(money::coins))
         .routes(routes!(signers::committees))
         .routes(routes!(signers::election))
+        .routes(routes!(signers::federation))
         .routes(routes!(blocks::blocks, blocks::submit_block))
         .routes(routes!(blocks::raw_blocks))
         .routes(routes!(blocks::raw_seals))
@@ -91,7 +92,9 @@ pub(super) fn all(port: Port, testing: bool) -> Router<App> {
 
 /// The routes under `/v1/operator/`, which only the operator's port serves.
 fn operator_routes() -> OpenApiRouter<App> {
-    OpenApiRouter::new().routes(routes!(operator::vote))
+    OpenApiRouter::new()
+        .routes(routes!(operator::vote))
+        .routes(routes!(operator::approval, operator::approve))
 }
 
 /// Adds the responses that all calls share: a plain description of success, and the one error format.

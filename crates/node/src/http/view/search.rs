@@ -65,6 +65,7 @@ fn entry(queue: &Queue, height: Height, item: Item) -> Entry {
         Action::Advertise { .. } => (EntryKind::Advertise, None),
         Action::Cancel => (EntryKind::Cancel, None),
         Action::Vote { .. } => (EntryKind::Vote, None),
+        Action::Approve { .. } => (EntryKind::Approve, None),
     };
     Entry {
         to,

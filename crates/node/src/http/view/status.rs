@@ -100,6 +100,7 @@ impl View<'_> {
             prices: self.prices(),
             alarms: self.alarms(delay.as_ref()),
             election_rates: elections::of(self.chain),
+            incoming_device: self.chain.incoming_device().map(|it| self.approved_change(it)),
             delay,
             bump: self.custody.bump().map(describe),
             costly_payouts: self.custody.costly_payouts().map(costly).collect(),
