@@ -20,6 +20,9 @@ struct Arguments {
     /// How many of them sign and vote for anything.
     #[arg(long, default_value_t = 0)]
     liars: usize,
+    /// How many honest ones the election replaces.
+    #[arg(long, default_value_t = 0)]
+    replaced: usize,
     /// How many different payouts are ever signed.
     #[arg(long, default_value_t = 2)]
     payouts: usize,
@@ -29,9 +32,15 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { devices, threshold, emergency, liars, payouts, polkas } = Arguments::parse();
-    let bounds =
-        Bounds { federation: (devices, threshold, emergency), liars, payouts, polkas, without: None };
+    let Arguments { devices, threshold, emergency, liars, replaced, payouts, polkas } = Arguments::parse();
+    let bounds = Bounds {
+        federation: (devices, threshold, emergency),
+        liars,
+        replaced,
+        payouts,
+        polkas,
+        without: None,
+    };
     let start = Instant::now();
     let findings = Protocol::new(bounds).check();
     println!("{bounds:?}: {} states in {:.0?}", findings.states, start.elapsed());

@@ -15,6 +15,7 @@
 //!   may prevote a block that it does not find deep, and drops its lock once a rival block is final.
 //! - Basalt is the chain of mined payouts. It has no scripts, fees, deposits or sweeps, and a buried block stays.
 //! - A liar signs and votes for anything, which covers a lost disk. A device that is away just takes no steps.
+//! - A replaced device counts only in the first set's seals and payouts, and its successor only in the others'. The approvals are left out.
 //! - Coordinators are the adversary. They ask anyone for anything, and may hold a signed payout back for any time.
 //!
 //! | To learn about | Read |
@@ -44,6 +45,8 @@ pub struct Bounds {
     pub federation: (usize, usize, usize),
     /// How many of them sign and vote for anything.
     pub liars: usize,
+    /// How many honest devices the elected sets replace. Honest signers allow one.
+    pub replaced: usize,
     /// How many different payouts are ever signed by anyone.
     pub payouts: usize,
     /// How many polkas ever form.

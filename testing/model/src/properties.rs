@@ -30,9 +30,9 @@ pub(crate) fn all() -> Vec<Property<Protocol>> {
             let has_sat = |set| state.decided.iter().any(|seal| seal.office == set);
             !(has_sat(Set::ElectedOnA) && has_sat(Set::ElectedOnB))
         }),
-        // Liars can always keep a bare quorum short.
+        // Liars can always keep a bare quorum short. The calm run does not know which devices have been replaced.
         Property::always("never stuck", |model: &Protocol, state| {
-            model.bounds.liars > 0 || model.can_recover(state)
+            model.bounds.liars > 0 || model.bounds.replaced > 0 || model.can_recover(state)
         }),
         Property::sometimes("a normal payout is buried", |_, state: &State| {
             state.basalt.mined[..state.basalt.buried].iter().any(|payout| !payout.by_emergency)

@@ -127,19 +127,35 @@ impl Disk {
     }
 }
 
+/// The signer sets in which a device has a seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Tenure {
+    #[default]
+    Throughout,
+    Retiring,
+    Incoming,
+}
+
 /// An honest device.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Device {
+    pub(crate) tenure: Tenure,
     pub(crate) disk: Disk,
     pub(crate) lock: Option<Motion>,
     /// Its shares of payouts that still lack others.
     pub(crate) signed: BTreeSet<Lineage>,
 }
 
+impl Device {
+    pub(crate) fn sits_in(&self, set: Set) -> bool {
+        self.tenure != if set == Set::First { Tenure::Incoming } else { Tenure::Retiring }
+    }
+}
+
 /// The whole system at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    /// Sorted, since they are interchangeable.
+    /// Sorted, since those of one tenure are interchangeable.
     pub(crate) devices: Vec<Device>,
     pub(crate) basalt: Basalt,
     /// Every payout that an honest device has signed, and whether enough have.

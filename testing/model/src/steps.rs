@@ -4,7 +4,7 @@ use stateright::{Model, Property};
 
 use crate::device::{Rules, SignRequest, View};
 use crate::memo::Memo;
-use crate::state::{Block, Clock, Device, Disk, Lineage, Motion, Payout, State};
+use crate::state::{Block, Clock, Device, Disk, Lineage, Motion, Payout, Set, State, Tenure};
 use crate::{Bounds, properties};
 
 /// The model.
@@ -59,6 +59,9 @@ impl Protocol {
 
     fn sign(&self, state: &mut State, index: usize, ask: SignRequest) -> Option<()> {
         let (device, mut baton) = (&mut state.devices[index], state.basalt.mined.clone());
+        if !device.sits_in(baton.last().map_or(Set::First, |parent| parent.to)) {
+            return None;
+        }
         let view = View { heaviest: ask.relies_on.fork(), ..View::of(&device.disk, &state.basalt) };
         let (disk, payout) = self.rules.sign(view, ask)?;
         baton.push(payout);
@@ -74,7 +77,7 @@ impl Protocol {
     }
 
     fn votes_for(&self, device: &Device, motion: Motion) -> bool {
-        self.rules.read(View::blind(&device.disk)).votes.contains(&motion)
+        device.sits_in(motion.sitting) && self.rules.read(View::blind(&device.disk)).votes.contains(&motion)
     }
 
     fn precommit(&self, state: &mut State, index: usize) -> Option<()> {
@@ -129,10 +132,16 @@ impl Model for Protocol {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State {
-            devices: vec![Device::default(); self.bounds.federation.0 - self.bounds.liars],
-            ..State::default()
-        }]
+        let Bounds { federation: (seats, ..), liars, replaced, .. } = self.bounds;
+        let tenures = [
+            (Tenure::Throughout, seats - liars - replaced),
+            (Tenure::Retiring, replaced),
+            (Tenure::Incoming, replaced),
+        ];
+        let devices = tenures
+            .into_iter()
+            .flat_map(|(tenure, count)| vec![Device { tenure, ..Device::default() }; count]);
+        vec![State { devices: devices.collect(), ..State::default() }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -155,7 +164,7 @@ impl Model for Protocol {
             let votes = &self.rules.read(View::blind(&device.disk)).votes;
             votes
                 .iter()
-                .filter(|&&motion| state.lock_allows(device, motion))
+                .filter(|&&motion| device.sits_in(motion.sitting) && state.lock_allows(device, motion))
                 .for_each(|&motion| *prevotes.entry(motion).or_default() += 1);
         }
         prevotes.retain(|motion, votes| *votes >= self.quorum() && state.polkas.last() != Some(motion));

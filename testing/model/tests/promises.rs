@@ -5,7 +5,8 @@
 use model::{Bounds, Protocol, Rule};
 
 /// The smallest federation in which locked devices can block a payout while pledged ones block a seal.
-const THREE: Bounds = Bounds { federation: (3, 3, 2), liars: 0, payouts: 2, polkas: 1, without: None };
+const THREE: Bounds =
+    Bounds { federation: (3, 3, 2), liars: 0, replaced: 0, payouts: 2, polkas: 1, without: None };
 
 #[track_caller]
 fn holds(bounds: Bounds) {
@@ -38,6 +39,26 @@ fn liars_that_fill_the_overlap_of_a_seal_and_a_payout_split_the_history() {
 #[test]
 fn liars_that_fill_the_overlap_of_two_seals_seat_two_sets() {
     breaks("one set an epoch", Bounds { federation: (4, 3, 2), liars: 2, payouts: 0, polkas: 2, ..THREE });
+}
+
+/// One polka seats the new devices, and the second is theirs.
+const REPLACING: Bounds = Bounds { replaced: 1, payouts: 1, polkas: 2, ..THREE };
+
+#[test]
+fn one_new_device_leaves_a_pledged_one_in_every_seal() {
+    let findings = Protocol::new(REPLACING).check();
+    println!("{REPLACING:?}: {} states", findings.states);
+    assert!(findings.broken.is_empty(), "{findings:#?}");
+}
+
+#[test]
+fn two_new_devices_at_once_seal_against_the_pledges_of_the_retired_ones() {
+    breaks("paid as sealed", Bounds { replaced: 2, ..REPLACING });
+}
+
+#[test]
+fn a_new_device_counts_as_a_liar_until_its_handover_is_buried() {
+    breaks("paid as sealed", Bounds { liars: 1, ..REPLACING });
 }
 
 #[test]
