@@ -28,6 +28,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 
 - [seal](seal.md): agreeing on a block at depth 12.
 - [election](election.md): how the devices could steal the vault, the three locks against it, and why a slow election is now void by a rule of the chain.
+- [replacing-devices](replacing-devices.md): who approves a new device, and why signers and not blocks keep it to one seat at a time.
 - [lottery](lottery.md): what stands in for proof of work.
 - [storage](storage.md): the chain's state, in memory and on disk.
 - [basalt](basalt.md): keeping the simulated Bitcoin out of the measurement.
