@@ -12,6 +12,8 @@ from basalt import Block, Outpoint, Output, Reader, Transaction
 from devices import with_devices
 from fees import fees_by_block
 
+CONNECTOR = 330
+
 
 class Withdrawal(NamedTuple):
     id: str
@@ -209,7 +211,7 @@ class Evidence:
         return payouts
 
     def payments(self, tx, start=0):
-        """The outputs that leave the vault. One to the vault is the baton or a fee output, unless a withdrawal asked for just that."""
+        """The outputs that leave the vault. One to the vault is the baton, a fee output or a connector, unless a withdrawal asked for just that."""
         payments = {}
         for vout, output in enumerate(tx.outputs):
             due = self.queue[start + len(payments) : start + len(payments) + 1]
@@ -221,7 +223,11 @@ class Evidence:
 
     @cached_property
     def fee_outputs(self):
-        """What payouts send to the vault beside the baton, in satoshis by outpoint."""
+        return {coin: sats for coin, sats in self.beside_batons.items() if sats != CONNECTOR}
+
+    @cached_property
+    def beside_batons(self):
+        """What payouts send to the vault beside the baton, in satoshis by outpoint: fee outputs and connectors."""
         return {
             Outpoint(txid, vout): output.sats
             for txid, payout in self.payouts.items()

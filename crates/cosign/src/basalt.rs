@@ -14,7 +14,7 @@ pub const URGENT_TARGET: u16 = 1;
 /// pay for, so that they do not bid against each other.
 pub const PATIENT_TARGET: u16 = 25;
 
-/// A question for Basalt. At most one `Block` and one `Mempool` are outstanding at a time.
+/// A question for Basalt. At most one `Block`, one `Mempool` and one `Outputs` are outstanding at a time.
 #[derive(Clone, Debug)]
 pub enum Request {
     /// The block at `height` on the best chain. While Basalt's tip is `parent`, wait for it for up to half a
@@ -30,9 +30,11 @@ pub enum Request {
     Mempool {
         /// The mined baton.
         baton: OutPoint,
-        /// Coins that sweeps may be spending. Usually none.
+        /// Coins that sweeps or forwards may be spending. Usually none.
         coins: Vec<OutPoint>,
     },
+    /// Which of these outputs are mined and unspent, whatever the mempool holds (`gettxout`).
+    Outputs(Vec<OutPoint>),
     /// Submit a signed transaction (`sendrawtransaction`). One that Basalt already has counts as accepted.
     Broadcast(Arc<Transaction>),
 }
@@ -44,6 +46,8 @@ pub enum Reply {
     Block(Fetched),
     /// `None` if Basalt could not be reached, or its mempool changed in the middle of the query.
     Mempool(Option<MempoolSnapshot>),
+    /// Those that are. It is empty if Basalt could not be reached.
+    Outputs(Vec<Utxo>),
     /// Whether the transaction is in the mempool now.
     Broadcast {
         /// The transaction.
@@ -117,6 +121,17 @@ impl From<&Transaction> for BasaltTx {
     }
 }
 
+/// An output that is mined and unspent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Utxo {
+    /// Where it is.
+    pub outpoint: OutPoint,
+    /// Its amount and script.
+    pub output: TxOut,
+    /// How deep it is, counting its own block.
+    pub confirmations: u32,
+}
+
 /// The mempool, as far as it concerns the vault.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MempoolSnapshot {
@@ -157,7 +172,7 @@ impl PendingPayout {
     }
 }
 
-/// A sweep in the mempool.
+/// A sweep or a forward in the mempool.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PendingSweep {
     /// Its id.

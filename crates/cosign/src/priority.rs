@@ -5,7 +5,7 @@
 pub enum Priority {
     /// A withdrawal is waiting for it.
     Payout,
-    /// It is part of a sweep.
+    /// It is part of a sweep or a forward.
     Sweep,
     /// It derives an address that a signer or a client needs.
     Address,

@@ -7,7 +7,7 @@ use primitives::{Digest, Signature};
 
 use crate::musig::AggregateKey;
 use crate::tree::KEY_CHECK_BYTES;
-use crate::{Seat, SighashError, SignerSet, transaction};
+use crate::{DepositAddress, Seat, SighashError, SignerSet, transaction};
 
 /// Seats that make one signature together. Every one of them is needed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,12 +34,26 @@ pub struct AggregateSpend {
     pub(crate) groups: Vec<Group>,
     /// The script and the control block, unless this is the key path.
     pub(crate) leaf: Option<[Vec<u8>; 2]>,
+    /// The key before its Taproot tweak, if this is the key path.
+    pub(crate) internal_key: Option<AggregateKey>,
 }
 
 impl AggregateSpend {
     /// One group for each signature in the witness, in the script's order. No seat is in two.
     pub fn groups(&self) -> &[Group] {
         &self.groups
+    }
+
+    /// The same spend path at one of the vault's deposit addresses. The sighashes stay as they are.
+    pub fn at(&self, address: &DepositAddress) -> Option<Self> {
+        let mut spend = self.clone();
+        if let Some([_, control_block]) = &mut spend.leaf {
+            *control_block = address.control_block(control_block);
+        }
+        if let (Some(internal_key), [group]) = (&self.internal_key, &mut spend.groups[..]) {
+            group.key = internal_key.clone().tweaked(address.tweak()).ok()?;
+        }
+        Some(spend)
     }
 
     /// What every group signs, input by input. See [`Leaf::sighashes`](crate::Leaf::sighashes).

@@ -138,7 +138,7 @@ impl Leaf {
         outputs: usize,
         output_bytes: u64,
     ) -> VBytes {
-        transaction::size(inputs, self.input_weight(member_signatures), outputs, output_bytes)
+        transaction::size(&[(inputs, self.input_weight(member_signatures))], outputs, output_bytes)
     }
 
     /// What each signer signs, input by input. `spent` holds the outputs that the inputs spend, in their order.

@@ -1,6 +1,7 @@
 //! The spend paths of a vault: how one is named, chosen, checked, expanded and recognized.
 
 use bitcoin::Witness;
+use bitcoin::taproot::TAPROOT_CONTROL_NODE_SIZE;
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use primitives::VBytes;
@@ -107,8 +108,18 @@ impl Vault {
 
     /// The exact weight of one input and its witness.
     pub fn input_weight(&self, spend_path: SpendPath) -> Result<bitcoin::Weight, SpendPathError> {
-        let depth =
-            || Ok(self.in_tree(|tree| tree.depth(spend_path))? + self.siblings_above(spend_path).len());
+        self.input_weight_below(0, spend_path)
+    }
+
+    /// The same where the vault's tree lies this many `levels` below the root.
+    fn input_weight_below(
+        &self,
+        levels: usize,
+        spend_path: SpendPath,
+    ) -> Result<bitcoin::Weight, SpendPathError> {
+        let depth = || {
+            Ok(self.in_tree(|tree| tree.depth(spend_path))? + self.siblings_above(spend_path).len() + levels)
+        };
         match spend_path {
             SpendPath::KeyPath => Ok(key_path_weight()),
             SpendPath::OneKey(_) => Ok(leaf_weight(1, depth()?)),
@@ -116,7 +127,9 @@ impl Vault {
             SpendPath::Script { tier, members } => {
                 let (leaf, members) = (self.leaf(tier), usize::from(members));
                 let is_possible = (leaf.fewest_members()..=self.signers().members().len()).contains(&members);
-                is_possible.then(|| leaf.input_weight(members)).ok_or(SpendPathError::Unknown)
+                // Its control block is short, so the length before it keeps its one byte.
+                let deeper = bitcoin::Weight::from_wu((levels * TAPROOT_CONTROL_NODE_SIZE) as u64);
+                is_possible.then(|| leaf.input_weight(members) + deeper).ok_or(SpendPathError::Unknown)
             }
         }
     }
@@ -131,7 +144,20 @@ impl Vault {
         outputs: usize,
         output_bytes: u64,
     ) -> Result<VBytes, SpendPathError> {
-        Ok(transaction::size(inputs, self.input_weight(spend_path)?, outputs, output_bytes))
+        Ok(transaction::size(&[(inputs, self.input_weight(spend_path)?)], outputs, output_bytes))
+    }
+
+    /// The same for a transaction with one input at the vault's address, and `deposits` more at its deposit addresses.
+    pub fn forward_size(
+        &self,
+        spend_path: SpendPath,
+        deposits: usize,
+        outputs: usize,
+        output_bytes: u64,
+    ) -> Result<VBytes, SpendPathError> {
+        let inputs =
+            [(1, self.input_weight(spend_path)?), (deposits, self.input_weight_below(1, spend_path)?)];
+        Ok(transaction::size(&inputs, outputs, output_bytes))
     }
 
     /// The seats that `spend_path` cannot do without, in order. A script names none, since any quorum can sign it.
@@ -151,8 +177,9 @@ impl Vault {
             SpendPath::Script { .. } => return Err(SpendPathError::NotAggregate),
             SpendPath::KeyPath => {
                 let Group { seats, key } = Group::new(self.signers(), self.seats_of(spend_path)?);
+                let internal_key = Some(key.clone());
                 let key = key.tweaked(self.tweak()).expect("the address was made with this tweak");
-                return Ok(AggregateSpend { groups: vec![Group { seats, key }], leaf: None });
+                return Ok(AggregateSpend { groups: vec![Group { seats, key }], leaf: None, internal_key });
             }
             SpendPath::OneKey(_) | SpendPath::TwoKeys { .. } => {
                 self.in_tree(|tree| tree.groups(spend_path))?
@@ -165,7 +192,7 @@ impl Vault {
             _ => return Err(SpendPathError::Unknown),
         };
         let proof = [self.in_tree(|tree| tree.proof(spend_path))?, self.siblings_above(spend_path)].concat();
-        Ok(AggregateSpend { groups, leaf: Some([script, self.control_block(&proof)]) })
+        Ok(AggregateSpend { groups, leaf: Some([script, self.control_block(&proof)]), internal_key: None })
     }
 
     /// How a UTXO of this vault was spent, and who signed. `None` if the witness fits no spend path that this copy knows.

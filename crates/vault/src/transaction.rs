@@ -24,16 +24,13 @@ pub struct SighashError {
     pub spent: usize,
 }
 
-/// The size of a signed transaction whose inputs each weigh `input_weight`.
-pub(crate) fn size(
-    inputs: usize,
-    input_weight: bitcoin::Weight,
-    outputs: usize,
-    output_bytes: u64,
-) -> VBytes {
-    let counts = (VarInt::from(inputs).size() + VarInt::from(outputs).size()) as u64;
+/// The size of a signed transaction. `inputs` says how many it has of each weight.
+pub(crate) fn size(inputs: &[(usize, bitcoin::Weight)], outputs: usize, output_bytes: u64) -> VBytes {
+    let count = inputs.iter().map(|&(count, _)| count).fold(0, usize::saturating_add);
+    let counts = (VarInt::from(count).size() + VarInt::from(outputs).size()) as u64;
     let frame = (HEADER_BYTES + counts).saturating_add(output_bytes).saturating_mul(WEIGHT_PER_BYTE);
-    let inputs = input_weight.to_wu().saturating_mul(inputs as u64);
+    let weights = inputs.iter().map(|&(count, weight)| weight.to_wu().saturating_mul(count as u64));
+    let inputs = weights.fold(0, u64::saturating_add);
     bitcoin::Weight::from_wu(frame.saturating_add(inputs).saturating_add(SEGWIT_MARKER_WEIGHT)).into()
 }
 

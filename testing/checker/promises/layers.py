@@ -106,8 +106,8 @@ def judge_destination(run, tx, signers):
     elif tx.txid not in run.payouts and (len(tx.outputs) > 1 or to.epoch == signers.epoch):
         yield "not a sweep", f"{tx.txid} has no baton, and does more or less than move coins to a later epoch"
     elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:
-        if not posts_a_price(run, tx) and not any(coin in run.fee_outputs for coin in tx.coins()):
-            yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep nor posts a new price"
+        if not posts_a_price(run, tx) and not any(coin in run.beside_batons for coin in tx.coins()):
+            yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep, makes a connector nor posts a new price"
     if tx.txid not in run.payouts:
         return
     # The cap is in sat/kvB. A fee is set before anyone signs, and the witness of a script may turn out smaller.

@@ -210,7 +210,8 @@ impl Scene {
         let in_emergency =
             height >= self.chain.office().signers.deadline().0 && tx.lock_time.to_consensus_u32() > 0;
         let due = &self.queue[paid..if in_emergency { self.queue.len() } else { self.sealed }];
-        let is_ours = |output: &TxOut| self.coins.values().any(|it| it.script_pubkey == output.script_pubkey);
+        let ours = || self.coins.values().chain(&tx.output[..1]);
+        let is_ours = |output: &TxOut| ours().any(|it| it.script_pubkey == output.script_pubkey);
         let fee_outputs = tx.output[2..].iter().rev().take_while(|output| is_ours(output)).count();
         assert!(
             due.starts_with(&tx.output[2..tx.output.len() - fee_outputs]),

@@ -10,6 +10,9 @@ use vault::Vault;
 
 use crate::Commitment;
 
+/// What a connector holds.
+const CONNECTOR: Sats = Sats(330);
+
 /// An output at one of the vault's addresses.
 #[derive(Clone, Debug)]
 pub struct Coin {
@@ -29,6 +32,15 @@ pub struct Coin {
     pub baton_then: Epoch,
     /// Whether a payout made it beside the baton, to pay for a sweep.
     pub is_fee_output: bool,
+    /// Whether its transaction spends from the vault. If it backs a memo, that is a forward, which has taken its fee already.
+    pub is_from_signers: bool,
+}
+
+impl Coin {
+    /// Whether signers made it for their forwards, so that it stays behind after a recycle.
+    pub fn is_connector(&self) -> bool {
+        self.is_from_signers && self.value == CONNECTOR
+    }
 }
 
 /// A mined transaction that spends from the vault.
@@ -173,7 +185,8 @@ impl VaultHistory {
             } else {
                 BTreeMap::new()
             };
-            let (value, baton_then, is_fee_output) = (output.value.into(), self.home, is_payout && vout > 0);
+            let is_fee_output = is_payout && vout > 0 && Sats::from(output.value) != CONNECTOR;
+            let (value, baton_then) = (output.value.into(), self.home);
             let coin = Coin {
                 epoch,
                 value,
@@ -183,6 +196,7 @@ impl VaultHistory {
                 deposits,
                 baton_then,
                 is_fee_output,
+                is_from_signers: taken.is_some(),
             };
             self.coins.insert(OutPoint::new(txid, vout as u32), coin);
             kept += value;

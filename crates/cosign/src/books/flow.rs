@@ -61,6 +61,8 @@ pub(crate) fn coins_made(
 ) -> Vec<Coin> {
     match swept(tx, spent, addresses) {
         Some(coin) => vec![coin],
+        // Only signers can spend a coin of the vault. Their forward has taken its fee, within limits that today's fee may be above.
+        None if !spent.is_empty() => paid(tx, addresses, Sats::ZERO),
         None => paid(tx, addresses, deposit_fee),
     }
 }
@@ -78,7 +80,7 @@ fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
     let (outpoint, amount) = (OutPoint::new(tx.txid, 0), output.value.into());
     let carried = spent.iter().filter(|coin| coin.fee_output.is_none());
     let surplus = Sats::saturating_sub(amount, carried.map(|it| it.amount.saturating_sub(it.surplus)).sum());
-    let mut coin = Coin { outpoint, address, amount, claims, surplus, fee_output: None };
+    let mut coin = Coin { claims, surplus, ..Coin::new(outpoint, address, amount) };
     if coin.claimed() > amount {
         coin.claims.clear();
     }
@@ -95,7 +97,7 @@ fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats) -> Vec<Coin> {
     let coins = outputs.filter_map(|(outpoint, output)| {
         let address = Address::of(&output.script_pubkey).filter(|&address| addresses.contains(address))?;
         let amount = Some(Sats::from(output.value)).filter(|&amount| amount >= SMALLEST_COIN)?;
-        Some(Coin { outpoint, address, amount, claims: Vec::new(), surplus: amount, fee_output: None })
+        Some(Coin { surplus: amount, ..Coin::new(outpoint, address, amount) })
     });
     let mut coins: Vec<Coin> = coins.collect();
     if let Some(largest) = coins.iter_mut().max_by_key(|coin| (coin.amount, addresses.place(coin.address)))

@@ -8,6 +8,7 @@ use primitives::{BlockId, Key, Millis};
 use super::job::Job;
 use super::message::Message;
 use crate::basalt::Request;
+use crate::deposits::pool::Announcement;
 use crate::view::poller::Poller;
 
 /// Something for the driver to do.
@@ -22,6 +23,8 @@ pub enum Action {
         /// What to say.
         message: Message,
     },
+    /// Tell every node of these deposits. It may be lost.
+    Announce(Vec<Announcement>),
     /// Ask Basalt, and bring back the reply.
     Basalt(Request),
     /// Run this, and bring back the result.

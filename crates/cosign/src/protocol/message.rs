@@ -7,6 +7,7 @@ use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
 use vault::{MAX_DEVICES, MAX_MEMBERS, SpendPath};
 
 use crate::priority::Priority;
+use crate::tx::forward::ForwardTerms;
 use crate::tx::payout::PayoutTerms;
 use crate::tx::refusal::Refusal;
 use crate::tx::sweep::SweepTerms;
@@ -105,6 +106,8 @@ pub enum Terms {
     Payout(PayoutTerms),
     /// Empty a retired address.
     Sweep(SweepTerms),
+    /// Move deposits into the vault.
+    Forward(ForwardTerms),
 }
 
 impl Terms {
@@ -113,6 +116,16 @@ impl Terms {
         match self {
             Self::Payout(terms) => terms.spend_path,
             Self::Sweep(terms) => terms.spend_path,
+            Self::Forward(terms) => terms.spend_path,
+        }
+    }
+
+    /// What the transaction is called in the log.
+    pub(crate) fn kind(&self) -> &'static str {
+        match self {
+            Self::Payout(_) => "payout",
+            Self::Sweep(_) => "sweep",
+            Self::Forward(_) => "forward",
         }
     }
 

@@ -12,12 +12,12 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bitcoin::Transaction;
-use primitives::{Digest, Key, SecretKey, Signature};
+use primitives::{Key, SecretKey, Signature};
+use vault::Group;
 use vault::musig::{AggregateNonce, NonceSource, PartialSignature, PublicNonce, SecretNonce};
-use vault::{AggregateSpend, Group};
 
 use super::message::{Nonces, NoncesId, PartialSignatures, Proposal, SessionProposal};
-use crate::tx::spend::Spend;
+use crate::tx::spend::{Expanded, Spend};
 
 /// One key's nonces for one transaction, of up to as many inputs.
 pub(crate) struct SecretNonces {
@@ -40,11 +40,13 @@ impl SecretNonces {
     /// Signs every input of `spend`. The leaf, the aggregate key, its tweak and the sighashes all come from `spend`, which the
     /// signer built. Only `sums` is the coordinator's, and MuSig2 is safe whatever they are.
     pub(crate) fn sign(self, spend: &Spend, sums: &[AggregateNonce]) -> Option<PartialSignatures> {
-        let (expanded, sighashes) = spend.expand()?;
+        let expanded = spend.expand()?;
         let seat = spend.vault.signers().seat_of(&self.key)?;
-        let group = expanded.groups().iter().find(|group| group.seats.contains(&seat))?;
-        let inputs = self.nonces.into_iter().zip(sighashes.iter().zip(sums));
-        let signed = inputs.map(|(nonce, (sighash, sum))| nonce.sign(&group.key, sighash, sum).ok());
+        let inputs = self.nonces.into_iter().zip(expanded.sighashes.iter().zip(sums)).enumerate();
+        let signed = inputs.map(|(input, (nonce, (sighash, sum)))| {
+            let group = expanded.input(input).groups().iter().find(|group| group.seats.contains(&seat))?;
+            nonce.sign(&group.key, sighash, sum).ok()
+        });
         signed.collect::<Option<_>>().map(PartialSignatures)
     }
 }
@@ -61,8 +63,7 @@ pub(crate) type Culprits = Vec<Key>;
 /// All that is public about a session after its first round.
 pub(crate) struct Transcript {
     spend: Spend,
-    expanded: AggregateSpend,
-    sighashes: Vec<Digest>,
+    expanded: Expanded,
     nonces: BTreeMap<Key, Nonces>,
     /// By group, and then by input.
     sums: Vec<Vec<AggregateNonce>>,
@@ -70,17 +71,18 @@ pub(crate) struct Transcript {
 
 impl Transcript {
     pub(crate) fn new(spend: Spend, nonces: BTreeMap<Key, Nonces>) -> Result<Self, Culprits> {
-        let (expanded, sighashes) = spend.expand().ok_or_else(Vec::new)?;
-        let mut transcript = Self { spend, expanded, sighashes, nonces, sums: Vec::new() };
+        let expanded = spend.expand().ok_or_else(Vec::new)?;
+        let mut transcript = Self { spend, expanded, nonces, sums: Vec::new() };
         let sums_of =
-            |group| (0..transcript.sighashes.len()).map(|input| transcript.sum(group, input)).collect();
-        transcript.sums = transcript.expanded.groups().iter().map(sums_of).collect::<Result<_, _>>()?;
+            |group| (0..transcript.spend.tx.input.len()).map(|input| transcript.sum(group, input)).collect();
+        transcript.sums =
+            transcript.expanded.at_vault.groups().iter().map(sums_of).collect::<Result<_, _>>()?;
         Ok(transcript)
     }
 
     /// The second round's message for each aggregate key, with its addressees.
     pub(crate) fn proposals(&self, proposal: &Proposal) -> impl Iterator<Item = (Vec<Key>, SessionProposal)> {
-        self.expanded.groups().iter().zip(&self.sums).map(|(group, sums)| {
+        self.expanded.at_vault.groups().iter().zip(&self.sums).map(|(group, sums)| {
             let keys: Vec<Key> = self.keys(group).collect();
             let nonces = keys.iter().filter_map(|key| self.nonces.get(key)).map(Nonces::id).collect();
             (keys, SessionProposal { proposal: proposal.clone(), nonces, sums: sums.clone() })
@@ -95,11 +97,11 @@ impl Transcript {
     ) -> Result<Transaction, Culprits> {
         let mut tx = self.spend.tx.clone();
         for (index, input) in tx.input.iter_mut().enumerate() {
-            let groups = self.expanded.groups().iter().zip(&self.sums);
+            let groups = self.expanded.input(index).groups().iter().zip(&self.sums);
             let signatures: Vec<Signature> = groups
                 .map(|(group, sums)| self.signature(group, sums, index, partials))
                 .collect::<Result<_, _>>()?;
-            input.witness = self.expanded.witness(&signatures).ok_or_else(Vec::new)?;
+            input.witness = self.expanded.input(index).witness(&signatures).ok_or_else(Vec::new)?;
         }
         Ok(tx)
     }
@@ -118,7 +120,7 @@ impl Transcript {
         input: usize,
         partials: &BTreeMap<Key, PartialSignatures>,
     ) -> Result<Signature, Culprits> {
-        let (sighash, sum) = self.sighashes.get(input).zip(sums.get(input)).ok_or_else(Vec::new)?;
+        let (sighash, sum) = self.expanded.sighashes.get(input).zip(sums.get(input)).ok_or_else(Vec::new)?;
         let partial = |key: Key| -> Option<PartialSignature> { partials.get(&key)?.0.get(input).copied() };
         let is_valid = |key: Key| {
             let given = self.nonce(key, input).zip(partial(key));

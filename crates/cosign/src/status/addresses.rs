@@ -1,5 +1,6 @@
 //! What lies at each address of the vault, and whose keys are still needed.
 
+use bitcoin::OutPoint;
 use primitives::{Epoch, Sats};
 
 /// What lies at one address of the vault.
@@ -9,9 +10,11 @@ pub struct AddressStatus {
     pub epoch: Epoch,
     /// Whether the mined baton is here. This is the address to deposit to.
     pub has_baton: bool,
-    /// How many coins are here, the baton included.
+    /// How many coins are here, with the baton and without the connector.
     pub coins: usize,
-    /// What they are worth.
+    /// The connector, which is here while this set forwards deposits.
+    pub connector: Option<OutPoint>,
+    /// What they all are worth.
     pub value: Sats,
     /// How many of them are each worth more than a sweep by the script. Zero unless the address is retired.
     pub worth_sweeping: usize,

@@ -1,4 +1,5 @@
 //! What custody can tell a user or an operator. Nothing here decides anything.
 
 pub(crate) mod addresses;
+pub(crate) mod deposits;
 pub(crate) mod diagnosis;

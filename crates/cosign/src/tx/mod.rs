@@ -2,7 +2,9 @@
 
 pub(crate) mod budget;
 pub(crate) mod delay;
+pub(crate) mod deposit;
 pub(crate) mod fee_outputs;
+pub(crate) mod forward;
 pub(crate) mod payout;
 pub(crate) mod prices;
 pub(crate) mod refusal;

@@ -44,7 +44,11 @@ pub enum Refusal {
     BooksDoNotBalance,
     #[error("it sweeps a batch that has no fee output, or one too small for that spend path")]
     Unfunded,
-    #[error("its fee is more than the reserve, the daily limit or its fee outputs allow")]
+    #[error("it forwards deposits for a set that has no connector")]
+    NoConnector,
+    #[error(
+        "its fee is more than the reserve, the daily limit, its fee outputs or one of its deposits allow"
+    )]
     OverBudget,
     #[error("its rate is too far below the signer's estimate")]
     FeeTooLow,
@@ -76,7 +80,7 @@ impl Refusal {
             FeeTooLow | FeeTooHigh => Outlook::NotAtThisEstimate,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | UnknownNonces | NothingNew | Delayed(_) | BooksDoNotBalance | Unfunded
-            | OverBudget | DifferentTransaction => Outlook::Never,
+            | NoConnector | OverBudget | DifferentTransaction => Outlook::Never,
         }
     }
 }

@@ -1,15 +1,17 @@
-//! What payouts and sweeps have in common: an unsigned transaction that spends from one address.
+//! What payouts, sweeps and forwards have in common: an unsigned transaction that one signer set signs by one spend path.
 
 use bitcoin::transaction::Version;
-use bitcoin::{OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{OutPoint, Transaction, TxOut, Txid, Witness};
 use primitives::{Digest, Key, Sats, VBytes};
 use vault::{AggregateSpend, Leaf, SpendPath, Tier, Vault};
+
+use super::deposit::Deposit;
 
 /// The serialized size of a Taproot output.
 pub(crate) const VAULT_OUTPUT_BYTES: u64 = 43;
 
 /// What is given as the size of a spend by a spend path that the address does not have. It fits in no transaction.
-const IMPOSSIBLE: VBytes = VBytes(u32::MAX as u64);
+pub(crate) const IMPOSSIBLE: VBytes = VBytes(u32::MAX as u64);
 
 /// As large as a witness of `vault` can be. Only a hostile coordinator fills every seat.
 pub(crate) fn fullest_script(vault: &Vault) -> SpendPath {
@@ -30,6 +32,22 @@ pub(crate) struct Spend {
     pub(crate) fee: Sats,
     /// What each input holds.
     pub(crate) amounts: Vec<Sats>,
+    /// The inputs after the first, if it is a forward. All other inputs are at the vault's own address.
+    deposits: Box<[Deposit]>,
+}
+
+/// The aggregate keys of a spend, and what they sign.
+pub(crate) struct Expanded {
+    pub(crate) at_vault: AggregateSpend,
+    at_deposits: Vec<AggregateSpend>,
+    pub(crate) sighashes: Vec<Digest>,
+}
+
+impl Expanded {
+    /// Every input has the same groups of signers, but each deposit address has its own tweak and control block.
+    pub(crate) fn input(&self, index: usize) -> &AggregateSpend {
+        index.checked_sub(1).and_then(|deposit| self.at_deposits.get(deposit)).unwrap_or(&self.at_vault)
+    }
 }
 
 impl Spend {
@@ -51,7 +69,30 @@ impl Spend {
             output: outputs,
         };
         let fee = amounts.iter().sum::<Sats>().saturating_sub(paid_out);
-        Self { vault: vault.clone(), spend_path, txid: tx.compute_txid(), tx, size, fee, amounts }
+        Self {
+            vault: vault.clone(),
+            spend_path,
+            txid: tx.compute_txid(),
+            tx,
+            size,
+            fee,
+            amounts,
+            deposits: Box::default(),
+        }
+    }
+
+    /// A spend of one UTXO of the vault, and of `deposits`.
+    pub(crate) fn forward(
+        vault: &Vault,
+        spend_path: SpendPath,
+        connector: (OutPoint, Sats),
+        deposits: &[Deposit],
+        outputs: Vec<TxOut>,
+        size: VBytes,
+    ) -> Self {
+        let coins: Vec<_> =
+            [connector].into_iter().chain(deposits.iter().map(|it| (it.outpoint, it.amount))).collect();
+        Self { size, deposits: deposits.into(), ..Self::new(vault, spend_path, &coins, outputs) }
     }
 
     pub(crate) fn leaf(&self) -> &Leaf {
@@ -65,10 +106,20 @@ impl Spend {
     }
 
     /// Its aggregate keys and what they sign, unless it spends by the script. This takes about a millisecond.
-    pub(crate) fn expand(&self) -> Option<(AggregateSpend, Vec<Digest>)> {
-        let expanded = self.vault.expand(self.spend_path).ok()?;
-        let sighashes = expanded.sighashes(&self.tx, &self.spent()).ok()?;
-        Some((expanded, sighashes))
+    pub(crate) fn expand(&self) -> Option<Expanded> {
+        let at_vault = self.vault.expand(self.spend_path).ok()?;
+        let at_deposits =
+            self.deposits.iter().map(|it| at_vault.at(&it.address(&self.vault))).collect::<Option<_>>()?;
+        let sighashes = at_vault.sighashes(&self.tx, &self.spent()).ok()?;
+        Some(Expanded { at_vault, at_deposits, sighashes })
+    }
+
+    /// The witness of one input, from the one that the script would have at the vault's own address.
+    pub(crate) fn script_witness(&self, input: usize, at_vault: Witness) -> Witness {
+        match self.deposit(input) {
+            Some(deposit) => deposit.address(&self.vault).leaf_witness(&at_vault),
+            None => at_vault,
+        }
     }
 
     /// Those who must all sign it. There are none if it spends by the script.
@@ -78,7 +129,15 @@ impl Spend {
     }
 
     fn spent(&self) -> Vec<TxOut> {
-        self.amounts.iter().map(|&amount| self.vault.output(amount)).collect()
+        let output = |(input, &amount)| match self.deposit(input) {
+            Some(deposit) => deposit.address(&self.vault).output(amount),
+            None => self.vault.output(amount),
+        };
+        self.amounts.iter().enumerate().map(output).collect()
+    }
+
+    fn deposit(&self, input: usize) -> Option<&Deposit> {
+        self.deposits.get(input.checked_sub(1)?)
     }
 }
 

@@ -63,6 +63,8 @@ pub(crate) struct MempoolView<'a> {
     pub(crate) newest_baton: Baton,
     /// How many blocks have left out the pending payout and those that it replaced.
     pub(crate) missed: u32,
+    /// Whether deposits wait for a forward. Only a coordinator sets it.
+    pub(crate) has_deposits: bool,
 }
 
 impl<'a> MempoolView<'a> {
@@ -92,6 +94,7 @@ impl Mempool {
             pending: None,
             newest_baton: baton,
             missed: 0,
+            has_deposits: false,
         };
         let snapshot = empty.with(books, snapshot.payout.as_ref());
         let since = self.spends.as_ref().filter(|_| snapshot.pending.is_some()).map(|it| it.first_entered);

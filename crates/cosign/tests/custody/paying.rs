@@ -178,7 +178,7 @@ fn an_empty_reserve_delays_payments_until_someone_tops_it_up() {
     bench.mine(BURIED_DEPTH + 1);
     assert_eq!(bench.paid(), bench.requested);
     let balance = bench.balance();
-    assert_eq!(balance.held.0, bench.coins_at(0).iter().sum::<u64>());
+    assert_eq!(balance.held.0, bench.held());
     assert_eq!(
         (balance.owed.0, balance.shortfall.0),
         (5 * COIN - 60_000 - bench.chain.tip_header().fees.0, 0)

@@ -105,7 +105,7 @@ fn a_withdrawal_to_a_past_present_or_future_address_of_the_vault_is_swept() {
     assert_eq!((bench.vault(3), bench.witness().baton().unwrap().paid.0), (rehearsal.vault(3), 4));
     assert_eq!((0..3).flat_map(|epoch| bench.coins_at(epoch)).count(), 0);
     let balance = bench.balance();
-    assert_eq!(balance.held.0, bench.coins_at(3).iter().sum::<u64>());
+    assert_eq!(balance.held.0, bench.held());
     assert!(balance.reserve > before + Sats(4 * COIN - COIN / 100));
 }
 

@@ -3,6 +3,7 @@
 mod blocks;
 mod decoder;
 mod mempool;
+mod outputs;
 mod peer;
 mod peer_connection;
 mod rpc;
@@ -64,6 +65,11 @@ impl Client {
                 Reply::Mempool(
                     snapshot.inspect_err(|error| debug!(%error, "could not read the mempool")).ok(),
                 )
+            }
+            Request::Outputs(outpoints) => {
+                let unspent = outputs::unspent(&self.rpc, &outpoints).await;
+                let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up deposits"));
+                Reply::Outputs(unspent.into_iter().flatten().map(|(utxo, _)| utxo).collect())
             }
             Request::Broadcast(tx) => {
                 let outcome = self.broadcast(&tx).await.map_err(|error| error.to_string());

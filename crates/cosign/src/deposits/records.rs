@@ -1,0 +1,250 @@
+//! What became of each deposit, by the transaction that made it.
+//!
+//! Nothing here is ever undone. Each row names the Basalt block that it was read from, and counts only while that block is on the
+//! best chain. Reading a block twice, as happens after a restart, writes the same rows.
+
+use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, OutPoint, Txid};
+use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::{BasaltHeight, Key, Sats, codec};
+use store::{SharedStore, Table};
+
+use super::pool::Announcement;
+use crate::basalt::{BasaltBlock, BasaltTx};
+use crate::books::coins::Coin;
+use crate::books::ledger::{Books, Entries};
+
+/// The hash of each block, and the transactions whose deposits it changed.
+const BLOCKS: Table<u64, BlockRow> = Table::new("deposits/blocks");
+const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
+/// By output and account.
+const ARRIVALS: Table<(OutputKey, [u8; 32]), Arrival> = Table::new("deposits/arrivals");
+/// The number of the credit of each vault output and account.
+const CREDIT_NUMBERS: Table<(OutputKey, [u8; 32]), u64> = Table::new("deposits/credit-numbers");
+/// The transactions that have paid each account, by height. A read returns only the value, so it repeats the key.
+const BY_ACCOUNT: Table<AccountKey, AccountKey> = Table::new("deposits/by-account");
+
+pub(super) type OutputKey = ([u8; 32], u64);
+type AccountKey = ([u8; 32], (u64, [u8; 32]));
+
+/// More outputs than a standard transaction has, and more accounts than its memos can name.
+const MOST_ROWS: usize = 4_096;
+
+pub(super) fn output_key(outpoint: OutPoint) -> OutputKey {
+    (outpoint.txid.to_byte_array(), outpoint.vout.into())
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct BlockRow {
+    hash: [u8; 32],
+    changed: Vec<[u8; 32]>,
+}
+
+/// The block that a row was read from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Source {
+    pub(crate) height: BasaltHeight,
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(crate) block: BlockHash,
+}
+
+/// A payment to a deposit address that this node watches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Payment {
+    pub(crate) announcement: Announcement,
+    pub(crate) mined: Source,
+    pub(crate) spent: Option<Spending>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Spending {
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(crate) by: Txid,
+    pub(crate) mined: Source,
+}
+
+/// Money that has reached an address of the vault, directly or in a forward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Arrival {
+    /// The output that the depositor made.
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(crate) deposit: OutPoint,
+    /// The output that holds it in the vault.
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(crate) output: OutPoint,
+    pub(crate) account: Option<Key>,
+    /// What was paid for that account. A forward does not show it.
+    pub(crate) paid: Option<Sats>,
+    pub(crate) credited: Result<Sats, Uncredited>,
+    pub(crate) mined: Source,
+}
+
+/// Why a payment to the vault credits nobody, and joins the reserve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Uncredited {
+    /// No memo names an account for it.
+    NoMemo,
+    /// Its memo names more than it holds.
+    MemoTooLarge,
+    /// The deposit fee took all of it.
+    BelowFee,
+}
+
+pub(crate) struct Records {
+    store: SharedStore,
+}
+
+impl Records {
+    pub(crate) fn new(store: SharedStore) -> Self {
+        Self { store }
+    }
+
+    /// The block at `height` on the best chain.
+    pub(crate) fn source_at(&self, books: &Books, height: BasaltHeight) -> Option<Source> {
+        let row = BLOCKS.get(&*self.store, &height.0.into()).filter(|_| height <= books.height())?;
+        Some(Source { height, block: BlockHash::from_byte_array(row.hash) })
+    }
+
+    pub(crate) fn is_on_best_chain(&self, books: &Books, source: Source) -> bool {
+        self.source_at(books, source.height) == Some(source)
+    }
+
+    pub(super) fn add_block(&self, source: Source, changed: impl IntoIterator<Item = Txid>) {
+        let changed = changed.into_iter().map(Txid::to_byte_array).collect();
+        let row = BlockRow { hash: source.block.to_byte_array(), changed };
+        BLOCKS.put(&*self.store, &source.height.0.into(), &row);
+    }
+
+    pub(super) fn add_payment(&self, payment: &Payment) {
+        let deposit = payment.announcement.deposit;
+        PAYMENTS.put(&*self.store, &output_key(deposit.outpoint), payment);
+        self.add_to_account(deposit.account, payment.mined.height, deposit.outpoint.txid);
+    }
+
+    /// Records what `block` has brought to the vault, and returns the depositors' transactions.
+    pub(super) fn add_arrivals(&self, mined: Source, block: &BasaltBlock, entries: &Entries) -> Vec<Txid> {
+        for credit in &entries.credits {
+            CREDIT_NUMBERS.put(&*self.store, &(output_key(credit.deposit), credit.account.0), &credit.number);
+        }
+        let mut txids = Vec::new();
+        for coin in &entries.deposits {
+            let tx = block.transactions.iter().find(|tx| tx.txid == coin.outpoint.txid);
+            let arrivals = match tx.filter(|tx| entries.forwards.contains(&tx.txid)) {
+                Some(forward) => forwarded(coin, forward, mined),
+                None => paid_directly(coin, tx, mined),
+            };
+            for arrival in arrivals {
+                let Arrival { deposit, account, .. } = arrival;
+                ARRIVALS.put(
+                    &*self.store,
+                    &(output_key(deposit), account.map_or([0; 32], |it| it.0)),
+                    &arrival,
+                );
+                if let Some(account) = account.filter(|_| self.payment(deposit).is_none()) {
+                    self.add_to_account(account, mined.height, deposit.txid);
+                }
+                txids.push(deposit.txid);
+            }
+        }
+        txids
+    }
+
+    fn add_to_account(&self, account: Key, height: BasaltHeight, txid: Txid) {
+        let key = (account.0, (height.0.into(), txid.to_byte_array()));
+        BY_ACCOUNT.put(&*self.store, &key, &key);
+    }
+
+    pub(crate) fn payment(&self, outpoint: OutPoint) -> Option<Payment> {
+        PAYMENTS.get(&*self.store, &output_key(outpoint))
+    }
+
+    /// The rows about the outputs of one transaction, on any branch.
+    pub(crate) fn of_transaction(&self, txid: Txid) -> (Vec<Payment>, Vec<Arrival>) {
+        let first = output_key(OutPoint::new(txid, 0));
+        let payments = |limit| PAYMENTS.scan(&*self.store, &first, limit);
+        let arrivals = |limit| ARRIVALS.scan(&*self.store, &(first, [0; 32]), limit);
+        (
+            scan_while(payments, |it| it.announcement.deposit.outpoint.txid == txid),
+            scan_while(arrivals, |it| it.deposit.txid == txid),
+        )
+    }
+
+    /// It is only a hint. The log of credits has the last word.
+    pub(crate) fn credit_number(&self, output: OutPoint, account: Key) -> Option<u64> {
+        CREDIT_NUMBERS.get(&*self.store, &(output_key(output), account.0))
+    }
+
+    /// The transactions whose deposits the block at `height` has made, forwarded or reclaimed.
+    pub(crate) fn changed_at(&self, height: BasaltHeight) -> Vec<Txid> {
+        let changed = BLOCKS.get(&*self.store, &height.0.into()).map(|row| row.changed);
+        changed.into_iter().flatten().map(Txid::from_byte_array).collect()
+    }
+
+    /// The transactions that have paid `account` on any branch, newest first.
+    pub(crate) fn of_account(&self, account: Key) -> impl Iterator<Item = Txid> {
+        let at_or_below =
+            move |place| BY_ACCOUNT.floor(&*self.store, &(account.0, place)).filter(|row| row.0 == account.0);
+        let next = move |&(_, place): &AccountKey| at_or_below(place_before(place)?);
+        let rows = std::iter::successors(at_or_below((u64::MAX, [u8::MAX; 32])), next);
+        rows.map(|(_, (_, txid))| Txid::from_byte_array(txid))
+    }
+}
+
+/// The greatest key below this one.
+fn place_before((height, mut txid): (u64, [u8; 32])) -> Option<(u64, [u8; 32])> {
+    for byte in txid.iter_mut().rev() {
+        *byte = byte.wrapping_sub(1);
+        if *byte != u8::MAX {
+            return Some((height, txid));
+        }
+    }
+    Some((height.checked_sub(1)?, txid))
+}
+
+/// Most transactions have one row, so it reads a few before it reads many.
+fn scan_while<T>(scan: impl Fn(usize) -> Vec<T>, belongs: impl Fn(&T) -> bool) -> Vec<T> {
+    const FEW: usize = 4;
+    let rows = |limit| Vec::from_iter(scan(limit).into_iter().take_while(&belongs));
+    Some(rows(FEW)).filter(|few| few.len() < FEW).unwrap_or_else(|| rows(MOST_ROWS))
+}
+
+/// A forward's memo has one entry for each input after the connector.
+fn forwarded(coin: &Coin, forward: &BasaltTx, mined: Source) -> Vec<Arrival> {
+    let arrival = |(&deposit, (account, amount))| Arrival {
+        deposit,
+        output: coin.outpoint,
+        account: Some(account),
+        paid: None,
+        credited: Ok(amount),
+        mined,
+    };
+    let entries = chain::memo_entries(&forward.outputs).filter(|_| !coin.claims.is_empty());
+    forward.inputs.iter().skip(1).zip(entries).map(arrival).collect()
+}
+
+/// `tx` is absent if it was mined before the baton named its address.
+fn paid_directly(coin: &Coin, tx: Option<&BasaltTx>, mined: Source) -> Vec<Arrival> {
+    let arrival = |account, paid, credited| Arrival {
+        deposit: coin.outpoint,
+        output: coin.outpoint,
+        account,
+        paid,
+        credited,
+        mined,
+    };
+    let Some(tx) = tx else {
+        return coin.claims.iter().map(|it| arrival(Some(it.account), None, Ok(it.amount))).collect();
+    };
+    let named = chain::memo_amounts(&tx.outputs);
+    if named.is_empty() {
+        return vec![arrival(None, Some(coin.amount), Err(Uncredited::NoMemo))];
+    }
+    let is_backed = named.values().sum::<Sats>() <= coin.amount;
+    let otherwise = if is_backed { Uncredited::BelowFee } else { Uncredited::MemoTooLarge };
+    let of_account = |(account, paid)| {
+        let place = coin.claims.binary_search_by_key(&account, |claim| claim.account).ok();
+        let credited = place.and_then(|place| coin.claims.get(place)).map(|claim| claim.amount);
+        arrival(Some(account), Some(paid), credited.ok_or(otherwise))
+    };
+    named.into_iter().map(of_account).collect()
+}

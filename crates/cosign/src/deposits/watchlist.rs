@@ -1,0 +1,71 @@
+//! The deposit addresses that this node has given out or been told of, which it looks for in every Basalt block.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::{Epoch, Key, Sats};
+use store::{SharedStore, Table};
+
+use crate::books::coins::Address;
+
+/// They take about 100 MB of disk.
+const MAX_WATCHED: u64 = 500_000;
+
+const WATCHED: Table<[u8; 32], Watched> = Table::new("deposits/watched");
+/// The addresses in the order in which they were added, as a ring.
+const ORDER: Table<u64, Address> = Table::new("deposits/watched-order");
+/// How many were ever added.
+const ADDED: Table<(), u64> = Table::new("deposits/watched-count");
+
+/// What a deposit address was derived from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Watched {
+    /// The set that can forward from it.
+    pub epoch: Epoch,
+    /// Whose it is.
+    pub account: Key,
+    /// The most that a payment to it may be charged.
+    pub max_fee: Sats,
+}
+
+pub(crate) struct Watchlist {
+    store: SharedStore,
+    added: u64,
+}
+
+impl Watchlist {
+    pub(crate) fn open(store: SharedStore) -> Self {
+        Self { added: ADDED.get(&*store, &()).unwrap_or(0), store }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.added == 0
+    }
+
+    pub(crate) fn get(&self, address: Address) -> Option<Watched> {
+        WATCHED.get(&*self.store, &address.0)
+    }
+
+    /// Returns false if the list is full. It forgets only addresses of sets that have stopped forwarding, so a stranger who fills it
+    /// cannot make it break its word.
+    pub(crate) fn add(
+        &mut self,
+        address: Address,
+        watched: Watched,
+        forwards: impl Fn(Epoch) -> bool,
+    ) -> bool {
+        if self.get(address).is_some() {
+            return true;
+        }
+        let (store, place) = (&*self.store, self.added % MAX_WATCHED);
+        if let Some(oldest) = ORDER.get(store, &place) {
+            if self.get(oldest).is_some_and(|oldest| forwards(oldest.epoch)) {
+                return false;
+            }
+            WATCHED.remove(store, &oldest.0);
+        }
+        self.added += 1;
+        WATCHED.put(store, &address.0, &watched);
+        ORDER.put(store, &place, &address);
+        ADDED.put(store, &(), &self.added);
+        true
+    }
+}
