@@ -20,6 +20,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
 - [deposits](deposits.md): a log that Basalt alone determines.
 - [memo](memo.md): why a deposit's memo names amounts, and is backed by one output.
+- [forwards](forwards.md): an address for each account, and a connector that ends every withheld forward.
 - [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.
 - [prices](prices.md): fees that follow the market, and what a reorg of a price does.
 - [emergency](emergency.md): paying after the deadline, when nothing can be sealed.

@@ -1,0 +1,60 @@
+# Deposit addresses and forwards
+
+## The problem
+
+A deposit had to carry a memo. An exchange cannot add one, so a user who withdrew from an exchange to the vault lost the money, and
+nothing told them. sBTC, Liquid and Fedimint all give each user an address, and we wanted the same without giving up two things:
+Basalt alone defines the log of credits, and a rule that protects money reads only the two chains.
+
+The books cannot recognize a deposit address, because it looks like any other Taproot output until it is spent. So the signers move
+each payment into the vault with a memo, and the books see an ordinary deposit. The rest of this entry is about making that
+transaction safe to sign when the devices may withhold it for ever. The options were weighed on paper, and one design was built.
+
+## A withheld forward must not pay deleted keys
+
+A forward pays an address of the vault. If the devices withhold it until that set has deleted its keys, and then broadcast it, the
+depositor's money is gone. The books do not see a forward's inputs, so "safe to forget" cannot allow for it.
+
+| Option | Why not, or why |
+|---|---|
+| Each signer remembers the deposits that it signed for. | A lost disk then gives a wrong answer about keys. |
+| Put the deposits in the payout, as sBTC does. The baton then ends every withheld one. | A payout is signed again after each Larkspur block, and would have some 40 more inputs. That is the wait that we are trying to shorten. |
+| Pay the baton's address, and spend a small UTXO at the deposit's own set. | A late deposit would need no sweep. But one set that lost its signers would keep the next six from ever being safe to forget, with an unknown amount at stake. |
+| **Pay the set's own address, and spend and recreate a small UTXO there.** | Chosen. One set signs, and one set is at risk. |
+
+That small UTXO, the connector, needed no new rule for safety. A set is already not safe to forget while any UTXO lies at its address.
+Nor does anything count epochs: the seven newest connectors are kept, the eighth becomes an ordinary UTXO, and the next handover sweeps it
+as dust. We had first meant to make the connector large enough to pay for its own sweep. That needed a third kind of sweep, and would have
+left a UTXO worth sweeping at seven old addresses at all times.
+
+The connector has two costs. Only one forward of a set can be pending, which allows about 1,000 deposits a block by the key path and 140
+by the script. And a hostile device can spend it on a deposit of its own in every block, which delays other deposits until operators refuse
+that device. Signers cannot prevent that, because which deposits are waiting is not a fact of either chain.
+
+## Signers look nothing up
+
+We had planned for each signer to check each deposit with `gettxout`. It is not needed. A Taproot signature commits to the script and the
+amount of every input, and the script commits to the account and the fee limit, so a lie yields a transaction that Basalt rejects. Only the
+nodes that pass an announcement on look it up. That is to stop spam, and no money depends on it.
+
+## The fee is taken when the forward is signed
+
+The books take the posted deposit fee from each name in a memo, at the price of the block that holds it. For a forward that is wrong. Withheld
+until the market had risen from 5 to 900 sat/vB, a forward would cost a depositor over 50,000 sat, against a limit of 9,000. So a forward's
+memo names what is left after all fees, and the books deduct nothing from a transaction that spends a UTXO of the vault, which only signers can make.
+
+Our first thought was to recognize a forward by its connector. A forward that is mined just after its connector has become an ordinary UTXO
+would then have paid twice.
+
+## Getting an announcement to a device
+
+Most nodes have no connection to a device, so announcements are gossiped. Gossip must not relay what it has not checked, and checking needs
+Basalt, so each node looks the outputs up and then publishes them anew. A node passes each one on at most once in each Basalt block, and the
+node that found the payment repeats it after every block until it is forwarded. That heals partitions and restarts with no acknowledgements.
+Payments that could not pay their way even in a full forward are not announced, so dust costs the network nothing.
+
+## What we got wrong
+
+- Only the address that received the baton got a connector at first. The first set of a network with no withdrawals then never got one, and a
+  late deposit to it could only be reclaimed. A payout now makes one for the address that the baton leaves, too.
+- We expected the feature to leave other tests alone. Some twenty asserted that an old address was empty, or counted a payout's outputs.
