@@ -60,7 +60,7 @@ class Roamer:
         if self.probe.account is None:
             return self.probe.ask_lookup(node)
         amount = random.randrange(10**4, 10**10)
-        answer = node.call(f"/v1/accounts/{self.probe.account}/deposit-address?amount={amount}")
+        answer = node.call(f"/v1/accounts/{self.probe.account}/deposit-memo?amount={amount}")
         return "address", {"amount": amount, **{field: answer[field] for field in ("account", "script", "memo")}}
 
 

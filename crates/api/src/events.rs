@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{RequestStatus, Status};
+use crate::{Deposit, RequestStatus, Status};
 
 /// The `data` of a server-sent event.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -20,6 +20,8 @@ pub enum Event {
     Paid(RequestStatus),
     /// A withdrawal's payout has six confirmations, so its `txid` can be relied on. These too come in the order of the queue.
     Confirmed(RequestStatus),
+    /// A deposit of the account that the reader has named is in a new state. The cursor does not count these.
+    Deposit(Deposit),
 }
 
 /// How many withdrawals a reader has seen saved, paid and confirmed. It is each event's `id`, written

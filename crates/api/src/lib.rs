@@ -6,6 +6,8 @@
 mod address;
 mod blocks;
 mod client;
+mod deposit_address;
+mod deposits;
 mod elections;
 mod encoded;
 mod error;
@@ -28,6 +30,10 @@ mod tls;
 pub use address::{NETWORK, address_of, script_of};
 pub use blocks::{BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer};
 pub use client::{COOKIE_FILE, Client, ClientError, EventStream};
+pub use deposit_address::{
+    DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery, usual_fee_limits,
+};
+pub use deposits::{AnnounceDeposit, Deposit, DepositCause, DepositProblem, DepositState, DepositsQuery};
 pub use elections::{CastVote, ElectionRate, ElectionRates, VoidElection, Voter};
 pub use encoded::Encoded;
 pub use error::{Error, ErrorCode};
@@ -36,8 +42,8 @@ pub use events::{Cursor, Event};
 pub use faults::Fault;
 pub use federation::{Approval, ApprovedChange, DeviceChange, Federation, ProposedChange};
 pub use money::{
-    Account, AddressRole, AtRisk, Balance, Coin, DepositAddress, DepositQuery, Prices, Quote, QuoteQuery,
-    SafeToForget, VaultAddress, VaultSummary,
+    Account, AddressRole, AtRisk, Balance, Coin, Prices, Quote, QuoteQuery, SafeToForget, VaultAddress,
+    VaultSummary,
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use requests::{

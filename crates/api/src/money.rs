@@ -84,37 +84,6 @@ pub struct Quote {
     pub delay: Option<Delay>,
 }
 
-/// The deposit to make a memo for.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct DepositQuery {
-    /// What the output to the vault will hold, in satoshis.
-    #[param(value_type = u64)]
-    pub amount: Sats,
-}
-
-/// How to deposit: one Basalt transaction that pays `amount` to `script` in one output, and 0 sat to `memo`, in any order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct DepositAddress {
-    /// The account that is credited.
-    #[serde(with = "primitives::as_bech32")]
-    pub account: Key,
-    /// The epoch at whose address the mined baton stands. Ask again before every deposit.
-    pub epoch: Epoch,
-    /// The address to pay.
-    pub address: String,
-    /// The same, as an output script.
-    pub script: ScriptBuf,
-    /// What the memo names. Pay exactly this: a smaller payment is lost whole, and so is the excess of a larger one.
-    pub amount: Sats,
-    /// The script of the `OP_RETURN` output that names the account and the amount. Without it, the payment is lost.
-    pub memo: ScriptBuf,
-    /// What is taken from the deposit.
-    pub fee: Sats,
-    /// How deep on Basalt it must be before it is credited.
-    pub confirmations: u32,
-}
-
 /// The books, as of Basalt's best chain and Larkspur's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VaultSummary {
@@ -128,8 +97,12 @@ pub struct VaultSummary {
     pub fee_outputs: Sats,
     /// This node's estimate of Basalt's market fee rate, in satoshis per 1,000 vB, if it has one.
     pub market_rate: Option<FeeRate>,
-    /// What is taken from a deposit.
+    /// What is taken from a deposit with a memo.
     pub deposit_fee: Sats,
+    /// About what a payment to a deposit address is charged if it is forwarded alone, if this node has an estimate.
+    pub forward_fee: Option<Sats>,
+    /// The epochs whose deposit addresses are still forwarded, oldest first.
+    pub forwarding: Vec<Epoch>,
     /// What is left of the daily limit for the fees of payouts, beyond what their users pay.
     pub limit_left_for_payouts: Sats,
     /// What is left of the daily limit for fee outputs.
@@ -144,7 +117,7 @@ pub struct VaultSummary {
     pub baton: OutPoint,
     /// How many payouts wait in Basalt's mempool: none or one.
     pub pending_payouts: usize,
-    /// Every address that holds a UTXO or is in office, oldest first.
+    /// Every address that holds a UTXO other than its connector, or is in office, oldest first.
     pub addresses: Vec<VaultAddress>,
 }
 

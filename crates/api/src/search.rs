@@ -42,7 +42,7 @@ pub struct Entry {
     pub amount: Sats,
     /// The reference that the request was signed with, if any.
     pub reference: Option<String>,
-    /// The output that paid the vault, if it is a deposit.
+    /// The output that paid the vault, if it is a deposit. For a payment to a deposit address, that is its forward's.
     #[schema(value_type = Option<String>)]
     pub deposit: Option<OutPoint>,
     /// Where the request is now, unless it is a deposit.

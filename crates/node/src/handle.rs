@@ -1,4 +1,4 @@
-//! A handle to a running node, through which the HTTP API reaches the replica and the network.
+//! A handle to a running node, through which the HTTP API reaches the replica, the network and Basalt.
 
 use std::sync::Arc;
 
@@ -13,10 +13,10 @@ use primitives::Now;
 use replica::{Replica, Report};
 use tokio::sync::{broadcast, oneshot, watch};
 
-use crate::Identity;
 use crate::block_metrics::BlockMetrics;
 use crate::clock::Clock;
 use crate::role::Roles;
+use crate::{Identity, basalt};
 
 const MAX_CALLS: u32 = 256;
 
@@ -33,6 +33,7 @@ pub(crate) struct Handle {
     /// The node's progress on both chains, which is at least as far as any answer that it has given.
     pub(crate) seen: watch::Sender<Seen>,
     pub(crate) network: Network,
+    pub(crate) basalt: Arc<basalt::Client>,
     pub(crate) clock: Clock,
     pub(crate) block_metrics: BlockMetrics,
 }

@@ -127,11 +127,11 @@ impl Records {
             CREDIT_NUMBERS.put(&*self.store, &(output_key(credit.deposit), credit.account.0), &credit.number);
         }
         let mut txids = Vec::new();
-        for coin in &entries.deposits {
-            let tx = block.transactions.iter().find(|tx| tx.txid == coin.outpoint.txid);
+        for coins in entries.deposits.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid) {
+            let tx = block.transactions.iter().find(|tx| tx.txid == coins[0].outpoint.txid);
             let arrivals = match tx.filter(|tx| entries.forwards.contains(&tx.txid)) {
-                Some(forward) => forwarded(coin, forward, mined),
-                None => paid_directly(coin, tx, mined),
+                Some(forward) => coins.iter().flat_map(|coin| forwarded(coin, forward, mined)).collect(),
+                None => paid_directly(coins, tx, mined),
             };
             for arrival in arrivals {
                 let Arrival { deposit, account, .. } = arrival;
@@ -222,8 +222,13 @@ fn forwarded(coin: &Coin, forward: &BasaltTx, mined: Source) -> Vec<Arrival> {
     forward.inputs.iter().skip(1).zip(entries).map(arrival).collect()
 }
 
-/// `tx` is absent if it was mined before the baton named its address.
-fn paid_directly(coin: &Coin, tx: Option<&BasaltTx>, mined: Source) -> Vec<Arrival> {
+/// `coins` are all that `tx` pays to the vault. It is absent if it was mined before the baton named their address.
+pub(crate) fn paid_directly(coins: &[Coin], tx: Option<&BasaltTx>, mined: Source) -> Vec<Arrival> {
+    let backs_memo = coins.iter().max_by_key(|coin| (coin.amount, !coin.claims.is_empty()));
+    coins.iter().flat_map(|coin| of_coin(coin, backs_memo == Some(coin), tx, mined)).collect()
+}
+
+fn of_coin(coin: &Coin, backs_memo: bool, tx: Option<&BasaltTx>, mined: Source) -> Vec<Arrival> {
     let arrival = |account, paid, credited| Arrival {
         deposit: coin.outpoint,
         output: coin.outpoint,
@@ -235,7 +240,7 @@ fn paid_directly(coin: &Coin, tx: Option<&BasaltTx>, mined: Source) -> Vec<Arriv
     let Some(tx) = tx else {
         return coin.claims.iter().map(|it| arrival(Some(it.account), None, Ok(it.amount))).collect();
     };
-    let named = chain::memo_amounts(&tx.outputs);
+    let named = if backs_memo { chain::memo_amounts(&tx.outputs) } else { Default::default() };
     if named.is_empty() {
         return vec![arrival(None, Some(coin.amount), Err(Uncredited::NoMemo))];
     }

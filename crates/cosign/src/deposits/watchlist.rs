@@ -1,10 +1,14 @@
 //! The deposit addresses that this node has given out or been told of, which it looks for in every Basalt block.
 
+use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, Key, Sats};
 use store::{SharedStore, Table};
 
+use super::pool::Announcement;
+use crate::basalt::BasaltTx;
 use crate::books::coins::Address;
+use crate::tx::deposit::Deposit;
 
 /// They take about 100 MB of disk.
 const MAX_WATCHED: u64 = 500_000;
@@ -42,6 +46,15 @@ impl Watchlist {
 
     pub(crate) fn get(&self, address: Address) -> Option<Watched> {
         WATCHED.get(&*self.store, &address.0)
+    }
+
+    /// The outputs of `tx` that pay a watched address.
+    pub(crate) fn payments(&self, tx: &BasaltTx) -> impl Iterator<Item = Announcement> {
+        (0..).zip(&tx.outputs).filter_map(|(vout, output)| {
+            let Watched { epoch, account, max_fee } = self.get(Address::of(&output.script_pubkey)?)?;
+            let (outpoint, amount) = (OutPoint::new(tx.txid, vout), output.value.into());
+            Some(Announcement { epoch, deposit: Deposit { outpoint, amount, account, max_fee } })
+        })
     }
 
     /// Returns false if the list is full. It forgets only addresses of sets that have stopped forwarding, so a stranger who fills it

@@ -5,10 +5,11 @@ use chain::Credit;
 use primitives::{BasaltHeight, Key, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
+use crate::basalt::BasaltTx;
 use crate::books::follower::Follower;
 use crate::books::ledger::Books;
 use crate::deposits::pool::{Announcement, FORWARD_UNTIL_BLOCKS};
-use crate::deposits::records::{Arrival, Payment, Records, Uncredited};
+use crate::deposits::records::{self, Arrival, Payment, Records, Source, Uncredited};
 
 /// One account's part of one output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +31,13 @@ pub struct DepositStatus {
 /// Where a deposit is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DepositState {
+    /// It is in the mempool.
+    Unconfirmed {
+        /// Why it would credit nobody, if it pays the vault directly.
+        uncredited: Option<Uncredited>,
+        /// Whether it pays a deposit address whose set has stopped forwarding.
+        set_retired: bool,
+    },
     /// It is at its deposit address, and is forwarded as soon as it can pay its share of a forward.
     AwaitingForward {
         /// The first block that could hold its reclaim.
@@ -41,7 +49,12 @@ pub enum DepositState {
         reclaim_from: BasaltHeight,
     },
     /// A transaction other than a forward has spent it.
-    Reclaimed(Txid),
+    Reclaimed {
+        /// That transaction.
+        by: Txid,
+        /// Its height.
+        height: BasaltHeight,
+    },
     /// It is in the vault.
     Arrived {
         /// The output that brought it there. It is the forward's, if there was one.
@@ -56,6 +69,33 @@ pub enum DepositState {
     },
     /// It is in the vault, and nobody is credited.
     Uncredited(Uncredited),
+}
+
+/// The deposits of a transaction in the mempool. Each of its `watched` payments comes with whether its set still forwards.
+pub(crate) fn unconfirmed(
+    books: &Books,
+    tx: &BasaltTx,
+    watched: impl Iterator<Item = (Announcement, bool)>,
+) -> Vec<DepositStatus> {
+    let to_address = watched.map(|(announcement, forwards)| DepositStatus {
+        outpoint: announcement.deposit.outpoint,
+        account: Some(announcement.deposit.account),
+        paid: Some(announcement.deposit.amount),
+        mined_at: None,
+        announcement: Some(announcement),
+        state: DepositState::Unconfirmed { uncredited: None, set_retired: !forwards },
+    });
+    let tip = Source { height: books.height(), block: books.block() };
+    let to_vault =
+        records::paid_directly(&books.paid_by(tx), Some(tx), tip).into_iter().map(|it| DepositStatus {
+            outpoint: it.deposit,
+            account: it.account,
+            paid: it.paid,
+            mined_at: None,
+            announcement: None,
+            state: DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false },
+        });
+    to_address.chain(to_vault).collect()
 }
 
 /// Answers from the records, for Basalt's best chain.
@@ -90,7 +130,7 @@ impl Reader<'_> {
         let reclaim_from = mined.height.plus(RECLAIM_AFTER_BLOCKS.into());
         let is_young = self.books.confirmations(mined.height) <= FORWARD_UNTIL_BLOCKS;
         let state = match spent.filter(|it| self.records.is_on_best_chain(self.books, it.mined)) {
-            Some(spending) => DepositState::Reclaimed(spending.by),
+            Some(spending) => DepositState::Reclaimed { by: spending.by, height: spending.mined.height },
             None if is_young && (self.forwards)(&announcement) => {
                 DepositState::AwaitingForward { reclaim_from }
             }

@@ -44,9 +44,8 @@ async fn shown(stage: &Stage) -> BTreeSet<ScriptBuf> {
     for api in stage.running().into_iter().map(|node| stage.api(node)) {
         scripts.extend(stage.ask(async || api.committees().await).await.into_iter().map(|it| it.script));
         scripts.extend(stage.ask(async || api.vault().await).await.addresses.into_iter().map(|it| it.script));
-        scripts.insert(
-            stage.ask(async || api.deposit_address(stage.bystander(), Sats::ZERO).await).await.script,
-        );
+        scripts
+            .insert(stage.ask(async || api.deposit_memo(stage.bystander(), Sats::ZERO).await).await.script);
     }
     scripts
 }

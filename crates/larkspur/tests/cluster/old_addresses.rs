@@ -65,8 +65,7 @@ async fn a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credit
 
     // One deposit each to the addresses of three and two epochs ago, and one to the present address.
     let (committees, before) = (stage.committees().await, balance(&stage).await);
-    let fee =
-        stage.ask(async || stage.witness().deposit_address(stage.bystander(), Sats::ZERO).await).await.fee;
+    let fee = stage.ask(async || stage.witness().deposit_memo(stage.bystander(), Sats::ZERO).await).await.fee;
     let mut late = Vec::new();
     for committee in [&committees[0], &committees[1], &committees[3]] {
         late.push(stage.deposit(&committee.script, Some(stage.bystander()), COIN).await);

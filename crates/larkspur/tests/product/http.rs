@@ -69,6 +69,7 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
         let path = route
             .replace("{key}", &key)
             .replace("{id}", &"00".repeat(32))
+            .replace("{txid}", &"00".repeat(32))
             .replace("{seq}", "0")
             .replace("{epoch}", "0");
         let listed = methods["get"]["parameters"].as_array().into_iter().flatten();
@@ -103,7 +104,7 @@ async fn a_node_that_loses_basalt_still_records_requests_but_shows_no_books_and_
 
     assert_eq!(node.vault().await.unwrap_err().code(), Some(ErrorCode::NotReady));
     assert_eq!(
-        node.deposit_address(request.account, Sats(9_000)).await.unwrap_err().code(),
+        node.deposit_address(request.account, Default::default()).await.unwrap_err().code(),
         Some(ErrorCode::NotReady)
     );
     answer(async || node.submit(&request).await).await.unwrap();
@@ -238,7 +239,7 @@ async fn read(stream: &mut EventStream, heard: &mut [Vec<u64>; 2], paid: usize) 
             match stream.next().await.unwrap().unwrap() {
                 Event::Saved(request) => heard[0].push(request.withdrawal.unwrap().seq.0),
                 Event::Paid(request) => heard[1].push(request.withdrawal.unwrap().seq.0),
-                Event::Status(_) | Event::Confirmed(_) => {}
+                Event::Status(_) | Event::Confirmed(_) | Event::Deposit(_) => {}
             }
             assert!(heard[1].len() <= heard[0].len(), "a withdrawal was paid before it was saved");
         }

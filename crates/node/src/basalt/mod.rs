@@ -67,7 +67,7 @@ impl Client {
                 )
             }
             Request::Outputs(outpoints) => {
-                let unspent = outputs::unspent(&self.rpc, &outpoints).await;
+                let unspent = self.unspent(&outpoints).await;
                 let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up deposits"));
                 Reply::Outputs(unspent.into_iter().flatten().map(|(utxo, _)| utxo).collect())
             }
@@ -78,7 +78,7 @@ impl Client {
         }
     }
 
-    /// A block with its witnesses, which only an audit needs.
+    /// A block with its witnesses, which a node does not need.
     pub async fn whole_block(&self, height: BasaltHeight) -> Result<Block, Error> {
         let [hash] = self.rpc.calls([("getblockhash", json!([height]))]).await?;
         let [block] = self.rpc.calls([("getblock", json!([hash.parse::<BlockHash>()?, 0]))]).await?;
@@ -93,7 +93,8 @@ impl Client {
         Ok(snapshot)
     }
 
-    async fn broadcast(&self, tx: &Transaction) -> Result<(), Error> {
+    /// Sends a transaction, and succeeds if it is in the mempool or mined.
+    pub async fn broadcast(&self, tx: &Transaction) -> Result<(), Error> {
         // The zero lifts Core's own cap on the fee rate. The signers have already applied the network's.
         let [answer] =
             self.rpc.calls([("sendrawtransaction", json!([hex::encode(serialize(tx)), 0]))]).await?;

@@ -1,11 +1,19 @@
-//! Looking up outputs in Basalt's UTXO set.
+//! Looking up deposits in Basalt's UTXO set and mempool. Nothing here needs a transaction index.
 
-use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, TxOut};
-use cosign::basalt::Utxo;
+use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
+use cosign::basalt::{BasaltTx, Utxo};
 use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::json;
 
-use super::rpc::{Error, Rpc};
+use super::Client;
+use super::rpc::{Answer, Error};
+
+/// Core's code for a transaction that it does not have.
+const NO_SUCH_TRANSACTION: i64 = -5;
+/// How many outputs are asked for when Basalt cannot say how many a transaction has.
+const OUTPUTS_GUESSED: u32 = 200;
 
 #[derive(Deserialize)]
 struct Output {
@@ -22,15 +30,56 @@ struct Script {
     hex: ScriptBuf,
 }
 
-/// Those of `outpoints` that are mined and unspent, each with Basalt's tip at that moment. It takes one round trip.
-pub(super) async fn unspent(rpc: &Rpc, outpoints: &[OutPoint]) -> Result<Vec<(Utxo, BlockHash)>, Error> {
-    let calls = outpoints.iter().map(|it| ("gettxout", json!([it.txid, it.vout, false]))).collect();
-    let mut unspent = Vec::new();
-    for (&outpoint, answer) in outpoints.iter().zip(rpc.batch(calls).await?) {
-        if let Some(Output { bestblock, confirmations, value, script }) = answer.parse()? {
-            let output = TxOut { value, script_pubkey: script.hex };
-            unspent.push((Utxo { outpoint, output, confirmations }, bestblock));
+impl Client {
+    /// Those of `outpoints` that are mined and unspent, each with Basalt's tip at that moment. It takes one round trip.
+    pub async fn unspent(&self, outpoints: &[OutPoint]) -> Result<Vec<(Utxo, BlockHash)>, Error> {
+        let calls = outpoints.iter().map(|it| ("gettxout", json!([it.txid, it.vout, false]))).collect();
+        let mut unspent = Vec::new();
+        for (&outpoint, answer) in outpoints.iter().zip(self.rpc.batch(calls).await?) {
+            if let Some(Output { bestblock, confirmations, value, script }) = answer.parse()? {
+                let output = TxOut { value, script_pubkey: script.hex };
+                unspent.push((Utxo { outpoint, output, confirmations }, bestblock));
+            }
         }
+        Ok(unspent)
     }
-    Ok(unspent)
+
+    /// The outputs of a transaction, or only number `vout`. Some may be spent.
+    pub(crate) async fn outputs(
+        &self,
+        txid: Txid,
+        vout: Option<u32>,
+    ) -> Result<Vec<(OutPoint, TxOut)>, Error> {
+        let [raw] = self.rpc.calls([("getrawtransaction", json!([txid]))]).await?;
+        if let Some(tx) = transaction(&raw)? {
+            let outputs = (0..).map(|vout| OutPoint::new(txid, vout)).zip(tx.output);
+            return Ok(outputs.filter(|(it, _)| vout.is_none_or(|vout| vout == it.vout)).collect());
+        }
+        let guesses = vout.map_or(0..=OUTPUTS_GUESSED - 1, |vout| vout..=vout);
+        let unspent = self.unspent(&Vec::from_iter(guesses.map(|vout| OutPoint::new(txid, vout)))).await?;
+        Ok(unspent.into_iter().map(|(utxo, _)| (utxo.outpoint, utxo.output)).collect())
+    }
+
+    /// The transaction if it is in the mempool, and Basalt's tip just afterwards.
+    pub(crate) async fn in_mempool(&self, txid: Txid) -> Result<(Option<BasaltTx>, BlockHash), Error> {
+        let calls = [
+            ("getrawtransaction", json!([txid])),
+            ("getmempoolentry", json!([txid])),
+            ("getbestblockhash", json!([])),
+        ];
+        let [raw, entry, tip] = self.rpc.calls(calls).await?;
+        let is_pending = found::<IgnoredAny>(&entry)?.is_some();
+        Ok((transaction(&raw)?.filter(|_| is_pending).as_ref().map(BasaltTx::from), tip.parse()?))
+    }
+}
+
+fn transaction(raw: &Answer) -> Result<Option<Transaction>, Error> {
+    found::<String>(raw)?.map(|hex| deserialize_hex(&hex).map_err(Error::unexpected)).transpose()
+}
+
+fn found<T: DeserializeOwned>(answer: &Answer) -> Result<Option<T>, Error> {
+    match answer.parse() {
+        Err(Error::Refused { code: NO_SUCH_TRANSACTION, .. }) => Ok(None),
+        parsed => parsed.map(Some),
+    }
 }

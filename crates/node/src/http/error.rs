@@ -28,6 +28,19 @@ impl HttpError {
     pub(super) fn new(code: ErrorCode, message: impl ToString) -> Self {
         Self(Error::new(code, message))
     }
+
+    /// An error for which the code's usual advice does not fit.
+    pub(super) fn advise(code: ErrorCode, message: impl ToString, what_to_do: &str) -> Self {
+        Self(Error { what_to_do: what_to_do.into(), ..Error::new(code, message) })
+    }
+}
+
+/// The cause is for the operator's log alone.
+impl From<crate::basalt::Error> for HttpError {
+    fn from(error: crate::basalt::Error) -> Self {
+        tracing::debug!(%error, "could not ask Basalt for a client");
+        Self::new(ErrorCode::NotReady, "this node got no answer from Basalt")
+    }
 }
 
 impl From<Error> for HttpError {

@@ -4,6 +4,7 @@
 mod app;
 mod cookie;
 mod cors;
+mod deposit_feed;
 mod error;
 mod index;
 mod limits;

@@ -51,7 +51,7 @@ impl StreamPosition {
     /// Moves past an event that is being sent.
     pub(super) fn advance(&mut self, event: &Event) {
         match event {
-            Event::Status(_) => {}
+            Event::Status(_) | Event::Deposit(_) => {}
             Event::Saved(_) => self.cursor.saved += 1,
             Event::Confirmed(_) => self.cursor.confirmed = self.cursor.confirmed.map(|next| next + 1),
             Event::Paid(request) => {

@@ -69,7 +69,7 @@ async fn addresses(network: &Network) -> Vec<Committee> {
     let anyone = network.keyring.bystander().key();
     for attempt in 0.. {
         if let Some(endpoint) = network.any_node() {
-            match endpoint.api.deposit_address(anyone, Sats::ZERO).await {
+            match endpoint.api.deposit_memo(anyone, Sats::ZERO).await {
                 Ok(shown) => {
                     if !network.view().offices.iter().any(|office| office.epoch == shown.epoch) {
                         crate::observe::watcher::ask_committees(network, &endpoint).await;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
-use api::DepositAddress;
+use api::DepositMemo;
 use bitcoin::TxOut;
 use primitives::Sats;
 use serde_json::{Value, json};
@@ -35,7 +35,7 @@ pub(super) struct Args {
 impl Wallet {
     pub(super) async fn deposit(&self, args: Args) -> anyhow::Result<()> {
         let amount = args.amount.or(args.faucet).context("no amount was given")?;
-        let to = self.node.deposit_address(self.secret()?.key(), amount.0).await?;
+        let to = self.node.deposit_memo(self.secret()?.key(), amount.0).await?;
         if amount.0 <= to.fee {
             return Err(advise(format!("the deposit fee is {}", to.fee), "Deposit more than that.").into());
         }
@@ -57,7 +57,7 @@ impl Wallet {
         self.output.show(&to, &rows)
     }
 
-    async fn use_faucet(&self, basalt: &basalt::control::Client, to: DepositAddress) -> anyhow::Result<()> {
+    async fn use_faucet(&self, basalt: &basalt::control::Client, to: DepositMemo) -> anyhow::Result<()> {
         let before = self.node.account(to.account).await?.latest.balance;
         let output = |value: Sats, script_pubkey| TxOut { value: value.into(), script_pubkey };
         let outputs = vec![output(to.amount, to.script), output(Sats::ZERO, to.memo)];

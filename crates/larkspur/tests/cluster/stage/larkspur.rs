@@ -139,7 +139,7 @@ impl Stage {
 
     /// Whose address depositors are shown.
     pub(crate) async fn deposit_epoch(&self) -> Epoch {
-        self.ask(async || self.witness().deposit_address(self.bystander(), Sats::ZERO).await).await.epoch
+        self.ask(async || self.witness().deposit_memo(self.bystander(), Sats::ZERO).await).await.epoch
     }
 
     /// An account that the lab's clients leave alone.

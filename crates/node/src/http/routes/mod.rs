@@ -2,6 +2,7 @@
 
 mod blocks;
 mod dashboard;
+mod deposits;
 mod events;
 #[cfg(feature = "faults")]
 mod faults;
@@ -43,6 +44,9 @@ pub(super) fn all(port: Port, testing: bool) -> Router<App> {
         .routes(routes!(requests::withdrawals))
         .routes(routes!(search::search))
         .routes(routes!(search::account_history))
+        .routes(routes!(deposits::account_deposits))
+        .routes(routes!(deposits::deposits))
+        .routes(routes!(deposits::announce))
         .routes(routes!(money::coins))
         .routes(routes!(signers::committees))
         .routes(routes!(signers::election))
@@ -62,7 +66,8 @@ pub(super) fn all(port: Port, testing: bool) -> Router<App> {
         .routes(routes!(requests::withdrawal))
         .routes(routes!(events::events))
         .routes(routes!(money::account))
-        .routes(routes!(money::deposit_address))
+        .routes(routes!(deposits::deposit_address))
+        .routes(routes!(deposits::deposit_memo))
         .routes(routes!(money::quote))
         .routes(routes!(money::vault))
         .routes(routes!(signers::signers));

@@ -1,6 +1,8 @@
 //! A read-only view of the replica at one instant, in the API's types. All of this runs on the replica's thread.
 
 mod blocks;
+mod deposit_address;
+mod deposits;
 mod federation;
 mod money;
 mod queue;

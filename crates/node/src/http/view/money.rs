@@ -3,12 +3,12 @@
 use std::cmp::Ordering;
 
 use api::{
-    Account, AddressRole, Balance, Coin, DepositAddress, ErrorCode, Page, PageQuery, Prices, Quote,
-    VaultAddress, VaultSummary,
+    Account, AddressRole, Balance, Coin, ErrorCode, Page, PageQuery, Prices, Quote, VaultAddress,
+    VaultSummary,
 };
 use bitcoin::hashes::Hash;
 use bitcoin::{Script, ScriptBuf, WPubkeyHash};
-use chain::{BURIED_DEPTH, RequestError};
+use chain::RequestError;
 use cosign::Address;
 use primitives::{Epoch, Key, Sats};
 use vault::Vault;
@@ -47,20 +47,6 @@ impl View<'_> {
             saved: balance(self.chain.sealed_account(key)),
             next_nonce: self.chain.next_nonce(key),
         }
-    }
-
-    pub(in crate::http) fn deposit_address(&self, account: Key, amount: Sats) -> Option<DepositAddress> {
-        let home = self.or_hurry(self.custody.home())?;
-        Some(DepositAddress {
-            account,
-            epoch: home.epoch(),
-            address: home.address(api::NETWORK).to_string(),
-            script: home.script_pubkey().into(),
-            amount,
-            memo: chain::deposit_memo(&[(account, amount)]),
-            fee: self.custody.baton()?.prices.deposit_fee,
-            confirmations: BURIED_DEPTH,
-        })
     }
 
     /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve.
@@ -129,6 +115,8 @@ impl View<'_> {
             fee_outputs: balance.fee_outputs,
             market_rate: self.custody.market_rate(),
             deposit_fee: self.custody.baton()?.prices.deposit_fee,
+            forward_fee: self.custody.forward_fees(self.chain).map(|fees| fees.alone),
+            forwarding: self.custody.forwarding(self.chain).map(Vault::epoch).collect(),
             limit_left_for_payouts,
             limit_left_for_sweeps,
             safe_to_forget: api::SafeToForget { before, except },

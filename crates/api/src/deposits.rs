@@ -1,0 +1,124 @@
+//! Following a deposit from Basalt's mempool until its credit is saved.
+
+use bitcoin::Txid;
+use primitives::{BasaltHeight, Bech32Key, Epoch, Sats};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// Tells a node of a payment to an account's deposit address.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AnnounceDeposit {
+    /// The Basalt transaction.
+    #[schema(value_type = String)]
+    pub txid: Txid,
+    /// The account whose address it pays.
+    #[schema(value_type = String)]
+    pub account: Bech32Key,
+    /// The output. It is needed only beyond the first 200, and only if the node's Basalt keeps no transaction index.
+    pub vout: Option<u32>,
+    /// The address's signer set. By default the node tries all that still forward.
+    pub epoch: Option<Epoch>,
+    /// The address's fee limit. By default the node tries the powers of two from 2^8 to 2^27.
+    pub max_fee: Option<Sats>,
+}
+
+/// How many of an account's deposits to list.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DepositsQuery {
+    /// 100 by default, and never more than 1,000.
+    pub limit: Option<usize>,
+}
+
+/// One account's part of one output of a depositor's transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Deposit {
+    /// The depositor's transaction.
+    #[schema(value_type = String)]
+    pub txid: Txid,
+    /// The output.
+    pub vout: u32,
+    /// Whose it is. It is null for a payment to the vault that names nobody.
+    #[schema(value_type = Option<String>)]
+    pub account: Option<Bech32Key>,
+    /// Where it is.
+    pub state: DepositState,
+    /// Whether the state is the last: it is `saved`, or it is `reclaimed` or `lost` with six confirmations.
+    #[serde(rename = "final")]
+    pub is_final: bool,
+    /// How deep on Basalt the transaction is that led to this state: the payment, its forward, its sweep or its reclaim.
+    pub confirmations: u32,
+    /// What was paid. A node that saw only the forward does not know.
+    pub paid: Option<Sats>,
+    /// What the account gets, once the deposit is in the vault.
+    pub amount: Option<Sats>,
+    /// The block that holds the payment, if this node knows.
+    pub basalt_height: Option<BasaltHeight>,
+    /// The signer set of its deposit address, if this node watches that.
+    pub epoch: Option<Epoch>,
+    /// The fee limit of its deposit address, if this node watches that.
+    pub max_fee: Option<Sats>,
+    /// The forward or the reclaim, once it is mined.
+    #[schema(value_type = Option<String>)]
+    pub spent_by: Option<Txid>,
+    /// The first Basalt block that can hold its reclaim, while it is at its deposit address.
+    pub reclaim_from: Option<BasaltHeight>,
+    /// The mean time until it is credited, unless it is held up.
+    pub expected_seconds: Option<u64>,
+    /// Why it is held up, or will not be credited.
+    pub problem: Option<DepositProblem>,
+}
+
+/// Where a deposit is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DepositState {
+    /// It is in no Basalt block. Its sender can still replace it.
+    Unconfirmed,
+    /// It is at its deposit address, and waits for a forward.
+    Received,
+    /// It is in the vault, and is credited after six confirmations.
+    Confirming,
+    /// A Larkspur block has credited it.
+    Credited,
+    /// That block is sealed.
+    Saved,
+    /// It stays at its deposit address until the account reclaims it.
+    NotForwarded,
+    /// The account has taken it back.
+    Reclaimed,
+    /// It has gone to the vault's reserve, and nobody is credited.
+    Lost,
+}
+
+/// What stands between a deposit and its credit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DepositProblem {
+    /// A fixed code for programs to match on.
+    pub cause: DepositCause,
+    /// What is wrong, for people.
+    pub message: String,
+    /// What to do about it, for people.
+    pub what_to_do: String,
+}
+
+/// Why a deposit is not credited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DepositCause {
+    /// Forwarding it would cost more than its address allows.
+    FeeAboveLimit,
+    /// It does not exceed its fee.
+    TooSmall,
+    /// It is too near its reclaim to be forwarded.
+    TooOld,
+    /// The signer set of its address no longer forwards.
+    SetRetired,
+    /// It is at an old address of the vault, and has to be swept first.
+    AwaitingSweep,
+    /// It pays the vault's own address, and no memo names an account for it.
+    NoMemo,
+    /// Its memo names more than it holds.
+    MemoTooLarge,
+}

@@ -1,0 +1,207 @@
+//! Giving out deposit addresses, and following what is paid to them.
+
+use std::collections::BTreeMap;
+
+use api::{
+    AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery,
+    DepositsQuery, ErrorCode, MAX_PAGE, PageQuery,
+};
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use bitcoin::{OutPoint, TxOut, Txid};
+use cosign::Announcement;
+use primitives::{Bech32Key, Key};
+use vault::Vault;
+
+use crate::http::App;
+use crate::http::error::{HttpError, Result};
+use crate::http::limits::ClientQuota;
+use crate::http::view::View;
+use crate::timeouts;
+
+/// A watched address takes room on disk for a week, so it is charged like a page of this many items.
+const ADDRESS_COST: usize = 200;
+/// A question to Basalt is charged like a page of this many items.
+const LOOKUP_COST: usize = 40;
+/// How often an announcement looks at Basalt before it gives up on this node reaching the same tip.
+const TRACK_ATTEMPTS: usize = 10;
+
+/// Get an account's own deposit address, and have this node watch it.
+///
+/// The node has stored the address by the time that it answers. Calling again is harmless.
+#[utoipa::path(post, path = "/accounts/{key}/deposit-address", tag = "deposits", params(("key" = String, Path)), request_body = DepositAddressQuery, responses((status = OK, body = DepositAddress)))]
+pub(super) async fn deposit_address(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Path(Bech32Key(account)): Path<Bech32Key>,
+    Json(query): Json<DepositAddressQuery>,
+) -> Result<Json<DepositAddress>> {
+    check_account(account)?;
+    quota.spend_on(ADDRESS_COST)?;
+    let (vault, max_fee) = app.read(move |view| view.choose_address(query)).await??;
+    let address = app.mutate(move |replica, now| {
+        replica.watch_deposit_address(&vault, account, max_fee);
+        View::new(replica, now).deposit_address(&vault, account, max_fee)
+    });
+    address.await?.map(Json).ok_or_else(HttpError::no_address)
+}
+
+/// How to pay the vault directly, for a wallet that can add a memo.
+#[utoipa::path(get, path = "/accounts/{key}/deposit-memo", tag = "deposits", params(("key" = String, Path), DepositMemoQuery), responses((status = OK, body = DepositMemo)))]
+pub(super) async fn deposit_memo(
+    State(app): State<App>,
+    Path(Bech32Key(account)): Path<Bech32Key>,
+    Query(DepositMemoQuery { amount }): Query<DepositMemoQuery>,
+) -> Result<Json<DepositMemo>> {
+    check_account(account)?;
+    app.mutate(|replica, _| replica.record_all_deposits()).await?;
+    app.read(move |view| view.deposit_memo(account, amount))
+        .await?
+        .map(Json)
+        .ok_or_else(HttpError::no_address)
+}
+
+/// An account's mined deposits, newest first, as far as this node has recorded them.
+#[utoipa::path(get, path = "/accounts/{key}/deposits", tag = "deposits", params(("key" = String, Path), DepositsQuery), responses((status = OK, body = Vec<Deposit>)))]
+pub(super) async fn account_deposits(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Path(Bech32Key(account)): Path<Bech32Key>,
+    Query(DepositsQuery { limit }): Query<DepositsQuery>,
+) -> Result<Json<Vec<Deposit>>> {
+    let limit = PageQuery { from: None, limit }.length();
+    quota.spend_on(limit)?;
+    app.read(move |view| Ok(Json(view.deposits()?.of_account(account, limit)))).await?
+}
+
+/// Where the deposits of a Basalt transaction are.
+#[utoipa::path(get, path = "/deposits/{txid}", tag = "deposits", params(("txid" = String, Path)), responses((status = OK, body = Vec<Deposit>)))]
+pub(super) async fn deposits(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Path(txid): Path<Txid>,
+) -> Result<Json<Vec<Deposit>>> {
+    let deposits = find(&app, &quota, txid).await?;
+    if deposits.is_empty() {
+        return Err(HttpError::advise(
+            ErrorCode::NotFound,
+            "this node knows no deposit in that transaction",
+            "Ask the node that gave out the address, or announce the transaction to this one with `larkspur wallet announce` or POST /v1/deposits.",
+        ));
+    }
+    Ok(Json(deposits))
+}
+
+/// Announce a payment to a deposit address, so that this node has it forwarded.
+///
+/// It is needed only if the node that gave out the address is gone. The payment may be mined or in the mempool.
+#[utoipa::path(post, path = "/deposits", tag = "deposits", request_body = AnnounceDeposit, responses((status = OK, body = Vec<Deposit>)))]
+pub(super) async fn announce(
+    State(app): State<App>,
+    Extension(quota): Extension<ClientQuota>,
+    Json(asked): Json<AnnounceDeposit>,
+) -> Result<Json<Vec<Deposit>>> {
+    check_account(asked.account.0)?;
+    quota.spend_on(MAX_PAGE)?;
+    let vaults = app.read(move |view| view.forwarding(asked.epoch)).await??;
+    let outputs = app.node.basalt.outputs(asked.txid, asked.vout).await?;
+    let payments = tokio::task::spawn_blocking(move || payments_among(outputs, &vaults, asked)).await;
+    track(&app, payments.map_err(|_| crate::Stopped)?).await?;
+
+    let mut deposits = find(&app, &quota, asked.txid).await?;
+    deposits.retain(|deposit| deposit.account == Some(asked.account));
+    if deposits.is_empty() {
+        return Err(HttpError::advise(
+            ErrorCode::NotFound,
+            "this node finds no unspent output of that transaction at an address of that account which is still forwarded",
+            "Check the transaction id, and the account's balance, since it may have been forwarded already. A payment to an address over a week old can be taken back with `larkspur wallet reclaim --scan`.",
+        ));
+    }
+    Ok(Json(deposits))
+}
+
+fn check_account(account: Key) -> Result<()> {
+    if account.is_valid() { Ok(()) } else { Err(chain::RequestError::RecipientIsNoKey.into()) }
+}
+
+/// The outputs that pay one of the account's addresses, each with its vault.
+fn payments_among(
+    outputs: Vec<(OutPoint, TxOut)>,
+    vaults: &[Vault],
+    AnnounceDeposit { account: Bech32Key(account), max_fee, .. }: AnnounceDeposit,
+) -> Vec<(Vault, Announcement)> {
+    let limits = max_fee.map_or_else(|| api::usual_fee_limits().collect(), |limit| vec![limit]);
+    let mut addresses = BTreeMap::new();
+    for (vault, &max_fee) in vaults.iter().flat_map(|vault| limits.iter().map(move |limit| (vault, limit))) {
+        addresses
+            .insert(vault.deposit_address(account, max_fee).script_pubkey().to_owned(), (vault, max_fee));
+    }
+    let payment = |(outpoint, output): (_, TxOut)| {
+        let &(vault, max_fee) = addresses.get(&output.script_pubkey)?;
+        let deposit = cosign::Deposit { outpoint, amount: output.value.into(), account, max_fee };
+        Some((vault.clone(), Announcement { epoch: vault.epoch(), deposit }))
+    };
+    outputs.into_iter().filter_map(payment).take(MAX_PAGE).collect()
+}
+
+/// It watches before it asks Basalt. A payment is then either mined already, or in a block that this node has yet to read.
+async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
+    let by_outpoint = BTreeMap::from_iter(payments.iter().map(|&(_, it)| (it.deposit.outpoint, it)));
+    if by_outpoint.is_empty() {
+        return Ok(());
+    }
+    let watched = app.mutate(move |replica, _| {
+        let addresses = BTreeMap::from_iter(
+            payments.iter().map(|(vault, it)| ((it.epoch, it.deposit.account, it.deposit.max_fee), vault)),
+        );
+        let watch = |((_, account, max_fee), vault)| replica.watch_deposit_address(vault, account, max_fee);
+        addresses.into_iter().map(watch).filter(|&watched| !watched).count() == 0
+    });
+    let (is_watched, outpoints) = (watched.await?, Vec::from_iter(by_outpoint.keys().copied()));
+    for _ in 0..TRACK_ATTEMPTS {
+        let unspent = app.node.basalt.unspent(&outpoints).await?;
+        if unspent.is_empty() && !is_watched {
+            return Err(HttpError::new(
+                ErrorCode::Busy,
+                "this node watches too many addresses to wait for a block",
+            ));
+        }
+        let mined =
+            Vec::from_iter(unspent.into_iter().filter_map(|(utxo, tip)| {
+                Some((*by_outpoint.get(&utxo.outpoint)?, utxo.confirmations, tip))
+            }));
+        let tracked = app.mutate(|replica, _| {
+            mined.into_iter().all(|(payment, depth, tip)| replica.track_deposit(payment, depth, tip))
+        });
+        if tracked.await? {
+            return Ok(());
+        }
+        tokio::time::sleep(timeouts::BASALT_TIP_RETRY).await;
+    }
+    Err(behind_basalt())
+}
+
+/// A payment that has just left the mempool is in a block that this node may not have read. So it says that there is no deposit
+/// only if it has reached the tip that Basalt had afterwards.
+async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>> {
+    let mined = app.read(move |view| view.deposits().map(|it| it.mined(txid))).await??;
+    if !mined.is_empty() {
+        return quota.spend_on(mined.len().min(MAX_PAGE)).map(|()| mined);
+    }
+    quota.spend_on(LOOKUP_COST)?;
+    let (pending, tip) = app.node.basalt.in_mempool(txid).await?;
+    let found = app.read(move |view| {
+        let reader = view.deposits()?;
+        match (reader.mined(txid), pending) {
+            (mined, _) if !mined.is_empty() => Ok(mined),
+            (_, Some(tx)) => Ok(reader.unconfirmed(&tx)),
+            (none, None) if view.basalt_block() == Some(tip) => Ok(none),
+            (_, None) => Err(behind_basalt()),
+        }
+    });
+    found.await?
+}
+
+fn behind_basalt() -> HttpError {
+    HttpError::new(ErrorCode::NotReady, "this node has not read Basalt's newest block")
+}

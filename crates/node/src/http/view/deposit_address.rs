@@ -1,0 +1,92 @@
+//! Where an account's deposits go.
+
+use api::{DepositAddress, DepositAddressQuery, DepositMemo, ErrorCode};
+use bitcoin::TapNodeHash;
+use bitcoin::hashes::Hash;
+use chain::BURIED_DEPTH;
+use cosign::{Address, FORWARDING_SETS};
+use primitives::{Epoch, Key, Sats};
+use vault::Vault;
+
+use super::View;
+use crate::http::error::{HttpError, Result};
+
+impl View<'_> {
+    /// The vaults of the sets that still forward, or only that of `epoch`.
+    pub(in crate::http) fn forwarding(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
+        let is_asked = |vault: &&Vault| epoch.is_none_or(|epoch| epoch == vault.epoch());
+        let vaults = Vec::from_iter(self.custody.forwarding(self.chain).filter(is_asked).cloned());
+        if epoch.is_none() || vaults.is_empty() {
+            self.or_hurry(self.custody.vaults(self.chain).map(drop)).ok_or_else(HttpError::no_address)?;
+        }
+        match epoch {
+            _ if !vaults.is_empty() => Ok(vaults),
+            None => Err(HttpError::no_address()),
+            Some(epoch) => Err(HttpError::advise(
+                ErrorCode::NotFound,
+                format!("the signer set of {epoch} does not forward deposits"),
+                "Leave out `epoch`. A payment to a set that has stopped forwarding can be taken back with `larkspur wallet reclaim --scan`.",
+            )),
+        }
+    }
+
+    /// The vault and the fee limit of the address that `query` means.
+    pub(in crate::http) fn choose_address(&self, query: DepositAddressQuery) -> Result<(Vault, Sats)> {
+        let vault = match query.epoch {
+            Some(_) => self.forwarding(query.epoch)?.pop(),
+            None => self.or_hurry(self.custody.home()).cloned(),
+        };
+        let suggested = self.custody.forward_fees(self.chain).and_then(|fees| {
+            let mut limits = api::usual_fee_limits();
+            limits.clone().find(|&limit| limit >= fees.suggested_limit).or(limits.next_back())
+        });
+        vault.zip(query.max_fee.or(suggested)).ok_or_else(HttpError::no_address)
+    }
+
+    pub(in crate::http) fn deposit_address(
+        &self,
+        vault: &Vault,
+        account: Key,
+        max_fee: Sats,
+    ) -> Option<DepositAddress> {
+        let script = vault.deposit_address(account, max_fee).script_pubkey().to_owned();
+        let address = api::address_of(&script)?;
+        Some(DepositAddress {
+            account,
+            epoch: vault.epoch(),
+            uri: format!("bitcoin:{address}"),
+            address,
+            fee: self.custody.forward_fees(self.chain)?.alone,
+            max_fee,
+            minimum: Sats(max_fee.0.saturating_add(1)),
+            good_for_seconds: self.forwards_for_seconds(vault.epoch()),
+            watched: self.custody.watched(Address::of(&script)?).is_some(),
+            script,
+            internal_key: vault.internal_key(),
+            merkle_root: TapNodeHash::from_byte_array(vault.merkle_root()),
+        })
+    }
+
+    /// A set forwards until enough newer ones have held the baton. The next of those may take it at any moment.
+    fn forwards_for_seconds(&self, epoch: Epoch) -> u64 {
+        let params = &self.genesis.params;
+        let newer = self.chain.offices().iter().rev().take_while(|office| office.epoch() > epoch).count();
+        let epochs = (FORWARDING_SETS - 1).saturating_sub(newer) as u64;
+        params.epoch_blocks.saturating_mul(params.block_seconds).saturating_mul(epochs)
+            / u64::from(self.genesis.speed)
+    }
+
+    pub(in crate::http) fn deposit_memo(&self, account: Key, amount: Sats) -> Option<DepositMemo> {
+        let home = self.or_hurry(self.custody.home())?;
+        Some(DepositMemo {
+            account,
+            epoch: home.epoch(),
+            address: home.address(api::NETWORK).to_string(),
+            script: home.script_pubkey().into(),
+            amount,
+            memo: chain::deposit_memo(&[(account, amount)]),
+            fee: self.custody.baton()?.prices.deposit_fee,
+            confirmations: BURIED_DEPTH,
+        })
+    }
+}
