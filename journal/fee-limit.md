@@ -77,8 +77,14 @@ One reviewer who had not seen the code attacked the guarantees. Each finding is 
 ## What it cost a recycle
 
 A sweep can move only UTXOs for which a payout has made a fee output, and the handover cannot know of the deposits that are mined in its own block. In the hard hour there are about 70 of
-those. If the last batch has no room for them, they wait for the other sweeps, then for a payout, and then for their own sweep. So the UTXOs that the handover knew move in 4 or 5 blocks,
-as they did before, and the last few can take 6 or 7. We had expected 4 throughout.
+those. If the last batch had no room for them, they waited for the other sweeps, then for a payout, and then for their own sweep. At 47f4ddf the recycle therefore took 6 blocks in each
+of three runs. We had expected 4.
 
-A spare fee output in every handover would close that gap. It would move nothing of value, so it would need an exception to the rule that no fee output is larger than its batch. We chose
-the two blocks: no withdrawal waits for those deposits.
+A spare fee output in every handover would move nothing of value, so it would need an exception to the rule that no fee output is larger than its batch. Instead a payout now makes one
+fee output for every 95 UTXOs, while a sweep still takes 98. Each fee output still has a batch of its own to be measured against, so no guarantee changes. The sweeps fill up from the first,
+which leaves the empty places in the last ones, and a fee output that is not needed goes home alone. For 9,000 UTXOs that makes room for about 280 deposits, at the cost of three more fee outputs.
+
+In 16 hard hours on 8 cores the recycle then took 4 blocks ten times, and 5, 6 and 7 blocks twice each. In one of the longest, the handover's block came so late that its deposits overflowed the room. In the
+other three that took 6 or 7, Basalt found two blocks within a second, before the sweeps for them were signed. Four is the least that is possible, since the handover takes one block and over 2 MvB of sweeps take three.
+
+A vault of a few hundred UTXOs gains only a few places. The simulation has at most 40 at the start, so only the custody tests and the benchmarks fill the room.
