@@ -72,6 +72,10 @@ Two more cases of the same fault came to light once we looked for it.
   Now a backup makes one pass and steps back, which also deleted a field. The recycle took 23 and 28 blocks where it had taken 30 and 32. The longest wait did not improve (18 and 21 blocks against 18 and 19),
   because the machine cannot check that many requests. 4ca4fc3 waited 21 blocks there.
 
+That rule went too far, as seed 137 of the simulation showed. Its first two coordinators of sweeps were hostile, and swept only the newest retired address. That counted as progress, and so did a
+new fee output in place of an old one. Its epochs were also shorter than a backup's wait, so the oldest address was never swept. A backup now counts the batches that are left at each address,
+and steps in only for an address whose count has not fallen.
+
 We also tried running the threads that sign sweeps at a lower priority. In the hard hour on 8 cores the p99 signing wait was 529 ms against 765 and 1,195 ms, but the median, which sweeps cannot
 affect, differed as much between the machines. We left it out.
 
