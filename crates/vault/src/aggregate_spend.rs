@@ -2,7 +2,7 @@
 
 use bitcoin::secp256k1::constants::SCHNORR_SIGNATURE_SIZE;
 use bitcoin::taproot::{TAPROOT_CONTROL_BASE_SIZE, TAPROOT_CONTROL_NODE_SIZE};
-use bitcoin::{Script, Transaction, TxIn, TxOut, Witness};
+use bitcoin::{Script, Transaction, TxIn, TxOut, VarInt, Witness};
 use primitives::{Digest, Signature};
 
 use crate::musig::AggregateKey;
@@ -82,7 +82,9 @@ pub(crate) fn leaf_weight(keys: usize, depth: usize) -> bitcoin::Weight {
     input_weight(&items)
 }
 
+/// A payout asks for this several times for each payment, so it adds the sizes up and builds no witness.
 fn input_weight(item_sizes: &[usize]) -> bitcoin::Weight {
-    let items: Vec<_> = item_sizes.iter().map(|&size| vec![0; size]).collect();
-    TxIn { witness: Witness::from_slice(&items), ..TxIn::default() }.segwit_weight()
+    let items: usize = item_sizes.iter().map(|&size| VarInt::from(size).size() + size).sum();
+    let witness = VarInt::from(item_sizes.len()).size() + items;
+    TxIn::default().legacy_weight() + bitcoin::Weight::from_witness_data_size(witness as u64)
 }
