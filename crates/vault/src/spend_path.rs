@@ -1,5 +1,7 @@
 //! The spend paths of a vault: how one is named, chosen, checked, expanded and recognized.
 
+use std::sync::PoisonError;
+
 use bitcoin::Witness;
 use bitcoin::taproot::TAPROOT_CONTROL_NODE_SIZE;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -171,8 +173,18 @@ impl Vault {
         }
     }
 
-    /// Works out the keys and the leaf of `spend_path`. It takes a millisecond or two, so keep the result for all the inputs.
+    /// Works out the keys and the leaf of `spend_path`. That takes a millisecond or two, unless it was also the last one asked for.
     pub fn expand(&self, spend_path: SpendPath) -> Result<AggregateSpend, SpendPathError> {
+        let last = || self.last_expanded.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, spend)) = last().as_ref().filter(|(last_path, _)| *last_path == spend_path) {
+            return Ok(spend.clone());
+        }
+        let spend = self.expand_anew(spend_path)?;
+        *last() = Some((spend_path, spend.clone()));
+        Ok(spend)
+    }
+
+    fn expand_anew(&self, spend_path: SpendPath) -> Result<AggregateSpend, SpendPathError> {
         let groups = match spend_path {
             SpendPath::Script { .. } => return Err(SpendPathError::NotAggregate),
             SpendPath::KeyPath => {

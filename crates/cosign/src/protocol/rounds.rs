@@ -80,6 +80,10 @@ impl Transcript {
         Ok(transcript)
     }
 
+    pub(crate) fn inputs(&self) -> usize {
+        self.spend.tx.input.len()
+    }
+
     /// The second round's message for each aggregate key, with its addressees.
     pub(crate) fn proposals(&self, proposal: &Proposal) -> impl Iterator<Item = (Vec<Key>, SessionProposal)> {
         self.expanded.at_vault.groups().iter().zip(&self.sums).map(|(group, sums)| {
