@@ -8,6 +8,32 @@ use std::{io, thread};
 
 use tokio::runtime::{Builder, Runtime};
 
+/// How much of a busy processor a pool's threads get, beside the node's other threads.
+#[derive(Clone, Copy)]
+pub(crate) enum CpuShare {
+    Equal,
+    /// About a tenth as much. They let a payout pass, and still finish on a machine that is always busy.
+    Reduced,
+    /// They run only when no other thread wants the processor.
+    Idle,
+}
+
+impl CpuShare {
+    /// Only Linux has a niceness for each thread.
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+    fn apply(self) {
+        let added = match self {
+            Self::Equal => return,
+            Self::Reduced => 10,
+            Self::Idle => 19,
+        };
+        #[cfg(target_os = "linux")]
+        if let Err(error) = rustix::process::nice(added) {
+            tracing::warn!(%error, "could not lower a background thread's priority");
+        }
+    }
+}
+
 /// Runs tasks in the order given. Its queue holds only the jobs that the replica has open, and the replica bounds
 /// those.
 ///
@@ -16,24 +42,13 @@ pub(crate) struct WorkerPool(Option<Runtime>);
 
 impl WorkerPool {
     /// A pool of up to `most_threads`, and no more than the machine has cores.
-    pub(crate) fn new(name: &'static str, most_threads: usize) -> io::Result<Self> {
+    pub(crate) fn new(name: &'static str, most_threads: usize, share: CpuShare) -> io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         Builder::new_current_thread()
             .thread_name(name)
             .max_blocking_threads(most_threads.min(cores))
             .thread_keep_alive(Duration::MAX)
-            .build()
-            .map(|runtime| Self(Some(runtime)))
-    }
-
-    /// One thread that runs only when no other wants the processor. Many nodes may share a machine, and all derive the
-    /// same address at the same moment.
-    pub(crate) fn idle(name: &'static str) -> io::Result<Self> {
-        let mut builder = Builder::new_current_thread();
-        builder
-            .thread_name(name)
-            .max_blocking_threads(1)
-            .on_thread_start(lower_priority)
+            .on_thread_start(move || share.apply())
             .build()
             .map(|runtime| Self(Some(runtime)))
     }
@@ -51,13 +66,5 @@ impl Drop for WorkerPool {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
         }
-    }
-}
-
-/// Only Linux has a niceness for each thread.
-fn lower_priority() {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19) {
-        tracing::warn!(%error, "could not lower a background thread's priority");
     }
 }
