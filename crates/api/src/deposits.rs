@@ -48,6 +48,7 @@ pub struct Deposit {
     #[serde(rename = "final")]
     pub is_final: bool,
     /// How deep on Basalt the transaction is that led to this state: the payment, its forward, its sweep or its reclaim.
+    /// It is 0 while the deposit waits for a sweep.
     pub confirmations: u32,
     /// What was paid. A node that saw only the forward does not know.
     pub paid: Option<Sats>,

@@ -62,5 +62,10 @@ pub(crate) fn explain(error: &anyhow::Error) -> api::Error {
 
 /// A wait, as roughly as anyone can know it.
 pub(crate) fn roughly(seconds: f64) -> String {
-    if seconds < 90.0 { format!("{:.0} s", seconds.ceil()) } else { format!("{:.0} min", seconds / 60.0) }
+    match seconds {
+        ..90.0 => format!("{:.0} s", seconds.ceil()),
+        ..7_200.0 => format!("{:.0} min", seconds / 60.0),
+        ..172_800.0 => format!("{:.0} hours", seconds / 3_600.0),
+        _ => format!("{:.0} days", seconds / 86_400.0),
+    }
 }

@@ -1,5 +1,6 @@
 // Reads the public API once a second, and shows the page that the address names.
 
+import { deposit } from "./deposit.js";
 import { card, copy, h, pill, render } from "./dom.js";
 import { count, duration, plural, sentence } from "./format.js";
 import { overview } from "./overview.js";
@@ -50,6 +51,8 @@ async function load() {
     const context = { get, history, status, genesis };
     const [, text, from] = location.hash.match(/^#\/search\/([^/]+)(?:\/(\d+))?$/) ?? [];
     if (text) return { status, content: await results(context, decodeURIComponent(text), from) };
+    const [, txid, vout] = location.hash.match(/^#\/deposit\/([^/]+)(?:\/(\d+))?$/) ?? [];
+    if (txid) return { status, content: await deposit(context, txid, vout) };
     return { status, content: await (id ? withdrawal(context, id) : overview(context)) };
   } catch (error) {
     if (!error.what_to_do) return { status: { ...status, sync_state: "unreachable", reason: "this node does not answer" } };

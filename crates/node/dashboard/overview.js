@@ -126,7 +126,8 @@ function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_f
     figures(
       ["Price", perVbyte(rate)],
       ["Market fee rate", vault.market_rate === null ? "unknown" : perVbyte(vault.market_rate)],
-      ["Deposit", `${count(vault.deposit_fee)} sat`],
+      ["Deposit", vault.forward_fee === null ? "unknown" : `${count(vault.forward_fee)} sat`],
+      ["With a memo", `${count(vault.deposit_fee)} sat`],
       ["Withdrawal to P2WPKH", `${count(withdrawal_fee)} sat`],
       ["Transfer", `${count(transfer_fee)} sat`],
       ["New account", `${count(account_fee)} sat`],
@@ -256,6 +257,8 @@ function voidElection({ election_rates: { closed }, void: { since, voters, voted
   );
 }
 
+const epochs = (all) => (all.length > 1 ? `epochs ${all[0]} to ${all.at(-1)}` : `epoch ${all[0]}`);
+
 function addresses(vault, samples, status, { params, speed }) {
   const deadline = (address) => {
     const blocks = address.deadline - status.basalt_height;
@@ -287,6 +290,7 @@ function addresses(vault, samples, status, { params, speed }) {
     figures(
       ["Deposits credited", count(vault.deposits_credited)],
       ["Deposits confirming", count(Math.max(0, vault.deposits - vault.deposits_credited))],
+      ["Forwarded from", epochs(vault.forwarding)],
       ["Payouts pending", count(vault.pending_payouts)],
     ),
   );

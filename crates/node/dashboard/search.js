@@ -1,5 +1,6 @@
-// What a search finds: a request by its id or number, or a list by account, recipient, transaction or reference.
+// What a search finds: a request by its id or number, a deposit by its transaction, or a list by account, recipient, transaction or reference.
 
+import { depositCards, depositList } from "./deposit.js";
 import { card, h, pill, searchLink, table } from "./dom.js";
 import { STATES, btc, count, short } from "./format.js";
 import { withdrawal } from "./withdrawal.js";
@@ -36,7 +37,10 @@ export async function results(context, text, from) {
     !isHash && text.length > 25 && ["Withdrawals to this address", `search?recipient=${encoded}&`],
     ["With this reference", `search?reference=${encoded}&`],
   ];
-  const cards = [];
+  const deposits = isHash && !request && !from && (await find(`deposits/${text}`));
+  const ofAccount = /^lark1/i.test(text) && !from && (await find(`accounts/${encoded}/deposits`));
+  const unsaved = (ofAccount || []).filter(({ state }) => state !== "saved");
+  const cards = unsaved.length ? [depositList("Deposits that are not saved", unsaved)] : [];
   for (const [title, path] of lists.filter(Boolean)) {
     const page = await find(`${path}limit=${PAGE}${from ? `&from=${from}` : ""}`);
     if (page?.items.length) cards.push(list(title, text, page));
@@ -47,11 +51,13 @@ export async function results(context, text, from) {
     const [, ...found] = await withdrawal(context, request.id);
     return [back, ...cards, ...found];
   }
+  if (deposits) return [back, ...depositCards(deposits)];
   const advice = lacksIndex
     ? "This node keeps no index, so it finds a request only by its id or its number."
     : "Until it is saved, a request can be found only by its id or its number. One that is not found may still be paid.";
+  const ofDeposits = isHash && " A deposit may be known only to the node that gave out its address.";
   const verdict = lacksIndex ? "This node cannot say" : "Not found";
-  if (!cards.length) cards.push(card("hero.full", "Search", null, h("p.answer", verdict), h("p.detail", advice)));
+  if (!cards.length) cards.push(card("hero.full", "Search", null, h("p.answer", verdict), h("p.detail", advice, ofDeposits)));
   return [back, ...cards];
 }
 

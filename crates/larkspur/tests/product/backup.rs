@@ -2,7 +2,7 @@
 
 use crate::network::{Network, RECIPIENT};
 
-async fn restore(network: &Network, file: &str, words: &str) -> (bool, String) {
+pub(crate) async fn restore(network: &Network, file: &str, words: &str) -> (bool, String) {
     let mut shell = network.program("sh");
     let script = r#"echo "$1" | "$0" wallet restore --key "$2""#;
     shell.args(["-c", script, env!("CARGO_BIN_EXE_larkspur"), words, file]);

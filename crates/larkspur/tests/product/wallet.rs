@@ -18,11 +18,10 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
     let refusal = wallet(&["withdraw", "0.25btc", RECIPIENT]).await.unwrap_err();
     assert_eq!((refusal.code, refusal.is_final), (ErrorCode::InsufficientBalance, false));
 
-    // The first handover may post a new fee while the deposit is on its way.
-    let deposit_fee = async || wallet(&["deposit", "1btc"]).await.unwrap()["fee"].as_u64().unwrap();
-    let fee_before = deposit_fee().await;
-    let credited = wallet(&["deposit", "--faucet", "1btc"]).await.unwrap()["balance"].as_u64().unwrap();
-    assert!([fee_before, deposit_fee().await].contains(&(100_000_000 - credited)));
+    let deposited = wallet(&["deposit", "--faucet", "1btc"]).await.unwrap();
+    let [deposit]: [api::Deposit; 1] = from_value(deposited["deposits"].clone()).unwrap();
+    let credited = deposited["balance"].as_u64().unwrap();
+    assert!(deposit.amount == Some(Sats(credited)) && Some(Sats(100_000_000 - credited)) <= deposit.max_fee);
     let quote = wallet(&["quote", "0.25btc", RECIPIENT]).await.unwrap();
     let paid: RequestStatus =
         from_value(wallet(&["withdraw", "0.25btc", RECIPIENT, "--wait"]).await.unwrap()).unwrap();
@@ -41,6 +40,18 @@ async fn a_new_user_deposits_withdraws_and_is_paid_exactly_what_was_quoted() {
         |price: primitives::FeeRate| price.fee_for(primitives::VBytes(39)).max(quote.prices.transfer_fee);
     assert_eq!((quote.fee, fee), (fee_at(quote.prices.rate), fee_at(block.unwrap().price)));
     assert_eq!(wallet(&["status", "0"]).await.unwrap()["id"], json!(paid.id));
+}
+
+#[tokio::test]
+async fn a_deposit_with_a_memo_pays_the_posted_fee() {
+    let network = Network::running().await;
+    let deposit =
+        async |how: &[&str]| network.run(&[&["wallet", "deposit", "--memo"], how].concat()).await.unwrap();
+
+    // The first handover may post a new fee while the deposit is on its way.
+    let before = deposit(&["1btc"]).await;
+    let credited = deposit(&["--faucet", "1btc"]).await["deposits"][0]["amount"].as_u64().unwrap();
+    assert!([before, deposit(&["1btc"]).await].iter().any(|it| it["fee"] == 100_000_000 - credited));
 }
 
 #[tokio::test]

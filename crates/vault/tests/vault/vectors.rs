@@ -58,3 +58,20 @@ fn the_documented_addresses_and_spends_are_ours() {
         }
     }
 }
+
+#[test]
+fn the_deposit_address_in_the_documents_is_ours() {
+    let formats = include_str!("../../../../docs/formats.md");
+    let field = |name| {
+        let value =
+            |line: &'static str| line.strip_prefix("    ")?.strip_prefix(name)?.trim().strip_prefix("= ");
+        formats.lines().find_map(value).unwrap()
+    };
+    let [internal_key, root, account] = ["internal_key", "merkle_root", "account"]
+        .map(|name| field(name).parse::<primitives::Key>().unwrap());
+    let max_fee = primitives::Sats(field("max_fee").parse().unwrap());
+
+    let ours = vault::DepositAddress::new(internal_key, root.0, account, max_fee).unwrap();
+    let address = bitcoin::Address::from_script(ours.script_pubkey(), bitcoin::Network::Regtest).unwrap();
+    assert_eq!(address.to_string(), field("address"));
+}

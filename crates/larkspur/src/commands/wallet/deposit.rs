@@ -1,28 +1,39 @@
-//! Deposit instructions, and on a test network the means to follow them.
+//! Where to send a deposit, and on a test network a faucet that sends one.
 
+use std::io::IsTerminal;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use anyhow::Context;
-use api::DepositMemo;
-use bitcoin::TxOut;
-use primitives::Sats;
-use serde_json::{Value, json};
+use api::{DepositAddress, DepositAddressQuery};
+use bitcoin::hashes::Hash;
+use bitcoin::key::XOnlyPublicKey;
+use bitcoin::{Denomination, ScriptBuf, TxOut};
+use primitives::{Key, SECP, Sats};
+use qrcode::render::unicode::Dense1x2;
+use qrcode::{EcLevel, QrCode};
 
-use super::Wallet;
-use super::progress::Progress;
+use super::address_book::{AddressBook, Entry};
+use super::{Wallet, within_rate_limit};
 use crate::amount::Amount;
-use crate::output::advise;
-
-const POLL: Duration = Duration::from_millis(250);
+use crate::output::{advise, roughly};
 
 #[derive(clap::Args)]
 pub(super) struct Args {
-    /// What you will pay, such as 0.05btc or 5000000sat. The fee is taken from it.
-    #[arg(required_unless_present = "faucet", conflicts_with = "faucet")]
+    /// What you will pay, such as 0.05btc or 5000000sat. It goes into the link and the QR code.
+    #[arg(group = "how_much")]
     amount: Option<Amount>,
-    /// On a test network: have Basalt's faucet make a deposit of this much, and wait for the credit.
-    #[arg(long, value_name = "AMOUNT", requires = "credential")]
+    /// The most that a deposit may be charged. It is rounded down to a power of two, so that the address can be found again from
+    /// the 24 words.
+    #[arg(long, value_name = "AMOUNT", conflicts_with = "memo")]
+    max_fee: Option<Amount>,
+    /// Then wait for a payment, and follow it until it is saved.
+    #[arg(long)]
+    wait: bool,
+    /// Pay the vault directly instead, from a wallet that can add an OP_RETURN. It needs the amount.
+    #[arg(long, requires = "how_much")]
+    memo: bool,
+    /// On a test network: have Basalt's faucet pay this much, and follow the payment.
+    #[arg(long, value_name = "AMOUNT", requires = "credential", group = "how_much")]
     faucet: Option<Amount>,
     /// Where that Basalt listens.
     #[arg(long, env = "LARKSPUR_BASALT", value_name = "IP:PORT", default_value = "127.0.0.1:8332")]
@@ -32,17 +43,80 @@ pub(super) struct Args {
     credential: Option<String>,
 }
 
+/// The outputs that make a deposit, and how to tell the user of them.
+struct Instructions {
+    outputs: Vec<TxOut>,
+    json: serde_json::Value,
+    rows: Vec<(&'static str, String)>,
+}
+
 impl Wallet {
     pub(super) async fn deposit(&self, args: Args) -> anyhow::Result<()> {
-        let amount = args.amount.or(args.faucet).context("no amount was given")?;
-        let to = self.node.deposit_memo(self.secret()?.key(), amount.0).await?;
+        let (account, amount) = (self.secret()?.key(), args.amount.or(args.faucet));
+        let Instructions { outputs, json, rows } = match amount.filter(|_| args.memo) {
+            Some(amount) => self.with_memo(account, amount).await?,
+            None => self.to_own_address(account, amount, args.max_fee).await?,
+        };
+        if let Some((_, credential)) = args.faucet.zip(args.credential) {
+            let basalt = basalt::control::Client::new(args.basalt, credential)?;
+            let txid = basalt.faucet(outputs, None).await.context("asking the faucet")?;
+            return self.follow_deposits(txid).await;
+        }
+        self.output.show(&json, &rows)?;
+        if args.wait { self.await_deposit(account).await } else { Ok(()) }
+    }
+
+    async fn to_own_address(
+        &self,
+        account: Key,
+        amount: Option<Amount>,
+        at_most: Option<Amount>,
+    ) -> anyhow::Result<Instructions> {
+        let max_fee = at_most.map(usual_limit).transpose()?;
+        let mut to = self.node.deposit_address(account, DepositAddressQuery { epoch: None, max_fee }).await?;
+        let vault = within_rate_limit(async || self.node.committees().await)
+            .await?
+            .into_iter()
+            .find(|it| it.epoch == to.epoch);
+        if !vault.is_some_and(|vault| is_genuine(&to, account, max_fee, &vault.script)) {
+            let message = "the node's deposit address does not follow from your key and the vault's address";
+            return Err(advise(message, "Do not use this node. Name another with --node.").into());
+        }
+        if amount.is_some_and(|amount| amount.0 < to.minimum) {
+            let message = format!("the least deposit to this address is {}", Amount(to.minimum));
+            return Err(advise(message, "Deposit more, or set a lower limit with --max-fee.").into());
+        }
+        let DepositAddress { internal_key, merkle_root, max_fee, .. } = to;
+        AddressBook::new(&self.key_file).add(&Entry { internal_key, merkle_root, max_fee })?;
+        let btc = amount.map(|it| format!("?amount={}", it.0.to_amount().display_in(Denomination::Bitcoin)));
+        to.uri = format!("bitcoin:{}{}", to.address, btc.unwrap_or_default());
+
+        let mut rows = vec![
+            ("", qr_code(&to.uri)?),
+            ("address", to.address.clone()),
+            ("link", to.uri.clone()),
+            ("fee", format!("about {} now, and never more than {}", Amount(to.fee), Amount(to.max_fee))),
+            ("least amount", Amount(to.minimum).to_string()),
+            (
+                "good for",
+                format!("any number of payments in the next {}", roughly(to.good_for_seconds as f64)),
+            ),
+        ];
+        let waits = "The fee is above your limit, so a payment waits until the market fee rate falls.";
+        rows.extend((to.fee > to.max_fee).then(|| ("", waits.into())));
+        let unwatched =
+            "This node cannot watch the address. After each payment, run `larkspur wallet announce TXID`.";
+        rows.extend((!to.watched).then(|| ("", unwatched.into())));
+        let outputs = amount.map(|amount| output(amount.0, &to.script)).into_iter().collect();
+        Ok(Instructions { outputs, json: serde_json::to_value(&to)?, rows })
+    }
+
+    async fn with_memo(&self, account: Key, amount: Amount) -> anyhow::Result<Instructions> {
+        let to = self.node.deposit_memo(account, amount.0).await?;
         if amount.0 <= to.fee {
             return Err(advise(format!("the deposit fee is {}", to.fee), "Deposit more than that.").into());
         }
-        if let Some((_, credential)) = args.faucet.zip(args.credential) {
-            return self.use_faucet(&basalt::control::Client::new(args.basalt, credential)?, to).await;
-        }
-        let rows = [
+        let rows = vec![
             ("", "Send one Basalt transaction with these two outputs, in any order:\n".into()),
             ("", format!("  exactly {amount} to {}", to.address)),
             ("", format!("  0 sat to the script {:x}\n", to.memo)),
@@ -54,34 +128,86 @@ impl Wallet {
             ),
             ("", "The address changes every epoch, so ask again before each deposit.".into()),
         ];
-        self.output.show(&to, &rows)
+        let outputs = vec![output(to.amount, &to.script), output(Sats::ZERO, &to.memo)];
+        Ok(Instructions { outputs, json: serde_json::to_value(&to)?, rows })
+    }
+}
+
+fn output(value: Sats, script: &ScriptBuf) -> TxOut {
+    TxOut { value: value.into(), script_pubkey: script.clone() }
+}
+
+fn usual_limit(at_most: Amount) -> Result<Sats, api::Error> {
+    let limit = api::usual_fee_limits().rfind(|&limit| limit <= at_most.0);
+    limit.ok_or_else(|| advise(format!("no forward costs as little as {at_most}"), "Raise --max-fee."))
+}
+
+/// Whether only the signers of `vault` and `account` itself can spend from the address, and a restored wallet would find it again.
+fn is_genuine(to: &DepositAddress, account: Key, asked: Option<Sats>, vault: &ScriptBuf) -> bool {
+    let own =
+        vault::DepositAddress::new(to.internal_key, to.merkle_root.to_byte_array(), account, to.max_fee);
+    XOnlyPublicKey::from_slice(&to.internal_key.0)
+        .is_ok_and(|key| ScriptBuf::new_p2tr(&SECP, key, Some(to.merkle_root)) == *vault)
+        && own.is_some_and(|own| *own.script_pubkey() == to.script)
+        && api::address_of(&to.script).as_ref() == Some(&to.address)
+        && api::usual_fee_limits().any(|limit| limit == to.max_fee && asked.is_none_or(|it| it == limit))
+}
+
+/// Scanners want black on white, whatever the terminal's own colours are.
+fn qr_code(text: &str) -> anyhow::Result<String> {
+    let (on, off) = if std::io::stdout().is_terminal() { ("\x1b[30;107m", "\x1b[0m") } else { ("", "") };
+    let code = QrCode::with_error_correction_level(text, EcLevel::L)?.render::<Dense1x2>().build();
+    Ok(Vec::from_iter(code.lines().map(|line| format!("{on}{line}{off}"))).join("\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::TapNodeHash;
+    use primitives::{Epoch, SecretKey};
+
+    use super::*;
+
+    fn key(name: &str) -> Key {
+        SecretKey::from_seed(name.as_bytes()).key()
     }
 
-    async fn use_faucet(&self, basalt: &basalt::control::Client, to: DepositMemo) -> anyhow::Result<()> {
-        let before = self.node.account(to.account).await?.latest.balance;
-        let output = |value: Sats, script_pubkey| TxOut { value: value.into(), script_pubkey };
-        let outputs = vec![output(to.amount, to.script), output(Sats::ZERO, to.memo)];
-        let txid = basalt.faucet(outputs, None).await.context("asking the faucet")?;
+    fn answer(internal_key: Key, account: Key, max_fee: Sats) -> DepositAddress {
+        let own = vault::DepositAddress::new(internal_key, [7; 32], account, max_fee).unwrap();
+        DepositAddress {
+            account: key("alice"),
+            epoch: Epoch(1),
+            address: api::address_of(own.script_pubkey()).unwrap(),
+            script: own.script_pubkey().into(),
+            uri: String::new(),
+            fee: Sats::ZERO,
+            max_fee,
+            minimum: max_fee,
+            good_for_seconds: 0,
+            watched: true,
+            internal_key,
+            merkle_root: TapNodeHash::from_byte_array([7; 32]),
+        }
+    }
 
-        let (mut progress, mut depth, needed) = (Progress::new(), 0, u64::from(to.confirmations));
-        let balance = loop {
-            let stage = match depth {
-                0 => format!("sent as {txid:.16}, waiting for a Basalt block"),
-                _ if depth < needed => format!("mined, with {depth} of {needed} confirmations"),
-                _ => "confirmed, waiting for a Larkspur block to credit it".into(),
-            };
-            progress.show((depth > 0, depth == needed), stage);
-            // Once the vault has spent the UTXO, the last count stands.
-            let utxo: Value = basalt.rpc("gettxout", json!([txid, 0])).await.unwrap_or_default();
-            depth = utxo["confirmations"].as_u64().unwrap_or(depth).min(needed);
-            match self.node.account(to.account).await {
-                Ok(account) if account.latest.balance > before => break account.latest.balance,
-                Err(error) if !error.is_retryable() => return Err(error.into()),
-                _ => tokio::time::sleep(POLL).await,
-            }
-        };
-        drop(progress);
-        let rows = [("transaction", txid.to_string()), ("balance", Amount(balance).to_string())];
-        self.output.show(&json!({"txid": txid, "balance": balance}), &rows)
+    #[test]
+    fn an_address_with_another_account_vault_or_limit_is_refused() {
+        let (signers, alice, thief, limit) = (key("signers"), key("alice"), key("thief"), Sats(4_096));
+        let honest = answer(signers, alice, limit);
+        let vault = ScriptBuf::new_p2tr(
+            &SECP,
+            XOnlyPublicKey::from_slice(&signers.0).unwrap(),
+            Some(honest.merkle_root),
+        );
+
+        assert!(is_genuine(&honest, alice, Some(limit), &vault));
+        assert!(!is_genuine(&honest, alice, Some(Sats(2_048)), &vault));
+        for forged in [
+            answer(signers, thief, limit),
+            answer(thief, alice, limit),
+            answer(signers, alice, Sats(4_097)),
+            DepositAddress { address: answer(thief, thief, limit).address, ..honest },
+        ] {
+            assert!(!is_genuine(&forged, alice, None, &vault), "{forged:?}");
+        }
     }
 }

@@ -15,12 +15,13 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html", include_str!("../../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("logo.svg", "image/svg+xml"),
     asset!("app.js", "text/javascript"),
     asset!("chart.js", "text/javascript"),
+    asset!("deposit.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
     asset!("federation.js", "text/javascript"),
     asset!("format.js", "text/javascript"),

@@ -1,0 +1,116 @@
+// A deposit's page, and the list of an account's deposits that are not saved yet.
+
+import { card, copyable, h, meter, pill, searchLink, table } from "./dom.js";
+import { btc, count, duration, plural, sentence, short } from "./format.js";
+
+const CONFIRMED_DEPTH = 6;
+// An exchange can pay hundreds of accounts in one transaction.
+const MOST_IN_FULL = 3;
+
+const STATES = {
+  unconfirmed: ["plain", "In the mempool"],
+  received: ["accent", "Received"],
+  confirming: ["accent", "In the vault"],
+  credited: ["saved", "Credited"],
+  saved: ["good", "Saved"],
+  not_forwarded: ["warn", "Not forwarded"],
+  reclaimed: ["plain", "Reclaimed"],
+  lost: ["bad", "Lost"],
+};
+const STEPS = ["unconfirmed", "received", "confirming", "credited", "saved"];
+
+export async function deposit({ get }, txid, vout) {
+  const back = h("a.back", { href: "#/" }, "← Overview");
+  try {
+    const found = (await get(`deposits/${encodeURIComponent(txid)}`)).filter((it) => !vout || it.vout === +vout);
+    if (found.length) return [back, ...depositCards(found, vout)];
+    return [back, notFound("That output is not a deposit.")];
+  } catch (error) {
+    if (error.retryable !== false) throw error;
+    return [back, notFound(error.code === "not_found" ? error.what_to_do : "A transaction id is 64 hex digits.")];
+  }
+}
+
+const notFound = (advice) => card("hero.full", "Deposit", null, h("p.answer", "Not found"), h("p.detail", prose(advice)));
+
+/** The node's advice marks commands with backticks. */
+const prose = (text) => text.split("`").map((part, index) => (index % 2 ? h("code", part) : part));
+
+export const depositCards = (deposits, inFull) =>
+  inFull || deposits.length <= MOST_IN_FULL
+    ? deposits.flatMap((it) => [progress(it), details(it)])
+    : [depositList("Deposits in this transaction", deposits)];
+
+export function depositList(title, deposits) {
+  const link = ({ txid, vout }) => h("a", { href: `#/deposit/${txid}/${vout}` }, h("code", `${short(txid, 5)}:${vout}`));
+  const state = ({ state, problem }) => (problem && STEPS.includes(state) ? pill("warn", "Held up") : pill(...STATES[state]));
+  const columns = [
+    ["Deposit", "", link],
+    ["Account", "wide", ({ account }) => account && searchLink(account, short(account, 7))],
+    ["Confirmations", "number.wide", ({ confirmations }) => count(confirmations)],
+    ["Amount", "number", ({ paid, amount }) => btc(paid ?? amount ?? 0, 8, 8)],
+    ["State", "number", state],
+  ];
+  return card("full", title, null, table(columns, deposits));
+}
+
+function progress(deposit) {
+  const { state, problem, paid, amount, confirmations } = deposit;
+  // A payment with a memo goes straight to the vault.
+  const steps = STEPS.filter((step) => step !== "received" || deposit.epoch !== null || deposit.spent_by);
+  const reached = (step) => steps.indexOf(step) <= steps.indexOf(state);
+  const filled = (step) =>
+    step === "confirming" && state === step ? Math.min(confirmations / CONFIRMED_DEPTH, 1) : +reached(step);
+  const tone = state === "lost" ? "bad" : problem ? "warn" : ["saved", "reclaimed"].includes(state) ? "good" : "moving";
+  const step = (name) =>
+    h(`li.${reached(name) ? "reached" : ""}`, meter(filled(name)), h("b", STATES[name][1]), h("span.muted", note(deposit, name)));
+  return card(
+    "hero.full",
+    `Deposit · ${btc(paid ?? amount ?? 0)}`,
+    null,
+    h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), STATES[state][1]),
+    h("p.detail", prose(outlook(deposit))),
+    steps.includes(state) && h("ol.steps", steps.map(step)),
+  );
+}
+
+function outlook({ state, problem, amount, expected_seconds, final }) {
+  if (problem) return `${sentence(problem.message)} ${problem.what_to_do}`;
+  if (state === "reclaimed")
+    return `Its owner has taken it back on Basalt${final ? "" : ", in a block that a reorg could still undo"}.`;
+  if (state === "saved") return `The account got exactly ${btc(amount)}.`;
+  if (state === "credited") return `The account has ${btc(amount)} more, which is final once that block is sealed.`;
+  return `It should be credited in about ${duration(expected_seconds)}.`;
+}
+
+const note = ({ state, confirmations }, step) =>
+  ({
+    unconfirmed: "sent on Basalt",
+    received: "mined at the account's own address",
+    confirming:
+      state === "confirming"
+        ? `${Math.min(confirmations, CONFIRMED_DEPTH)} of ${CONFIRMED_DEPTH} confirmations`
+        : plural(CONFIRMED_DEPTH, "confirmation"),
+    credited: "in a Larkspur block",
+    saved: "sealed; it cannot be undone",
+  })[step];
+
+function details({ txid, vout, account, state, paid, amount, max_fee, epoch, basalt_height, spent_by, reclaim_from }) {
+  const sats = (value) => `${btc(value)} (${count(value)} sat)`;
+  const address = `${location.origin}/#/deposit/${txid}/${vout}`;
+  const rows = [
+    ["Basalt transaction", copyable("transaction id", h("a", { href: `/v1/deposits/${txid}` }, h("code", txid)))],
+    ["Output", String(vout)],
+    basalt_height !== null && ["Basalt block", count(basalt_height)],
+    account && ["Account", copyable("account", searchLink(account))],
+    paid !== null && ["Paid", sats(paid)],
+    paid !== null && amount !== null && ["Fee", `${count(paid - amount)} sat`],
+    amount !== null && ["Credit", sats(amount)],
+    epoch !== null && ["Deposit address", `of epoch ${epoch}, with a fee limit of ${count(max_fee)} sat`],
+    spent_by && (state === "reclaimed" ? ["Reclaim", copyable("reclaim", h("code", spent_by))] : ["Forward", copyable("forward", searchLink(spent_by))]),
+    reclaim_from !== null && ["Can be reclaimed", `from Basalt block ${count(reclaim_from)}`],
+    ["Link to this page", copyable("link", h("a", { href: address }, h("code", address)))],
+  ];
+  const items = rows.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]);
+  return card("full", "Details", null, h("dl.details", items));
+}
