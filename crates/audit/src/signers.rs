@@ -61,8 +61,13 @@ impl SignerLog {
 
     fn read(&mut self, height: BasaltHeight, transaction: &Transaction) -> Result<(), Finding> {
         let txid = transaction.compute_txid();
+        // After a forward's connector come payments to the deposit addresses of the same set.
+        let first =
+            transaction.input.first().and_then(|input| self.unspent.get(&input.previous_output)).cloned();
         for (index, input) in transaction.input.iter().enumerate() {
-            let Some(vault) = self.unspent.remove(&input.previous_output) else { continue };
+            let Some(vault) = self.unspent.remove(&input.previous_output).or_else(|| first.clone()) else {
+                continue;
+            };
             let is_quorum = |(spend_path, seats): &(SpendPath, Vec<Seat>)| {
                 vault.leaf(spend_path.tier()).smallest_quorum(seats.clone()).is_some()
             };
@@ -139,6 +144,14 @@ mod tests {
             let [entry] = log(spend_path, |_| {}).unwrap().try_into().unwrap();
             assert_eq!((entry.spend_path, &entry.seats, entry.inputs), (spend_path, seats, vec![0, 1]));
         }
+    }
+
+    #[test]
+    fn a_forwarded_deposit_is_listed_with_its_connector() {
+        let from_outside = |tx: &mut Transaction| tx.input[1].previous_output = OutPoint::null();
+        let [entry] = log(SpendPath::KeyPath, from_outside).unwrap().try_into().unwrap();
+
+        assert_eq!(entry.inputs, [0, 1]);
     }
 
     #[test]
