@@ -184,6 +184,11 @@ class Evidence:
         return [tx for tx in self.transactions.values() if any(self.owner(each.spends) for each in tx.inputs)]
 
     @cached_property
+    def forwards(self):
+        """By txid, the spends from the vault that are no payouts and have inputs from outside it."""
+        return {tx.txid: tx for tx in self.vault_spends if tx.txid not in self.payouts and not all(self.owner(each.spends) for each in tx.inputs)}
+
+    @cached_property
     def vault_coins(self):
         """Each mined output that is large enough for the books, with the heights at which it was made and spent."""
         mined = [(height, tx) for height, block in enumerate(self.basalt) for tx in block.transactions]

@@ -57,10 +57,18 @@ class SignerSet:
         return tree_of(tuple(self.devices), self.normal.devices_needed, tuple(self.members), self.normal.weight_needed)
 
     @cached_property
+    def merkle_root(self):
+        return reduce(taproot.branch, [self.normal.hash, self.emergency.hash, *self.tree.roots])
+
+    @cached_property
     def output_key(self):
         """With its parity."""
-        root = reduce(taproot.branch, [self.normal.hash, self.emergency.hash, *self.tree.roots])
-        return taproot.output_key(self.tree.internal_key, root)
+        return taproot.output_key(self.tree.internal_key, self.merkle_root)
+
+    def deposit_script(self, account, max_fee):
+        """The output script of an account's deposit address."""
+        root = taproot.branch(self.merkle_root, reclaim_leaf_hash(account, max_fee))
+        return b"\x51\x20" + taproot.output_key(self.tree.internal_key, root)[0]
 
     @cached_property
     def script(self):
@@ -79,11 +87,14 @@ class SignerSet:
         other = self.emergency if leaf is self.normal else self.normal
         return self._control_prefix() + other.hash + b"".join(self.tree.roots)
 
-    def commits_to(self, script, control_block):
-        """Whether the control block proves that `script` is a leaf of this address."""
+    def commits_to(self, script, control_block, deposit_key=None):
+        """Whether the control block proves that `script` is a leaf of this set, at its own address or at the one with that output key."""
         proof = [control_block[at : at + 32] for at in range(33, len(control_block), 32)]
-        root = reduce(taproot.branch, proof, taproot.leaf_hash(script))
-        return control_block[:33] == self._control_prefix() and taproot.output_key(self.tree.internal_key, root) == self.output_key
+        key = deposit_key or self.output_key[0]
+        above = proof[-1:] if key != self.output_key[0] else []
+        root = reduce(taproot.branch, proof[: len(proof) - len(above)], taproot.leaf_hash(script))
+        found, parity = taproot.output_key(self.tree.internal_key, reduce(taproot.branch, above, root))
+        return (root, found, control_block[:33]) == (self.merkle_root, key, bytes([taproot.LEAF_VERSION | parity]) + self.tree.internal_key)
 
     def _control_prefix(self):
         return bytes([taproot.LEAF_VERSION | self.output_key[1]]) + self.tree.internal_key
@@ -92,6 +103,10 @@ class SignerSet:
         seats = len(self.devices) + len(self.members)
         signatures = self.normal.devices_needed + len(self.members)
         return 41 + (1 + seats + 64 * signatures + 3 + len(self.normal.script) + 1 + len(self.control_block(self.normal))) / 4
+
+
+def reclaim_leaf_hash(account, max_fee):
+    return taproot.leaf_hash(b"\x08" + struct.pack("<Q", max_fee) + bytes.fromhex("7502f003b27520") + key_bytes(account) + b"\xac")
 
 
 def elect(genesis, blocks):

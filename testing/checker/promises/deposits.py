@@ -3,10 +3,12 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from basalt import Outpoint
 from formats import deposits_in, memo_entries
+
+from .forwards import entries_of
 
 CONFIRMATIONS = 6
 CREDITS_A_BLOCK = 500
@@ -43,7 +45,7 @@ def follow_deposits(run):
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
         for vout, account, sats in deposits_in(tx, run.signer_sets):
             script = tx.outputs[vout].script
-            fee = deposit_fee(run, run.signer_sets[script], height)
+            fee = 0 if any(run.owner(each.spends) for each in tx.inputs) else deposit_fee(run, run.signer_sets[script], height)
             credits.append(Credit(account, max(0, sats - fee), script != home, (tx.txid, vout)))
             claimed[tx.txid] += credits[-1].sats
             waiting.setdefault((tx.txid, vout), (script, []))[1].append(credits[-1])
@@ -97,7 +99,17 @@ def credited_in_full_and_no_sooner(run):
 
 def each_deposit_is_reported(run):
     """deposits.jsonl says what Larkspur credited. Each amount must be the one that Basalt gives, and not come too soon."""
-    due = {credit.output: credit for credit in follow_deposits(run)[0]}
+    credits = follow_deposits(run)[0]
+    due, by_account = {credit.output: credit for credit in credits}, {(credit.output, credit.account): credit for credit in credits}
+    for txid, forward in run.forwards.items():
+        for coin, (account, sats) in entries_of(forward).items():
+            if shared := by_account.get(((txid, 0), account)):
+                due[tuple(coin)] = replace(shared, sats=sats)
+    *_, waiting_from = first_uncredited([0] + [block["basalt_height"] for block in run.larkspur], credits)
+    for line in (line for line in run.deposits if line["output"] and line["credited"] is None and not run.halted):
+        credit = due.get(tuple(Outpoint.parse(line["output"])))
+        if credit and credit.sats and credit.height < waiting_from:
+            yield "not credited", f"{line}, where Basalt gives {credit}"
     credited = [line for line in run.deposits if line["credited"] is not None and not run.halted]
     for line in credited:
         credit = due.get(tuple(Outpoint.parse(line["output"])))
@@ -123,7 +135,7 @@ def baton_goes_first(run):
         since = run.basalt_tip(signed[script]) if signed.get(script, math.inf) <= ms else tip + 1
         return arrived.get(script, math.inf) > tip and not any(since < height <= tip for height in run.undone)
 
-    sweeps = [tx for tx in run.vault_spends if tx.txid not in run.payouts and tx.txid in run.accepted_ms]
+    sweeps = [tx for tx in run.vault_spends if tx.txid not in run.payouts and tx.txid not in run.forwards and tx.txid in run.accepted_ms]
     for tx in sweeps:
         if is_early(tx.outputs[0].script, run.accepted_ms[tx.txid]):
             yield "swept before the handover", tx.txid

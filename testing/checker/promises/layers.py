@@ -23,10 +23,11 @@ def both_layers(run):
     ways = Counter()
     for tx in run.vault_spends:
         spent = [run.coin(each.spends) for each in tx.inputs]
-        if None in spent or len({coin.script for coin in spent}) > 1:
+        own = [coin for coin in spent if coin and (tx.txid not in run.forwards or coin.script in run.signer_sets)]
+        if None in spent or len({coin.script for coin in own}) > 1:
             yield "mixes addresses", tx.txid
             continue
-        signers = run.signer_sets[spent[0].script]
+        signers = run.signer_sets[own[0].script]
         for index, signed in enumerate(who_signed(tx, spent, signers)):
             for reason, details in judge_input(tx, index, signers, signed):
                 yield reason, f"input {index} of {tx.txid}: {details}"
@@ -40,10 +41,11 @@ def who_signed(tx, spent, signers):
     """For each input a `Signed`, or None if its witness is no way to spend from the address that `signers` must have."""
     sighash, commits_to = taproot.sighasher(tx, spent), cache(signers.commits_to)
     for index, each in enumerate(tx.inputs):
+        output_key = spent[index].script[2:]
         if len(each.witness) == 1:
             way, policy, signatures, digest = "key path", signers.normal, each.witness, sighash(index)
-            checks = [(signers.output_key[0], signers.tree.key_path)]
-        elif len(each.witness) > 2 and commits_to(*each.witness[-2:]):
+            checks = [(output_key, signers.tree.key_path)]
+        elif len(each.witness) > 2 and commits_to(*each.witness[-2:], output_key):
             script, signatures = each.witness[-2], each.witness[-3::-1]
             (way, policy, checks), digest = read_leaf(signers, script), sighash(index, taproot.leaf_hash(script))
         else:
@@ -103,6 +105,8 @@ def judge_destination(run, tx, signers):
     to = run.signer_sets.get(tx.outputs[0].script)
     if to is None or to.epoch not in in_office or to.epoch < signers.epoch:
         yield "not to a set that took office", tx.txid
+    elif tx.txid in run.forwards:
+        return
     elif tx.txid not in run.payouts and (len(tx.outputs) > 1 or to.epoch == signers.epoch):
         yield "not a sweep", f"{tx.txid} has no baton, and does more or less than move coins to a later epoch"
     elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:

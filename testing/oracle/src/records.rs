@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use api::{BlockSummary, Committee, Replacement};
-use bitcoin::{Block, TxOut};
+use bitcoin::{Block, OutPoint, TxOut};
 use chain::Genesis;
-use primitives::{FeeRate, Height, Key, Millis, RequestId, Sats, Seq};
+use primitives::{Epoch, FeeRate, Height, Key, Millis, RequestId, Sats, Seq};
 
 /// The two chains, and what the clients sent and were told.
 #[derive(Clone, Debug)]
@@ -27,6 +27,8 @@ pub struct Records {
     pub orders: BTreeMap<usize, TxOut>,
     /// The request of each event that was signed.
     pub submitted: BTreeMap<usize, Submitted>,
+    /// The payments that clients made to their deposit addresses.
+    pub address_deposits: BTreeMap<OutPoint, AddressDeposit>,
     /// The producer keys that were replaced, by the request that says so.
     pub replaced: BTreeMap<RequestId, Replacement>,
     /// The name of each honest node, and every different committee that it ever reported.
@@ -51,6 +53,7 @@ impl Records {
             depth12: BTreeMap::new(),
             orders: BTreeMap::new(),
             submitted: BTreeMap::new(),
+            address_deposits: BTreeMap::new(),
             replaced: BTreeMap::new(),
             committees: Vec::new(),
             books: Vec::new(),
@@ -78,6 +81,17 @@ pub struct Submitted {
     pub refused: Option<String>,
     /// Each place at which some node said it was saved. There should be one.
     pub told_saved: Vec<Seq>,
+}
+
+/// What a client asked for when it was given a deposit address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AddressDeposit {
+    /// The signer set.
+    pub epoch: Epoch,
+    /// Who is to be credited.
+    pub account: Key,
+    /// The most that a payment may be charged.
+    pub max_fee: Sats,
 }
 
 /// What a node says is held and owed.

@@ -11,7 +11,7 @@ use vault::Vault;
 use crate::Commitment;
 
 /// What a connector holds.
-const CONNECTOR: Sats = Sats(330);
+pub const CONNECTOR: Sats = Sats(330);
 
 /// An output at one of the vault's addresses.
 #[derive(Clone, Debug)]
@@ -43,6 +43,19 @@ impl Coin {
     }
 }
 
+/// An output from outside the vault that a forward has spent.
+#[derive(Clone, Debug)]
+pub struct Forwarded {
+    /// What the depositor paid, and to which address.
+    pub output: TxOut,
+    /// The block that made it.
+    pub made: BasaltHeight,
+    /// The forward, by its place in [`VaultHistory::spends`].
+    pub spend: usize,
+    /// The account and the amount that the forward's memo names for it.
+    pub entry: Option<(Key, Sats)>,
+}
+
 /// A mined transaction that spends from the vault.
 #[derive(Clone, Debug)]
 pub struct Spend {
@@ -54,7 +67,7 @@ pub struct Spend {
     pub index: usize,
     /// Its size.
     pub size: VBytes,
-    /// What it takes from the vault and does not pay out or back.
+    /// What it takes from the vault and from deposit addresses, and does not pay out or back.
     pub fee: Sats,
     /// What it pays back to the vault.
     pub kept: Sats,
@@ -68,6 +81,15 @@ pub struct Spend {
     pub commitment: Option<Commitment>,
     /// Its outputs that leave the vault, by their places in [`VaultHistory::payments`].
     pub payments: Range<usize>,
+    /// How many deposits it brings in, if it is a forward.
+    pub deposits: usize,
+}
+
+impl Spend {
+    /// Whether it is neither a payout nor a forward.
+    pub fn is_sweep(&self) -> bool {
+        self.baton_to.is_none() && self.deposits == 0
+    }
 }
 
 /// An output by which money leaves the vault.
@@ -90,18 +112,23 @@ pub struct VaultHistory {
     pub spends: Vec<Spend>,
     /// In the chain's order.
     pub payments: Vec<Payment>,
+    /// The payments to deposit addresses that forwards have spent.
+    pub forwarded: BTreeMap<OutPoint, Forwarded>,
     /// The newest baton.
     pub baton: OutPoint,
     /// Its address.
     pub home: Epoch,
     epochs: BTreeMap<bitcoin::ScriptBuf, Epoch>,
+    /// The unspent Taproot outputs outside the vault. Any of them may be at a deposit address.
+    outside: BTreeMap<OutPoint, (TxOut, BasaltHeight)>,
 }
 
 impl VaultHistory {
     pub(crate) fn follow(blocks: &[Block], vaults: BTreeMap<Epoch, Vault>, baton: OutPoint) -> Self {
         let epochs = vaults.iter().map(|(&epoch, vault)| (vault.script_pubkey().into(), epoch)).collect();
-        let (coins, spends, payments) = Default::default();
-        let mut history = Self { vaults, coins, spends, payments, baton, home: Epoch::ZERO, epochs };
+        let (coins, spends, payments, forwarded, outside) = Default::default();
+        let mut history =
+            Self { vaults, coins, spends, payments, forwarded, baton, home: Epoch::ZERO, epochs, outside };
         for (height, block) in (0..).map(BasaltHeight).zip(blocks) {
             for (index, transaction) in block.txdata.iter().enumerate() {
                 history.connect(height, index, transaction);
@@ -138,6 +165,9 @@ impl VaultHistory {
 
     /// What a deposit pays: the fee in the newest commitment below its block, or below the handover that names its address.
     pub fn deposit_fee(&self, coin: &Coin, params: &Params) -> Sats {
+        if coin.is_from_signers {
+            return Sats::ZERO;
+        }
         let named = || self.spends.iter().find(|spend| spend.baton_to >= Some(coin.epoch));
         let height = match coin.epoch > coin.baton_then {
             true => named().map_or(BasaltHeight(u32::MAX), |handover| handover.height),
@@ -165,6 +195,19 @@ impl VaultHistory {
         (chain::memo_amounts(&transaction.output).values().sum::<Sats>() <= value.into()).then_some(vout)
     }
 
+    /// Notes what a transaction spends from outside the vault, and returns the amounts that it forwards.
+    fn spend_outside(&mut self, transaction: &Transaction, is_forward: bool) -> Vec<Sats> {
+        let (mut entries, mut amounts) = (chain::memo_entries(&transaction.output), Vec::new());
+        for outpoint in transaction.input.iter().map(|input| input.previous_output) {
+            if let Some((output, made)) = self.outside.remove(&outpoint).filter(|_| is_forward) {
+                amounts.push(output.value.into());
+                let forwarded = Forwarded { output, made, spend: self.spends.len(), entry: entries.next() };
+                self.forwarded.insert(outpoint, forwarded);
+            }
+        }
+        amounts
+    }
+
     fn connect(&mut self, height: BasaltHeight, index: usize, transaction: &Transaction) {
         let txid = transaction.compute_txid();
         let is_payout = transaction.input.first().is_some_and(|input| input.previous_output == self.baton);
@@ -177,14 +220,16 @@ impl VaultHistory {
             }
         }
         let (mut kept, mut fee_outputs_made) = (Sats::ZERO, Sats::ZERO);
-        let backing = self.backing(transaction).filter(|_| taken.is_none());
+        let forwarded = self.spend_outside(transaction, taken.is_some() && !is_payout);
+        let backing = self.backing(transaction).filter(|_| !is_payout);
         for (vout, output) in transaction.output.iter().enumerate() {
-            let Some(epoch) = self.epoch_of(&output.script_pubkey) else { continue };
-            let deposits = if backing == Some(vout) {
-                chain::memo_amounts(&transaction.output)
-            } else {
-                BTreeMap::new()
+            let Some(epoch) = self.epoch_of(&output.script_pubkey) else {
+                if output.script_pubkey.is_p2tr() {
+                    self.outside.insert(OutPoint::new(txid, vout as u32), (output.clone(), height));
+                }
+                continue;
             };
+            let memo = (backing == Some(vout)).then(|| chain::memo_amounts(&transaction.output));
             let is_fee_output = is_payout && vout > 0 && Sats::from(output.value) != CONNECTOR;
             let (value, baton_then) = (output.value.into(), self.home);
             let coin = Coin {
@@ -193,7 +238,7 @@ impl VaultHistory {
                 made: height,
                 index,
                 spent_by: None,
-                deposits,
+                deposits: memo.unwrap_or_default(),
                 baton_then,
                 is_fee_output,
                 is_from_signers: taken.is_some(),
@@ -217,6 +262,7 @@ impl VaultHistory {
             baton_to = self.coins.get(&self.baton).map(|baton| baton.epoch);
             self.home = baton_to.unwrap_or(self.home);
         }
+        let taken = taken + forwarded.iter().sum();
         let (size, fee) = (transaction.weight().into(), taken.saturating_sub(kept + paid));
         self.spends.push(Spend {
             txid,
@@ -230,6 +276,7 @@ impl VaultHistory {
             baton_to,
             commitment: baton_to.and(Commitment::of(transaction)),
             payments: first..self.payments.len(),
+            deposits: forwarded.len(),
         });
     }
 }

@@ -14,7 +14,7 @@ const BLOCKS_PER_DAY: i128 = 144;
 /// No sweep burns more than its fee outputs, the reserve is never negative, and no run of blocks passes the limit.
 pub fn from_the_reserve(audit: &Audit, records: &Records) -> Promise {
     let history = &audit.history;
-    let sweeps = history.spends.iter().filter(|spend| spend.baton_to.is_none());
+    let sweeps = history.spends.iter().filter(|spend| spend.is_sweep());
     let overspent = sweeps.filter(|sweep| sweep.fee > sweep.fee_outputs_spent).map(|sweep| {
         format!(
             "sweep {} pays {}, and its fee outputs hold {}",
@@ -64,7 +64,7 @@ fn limit_in_use(
             signed(payout.fee + payout.fee_outputs_made + before) - signed(earned);
     }
     // What a sweep did not need of its fee outputs is back in the reserve once it is buried.
-    for sweep in history.spends.iter().filter(|spend| spend.baton_to.is_none()) {
+    for sweep in history.spends.iter().filter(|spend| spend.is_sweep()) {
         *spending.entry(sweep.height.plus(BURIED_DEPTH - 1)).or_default() -=
             signed(sweep.fee_outputs_spent.saturating_sub(sweep.fee));
     }

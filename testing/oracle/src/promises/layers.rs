@@ -28,7 +28,8 @@ pub fn both_layers(history: &VaultHistory, records: &Records) -> Promise {
     for (spend_path, inputs) in checked.iter().flatten() {
         *by_kind.entry(spend_path.kind()).or_default() += inputs;
     }
-    let inputs = history.coins.values().filter(|coin| coin.spent_by.is_some()).count();
+    let inputs =
+        history.coins.values().filter(|coin| coin.spent_by.is_some()).count() + history.forwarded.len();
     let by_kind = by_kind.iter().map(|(kind, inputs)| format!(", {inputs} by the {kind}"));
     let summary = format!(
         "the signers of {inputs} inputs in {} transactions{}",
@@ -43,9 +44,8 @@ fn check_spend(
     height: BasaltHeight,
     transaction: &Transaction,
 ) -> Result<SpendPath, &'static str> {
-    let coins: Option<Vec<_>> =
-        transaction.input.iter().map(|input| history.coins.get(&input.previous_output)).collect();
-    let coins = coins.ok_or("spends a stranger's coin beside the vault's")?;
+    let outpoints = || transaction.input.iter().map(|input| input.previous_output);
+    let coins: Vec<_> = outpoints().filter_map(|outpoint| history.coins.get(&outpoint)).collect();
     let epoch =
         coins.first().map(|coin| coin.epoch).filter(|&first| coins.iter().all(|coin| coin.epoch == first));
     let vault = epoch.and_then(|epoch| history.vaults.get(&epoch)).ok_or("spends from two addresses")?;
@@ -56,9 +56,14 @@ fn check_spend(
     if spend_path.tier() == Tier::Emergency && height <= vault.signers().deadline() {
         return Err("uses the emergency leaf before its deadline");
     }
-    let spent: Vec<_> = coins.iter().map(|coin| vault.output(coin.value)).collect();
+    let spent = outpoints().map(|outpoint| match history.coins.get(&outpoint) {
+        Some(coin) => Some(vault.output(coin.value)),
+        None => history.forwarded.get(&outpoint).map(|deposit| deposit.output.clone()),
+    });
+    let spent = spent.collect::<Option<Vec<_>>>().ok_or("spends a stranger's coin beside the vault's")?;
     let (checks, sighashes) = checks_of(vault, spend_path, transaction, &spent).ok_or("has no sighashes")?;
-    transaction.input.par_iter().zip(&sighashes).try_for_each(|(input, sighash)| {
+    transaction.input.par_iter().zip(&spent).zip(&sighashes).try_for_each(|((input, spent), sighash)| {
+        let checks = checks_at(&checks, spend_path, spent, vault);
         check_quorum(vault.signers(), spend_path.tier(), who_signed(&checks, &input.witness, sighash))
     })?;
     Ok(spend_path)
@@ -78,6 +83,13 @@ fn checks_of(
     let spend = vault.expand(spend_path).ok()?;
     let checks = spend.groups().iter().map(|group| (group.key.key(), group.seats.clone())).collect();
     Some((checks, spend.sighashes(transaction, spent).ok()?))
+}
+
+/// A deposit address has the vault's leaves and its internal key, and so differs only in the key path's tweak.
+fn checks_at(checks: &Checks, spend_path: SpendPath, spent: &TxOut, vault: &Vault) -> Checks {
+    let is_tweaked = spend_path == SpendPath::KeyPath && spent.script_pubkey != *vault.script_pubkey();
+    let output_key = spent.script_pubkey.as_bytes().last_chunk().copied().map(Key).filter(|_| is_tweaked);
+    checks.iter().map(|(key, seats)| (output_key.unwrap_or(*key), seats.clone())).collect()
 }
 
 fn who_signed(checks: &Checks, witness: &Witness, sighash: &Digest) -> Vec<Seat> {

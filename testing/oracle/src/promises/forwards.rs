@@ -1,0 +1,90 @@
+//! A payment to a deposit address reaches its own account once, less no more than its limit, and costs the reserve nothing.
+
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
+use primitives::Sats;
+
+use crate::{AddressDeposit, Audit, CONNECTOR, Forwarded, Promise, Records, Spend, VaultHistory};
+
+/// Every forward has its proper shape, names each deposit as its address demands, and is credited as its memo says.
+pub fn forwarded_in_full(Audit { history, .. }: &Audit, records: &Records) -> Promise {
+    let forwards = || history.spends.iter().filter(|spend| spend.deposits > 0);
+    let misshapen = forwards().filter_map(|forward| {
+        check_shape(history, records, forward).err().map(|flaw| format!("forward {} {flaw}", forward.txid))
+    });
+    let wronged = history.forwarded.iter().filter_map(|(outpoint, deposit)| {
+        let checked = check_entry(history, deposit, records.address_deposits.get(outpoint));
+        checked.err().map(|flaw| format!("deposit {outpoint} {flaw}"))
+    });
+    let breaches = misshapen.chain(wronged).chain(wrong_credits(history, records)).collect();
+    let left = records.address_deposits.keys().filter(|it| !history.forwarded.contains_key(it)).count();
+    let (deposits, forwards) = (history.forwarded.len(), forwards().count());
+    Promise::new(
+        "forwards",
+        format!("{deposits} deposits in {forwards} forwards; {left} more stay their owners'"),
+        breaches,
+    )
+}
+
+fn check_shape(history: &VaultHistory, records: &Records, forward: &Spend) -> Result<(), &'static str> {
+    let block = records.basalt.get(forward.height.0 as usize);
+    let tx = block.and_then(|block| block.txdata.get(forward.index)).ok_or("is not in its block")?;
+    let connector = tx.input.first().and_then(|input| history.coins.get(&input.previous_output));
+    let connector = connector.filter(|coin| coin.value == CONNECTOR).ok_or("spends no connector")?;
+    if tx.input.len() != forward.deposits + 1 {
+        return Err("spends more than its connector and its deposits");
+    }
+    let [merged, next] = [0, 1].map(|vout| {
+        history.coins.get(&OutPoint::new(forward.txid, vout)).filter(|coin| coin.epoch == connector.epoch)
+    });
+    next.filter(|coin| coin.value == CONNECTOR).ok_or("does not make the next connector")?;
+    if merged.ok_or("does not pay its own set")?.deposits.is_empty() {
+        return Err("names more than it brings, or nobody");
+    }
+    if chain::memo_entries(&tx.output).count() != forward.deposits {
+        return Err("does not have one entry for each deposit");
+    }
+    Ok(())
+}
+
+/// Of a stranger's deposit, only the amount is known.
+fn check_entry(
+    history: &VaultHistory,
+    deposit: &Forwarded,
+    asked: Option<&AddressDeposit>,
+) -> Result<(), String> {
+    let (account, named) = deposit.entry.ok_or("is missing from its forward's memo")?;
+    let charge =
+        Sats::from(deposit.output.value).checked_sub(named).ok_or("is named for more than was paid")?;
+    let Some(asked) = asked else { return Ok(()) };
+    let address = history.vaults.get(&asked.epoch).map(|it| it.deposit_address(asked.account, asked.max_fee));
+    if address.is_none_or(|address| *address.script_pubkey() != deposit.output.script_pubkey) {
+        Err("was paid to another address than the one that its client asked for".into())
+    } else if account != asked.account {
+        Err(format!("is named for {account}, who did not pay it"))
+    } else if charge > asked.max_fee {
+        Err(format!("is charged {charge}, and its limit is {}", asked.max_fee))
+    } else {
+        Ok(())
+    }
+}
+
+/// A credit needs a forward on the final chain, and then a reclaim cannot be there too. A run that halts may have lost that forward.
+fn wrong_credits(history: &VaultHistory, records: &Records) -> Vec<String> {
+    let mut seen = BTreeSet::new();
+    let wrong = records.larkspur.iter().flat_map(|block| &block.credited).filter_map(|credit| {
+        let flaw = match history.coins.get(&credit.deposit) {
+            _ if !seen.insert((credit.deposit, credit.account)) => "twice",
+            None if records.unfinished.is_none() => "although the vault never had it",
+            Some(coin)
+                if coin.is_from_signers && coin.deposits.get(&credit.account) != Some(&credit.amount) =>
+            {
+                "with another amount than its memo names"
+            }
+            _ => return None,
+        };
+        Some(format!("{} is credited to {} {flaw}", credit.deposit, credit.account))
+    });
+    wrong.collect()
+}
