@@ -63,7 +63,7 @@ async fn answer(method: Method, path: Uri, body: Bytes) -> Vec<u8> {
     answer
 }
 
-fn requests() -> [Request; 5] {
+fn requests() -> [Request; 6] {
     let coin = |vout| OutPoint::new(STAGE.genesis.txdata[0].compute_txid(), vout);
     [
         Request::Block { height: BasaltHeight(2), parent: None },
@@ -71,6 +71,7 @@ fn requests() -> [Request; 5] {
         // Payouts and sweeps are asked about at once, so together their answers would have no order.
         Request::Mempool { baton: coin(1), coins: vec![coin(3)] },
         Request::Mempool { baton: coin(3), coins: vec![coin(1), coin(2)] },
+        Request::Outputs(vec![coin(1), coin(3), coin(u32::MAX)]),
         Request::Broadcast(Arc::new(STAGE.spends[0].clone())),
     ]
 }
@@ -100,6 +101,10 @@ pub(crate) fn run(input: &[u8]) -> Outcome {
     let taken = match (&request, &reply) {
         (Request::Block { .. }, Reply::Block(fetched)) => !matches!(fetched, Fetched::Unreachable),
         (Request::Mempool { .. }, Reply::Mempool(snapshot)) => snapshot.is_some(),
+        (Request::Outputs(asked), Reply::Outputs(unspent)) => {
+            assert!(unspent.iter().all(|utxo| asked.contains(&utxo.outpoint)));
+            !unspent.is_empty()
+        }
         (Request::Broadcast(_), Reply::Broadcast { outcome, .. }) => outcome.is_ok(),
         _ => unreachable!("{reply:?} does not answer {request:?}"),
     };

@@ -3,7 +3,8 @@
 //! The proposal is given the right transaction id, so that only the terms decide.
 //!
 //! Oracle: by the scene's own notes, what is approved pays the next final withdrawals, in order, and else only the vault,
-//! and a sweep burns nothing but fee outputs.
+//! and a sweep burns nothing but fee outputs. A forward names each deposit for its account, less no more than its limit, and brings
+//! in all that it names.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,7 @@ use chain::testing::{Network, Setup, account, device, recipient};
 use chain::{Chain, Params, Request, SAVED_DEPTH};
 use cosign::basalt::BasaltTx;
 use cosign::testing::{self, Draft, MARKET_RATE, ScriptedBasalt};
-use cosign::{Custody, PayoutTerms, SweepTerms, Terms};
+use cosign::{CONNECTOR, Custody, Deposit, ForwardTerms, PayoutTerms, SweepTerms, Terms};
 use primitives::{Epoch, Sats};
 use store::MemoryStore;
 use vault::{SpendPath, Tier};
@@ -152,6 +153,19 @@ impl Scene {
                     fee: Sats::ZERO,
                 }));
             }
+            let deposit = |number: u8| Deposit {
+                outpoint: OutPoint { vout: number.into(), ..OutPoint::null() },
+                amount: Sats(COIN >> (4 * number)),
+                account: account(number.into()).key(),
+                max_fee: Sats(8_192),
+            };
+            let deposits = (0..3).map(deposit).collect();
+            all.push(Terms::Forward(ForwardTerms {
+                from: Epoch::ZERO,
+                deposits,
+                spend_path,
+                fee: Sats(3_000),
+            }));
             all.push(Terms::Sweep(SweepTerms {
                 from: Epoch::ZERO,
                 batch: 0,
@@ -176,7 +190,10 @@ impl Scene {
         Some(Draft { tx, ..draft })
     }
 
-    fn audit(&self, Draft { tx, load, .. }: &Draft) {
+    fn audit(&self, Draft { tx, load, proposal }: &Draft) {
+        if let Terms::Forward(terms) = &proposal.terms {
+            return self.audit_forward(tx, &terms.deposits);
+        }
         let inputs: BTreeSet<_> = tx.input.iter().map(|input| input.previous_output).collect();
         assert_eq!(inputs.len(), tx.input.len(), "no coin is spent twice");
         let spent: Vec<_> =
@@ -200,6 +217,32 @@ impl Scene {
             let funds = inputs.intersection(&self.fee_outputs).map(|it| self.coins[it].value.to_sat());
             assert!(fee <= funds.sum(), "a sweep burns only fee outputs");
         }
+    }
+
+    /// The signatures hold only if the deposits are as the terms say, so those are taken as true.
+    fn audit_forward(&self, tx: &Transaction, deposits: &[Deposit]) {
+        let connector = self.coins.get(&tx.input[0].previous_output).expect("the vault has it");
+        assert!(
+            connector.value == CONNECTOR.into() && tx.output[1] == *connector,
+            "it makes the next connector"
+        );
+        assert_eq!(tx.output[0].script_pubkey, connector.script_pubkey);
+        assert!(
+            tx.input[1..].iter().map(|input| input.previous_output).eq(deposits.iter().map(|it| it.outpoint))
+        );
+
+        let entries = Vec::from_iter(chain::memo_entries(&tx.output));
+        assert_eq!(entries.len(), deposits.len());
+        for (deposit, &(account, amount)) in deposits.iter().zip(&entries) {
+            assert!(account == deposit.account && deposit.amount.0 - amount.0 <= deposit.max_fee.0);
+        }
+        let named: u128 = entries.iter().map(|(_, amount)| u128::from(amount.0)).sum();
+        // No signature is valid for more coins than there are.
+        let is_possible = deposits.iter().all(|deposit| deposit.amount <= bitcoin::Amount::MAX_MONEY.into());
+        assert!(
+            named <= tx.output[0].value.to_sat().into() || !is_possible,
+            "its first output backs the memo"
+        );
     }
 
     fn audit_payout(&self, tx: &Transaction, (baton, paid): (OutPoint, usize)) {

@@ -8,11 +8,13 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
+use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{Network, Setup, account, device, federation, producer};
 use chain::{Request, SAVED_DEPTH};
 use cosign::basalt;
 use cosign::testing::ScriptedBasalt;
+use cosign::{Announcement, Deposit};
 use primitives::{Millis, Now, Sats};
 use replica::{Action, Bytes, Config, Event, GossipId, PeerId, Replica};
 use store::{MemoryStore, Store};
@@ -78,7 +80,18 @@ impl Story {
     fn record() -> Self {
         let setup = Setup { weights: vec![1], federation: federation(3, 3, 2), ..Setup::default() };
         let mut genesis = setup.genesis();
-        let basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
+        let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
+        let vault = genesis.first_vault().expect("the committee is sound");
+        let mut deposit = Deposit {
+            outpoint: OutPoint::null(),
+            amount: Sats(80_000),
+            account: account(1).key(),
+            max_fee: Sats(9_000),
+        };
+        let payment =
+            cosign::testing::transaction(Vec::new(), vec![deposit.address(&vault).output(deposit.amount)]);
+        deposit.outpoint = OutPoint::new(payment.txid, 0);
+        basalt.mine(vec![payment]);
         let (network, disk) = (Network::with(genesis), MemoryStore::shared());
         let mut chain = network.open(disk.clone());
         chain.submit(network.withdrawal(0, 0, Sats(50_000))).expect("the account is funded");
@@ -107,6 +120,13 @@ impl Story {
         _ = blocks.next().map(|block| replica.submit_block(block, *now));
         _ = replica.submit(story.network.withdrawal(0, 1, Sats(70_000)));
         story.converse(&mut hosts, is_precommit, |heard, _| heard.iter().any(announces_polka));
+        let Host { replica, basalt, .. } = &mut hosts[1];
+        assert!(replica.track_deposit(
+            Announcement { epoch: vault.epoch(), deposit },
+            1,
+            basalt.blocks[1].hash
+        ));
+        story.converse(&mut hosts, is_precommit, |heard, _| heard.iter().any(announces_deposits));
         story
     }
 
@@ -234,6 +254,10 @@ fn is_precommit(line: &Line) -> bool {
 
 fn announces_polka(line: &Line) -> bool {
     borsh::from_slice::<(u8, mend::Stamp, seal::Lock)>(&line.bytes).is_ok()
+}
+
+fn announces_deposits(line: &Line) -> bool {
+    line.gossip && borsh::from_slice::<(u8, mend::Stamp, Vec<Announcement>)>(&line.bytes).is_ok()
 }
 
 fn peer(number: u8) -> PeerId {
