@@ -8,6 +8,7 @@
 //! | [`Topology`] | founds a network |
 //! | [`Cluster`] | runs real replicas and Basalt's real ledger, and can break them, or keep back and replay what they sign |
 //! | [`Users`] | withdraw, deposit and ask |
+//! | [`Depositors`] | pay their own deposit addresses, announce and reclaim |
 //! | `faults.rs` | draws what goes wrong for a while |
 //! | `permanent_faults.rs` | draws what is wrong throughout |
 //! | `forgery.rs` | makes blocks and seals that no process made |
@@ -19,6 +20,7 @@
 mod check;
 mod cluster;
 mod conflicting_seal;
+mod depositors;
 mod faults;
 mod forgery;
 mod permanent_faults;
@@ -29,6 +31,7 @@ mod users;
 
 pub use check::{Checker, Violation};
 pub use cluster::{Cluster, HostId, LinkConditions};
+pub use depositors::Depositors;
 pub use rigging::{Rigging, Tactic};
 pub use run::{Failure, Summary, Trial, run};
 pub use topology::{FederationSize, Topology};

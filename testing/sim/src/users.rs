@@ -12,7 +12,7 @@ use primitives::{GenesisHash, Key, Sats};
 use vault::Vault;
 
 use crate::topology::{ACCOUNTS, OPENING_BALANCE};
-use crate::{Cluster, HostId};
+use crate::{Cluster, Depositors, HostId};
 
 /// A pin or a filler is this many tenths of the largest transaction, and so fills most of its cluster.
 const LARGE_TENTHS: u64 = 8;
@@ -28,6 +28,8 @@ const FORGED_BATON: Amount = Amount::from_sat(5_000_000);
 pub struct Users {
     /// The maximum fee with which they first sign a withdrawal. Whenever they send it again, they offer any fee.
     pub first_offer: Sats,
+    /// Those who pay their own deposit addresses.
+    pub depositors: Depositors,
     network: GenesisHash,
     /// Each opening account's next nonce, and what it has left once all that it asked for is recorded, but for the fees.
     accounts: Vec<(u64, Sats)>,
@@ -56,6 +58,7 @@ impl Users {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             first_offer: Sats::MAX,
+            depositors: Depositors::new(rand::SeedableRng::from_seed(cluster.genesis().hash().0)),
             network: cluster.genesis().hash(),
             accounts: vec![(0, OPENING_BALANCE); ACCOUNTS],
             withdrawals: Vec::new(),
@@ -185,7 +188,7 @@ impl Users {
     /// The opening accounts, and those of the depositors.
     pub(crate) fn accounts(&self) -> impl Iterator<Item = Key> {
         let opening = (0..self.accounts.len()).map(|index| account(index).key());
-        opening.chain(self.deposits.iter().map(|deposit| deposit.account))
+        opening.chain(self.deposits.iter().map(|deposit| deposit.account)).chain(self.depositors.accounts())
     }
 }
 

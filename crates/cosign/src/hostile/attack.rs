@@ -43,6 +43,18 @@ pub enum Attack {
     UnderpaySweep,
     /// Sweep a batch at a fair fee, and fill the witness with every signature so that Basalt will not mine it.
     PadSweep,
+    /// Charge a deposit more than its limit.
+    Overcharge,
+    /// The same, and say that the limit is higher.
+    RaiseLimit,
+    /// Say that a deposit is the thieves'.
+    Misname,
+    /// Send a forward's output to the thieves.
+    Redirect,
+    /// Spend a set's connector on one deposit, so that the others wait for the next block.
+    HogConnector,
+    /// Forward at the lowest fee that Basalt relays.
+    UnderpayForward,
 }
 
 impl Attack {
@@ -62,8 +74,11 @@ impl Attack {
         Self::Churn,
     ];
 
+    /// The thefts from deposit addresses. Signers cannot see that a coordinator lies about a deposit, but Basalt then rejects the forward.
+    pub const DEPOSIT_THEFTS: [Self; 4] = [Self::Overcharge, Self::RaiseLimit, Self::Misname, Self::Redirect];
+
     /// The attacks that pay the right people, but late or dearly. The policy can only bound them.
-    pub const WASTES: [Self; 7] = [
+    pub const WASTES: [Self; 9] = [
         Self::Pad,
         Self::Underpay,
         Self::Withhold,
@@ -71,10 +86,16 @@ impl Attack {
         Self::ScriptSweep,
         Self::UnderpaySweep,
         Self::PadSweep,
+        Self::HogConnector,
+        Self::UnderpayForward,
     ];
 
     pub(super) fn is_theft(self) -> bool {
         Self::THEFTS.contains(&self)
+    }
+
+    pub(super) fn is_forward(self) -> bool {
+        Self::DEPOSIT_THEFTS.contains(&self) || matches!(self, Self::HogConnector | Self::UnderpayForward)
     }
 
     pub(super) fn is_sweep(self) -> bool {

@@ -125,7 +125,8 @@ impl Attempt {
         let share_of = |seat| self.by_seat.get(&seat).filter(|_| pads || quorum.contains(seat));
         let mut tx = self.spend.tx.clone();
         for (index, input) in tx.input.iter_mut().enumerate() {
-            input.witness = forge_witness(leaf, |seat| share_of(seat)?.0.get(index).copied());
+            let at_vault = forge_witness(leaf, |seat| share_of(seat)?.0.get(index).copied());
+            input.witness = self.spend.script_witness(index, at_vault);
         }
         Some(tx)
     }

@@ -8,6 +8,7 @@
 mod actions;
 mod attack;
 mod attempt;
+mod forwards;
 mod sabotage;
 mod session;
 mod theft;
@@ -29,6 +30,7 @@ pub use self::theft::loot;
 use crate::basalt::Reply;
 use crate::coordinator::plan;
 use crate::custody::Custody;
+use crate::deposits::pool::Pool;
 use crate::protocol::message::{Message, Signatures};
 use crate::timer::Timer;
 use crate::view::chains::View;
@@ -39,6 +41,8 @@ const THEFTS_AT_MOST_EVERY: Millis = Millis(1_000);
 const THEFTS_AT_LEAST_EVERY: Millis = Millis(3_000);
 /// How long a wasteful payout is given before the next attack is tried.
 const WASTE_EVERY: Millis = Millis(150);
+/// How long an attack on a forward is given before the next is tried. Honest coordinators gather deposits for longer.
+const FORWARD_EVERY: Millis = Millis(250);
 const MAX_ATTEMPTS: usize = 96;
 
 /// One of each kind of spend path with aggregated keys.
@@ -61,6 +65,8 @@ pub struct Adversary {
     /// Since when a payout has been due.
     due_since: Option<Millis>,
     wastes_tried: usize,
+    forwards_tried: usize,
+    after_forward: Timer,
     after_waste: Timer,
     after_thefts: Timer,
     before_thefts: Timer,
@@ -80,6 +86,8 @@ impl Adversary {
             scores: BTreeMap::new(),
             due_since: None,
             wastes_tried: 0,
+            forwards_tried: 0,
+            after_forward: Timer::default(),
             after_waste: Timer::default(),
             after_thefts: Timer::default(),
             before_thefts: Timer::default(),
@@ -158,7 +166,8 @@ impl Adversary {
     ) -> Vec<AdversaryAction> {
         let mut actions = Vec::new();
         if let Some((view, mempool)) = custody.view(chain) {
-            for attempt in self.scheme(&view, &mempool, now, dawdle) {
+            let on_forward = self.attack_forward(&view, &mempool, custody.pool(), now);
+            for attempt in self.scheme(&view, &mempool, now, dawdle).into_iter().chain(on_forward) {
                 self.start(attempt, now, &mut actions);
             }
         }
@@ -168,10 +177,29 @@ impl Adversary {
         actions
     }
 
+    fn attack_forward(
+        &mut self,
+        view: &View,
+        mempool: &MempoolView,
+        pool: &Pool,
+        now: Millis,
+    ) -> Option<Attempt> {
+        if pool.is_empty() || self.after_forward.is_running(now) {
+            return None;
+        }
+        self.after_forward.start(now, FORWARD_EVERY);
+        self.forwards_tried += 1;
+        let attacks = Vec::from_iter(self.attacks.iter().copied().filter(|attack| attack.is_forward()));
+        let (round, place) =
+            (self.forwards_tried.checked_div(attacks.len())?, self.forwards_tried % attacks.len());
+        forwards::attempt(view, mempool, pool, *attacks.get(place)?, round)
+    }
+
     fn scheme(&mut self, view: &View, mempool: &MempoolView, now: Millis, dawdle: Millis) -> Vec<Attempt> {
         let is_due = plan::is_due(view, mempool, view.chain.sealed());
         self.due_since = is_due.then(|| self.due_since.unwrap_or(now));
-        let (thefts, wastes): (Vec<Attack>, Vec<Attack>) = self.attacks.iter().partition(|it| it.is_theft());
+        let (thefts, wastes): (Vec<Attack>, Vec<Attack>) =
+            self.attacks.iter().filter(|it| !it.is_forward()).partition(|it| it.is_theft());
         let mut attempts = Vec::new();
         if !self.before_thefts.is_running(now) || (is_due && !self.after_thefts.is_running(now)) {
             self.after_thefts.start(now, THEFTS_AT_MOST_EVERY);

@@ -54,6 +54,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         total(|run| run.new_devices),
         total(|run| run.emergency_payouts),
     );
+    println!(
+        "Of the payments to deposit addresses, {} were forwarded and {} reclaimed; {} signer sets became safe to forget.",
+        total(|run| run.forwarded),
+        total(|run| run.reclaimed),
+        total(|run| run.forgotten),
+    );
     if passed.len() as u64 == count {
         return Ok(ExitCode::SUCCESS);
     }

@@ -48,7 +48,7 @@ struct Adversary {
 
 impl Attacks {
     pub(crate) fn compromise(&mut self, keys: &Keys) {
-        let attacks = [Attack::THEFTS.as_slice(), &Attack::WASTES].concat();
+        let attacks = [Attack::THEFTS.as_slice(), &Attack::DEPOSIT_THEFTS, &Attack::WASTES].concat();
         let adversary = Adversary {
             accomplices: BTreeSet::new(),
             greet_at: Millis::ZERO,

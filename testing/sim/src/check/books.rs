@@ -18,12 +18,12 @@ impl Checker {
         coins.filter_map(|output| Some((self.epoch_of(&output.script_pubkey)?, output.value.into())))
     }
 
-    /// How many coins lie at addresses before `epoch`. A fee output that cannot pay for its own sweep waits for a lower market.
+    /// How many coins lie at addresses before `epoch`. A connector stays, and a fee output that cannot pay for its own sweep waits for a lower market.
     pub(super) fn stranded_coins(&self, cluster: &Cluster, epoch: Epoch) -> usize {
         let ledger = cluster.ledger();
         let is_too_small = |outpoint: &OutPoint, output: &TxOut| {
             let is_fee_output =
-                outpoint.vout > 1 && cluster.signed().iter().any(|it| it.txid == outpoint.txid);
+                outpoint.vout > 0 && cluster.signed().iter().any(|it| it.txid == outpoint.txid);
             is_fee_output && output.value < ledger.market_rate().fee(LONE_SWEEP_VBYTES) + SMALLEST_COIN
         };
         let is_stranded = |(outpoint, coin): &(OutPoint, &basalt::Coin)| {

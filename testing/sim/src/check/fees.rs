@@ -8,7 +8,7 @@ use bitcoin::{Amount, OutPoint, Transaction};
 use primitives::Epoch;
 
 use super::{Checker, Violation};
-use crate::cluster::Signed;
+use crate::cluster::{Signed, is_forward};
 use crate::{Cluster, HostId, Users};
 
 impl Checker {
@@ -42,7 +42,10 @@ impl Checker {
             }
             if is_payout {
                 batons.insert(OutPoint::new(txid, 0));
-            } else if !spent.is_empty() && (delivered < spent.into_iter().sum() || tx.output.len() != 1) {
+            } else if !spent.is_empty()
+                && !is_forward(tx)
+                && (delivered < spent.into_iter().sum() || tx.output.len() != 1)
+            {
                 return Err(Violation::SweepBurntCoins(txid));
             }
         }
@@ -80,7 +83,7 @@ impl Checker {
         Ok(())
     }
 
-    /// Only a baton or a sweep's output holds users' money. A payout that was kept back can still waste a fee output.
+    /// Only a baton, a sweep's output or a forward's holds users' money. A payout that was kept back can still waste a fee output.
     fn moves_coins_to(&self, tx: &Transaction, epoch: Epoch) -> bool {
         tx.output.first().is_some_and(|output| self.epoch_of(&output.script_pubkey) == Some(epoch))
     }

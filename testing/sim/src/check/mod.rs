@@ -7,6 +7,7 @@
 mod books;
 mod elections;
 mod fees;
+mod forwards;
 mod freshness;
 mod payments;
 mod prices;
@@ -23,6 +24,7 @@ use replica::SyncState;
 use vault::Vault;
 
 pub(crate) use self::elections::Accomplice;
+pub(crate) use self::forwards::mined_forwards;
 use self::records::{audit_of, require};
 use crate::{Cluster, HostId, Users};
 
@@ -60,6 +62,8 @@ pub enum Violation {
     PaidUnsaved(Txid),
     #[error("deposit {0} was not credited once, or not in full")]
     WrongCredit(OutPoint),
+    #[error("forward {0} {1}")]
+    WrongForward(Txid, &'static str),
     #[error("the block at {0} has a price that no payout posted")]
     WrongPrice(Height),
     #[error("sweep {0} burns more than its fee outputs")]
@@ -133,6 +137,11 @@ impl Checker {
         self.offices.values()
     }
 
+    /// The sets that clients were told are safe to forget.
+    pub fn forgotten(&self) -> impl Iterator<Item = Epoch> {
+        self.forgotten.keys().copied()
+    }
+
     fn observe_blocks(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
         // Blocks are linked by hash, so agreeing on one is agreeing on all below it.
         let shared = chain.sealed().height.min(self.final_height());
@@ -182,7 +191,8 @@ impl Checker {
         let unsaved = users.withdrawals.iter().filter(|it| !self.is_saved(it.request.id())).count();
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
         let credits: usize = self.blocks.iter().map(|block| block.credited.len()).sum();
-        let uncredited = users.mined_deposits(cluster).count().abs_diff(credits);
+        let forwarded: usize = mined_forwards(cluster).map(|tx| chain::memo_amounts(&tx.output).len()).sum();
+        let uncredited = (users.mined_deposits(cluster).count() + forwarded).abs_diff(credits);
         let unready = cluster
             .honest_hosts()
             .filter_map(|host| cluster.sync_state(host))
@@ -198,6 +208,7 @@ impl Checker {
             (lagging, "hosts lack a seal"),
             (unsaved, "withdrawals are not saved"),
             (unpaid, "withdrawals are not paid"),
+            (self.unforwarded(cluster, users), "deposits can pay and are not forwarded"),
             (uncredited, "deposits are mined and not credited, or the reverse"),
         ];
         let stranded = || {
@@ -217,12 +228,14 @@ impl Checker {
     pub fn audit(&self, cluster: &Cluster, users: &Users) -> Result<(), Violation> {
         self.check_payments(cluster.signed(), cluster, users)?;
         self.check_sweeps(cluster.signed(), cluster, users)?;
+        self.check_forwards(cluster.signed(), users)?;
         self.check_forgotten(cluster)?;
         let records = self.records(cluster, users);
         let audit = audit_of(&records);
         self.check_credits(&audit, cluster, users)?;
         self.check_prices(&audit, cluster)?;
         require(promises::from_the_reserve(&audit, &records))?;
+        require(promises::forwarded_in_full(&audit, &records))?;
         require(promises::balanced(&audit, &records))?;
         require(promises::exactly_once(&audit, &records))?;
         require(promises::in_order(&audit))?;
@@ -234,6 +247,7 @@ impl Checker {
     /// was ever in use.
     pub fn check_fee_guarantees(&self, cluster: &Cluster, users: &Users) -> Result<f64, Violation> {
         self.check_sweeps(cluster.signed(), cluster, users)?;
+        self.check_forwards(cluster.signed(), users)?;
         self.check_forgotten(cluster)?;
         let records = self.records(cluster, users);
         let audit = audit_of(&records);

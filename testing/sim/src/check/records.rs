@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use api::{Candidate, Committee};
-use oracle::{Audit, Books, Promise, Records, Submitted, Totals, Verdict};
+use oracle::{AddressDeposit, Audit, Books, Promise, Records, Submitted, Totals, Verdict};
 use primitives::BasaltHeight;
 use replica::Replica;
 use vault::Vault;
@@ -23,6 +23,10 @@ impl Checker {
             refused: None,
             told_saved: Vec::new(),
         });
+        let address_deposits = users.depositors.payments.iter().map(|it| {
+            let cosign::Deposit { outpoint, account, max_fee, .. } = it.deposit;
+            (outpoint, AddressDeposit { epoch: it.vault.epoch(), account, max_fee })
+        });
         let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
         Records {
             basalt: basalt.map(|block| bitcoin::Block::clone(block)).collect(),
@@ -30,6 +34,7 @@ impl Checker {
             depth12: self.blocks.iter().map(|block| (block.height, cluster.now())).collect(),
             orders: users.withdrawals.iter().map(|it| it.payment.clone()).enumerate().collect(),
             submitted: submitted.enumerate().collect(),
+            address_deposits: address_deposits.collect(),
             committees: vec![("a host".into(), self.offices().map(committee).collect())],
             books: replicas.map(|replica| books(replica, cluster, users)).collect(),
             ..Records::new(cluster.genesis().clone())

@@ -45,6 +45,7 @@ pub struct Cluster {
     basalt: Basalt,
     signed: Vec<Signed>,
     kept_back_share: f64,
+    keeps_back_forwards: bool,
     /// The most withdrawals that any host has had under a seal.
     saved: Seq,
     incidents: Vec<Incident>,
@@ -58,6 +59,11 @@ pub(crate) struct Signed {
     pub(crate) tx: Arc<Transaction>,
     /// How many withdrawals were saved by then.
     pub(crate) saved: Seq,
+}
+
+/// Of the transactions that signers make, only a forward has a memo.
+pub(crate) fn is_forward(tx: &Transaction) -> bool {
+    chain::memo_entries(&tx.output).next().is_some()
 }
 
 /// What an operator would have been woken for.
@@ -103,6 +109,7 @@ impl Cluster {
             basalt: Basalt::new(ledger),
             signed: Vec::new(),
             kept_back_share: 0.0,
+            keeps_back_forwards: false,
             saved: Seq::ZERO,
             incidents: Vec::new(),
             fingerprint: DefaultHasher::new(),

@@ -8,7 +8,7 @@ use bitcoin::{Transaction, Txid};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::{Cluster, Signed};
+use super::{Cluster, Signed, is_forward};
 
 impl Cluster {
     /// From now on this share of the fully signed transactions never reaches Basalt. Their coordinators think that they did.
@@ -16,8 +16,14 @@ impl Cluster {
         self.kept_back_share = share;
     }
 
-    pub(super) fn is_kept_back(&mut self) -> bool {
-        self.kept_back_share > 0.0 && self.rng.random_bool(self.kept_back_share)
+    /// From now on no forward reaches Basalt, or else as many as of the other transactions.
+    pub fn keep_back_forwards(&mut self, all: bool) {
+        self.keeps_back_forwards = all;
+    }
+
+    pub(super) fn is_kept_back(&mut self, tx: &Transaction) -> bool {
+        self.keeps_back_forwards && is_forward(tx)
+            || self.kept_back_share > 0.0 && self.rng.random_bool(self.kept_back_share)
     }
 
     /// Those of the first `count` signed transactions that Basalt has not mined and still could, parents first.

@@ -8,6 +8,7 @@ use crate::seconds;
 
 fn fifteen_devices(topology: Topology) -> Trial {
     let mut trial = Trial::new(Topology { federation: FederationSize::FIFTEEN, followers: 0, ..topology }, 0);
+    trial.takes_address_deposits = true;
     trial.cluster.diverge(Divergence { estimate_spread: 1.0 / 9.0, mempool_lag_ms: 100 });
     trial
 }
@@ -25,7 +26,7 @@ fn what_was_kept_back_through_recycles_and_a_spike_in_fees_wrongs_nobody_when_it
     trial.replays = true;
     let summary = trial.finish().unwrap();
 
-    assert!(summary.recycles >= 2 && summary.deposits > 0);
+    assert!(summary.recycles >= 2 && summary.deposits > 0 && summary.forwarded > 0);
 }
 
 #[test]

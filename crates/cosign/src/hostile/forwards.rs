@@ -1,0 +1,56 @@
+//! Forwards that rob a depositor, or keep the others waiting.
+
+use primitives::{Key, Sats};
+use vault::{SpendPath, Tier};
+
+use super::attack::Attack;
+use super::attempt::Attempt;
+use super::theft::loot;
+use crate::coordinator::bid;
+use crate::deposits::pool::Pool;
+use crate::protocol::message::Terms;
+use crate::tx::deposit::Deposit;
+use crate::tx::forward::{self, ForwardTerms};
+use crate::tx::spend::Spend;
+use crate::view::chains::View;
+use crate::view::mempool::MempoolView;
+
+/// The account that stolen deposits are credited to.
+const THIEVES: Key = Key([0x10; 32]);
+
+/// The way to play `attack` now on one of the deposits that wait, if there is one. `nth` differs each time.
+pub(super) fn attempt(
+    view: &View,
+    mempool: &MempoolView,
+    pool: &Pool,
+    attack: Attack,
+    nth: usize,
+) -> Option<Attempt> {
+    let (from, deposits) = pool.by_set().pop_last()?;
+    let (vault, real) = (view.vault_of(from)?, *deposits.get(nth.checked_rem(deposits.len())?)?);
+    let script =
+        SpendPath::Script { tier: Tier::Normal, members: vault.leaf(Tier::Normal).most_members() as u8 };
+    let spend_path = if nth.is_multiple_of(3) { SpendPath::KeyPath } else { script };
+    let size = forward::size(vault, spend_path, 1);
+    let one_too_many = (real.max_fee + Sats(1)).saturating_sub(forward::charge(view, 1, Sats::ZERO));
+    let fair = bid::forward_rate(mempool).fee_for(size);
+    let (said, fee) = match attack {
+        Attack::Overcharge | Attack::RaiseLimit => {
+            (Deposit { max_fee: Sats::MAX, ..real }, one_too_many.max(fair))
+        }
+        Attack::Misname => (Deposit { account: THIEVES, ..real }, fair),
+        Attack::UnderpayForward => (real, view.genesis.params.replacement_rate.fee_for(size)),
+        _ => (real, fair),
+    };
+    let mut terms = ForwardTerms { from, deposits: vec![said], spend_path, fee };
+    let mut spend = forward::build(view, &terms).ok()?;
+    if matches!(attack, Attack::Overcharge | Attack::Redirect) {
+        let (connector, mut outputs) = (spend.tx.input.first()?.previous_output, spend.tx.output);
+        if attack == Attack::Redirect {
+            outputs.first_mut()?.script_pubkey = loot();
+        }
+        terms.deposits = vec![real];
+        spend = Spend::forward(vault, spend_path, (connector, crate::CONNECTOR), &[real], outputs, size);
+    }
+    Some(Attempt::new(view, attack, Terms::Forward(terms), spend))
+}

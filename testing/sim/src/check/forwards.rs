@@ -1,0 +1,148 @@
+//! No forward that was ever signed wrongs a depositor or the reserve, and every deposit that can pay is forwarded.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{Transaction, TxOut, Txid};
+use oracle::{CONNECTOR, Commitment};
+use primitives::{Epoch, Sats};
+use vault::RECLAIM_AFTER_BLOCKS;
+
+use super::{Checker, Violation};
+use crate::cluster::{Signed, is_forward};
+use crate::depositors::Payment;
+use crate::{Cluster, Users};
+
+/// A forward of one deposit by the script of a simulated set, with room for an estimate that is too high.
+const LONE_FORWARD_VBYTES: u64 = 1_200;
+const FORWARDING_SETS: usize = 7;
+const FORWARD_UNTIL_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
+
+impl Checker {
+    /// Signers take a coordinator's word for a deposit, so a wrong forward may be signed. It must then be one that Basalt rejects.
+    pub(super) fn check_forwards(&self, signed: &[Signed], users: &Users) -> Result<(), Violation> {
+        let payments =
+            BTreeMap::from_iter(users.depositors.payments.iter().map(|it| (it.deposit.outpoint, it)));
+        let by_txid = BTreeMap::from_iter(signed.iter().map(|it| (it.txid, &it.tx)));
+        for Signed { txid, tx, .. } in signed {
+            let inputs = || tx.input.iter().map(|input| input.previous_output);
+            let deposits = Vec::from_iter(inputs().filter_map(|input| payments.get(&input).copied()));
+            if deposits.is_empty() && !is_forward(tx) {
+                continue;
+            }
+            let connector =
+                inputs().next().and_then(|it| by_txid.get(&it.txid)?.output.get(it.vout as usize));
+            let spent =
+                Vec::from_iter(connector.cloned().into_iter().chain(deposits.iter().map(|it| it.output())));
+            let is_rejected = || spent.len() == tx.input.len() && !basalt::verify_input(tx, &spent, 0);
+            if let Some(flaw) = flaw_of(tx, connector, &deposits).filter(|_| !is_rejected()) {
+                return Err(Violation::WrongForward(*txid, flaw));
+            }
+        }
+        Ok(())
+    }
+
+    /// How many mined payments wait although their sets forward, and they could pay for a forward of their own.
+    pub(super) fn unforwarded(&self, cluster: &Cluster, users: &Users) -> usize {
+        let (ledger, params) = (cluster.ledger(), &cluster.genesis().params);
+        let payouts = Vec::from_iter(mined(cluster).filter_map(|(_, tx)| Some((tx, Commitment::of(tx)?))));
+        let holders = payouts.iter().filter_map(|(tx, _)| self.epoch_of(&tx.output.first()?.script_pubkey));
+        let holders = BTreeSet::from_iter(holders.chain([Epoch::ZERO]));
+        let deposit_fee =
+            payouts.last().map_or(params.opening_deposit_fee, |(_, it)| Sats(it.deposit_fee.into()));
+        let charge =
+            Sats::from(ledger.market_rate().fee(LONE_FORWARD_VBYTES)) + deposit_fee + params.account_fee;
+        let is_due = |payment: &&Payment| {
+            payment.confirmations(cluster).is_some_and(|depth| depth <= FORWARD_UNTIL_BLOCKS)
+                && payment.deposit.max_fee.min(payment.deposit.amount) > charge
+                && holders.iter().rev().take(FORWARDING_SETS).any(|&epoch| epoch == payment.vault.epoch())
+        };
+        users.depositors.payments.iter().filter(is_due).count()
+    }
+}
+
+/// The forwards that Basalt has mined.
+pub(crate) fn mined_forwards(cluster: &Cluster) -> impl Iterator<Item = &Transaction> {
+    mined(cluster).map(|(_, tx)| tx).filter(|tx| is_forward(tx))
+}
+
+/// Each signed transaction that Basalt has mined, once, parents first.
+fn mined(cluster: &Cluster) -> impl Iterator<Item = (Txid, &Transaction)> {
+    let mut seen = BTreeSet::new();
+    let mined = cluster.signed().iter().filter(|it| cluster.ledger().locate(&it.txid).is_some());
+    mined.filter(move |it| seen.insert(it.txid)).map(|it| (it.txid, &*it.tx))
+}
+
+fn flaw_of(tx: &Transaction, connector: Option<&TxOut>, deposits: &[&Payment]) -> Option<&'static str> {
+    let entries = Vec::from_iter(chain::memo_entries(&tx.output));
+    let ([merged, next, _], Some(connector)) = (&tx.output[..], connector) else {
+        return Some("lacks a connector or an output");
+    };
+    let named = || deposits.iter().map(|payment| payment.deposit).zip(&entries);
+    let rules = [
+        (
+            tx.input.len() == deposits.len() + 1 && connector.value == CONNECTOR.into(),
+            "spends more of the vault than a connector",
+        ),
+        (next == connector && merged.script_pubkey == connector.script_pubkey, "does not pay its own set"),
+        (
+            entries.len() == deposits.len() && named().all(|(paid, entry)| paid.account == entry.0),
+            "names the wrong accounts",
+        ),
+        (
+            named().all(|(paid, entry)| {
+                paid.amount.checked_sub(entry.1).is_some_and(|charge| charge <= paid.max_fee)
+            }),
+            "charges a deposit above its limit",
+        ),
+        (
+            entries.iter().map(|entry| entry.1).sum::<Sats>() <= merged.value.into(),
+            "names more than it brings",
+        ),
+    ];
+    rules.into_iter().find_map(|(holds, flaw)| (!holds).then_some(flaw))
+}
+
+#[cfg(test)]
+mod tests {
+    use primitives::Millis;
+
+    use super::*;
+    use crate::{Topology, Trial};
+
+    /// A run in which every forward was kept back.
+    fn kept_back() -> Trial {
+        let mut trial = Trial::new(Topology { epoch_blocks: 1_000, ..Topology::default() }, 0);
+        trial.takes_address_deposits = true;
+        trial.cluster.keep_back_forwards(true);
+        trial.work_for(Millis(15_000)).unwrap();
+        trial
+    }
+
+    #[test]
+    fn a_forward_is_held_to_what_its_depositors_asked_for_even_if_it_is_never_mined() {
+        let Trial { cluster, mut users, checker, .. } = kept_back();
+        let forward = cluster.signed().iter().find(|it| is_forward(&it.tx)).unwrap();
+        let (_, named) = chain::memo_entries(&forward.tx.output).next().unwrap();
+        let is_first = |it: &Payment| it.deposit.outpoint == forward.tx.input[1].previous_output;
+        let place = users.depositors.payments.iter().position(is_first).unwrap();
+        let real = users.depositors.payments[place].deposit;
+        let mut verdict = |deposit| {
+            users.depositors.payments[place].deposit = deposit;
+            checker.check_forwards(cluster.signed(), &users)
+        };
+        let wrong = |flaw| Err(Violation::WrongForward(forward.txid, flaw));
+
+        assert_eq!(verdict(real), Ok(()));
+        let max_fee = real.amount.saturating_sub(named + Sats(1));
+        assert_eq!(verdict(cosign::Deposit { max_fee, ..real }), wrong("charges a deposit above its limit"));
+        let account = chain::testing::account(0).key();
+        assert_eq!(verdict(cosign::Deposit { account, ..real }), wrong("names the wrong accounts"));
+    }
+
+    #[test]
+    fn a_calm_in_which_no_forward_is_mined_does_not_finish() {
+        let Err(Violation::Unfinished(left)) = kept_back().finish() else { panic!("it must not finish") };
+
+        assert!(left.contains("not forwarded"), "{left}");
+    }
+}

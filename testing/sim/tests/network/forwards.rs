@@ -1,0 +1,58 @@
+//! Payments to deposit addresses, when their node loses its disk and when devices turn on them.
+
+use cosign::Refusal;
+use cosign::hostile::Attack;
+use primitives::Sats;
+use sim::{HostId, Topology, Trial};
+use store::MemoryStore;
+
+use crate::{run_until, seconds};
+
+#[test]
+fn a_payment_whose_node_was_wiped_is_credited_once_it_is_announced_to_another() {
+    let mut trial = Trial::new(Topology::default(), 0);
+    let (cluster, depositors) = (&mut trial.cluster, &mut trial.users.depositors);
+    let host = cluster.followers().next().unwrap();
+    run_until(cluster, |cluster| {
+        cluster.replica(host).is_some_and(|it| it.custody().home().is_some()) && cluster.is_ready(host)
+    });
+    depositors.pay(cluster, host, 0, Sats(1_000_000), Sats(50_000));
+    cluster.swap_disk(host, &MemoryStore::default());
+    cluster.start(host);
+    let height = cluster.ledger().height();
+    run_until(cluster, |cluster| cluster.ledger().height() > height + 1);
+
+    assert_eq!(trial.finish().unwrap().forwarded, 1);
+    assert_eq!(trial.users.depositors.announced, 1);
+}
+
+#[test]
+fn forwards_that_were_kept_back_for_a_week_race_with_reclaims_and_credit_nobody_twice() {
+    let mut trial = Trial::new(Topology::default(), 0);
+
+    assert!(trial.outlast_deposits().unwrap().reclaimed > 0);
+}
+
+#[test]
+fn a_forward_that_was_kept_back_is_dead_by_the_time_that_its_set_is_safe_to_forget() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 25, ..Topology::default() }, 0);
+
+    assert!(trial.outlast_set().unwrap().forgotten > 0);
+}
+
+#[test]
+fn a_hostile_coordinator_can_hog_the_connector_and_steal_no_deposit() {
+    let (mut trial, host) = (Trial::new(Topology::default(), 0), HostId(0));
+    trial.takes_address_deposits = true;
+    trial.cluster.compromise(host);
+    trial.work_for(seconds(40)).unwrap();
+
+    assert!(trial.finish().unwrap().forwarded > 10);
+    let scores = trial.cluster.replica(host).unwrap().attack_scores().unwrap();
+    for attack in Attack::DEPOSIT_THEFTS {
+        assert!(scores[&attack].tried > 0 && scores[&attack].succeeded == 0, "{attack:?}: {scores:?}");
+    }
+    assert!(scores[&Attack::Overcharge].was_refused(Refusal::OverBudget));
+    assert!(scores[&Attack::Redirect].was_refused(Refusal::DifferentTransaction));
+    assert!(scores[&Attack::HogConnector].succeeded > 0);
+}
