@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use lab::report::{Figures, Report};
+use lab::report::{AddressDeposits, Figures, Report};
 
 use super::generate::Recipe;
 use super::scenario::{self, Setup};
@@ -78,6 +78,7 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
         line("recycle_following_cpu_seconds", decimal(Some(cpu.following_seconds)));
         line("recycle_bare_cpu_seconds", decimal(Some(cpu.bare_seconds)));
     }
+    figures.address_deposits.into_iter().for_each(print_deposits);
     let service = figures.service;
     line("busy_answers", Some(service.busy_answers));
     line("ready_percent", decimal(Some(100.0 * service.ready_polls as f64 / service.polls.max(1) as f64)));
@@ -114,6 +115,17 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
     line("max_wait_blocks", wait_blocks.map(|wait| wait.max));
     line("p99_wait_blocks", wait_blocks.map(|wait| wait.p99));
     line("promises_held", Some(passed));
+}
+
+fn print_deposits(deposits: AddressDeposits) {
+    line("address_deposits", Some(deposits.paid));
+    line("address_deposits_credited", Some(deposits.credited));
+    line("address_deposits_announced", Some(deposits.announced));
+    line("p50_deposit_wait_blocks", deposits.wait_blocks.map(|wait| wait.p50));
+    line("max_deposit_wait_blocks", deposits.wait_blocks.map(|wait| wait.max));
+    line("forwards", Some(deposits.forwards));
+    line("vbytes_to_forward", Some(deposits.forward_vbytes.0));
+    line("vbytes_to_forward_and_recycle", Some(deposits.forward_vbytes.0 + deposits.recycle_vbytes.0));
 }
 
 fn line(name: &str, value: Option<impl Display>) {

@@ -103,6 +103,8 @@ pub(super) enum Kind {
     LongRun,
     /// The usual load for many epochs, with each device and each pool down 3% of the time.
     Outages,
+    /// A day of 6,000 deposits by address and its recycle, with each device and each pool down 3% of the time.
+    Deposits,
 }
 
 impl Recipe {
@@ -129,6 +131,7 @@ impl Size {
             Kind::Recycle => Preset::Recycle,
             Kind::LongRun => Preset::LongRun,
             Kind::Outages => Preset::Outages,
+            Kind::Deposits => Preset::Deposits,
         };
         let &Self { outputs, keys, accounts, epoch_blocks, epochs, load, flat, .. } = self;
         let scale = Scale {

@@ -1,8 +1,9 @@
 //! What the lab notes down while a run goes on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
+use oracle::AddressDeposit;
 use primitives::Millis;
 use serde::Serialize;
 
@@ -15,8 +16,12 @@ pub struct Notes {
     pub warnings: Vec<String>,
     /// Answers of nodes that were seen to be wrong during the run.
     pub wrong_answers: Vec<String>,
-    /// The output that each event paid to the vault.
+    /// The output that each event paid to the vault or to a deposit address.
     pub deposits: BTreeMap<usize, OutPoint>,
+    /// Those of them that paid a deposit address.
+    pub address_deposits: BTreeMap<OutPoint, AddressDeposit>,
+    /// Those of them that their clients announced.
+    pub announced: BTreeSet<OutPoint>,
     /// How the nodes held up.
     pub service: Availability,
 }

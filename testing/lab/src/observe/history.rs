@@ -9,6 +9,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use anyhow::Context;
 use api::{ErrorCode, State, Status, SyncState};
 use bitcoin::{OutPoint, Script};
+use oracle::AddressDeposit;
 use primitives::{Bech32Key, Epoch, Height, Millis, RequestId, Sats, Seq};
 use serde::Serialize;
 
@@ -89,6 +90,12 @@ pub(crate) enum Entry<'a> {
         epoch: Epoch,
         script: &'a Script,
         output: OutPoint,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        max_fee: Option<Sats>,
+    },
+    Announced {
+        node: NodeId,
+        output: OutPoint,
     },
     Fault {
         event: usize,
@@ -157,8 +164,14 @@ impl History {
         }
         // The time is read under the lock, so that the lines are in its order.
         let mut inner = self.lock();
-        if let Entry::Deposit { event, output, .. } = entry {
+        if let Entry::Deposit { event, output, account, epoch, max_fee, .. } = entry {
             inner.notes.deposits.insert(event, output);
+            if let Some((Bech32Key(account), max_fee)) = account.zip(max_fee) {
+                inner.notes.address_deposits.insert(output, AddressDeposit { epoch, account, max_fee });
+            }
+        }
+        if let Entry::Announced { output, .. } = entry {
+            inner.notes.announced.insert(output);
         }
         if let Entry::Answer { code: Some(ErrorCode::Busy), .. } = entry {
             inner.notes.service.busy_answers += 1;

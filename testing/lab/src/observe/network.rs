@@ -11,6 +11,7 @@ use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::watch;
+use vault::{Federation, Member, SignerSet};
 
 use super::history::History;
 use crate::cluster::{Cluster, Keyring, NodeId};
@@ -115,6 +116,14 @@ impl Network {
     /// How long `blocks` Larkspur blocks take on average.
     pub(crate) fn blocks_time(&self, blocks: u64) -> Duration {
         self.genesis.real_time(self.genesis.params.block_seconds.saturating_mul(blocks)).into()
+    }
+
+    /// The signer set that a node has described.
+    pub(crate) fn signers_of(&self, office: &Committee) -> Option<SignerSet> {
+        let members = office.members.iter().map(|member| Member { key: member.key, weight: member.weight });
+        let first = &self.genesis.federation;
+        let devices = Federation::new(office.devices.clone(), first.threshold(), first.emergency_threshold());
+        SignerSet::new(office.epoch, devices.ok()?, members.collect(), office.deadline).ok()
     }
 
     /// Any honest node that has not failed us lately, or else any honest node at all.

@@ -6,7 +6,9 @@ use serde::Serialize;
 
 use super::roles::{Roles, usage_by_role};
 use super::stats::{chain_hours, ratio};
-use super::{NetworkFigures, Percentiles, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs};
+use super::{
+    AddressDeposits, NetworkFigures, Percentiles, Recycle, RecycleCpu, Reserve, RoleUsage, Term, costs,
+};
 use crate::evidence::{Analysis, Availability, Evidence, Recovery, WithdrawalOutcome};
 use oracle::{Election, Spend, VaultHistory};
 use primitives::{BasaltHeight, Sats};
@@ -44,12 +46,14 @@ pub struct Figures {
     pub vbytes_per_withdrawal: Option<f64>,
     /// What those payouts paid Basalt, over the market rate times their size.
     pub payout_fees_over_market: Option<f64>,
-    /// The same for every vault spend of the run, sweeps included.
+    /// The same for every vault spend of the run, sweeps and forwards included.
     pub fees_over_market: Option<f64>,
     /// The size of all the sweeps of the run, for each coin that they moved.
     pub vbytes_per_swept_coin: Option<f64>,
     /// All that the vault paid Basalt.
     pub fees_paid: Sats,
+    /// The payments to deposit addresses, if there were any.
+    pub address_deposits: Option<AddressDeposits>,
     /// How the fee reserve fared.
     pub reserve: Reserve,
     /// The most payments in one Basalt block.
@@ -172,7 +176,8 @@ impl Figures {
             vbytes_per_swept_coin: vbytes_per_swept_coin(history),
             payout_fees_over_market: over_market(analysis, payouts()),
             fees_over_market: over_market(analysis, history.spends.iter()),
-            fees_paid: history.spends.iter().map(|spend| spend.fee).sum(),
+            fees_paid: history.spends.iter().filter(|spend| spend.deposits == 0).map(|spend| spend.fee).sum(),
+            address_deposits: AddressDeposits::of(evidence, analysis),
             reserve: Reserve::of(evidence, analysis),
             most_payments_in_a_block: by_block.into_values().max().unwrap_or(0),
             during_recycle: recycles.first().and_then(|first| Waits::during(first, evidence, analysis)),
@@ -204,7 +209,7 @@ fn of_busiest_account<'a>(
 }
 
 fn vbytes_per_swept_coin(history: &VaultHistory) -> Option<f64> {
-    let is_sweep = |spend: &&Spend| spend.baton_to.is_none();
+    let is_sweep = |spend: &&Spend| spend.is_sweep();
     let coins = history.coins.values().filter_map(|coin| history.spender(coin)).filter(is_sweep).count();
     ratio(history.spends.iter().filter(is_sweep).map(|sweep| sweep.size.0 as f64).sum(), coins as f64)
 }

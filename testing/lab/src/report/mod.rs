@@ -1,6 +1,7 @@
 //! The verdict and the figures of a run, for programs and for people.
 
 mod costs;
+mod deposits;
 mod figures;
 mod files;
 mod html;
@@ -13,6 +14,7 @@ mod stats;
 mod summary;
 
 pub use costs::{RecycleCpu, Term};
+pub use deposits::AddressDeposits;
 pub use figures::{Figures, Waits};
 pub(crate) use files::write;
 pub use network::NetworkFigures;

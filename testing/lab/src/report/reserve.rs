@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use oracle::Spend;
 use primitives::Sats;
 use serde::Serialize;
 
@@ -42,9 +43,10 @@ impl Reserve {
         let reserves: Vec<Sats> =
             reserves.into_values().map(|reserve| Sats(reserve.try_into().unwrap_or(0))).collect();
 
-        let cost = |is_payout| history.spends.iter().filter(move |it| it.baton_to.is_some() == is_payout);
-        let [cost_of_payouts, cost_of_sweeps] =
-            [true, false].map(|kind| cost(kind).map(|it| it.fee).sum::<Sats>());
+        let cost = |is_kind: fn(&Spend) -> bool| {
+            history.spends.iter().filter(|it| is_kind(it)).map(|it| it.fee).sum::<Sats>()
+        };
+        let (cost_of_payouts, cost_of_sweeps) = (cost(|it| it.baton_to.is_some()), cost(Spend::is_sweep));
         let deposits = history.coins.values().filter(|coin| !coin.deposits.is_empty());
         let deposited = deposits.map(|coin| coin.value).sum::<Sats>();
         let paid_by_deposits = deposited.saturating_sub(claims.made.values().sum());

@@ -8,7 +8,6 @@ use bitcoin::Txid;
 use primitives::{BasaltHeight, Height};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use vault::{Federation, Member, SignerSet};
 
 use super::Phase;
 use super::early_end::HURRIED_BLOCK_SECONDS;
@@ -39,6 +38,8 @@ pub(super) struct FinalState {
     pub(super) endpoint: Endpoint,
     pub(super) status: Status,
     pub(super) vault: VaultSummary,
+    /// How many payments to deposit addresses are so small that they may or may not be forwarded.
+    small_deposits: usize,
 }
 
 /// Where the three clocks stood at some moment.
@@ -59,6 +60,7 @@ impl Player {
         let (mut last_block, mut done_since, mut halted_since) = (countdown, None, None);
         let (mut hurried, hurry_every) =
             (countdown.instant, self.network.genesis.real_time(HURRIED_BLOCK_SECONDS));
+        let mut forwarded = 0;
         let mut replacing = (self.replacements.left(), countdown.instant);
         loop {
             self.keep_house();
@@ -68,6 +70,10 @@ impl Player {
             }
             if replacing.0 != self.replacements.left() {
                 (replacing, countdown) = ((self.replacements.left(), now.instant), now);
+            }
+            // A set forwards only so many deposits in a block, so a burst of them can outlast short epochs.
+            if std::mem::replace(&mut forwarded, self.background.address_deposits().forwarded()) < forwarded {
+                countdown = now;
             }
             if self.cut_at.is_some() && now.instant - hurried >= Duration::from_millis(hurry_every.0) {
                 hurried = now.instant;
@@ -150,14 +156,7 @@ impl Player {
     }
 
     fn needs_the_deadline(&self, office: &Committee) -> bool {
-        let members = office.members.iter().map(|member| Member { key: member.key, weight: member.weight });
-        let first = &self.network.genesis.federation;
-        Federation::new(office.devices.clone(), first.threshold(), first.emergency_threshold())
-            .ok()
-            .and_then(|devices| {
-                SignerSet::new(office.epoch, devices, members.collect(), office.deadline).ok()
-            })
-            .is_some_and(|signers| self.cluster.needs_the_deadline(&signers))
+        self.network.signers_of(office).is_some_and(|signers| self.cluster.needs_the_deadline(&signers))
     }
 
     /// Why the signing has stopped, if too few devices are free of alarms for it to go on.
@@ -173,12 +172,15 @@ impl Player {
         Some(format!("signing has stopped: {}", alarm.message))
     }
 
-    /// The front runner's last word, if the queue is empty and no old address holds a coin worth sweeping.
+    /// The front runner's last word, if the queue is empty, no old address holds a coin worth sweeping, and no deposit address holds
+    /// one worth forwarding.
     async fn closing(&self) -> Result<FinalState, String> {
         if let Some(alarm) = self.alarm() {
             return Err(alarm);
         }
         let (background, unsaved) = (self.background.unfinished(), self.clients.unsaved());
+        let deposits = timeout(CATCH_UP, self.background.address_deposits().waiting()).await;
+        let deposits = deposits.ok().and_then(Result::ok).ok_or("Basalt cannot be read")?;
         let (endpoint, _) = self.network.front_runner().ok_or("no node answers")?;
         let status =
             self.network.status(&endpoint).await.ok_or("the node that is furthest along does not answer")?;
@@ -193,6 +195,12 @@ impl Player {
 
         let unpaid = status.withdrawals.recorded.saturating_sub(status.withdrawals.paid);
         let coins: usize = old().map(|address| address.coins_worth_sweeping).sum();
+        let uncredited = deposits.last_forward.map_or(0, |height| {
+            vault
+                .deposits
+                .saturating_sub(vault.deposits_credited)
+                .max((status.basalt_height < Some(height)).into())
+        });
         for (count, what) in [
             (background as u64, "events are still under way"),
             (self.replacements.left() as u64, "devices are not replaced"),
@@ -200,16 +208,21 @@ impl Player {
             (unpaid, "withdrawals are not paid"),
             (handing_over.into(), "handover is not mined"),
             (coins as u64, "coins at old addresses are worth sweeping"),
+            (deposits.due as u64, "deposits are not forwarded"),
+            (uncredited, "deposits are not credited"),
         ] {
             if count > 0 {
                 return Err(format!("{count} {what}{why}"));
             }
         }
-        Ok(FinalState { endpoint, status, vault })
+        Ok(FinalState { endpoint, status, vault, small_deposits: deposits.small })
     }
 
     /// What is still worth a short wait, since it makes for books and committees that are easier to audit.
-    async fn loose_end(&self, FinalState { status, vault, .. }: &FinalState) -> Option<String> {
+    async fn loose_end(
+        &self,
+        FinalState { status, vault, small_deposits, .. }: &FinalState,
+    ) -> Option<String> {
         let mempool = self.network.basalt.rpc::<BTreeSet<Txid>>("getrawmempool", json!([]));
         let mempool = timeout(CATCH_UP, mempool).await.ok()?.ok()?;
         let unmined = self.background.deposits_sent().iter().filter(|txid| mempool.contains(*txid)).count();
@@ -218,6 +231,7 @@ impl Player {
         let elected = status.election_rates.elected > status.office;
         [
             (uncredited, "deposits are not credited"),
+            (*small_deposits as u64, "small deposits are not forwarded"),
             (old.map(|address| address.coins as u64).sum(), "small coins are at old addresses"),
             (elected.into(), "elected committee is not in office"),
             (self.laggards(status) as u64, "nodes are catching up"),

@@ -84,6 +84,7 @@ impl Player {
             larkspur,
             orders,
             submitted,
+            address_deposits: notes.address_deposits.clone(),
             replaced,
             committees: committees.into_iter().map(|(node, list)| (node.to_string(), list)).collect(),
             books: Vec::from_iter(books),

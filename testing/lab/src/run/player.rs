@@ -18,7 +18,7 @@ use crate::faults::injector::{self, FaultInjector};
 use crate::observe::network::Network;
 use crate::observe::recovery;
 use crate::observe::watcher;
-use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Order, Scenario};
+use crate::scenario::{Action, ChainTime, Ledger, OPENING_MARKET_RATE, Order, Scenario, Via};
 use crate::users::clients::Clients;
 use crate::users::depositors::Deposit;
 use crate::users::operators::Operators;
@@ -167,10 +167,10 @@ impl Player {
             }
             Action::Transfer { account, to, sats } => self.clients.transfer(event, account, to, sats),
             Action::Advertise { account } => self.clients.advertise(event, account),
-            Action::Deposit { account, sats, epoch_lag } => {
-                self.deposit(event, Some(self.network.keyring.account(account).key()), sats, epoch_lag);
+            Action::Deposit { account, sats, epoch_lag, via } => {
+                self.deposit(event, Some(self.network.keyring.account(account).key()), sats, epoch_lag, via);
             }
-            Action::TopUp { sats } => self.deposit(event, None, sats, 0),
+            Action::TopUp { sats } => self.deposit(event, None, sats, 0, Via::Memo),
             Action::Feerate { sat_per_vb } => {
                 self.market = sat_per_vb;
                 self.background.control_basalt(event);
@@ -196,9 +196,9 @@ impl Player {
     }
 
     /// Depositors never bump a fee, so one who would be left behind for good by the market outbids it now.
-    fn deposit(&self, event: usize, account: Option<Key>, sats: Sats, epoch_lag: u32) {
+    fn deposit(&self, event: usize, account: Option<Key>, sats: Sats, epoch_lag: u32, via: Via) {
         let rate = Rate::try_from(self.closing_market).ok().filter(|_| self.closing_market > self.market);
-        self.background.deposit(Deposit { event, account, sats, epoch_lag, rate });
+        self.background.deposit(Deposit { event, account, sats, epoch_lag, via, rate });
     }
 
     fn sabotage(&mut self, event: usize, action: &Action) {

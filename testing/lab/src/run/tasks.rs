@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use crate::faults::forks::ForkMiner;
 use crate::observe::network::Network;
 use crate::scenario::{Action, Ledger, Scenario};
+use crate::users::address_deposits::AddressDeposits;
 use crate::users::clients::Clients;
 use crate::users::depositors::{self, Deposit};
 use crate::users::fill;
@@ -37,6 +38,7 @@ struct Work {
     scenario: Arc<Scenario>,
     unfinished: AtomicUsize,
     deposits_sent: Mutex<Vec<Txid>>,
+    address_deposits: Arc<AddressDeposits>,
 }
 
 impl Tasks {
@@ -52,7 +54,9 @@ impl Tasks {
             scenario: scenario.clone(),
             unfinished,
             deposits_sent,
+            address_deposits: Arc::new(AddressDeposits::new(network.clone(), scenario.max_deposit_fee())),
         });
+        tasks.spawn(work.address_deposits.clone().look_after());
         let (deposits, forks, controls) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
         tasks.spawn(work.clone().make_deposits(deposits.1));
         tasks.spawn(work.clone().make_forks(forks.1, seed));
@@ -97,6 +101,10 @@ impl Tasks {
         self.work.deposits_sent.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
+    pub(super) fn address_deposits(&self) -> &AddressDeposits {
+        &self.work.address_deposits
+    }
+
     fn enqueue<T>(&self, queue: &UnboundedSender<T>, task: T) {
         self.work.unfinished.fetch_add(1, Ordering::SeqCst);
         // The workers last as long as the run. If one did not, its tasks would show as unfinished.
@@ -108,7 +116,7 @@ impl Work {
     async fn make_deposits(self: Arc<Self>, mut queue: UnboundedReceiver<Deposit>) {
         let mut due = Vec::new();
         while let count @ 1.. = queue.recv_many(&mut due, MAX_DEPOSITS_AT_ONCE).await {
-            let sent = depositors::pay(&self.network, std::mem::take(&mut due)).await;
+            let sent = depositors::pay(&self.network, &self.address_deposits, std::mem::take(&mut due)).await;
             self.deposits_sent.lock().unwrap_or_else(PoisonError::into_inner).extend(sent);
             self.unfinished.fetch_sub(count, Ordering::SeqCst);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::ScriptBuf;
 use chain::{Params, Tariff};
-use primitives::{FeeRate, Sats};
+use primitives::{FeeRate, Sats, VBytes};
 
 use super::{AccountId, Action, OPENING_MARKET_RATE, Scenario};
 
@@ -13,6 +13,9 @@ pub const LEAST_MAX_FEE: Sats = Sats(2_000);
 
 /// The price is up to twice the market fee rate while the reserve is low, and estimates overshoot when blocks are full.
 const PRICE_OVER_MARKET: f64 = 4.0;
+
+/// More than a forward of one deposit by the largest script, together with the input that later spends its output.
+pub(crate) const LONE_FORWARD: VBytes = VBytes(2_200);
 
 /// Clients follow the price through this many doublings, which is a longer queue than Basalt pays in ten blocks. Past
 /// that they wait for it to shorten.
@@ -77,7 +80,12 @@ impl Scenario {
         }
     }
 
-    fn highest_fee(&self, withdrawals: u64) -> Sats {
+    /// The limit that clients put in their deposit addresses. It pays for a forward of one deposit at any rate that the run can reach.
+    pub(crate) fn max_deposit_fee(&self) -> Sats {
+        self.highest_price().fee_for(LONE_FORWARD) + self.fee_params().opening_deposit_fee
+    }
+
+    fn highest_price(&self) -> FeeRate {
         let markets = self.events.iter().filter_map(|event| match event.action {
             Action::Feerate { sat_per_vb } | Action::Fill { sat_per_vb, .. } => Some(sat_per_vb),
             _ => None,
@@ -85,13 +93,14 @@ impl Scenario {
         let price = markets.fold(OPENING_MARKET_RATE, f64::max)
             * PRICE_OVER_MARKET
             * (1.0 + self.fee_market.estimate_spread);
+        FeeRate::from_sat_per_kvb((price * 1000.0) as u64)
+    }
+
+    fn highest_fee(&self, withdrawals: u64) -> Sats {
         let params = self.fee_params();
         let longest =
             params.free_backlog.saturating_add(params.backlog_per_doubling.saturating_mul(DOUBLINGS));
-        let tariff = Tariff {
-            price: FeeRate::from_sat_per_kvb((price * 1000.0) as u64),
-            backlog: withdrawals.min(longest),
-        };
+        let tariff = Tariff { price: self.highest_price(), backlog: withdrawals.min(longest) };
         tariff.withdrawal_fee(&params, &ScriptBuf::new().to_p2wsh())
     }
 }

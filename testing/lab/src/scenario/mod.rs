@@ -12,11 +12,12 @@ mod validate;
 mod who;
 
 pub use error::BadScenario;
+pub(crate) use funding::LONE_FORWARD;
 pub use funding::{Funding, LEAST_MAX_FEE};
 pub use parse::Parsed;
 pub use recipient::{Kind, Recipient};
 pub use types::{
     AccountId, Action, BLOCK_SECONDS, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
-    FederationSize, FeeMarket, Ledger, Limit, OPENING_MARKET_RATE, Order, Scenario,
+    FederationSize, FeeMarket, Ledger, Limit, OPENING_MARKET_RATE, Order, Scenario, Via,
 };
 pub use who::Who;

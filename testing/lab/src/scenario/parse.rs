@@ -9,7 +9,7 @@ use super::generate::Background;
 use super::who::Several;
 use super::{
     AccountId, Action, BadScenario, ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, Event,
-    FederationSize, FeeMarket, Kind, Ledger, Limit, Recipient, Scenario, Who,
+    FederationSize, FeeMarket, Kind, Ledger, Limit, Recipient, Scenario, Via, Who,
 };
 
 /// So that a file with a comment on every event does not bury the terminal.
@@ -148,6 +148,7 @@ struct Fields {
     kind: Option<Kind>,
     sats: Option<Sats>,
     epoch_lag: Option<u32>,
+    via: Option<Via>,
     producer: Option<usize>,
     share: Option<f64>,
     sat_per_vb: Option<f64>,
@@ -176,9 +177,12 @@ impl Fields {
                 Action::Transfer { account: account?, to: AccountId(self.to.ok_or("to")?), sats: sats? }
             }
             Verb::Advertise => Action::Advertise { account: account? },
-            Verb::Deposit => {
-                Action::Deposit { account: account?, sats: sats?, epoch_lag: self.epoch_lag.unwrap_or(0) }
-            }
+            Verb::Deposit => Action::Deposit {
+                account: account?,
+                sats: sats?,
+                epoch_lag: self.epoch_lag.unwrap_or(0),
+                via: self.via.unwrap_or_default(),
+            },
             Verb::TopUp => Action::TopUp { sats: sats? },
             Verb::Hashrate => Action::Hashrate {
                 producer: self.producer.ok_or("producer")?,

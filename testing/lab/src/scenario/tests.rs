@@ -28,6 +28,7 @@ fn every_event_survives_being_written_and_read_again() {
     let events = json!([
         withdraw(7, 5_000),
         {"at": 15.5, "do": "deposit", "account": 1, "sats": 9_000, "epoch_lag": 2},
+        {"at": 15.5, "do": "deposit", "account": 1, "sats": 9_000, "epoch_lag": 0, "via": "address"},
         {"at": 16, "do": "top_up", "sats": 9_000},
         {"at": 16, "do": "hashrate", "producer": 1, "share": 0.9},
         {"at": 16, "do": "feerate", "sat_per_vb": 2.5},

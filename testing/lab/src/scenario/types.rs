@@ -141,7 +141,13 @@ pub enum Action {
     /// `account` pays to advertise its key, which mines nothing.
     Advertise { account: AccountId },
     /// A Basalt payment for `account`, to the address of `epoch_lag` epochs ago.
-    Deposit { account: AccountId, sats: Sats, epoch_lag: u32 },
+    Deposit {
+        account: AccountId,
+        sats: Sats,
+        epoch_lag: u32,
+        #[serde(skip_serializing_if = "Via::is_memo")]
+        via: Via,
+    },
     /// A plain Basalt payment to the vault, which feeds the fee reserve.
     TopUp { sats: Sats },
     /// The hashrate of key `producer` becomes `share`.
@@ -190,6 +196,23 @@ pub enum Action {
     AcceptPace,
     /// A new key on a new process is proposed for a device's seat, and every operator approves.
     ReplaceDevice { who: Who },
+}
+
+/// How a deposit says whose it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Via {
+    /// It pays the vault, and has a memo.
+    #[default]
+    Memo,
+    /// It pays the account's own deposit address.
+    Address,
+}
+
+impl Via {
+    fn is_memo(&self) -> bool {
+        *self == Self::Memo
+    }
 }
 
 /// One of the two limits on a Basalt block.

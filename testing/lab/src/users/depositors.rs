@@ -8,14 +8,16 @@ use basalt::control::Error;
 use bitcoin::{Amount, OutPoint, TxOut, Txid};
 use primitives::{Bech32Key, Key, Sats};
 
+use super::address_deposits::AddressDeposits;
 use crate::observe::history::Entry;
 use crate::observe::network::Network;
+use crate::scenario::Via;
 
 const RETRY: Duration = Duration::from_millis(50);
 /// A faucet that has run dry has coins again after a block or two.
 const TIMEOUT_BLOCKS: u64 = 100;
 
-/// A payment to the vault.
+/// A payment to the vault or to a deposit address.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Deposit {
     pub(crate) event: usize,
@@ -23,27 +25,42 @@ pub(crate) struct Deposit {
     pub(crate) account: Option<Key>,
     pub(crate) sats: Sats,
     pub(crate) epoch_lag: u32,
+    pub(crate) via: Via,
     /// With none, it pays just above the market.
     pub(crate) rate: Option<Rate>,
 }
 
 /// Makes some deposits that are due together, and returns the transactions that Basalt took.
-pub(crate) async fn pay(network: &Network, deposits: Vec<Deposit>) -> Vec<Txid> {
-    let addresses = addresses(network).await;
-    let mut sent = Vec::new();
-    for deposit in deposits {
-        let lag = (deposit.epoch_lag as usize).min(addresses.len().saturating_sub(1));
-        let Some(Committee { epoch, script, .. }) = addresses.iter().nth_back(lag) else { continue };
-        let payment = TxOut { value: deposit.sats.into(), script_pubkey: script.clone() };
-        let memo = |account| TxOut {
-            value: Amount::ZERO,
-            script_pubkey: chain::deposit_memo(&[(account, deposit.sats)]),
+pub(crate) async fn pay(
+    network: &Network,
+    by_address: &AddressDeposits,
+    deposits: Vec<Deposit>,
+) -> Vec<Txid> {
+    let sets = &addresses(network).await;
+    let address = |deposit: Deposit| async move {
+        let lag = (deposit.epoch_lag as usize).min(sets.len().saturating_sub(1));
+        let Some(account) = deposit.account.filter(|_| deposit.via == Via::Address) else {
+            return Some((deposit, sets.iter().nth_back(lag)?, None));
         };
-        let mut outputs: Vec<_> = std::iter::once(payment).chain(deposit.account.map(memo)).collect();
-        // Every other depositor's wallet sorts its outputs (BIP 69), which puts the memo first.
-        let vout = deposit.event % outputs.len();
-        outputs.rotate_right(vout);
+        let set = by_address.shown(sets, lag).await?;
+        Some((deposit, set, Some(by_address.address(set, account).await)))
+    };
+    let addressed = futures::future::join_all(deposits.into_iter().map(address)).await;
+    let mut sent = Vec::new();
+    for (deposit, set, own) in addressed.into_iter().flatten() {
         let Deposit { event, account, sats, .. } = deposit;
+        let (script, asked) = match &own {
+            Some((script, asked)) => (script, Some(*asked)),
+            None => (&set.script, None),
+        };
+        let payment = TxOut { value: sats.into(), script_pubkey: script.clone() };
+        let memo =
+            |account| TxOut { value: Amount::ZERO, script_pubkey: chain::deposit_memo(&[(account, sats)]) };
+        let memo = account.filter(|_| own.is_none()).map(memo);
+        let mut outputs: Vec<_> = std::iter::once(payment).chain(memo).collect();
+        // Every other depositor's wallet sorts its outputs (BIP 69), which puts the memo first.
+        let vout = event % outputs.len();
+        outputs.rotate_right(vout);
         match send(network, outputs, deposit.rate).await {
             Ok(txid) => {
                 let output = OutPoint::new(txid, vout as u32);
@@ -51,10 +68,12 @@ pub(crate) async fn pay(network: &Network, deposits: Vec<Deposit>) -> Vec<Txid> 
                     event,
                     account: account.map(Bech32Key),
                     sats,
-                    epoch: *epoch,
+                    epoch: set.epoch,
                     script,
                     output,
+                    max_fee: asked.map(|asked| asked.max_fee),
                 });
+                asked.into_iter().for_each(|asked| by_address.paid(set, asked, output, sats));
                 sent.push(txid);
             }
             Err(error) => network.history.warn(format!("the deposit of event {event} was not made: {error}")),

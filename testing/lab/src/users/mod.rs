@@ -1,5 +1,7 @@
 //! Those who use the network during a run: clients, depositors, recipients, strangers and operators.
 
+pub(crate) mod address_deposits;
+mod basalt_scan;
 pub(crate) mod clients;
 pub(crate) mod depositors;
 pub(crate) mod eager;

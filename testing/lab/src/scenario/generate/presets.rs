@@ -10,7 +10,9 @@ use super::load::{
 };
 use super::traffic::{HOUR, Traffic};
 use super::{Scale, random_faults, spam, stress, traffic};
-use crate::scenario::{ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, FederationSize, FeeMarket, Scenario};
+use crate::scenario::{
+    ChainTime, DEFAULT_EMERGENCY_DELAY_BLOCKS, DEFAULT_EPOCH_BLOCKS, FederationSize, FeeMarket, Scenario,
+};
 
 /// 500 BTC, a hundred times the usual `daily_fee_limit`.
 const AMPLE_FEE_LIMIT: Sats = Sats(50_000_000_000);
@@ -63,6 +65,9 @@ pub enum Preset {
     /// The usual load for many epochs, with each device and each pool down 3% of the time.
     #[display("outages")]
     Outages,
+    /// A day of deposits by address and its recycle, with each device and each pool down 3% of the time.
+    #[display("deposits")]
+    Deposits,
     /// The usual load and a burst across every boundary, for this many epochs.
     #[display("{_0} busy epochs")]
     Epochs(u32),
@@ -74,6 +79,7 @@ impl Preset {
         match self {
             Self::Backlog => Scale { outputs: 24_000, ..Scale::default() },
             Self::WholeRecycle => Scale { epoch_blocks: 120, ..Scale::default() },
+            Self::Deposits => Scale { outputs: 1, epoch_blocks: DEFAULT_EPOCH_BLOCKS, ..Scale::default() },
             _ => Scale::default(),
         }
     }
@@ -108,8 +114,13 @@ pub fn generate(preset: Preset, scale: Scale, seed: u64) -> Generated {
         Preset::Recycle => stress::recycle(&mut traffic, scale, &producers),
         Preset::LongRun => stress::long_run(&mut traffic, scale),
         Preset::Outages => stress::outages(&mut traffic, scale, seed),
+        Preset::Deposits => stress::deposits(&mut traffic, scale, seed),
         Preset::Quiet => usual(&mut traffic, scale, 0.0..(2.0 * HOUR).min(epoch_seconds(scale) * 0.6)),
     };
+    // The others measure payouts and sweeps, and keep the load at which their figures were taken.
+    if matches!(preset, Preset::TwoRecycles | Preset::Quiet | Preset::RandomFaults | Preset::LongRun) {
+        traffic.mix_in_addresses();
+    }
     let mut scenario = Scenario {
         name: format!("{preset}, seed {seed}"),
         vault_outputs: Vec::new(),
@@ -190,6 +201,7 @@ mod tests {
             Preset::Recycle,
             Preset::LongRun,
             Preset::Outages,
+            Preset::Deposits,
         ] {
             for epoch_blocks in [5, 120] {
                 generate(preset, Scale { epoch_blocks, ..Scale::default() }, 1).scenario.validate().unwrap();

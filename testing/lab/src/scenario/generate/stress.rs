@@ -13,7 +13,7 @@ use super::load::{
 };
 use super::traffic::{HOUR, Traffic};
 use crate::scenario::{
-    AccountId, Action, BLOCK_SECONDS, FederationSize, Kind, OPENING_MARKET_RATE, Recipient, Who,
+    AccountId, Action, BLOCK_SECONDS, FederationSize, Kind, OPENING_MARKET_RATE, Recipient, Via, Who,
 };
 
 const BLOCK: f64 = BLOCK_SECONDS as f64;
@@ -117,9 +117,27 @@ pub(super) fn long_run(traffic: &mut Traffic, scale: Scale) -> Range<f64> {
 
 /// Each recycle meets one or two draws of the outages, so it takes many epochs to measure what they cost on average.
 pub(super) fn outages(traffic: &mut Traffic, scale: Scale, seed: u64) -> Range<f64> {
+    let end = (f64::from(scale.epochs) + 0.5) * epoch_seconds(scale);
+    strike_seats(traffic, scale, end, seed);
+    usual(traffic, scale, 0.0..end)
+}
+
+/// Nobody withdraws, so the recycle at the end has every forward's output to move.
+pub(super) fn deposits(traffic: &mut Traffic, scale: Scale, seed: u64) -> Range<f64> {
+    let day = 0.0..epoch_seconds(scale);
+    let end = day.end + 2.0 * SPELL_BLOCKS * BLOCK;
+    strike_seats(traffic, scale, end, seed);
+    traffic.deposits_via(Via::Address, day.clone(), DEPOSITS_PER_HOUR * scale.load);
+    traffic
+        .event(day.end + f64::from(LEAD_BLOCKS) * BLOCK, Action::Feerate { sat_per_vb: OPENING_MARKET_RATE });
+    day
+}
+
+/// Until `end`, each device and each pool is down for some of the spells.
+fn strike_seats(traffic: &mut Traffic, scale: Scale, end: f64, seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
-    let (end, spell) = ((f64::from(scale.epochs) + 0.5) * epoch_seconds(scale), SPELL_BLOCKS * BLOCK);
+    let spell = SPELL_BLOCKS * BLOCK;
     let devices = (0..FederationSize::default().n).map(Who::Device);
     for who in devices.chain((0..scale.keys.min(POOLS)).map(Who::Producer)) {
         for start in (1..(end / spell) as u32).map(|number| f64::from(number) * spell) {
@@ -129,7 +147,6 @@ pub(super) fn outages(traffic: &mut Traffic, scale: Scale, seed: u64) -> Range<f
             }
         }
     }
-    usual(traffic, scale, 0.0..end)
 }
 
 fn peak(traffic: &mut Traffic, scale: Scale, span: Range<f64>) -> Range<f64> {

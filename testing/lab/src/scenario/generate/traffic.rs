@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal};
 
-use crate::scenario::{AccountId, Action, ChainTime, Event, Kind, Recipient};
+use crate::scenario::{AccountId, Action, ChainTime, Event, Kind, Recipient, Via};
 
 pub(super) const HOUR: f64 = 3_600.0;
 const COIN: f64 = 1e8;
@@ -69,9 +69,13 @@ impl Traffic {
 
     /// One deposit in thirty goes to an address that its sender saved an epoch or two ago.
     pub(super) fn deposits(&mut self, span: Range<f64>, per_hour: f64) {
+        self.deposits_via(Via::Memo, span, per_hour);
+    }
+
+    pub(super) fn deposits_via(&mut self, via: Via, span: Range<f64>, per_hour: f64) {
         for at in self.arrivals(span, per_hour) {
             let epoch_lag = if self.rng.random_ratio(1, 30) { self.rng.random_range(1..=2) } else { 0 };
-            let action = Action::Deposit { account: self.account(), sats: self.amount(0.05), epoch_lag };
+            let action = Action::Deposit { account: self.account(), sats: self.amount(0.05), epoch_lag, via };
             self.event(at, action);
         }
     }
@@ -83,6 +87,15 @@ impl Traffic {
                 *epoch_lag = 0;
             }
         }
+    }
+
+    /// Sends every second deposit so far to its account's own address.
+    pub(super) fn mix_in_addresses(&mut self) {
+        let vias = self.events.iter_mut().filter_map(|event| match &mut event.action {
+            Action::Deposit { via, .. } => Some(via),
+            _ => None,
+        });
+        vias.step_by(2).for_each(|via| *via = Via::Address);
     }
 
     /// `count` heavy-tailed coins that add up to about `total`.
