@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 use lab::Scenario;
 use lab::run::{Options, Progress};
 use lab::scenario::generate::{Preset, Scale, generate};
-use lab::scenario::{BLOCK_SECONDS, FederationSize};
+use lab::scenario::{Action, BLOCK_SECONDS, FederationSize, Via};
 use tokio::sync::watch;
 
 /// An election closes this often, in real seconds.
@@ -56,11 +56,13 @@ impl Size {
             ..Scale::default()
         };
         let epochs = Preset::Epochs((seconds / EPOCH_SECONDS + 1) as u32);
-        Scenario {
-            name: "demo".into(),
-            federation: self.federation,
-            ..generate(epochs, scale, seed).scenario
+        let mut scenario = generate(epochs, scale, seed).scenario;
+        for event in &mut scenario.events {
+            if let Action::Deposit { via, .. } = &mut event.action {
+                *via = Via::Address;
+            }
         }
+        Scenario { name: "demo".into(), federation: self.federation, ..scenario }
     }
 }
 
