@@ -17,6 +17,8 @@ pub struct Records {
     pub unfinished: Option<String>,
     /// Basalt's final chain, from height 0.
     pub basalt: Vec<Block>,
+    /// Whether a reorg ever replaced a Basalt block that was buried.
+    pub has_undone_buried_blocks: bool,
     /// Basalt's market fee rate at the end, if it is known.
     pub market: Option<FeeRate>,
     /// Larkspur's final chain, from height 1.
@@ -48,6 +50,7 @@ impl Records {
             genesis,
             unfinished: None,
             basalt: Vec::new(),
+            has_undone_buried_blocks: false,
             market: None,
             larkspur: Vec::new(),
             depth12: BTreeMap::new(),

@@ -80,6 +80,7 @@ impl Player {
         let records = Records {
             unfinished: ending.err(),
             basalt,
+            has_undone_buried_blocks: scenario.undoes_buried_blocks(),
             depth12: view.blocks.depth12_times(&larkspur),
             larkspur,
             orders,
