@@ -58,3 +58,11 @@ Payments that could not pay their way even in a full forward are not announced, 
 - Only the address that received the baton got a connector at first. The first set of a network with no withdrawals then never got one, and a
   late deposit to it could only be reclaimed. A payout now makes one for the address that the baton leaves, too.
 - We expected the feature to leave other tests alone. Some twenty asserted that an old address was empty, or counted a payout's outputs.
+
+## What testing it showed
+
+- The simulation found no wrong charge or credit in 500 seeds, with some 14,000 forwarded deposits and 123 reclaims.
+- With epochs of under three Basalt blocks, the baton skips many sets, and those never forward. The lab first paid their deposit addresses for an `epoch_lag`, and
+  those payments were never credited. No node ever gives such an address out, so the lab now pays the one that was given out at the time.
+- To reach a reclaim, the simulation mines a week of blocks in six seconds. Ten of the first 300 seeds then failed, because the fault that slows each host's fetching of blocks was
+  still on. The hurried week now turns it off.
