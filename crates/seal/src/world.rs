@@ -72,11 +72,16 @@ impl World<'_> {
         self.chain.relation(block, self.chain.sealed()) == Relation::Conflicting
     }
 
-    pub(crate) fn validate(&self, Candidate { statement, attestations }: &Candidate) -> Validity {
+    pub(crate) fn validate(
+        &self,
+        Candidate { statement, attestations }: &Candidate,
+        has_polka: bool,
+    ) -> Validity {
         if !self.allows(statement.block) {
             return Validity::NotYet;
         }
-        match self.chain.check_statement(statement, attestations) {
+        let check = if has_polka { Chain::check_prevoted_statement } else { Chain::check_statement };
+        match check(self.chain, statement, attestations) {
             Ok(()) => Validity::Valid,
             Err(SealError::NotYet(_)) => Validity::NotYet,
             Err(error) => {
