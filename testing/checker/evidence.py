@@ -2,7 +2,9 @@
 
 import json
 import math
+from collections import Counter
 from functools import cached_property
+from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
@@ -154,6 +156,34 @@ class Evidence:
     def undone(self):
         """The Basalt heights that once had another block, so that the final chain does not show what a node saw there."""
         return {line["height"] for line in self.logged("disconnected")}
+
+    @cached_property
+    def deep_reorgs(self):
+        """When each reorg replaced a block with six confirmations, and the lowest height that it replaced."""
+        tips = (line for line in self.acceptance if line["event"] in ("connected", "disconnected"))
+        runs = (list(each) for event, each in groupby(tips, lambda line: line["event"]) if event == "disconnected")
+        return {each[0]["ms"]: each[-1]["height"] for each in runs if len(each) >= 6}
+
+    @cached_property
+    def rewound_at(self):
+        """The height of the last block that undoes credits, or zero."""
+        return max((block["height"] for block in self.larkspur if block.get("undone")), default=0)
+
+    def credited_by(self, height):
+        """Each account's standing credits up to a block, and the most that they ever came to, which is what it has been given."""
+        standing, given = Counter(), Counter()
+        for block in self.larkspur[:height]:
+            for sign, field in (-1, "undone"), (1, "credits"):
+                for credit in block.get(field, []):
+                    account = credit["account"]
+                    standing[account] += sign * credit["amount"]
+                    given[account] = max(given[account], standing[account])
+        return standing, given
+
+    @cached_property
+    def advances(self):
+        standing, given = self.credited_by(len(self.larkspur))
+        return given - standing
 
     @cached_property
     def accepted_ms(self):

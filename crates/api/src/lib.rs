@@ -17,6 +17,7 @@ mod faults;
 mod federation;
 mod money;
 mod paging;
+mod recovery;
 mod requests;
 mod role;
 pub mod schema;
@@ -46,6 +47,7 @@ pub use money::{
     VaultSummary,
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
+pub use recovery::{AcceptLoss, Advance, Awaits, Recovery};
 pub use requests::{
     Lookup, Outcome, Payment, RequestStatus, State, Submitted, Waiting, WaitingCause, WithdrawalStatus,
 };

@@ -17,12 +17,20 @@ use crate::{Ledger, Rate, standard};
 const COINS: usize = 1024;
 const COIN_VALUE: Amount = Amount::from_int_btc(10_000);
 const MIN_CHANGE: Amount = Amount::from_sat(10_000);
+const DOUBLE_SPEND_FEE: Amount = Amount::from_int_btc(10);
 /// What the faucet bids above the market when it is given no rate.
 const PREMIUM_SAT_PER_KVB: u64 = 100;
 
 /// The faucet's coins. The server creates them in block 1, unless they are among the genesis outputs.
 pub fn endowment() -> Vec<TxOut> {
     vec![TxOut { value: COIN_VALUE, script_pubkey: script().to_p2wsh() }; COINS]
+}
+
+/// A rival of one of the faucet's payments, which takes the money back. It outbids the payment and all that can descend from it.
+pub fn double_spend(payment: &Transaction) -> Transaction {
+    let value = standard::total_value(&payment.output).unwrap_or_default().checked_sub(DOUBLE_SPEND_FEE);
+    let output = vec![TxOut { value: value.unwrap_or_default(), script_pubkey: script().to_p2wsh() }];
+    Transaction { output, ..payment.clone() }
 }
 
 /// Anyone can satisfy it; the tag only keeps the faucet's coins apart from others of that kind.

@@ -1,6 +1,6 @@
 """Each check is a generator of `(reason, details)` for what it finds wrong, and returns what it looked at."""
 
-from . import answers, books, committees, costs, deposits, events, forwards, keys, layers, nonces, payments, seen
+from . import answers, books, committees, costs, deposits, events, forwards, keys, layers, nonces, payments, rewinds, seen
 
 CHECKS = {
     "basalt is valid": books.basalt_is_valid,
@@ -23,6 +23,7 @@ CHECKS = {
     "deposits are credited": deposits.credited_in_full_and_no_sooner,
     "credits are exact": deposits.each_deposit_is_reported,
     "forwards are exact": forwards.forwards_are_exact,
+    "undone credits": rewinds.undone_credits_are_explained,
     "the baton goes first": deposits.baton_goes_first,
     "answers are true": answers.answers_are_true,
     "no answer from the past": answers.none_from_the_past,

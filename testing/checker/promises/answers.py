@@ -1,5 +1,6 @@
 """Promise 6: what clients were told is true of the final chains, and is never taken back."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
@@ -210,10 +211,12 @@ def none_from_the_past(run):
 
 
 def alarms(run):
-    """Faults that only cost time halt nobody. A Basalt reorg that undoes a credit halts everybody, at once and for good."""
+    """Faults that only cost time halt nobody. A Basalt reorg that undoes a credit halts everybody, at once and until the operators act."""
     last = {line["node"]: line for line in run.recorded("status")}
     halts = [line for line in run.recorded("status") if line["sync_state"] == "halted" or line["stops_signing"]]
-    if not run.halted:
+    accepted_ms = min((line["ms"] for line in run.recorded("fault") if line["do"] == "accept_loss"), default=math.inf)
+    has_recovered = run.rewound_at and not run.halted
+    if not run.halted and not has_recovered:
         for node, line in {line["node"]: line for line in halts}.items():
             yield "halted", f"{node}: {line['stops_signing']}"
         return f"none on {len(last)} nodes"
@@ -221,10 +224,15 @@ def alarms(run):
         yield "no alarm", "the probe saw none"
         return "none"
     for node, line in last.items():
-        if not line["stops_signing"]:
+        if has_recovered and line["stops_signing"]:
+            yield "still halted", node
+        elif not has_recovered and not line["stops_signing"]:
             yield "no alarm", node
+    for line in halts if has_recovered else []:
+        if line["stops_signing"] != ["credit_undone"] or line["ms"] < min(run.deep_reorgs, default=math.inf):
+            yield "halted", f"{line['node']}: {line['stops_signing']}"
     first = min(line["ms"] for line in halts)
     for tx in run.vault_spends:
-        if run.accepted_ms.get(tx.txid, 0) > first + RETURNING_MS:
+        if first + RETURNING_MS < run.accepted_ms.get(tx.txid, 0) < (accepted_ms if has_recovered else math.inf):
             yield "signed after the alarm", tx.txid
     return f"{sorted({name for line in halts for name in line['stops_signing']})} on {len(last)} nodes"

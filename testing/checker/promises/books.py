@@ -1,12 +1,15 @@
 """Promise 4 and the balance sheet, from Basalt's own coins."""
 
 from bisect import bisect_right
+from functools import cache
 
 from basalt import Outpoint
 from fees import fees_by_block
 from formats import Commitment
 
-from .deposits import follow_deposits
+from .deposits import CONFIRMATIONS, follow_deposits
+
+READING_MS = 2_000
 
 
 def basalt_is_valid(run):
@@ -93,6 +96,18 @@ def books_balance(run):
         if held < owed and height >= run.genesis["basalt"]["height"] and not run.halted:
             yield "holds less than it owes", f"{held} sat against {owed} at Basalt's height {height}"
 
+    advanced = sum(run.advances.values())
+    if advanced and held < owed + advanced and not run.halted:
+        yield "holds less than it owes", f"{held} sat against {owed + advanced}, advances included"
+
+    @cache
+    def loss(tip):
+        """What accounts had been given by the last rewind, less what their deposits with six confirmations come to."""
+        _, left = run.credited_by(run.rewound_at)
+        for credit in credits:
+            left[credit.account] -= credit.sats * (run.mined_at[credit.output[0]] <= tip - CONFIRMATIONS + 1)
+        return sum((+left).values())
+
     compared = 0
     for line in run.recorded("vault"):
         payout = run.payouts.get(Outpoint.parse(line["baton"]).txid)
@@ -101,6 +116,8 @@ def books_balance(run):
             # A later payout that pays nobody, such as a handover, can still collect the fees of other requests.
             commitment = payout.tx.txid in run.mined_at and Commitment.of(payout.tx)
             owed_then = owed + earned - (commitment.fees if commitment else earned)
-            if line["owed"] != owed_then:
-                yield "a node's books differ", f"{line['node']} owes {line['owed']} sat, and the chains say {owed_then}"
-    return f"{held} sat held for {owed} owed, after {deposits} deposits; {compared} final statements of nodes agree"
+            # The node may not have read the newest blocks yet.
+            tips = range(run.basalt_tip(line["ms"] - READING_MS), run.basalt_tip(line["ms"]) + 1)
+            if line["owed"] - owed_then not in map(loss, tips):
+                yield "a node's books differ", f"{line['node']} owes {line['owed']} sat, and the chains say {owed_then} and the loss"
+    return f"{held} sat held for {owed + advanced} owed, after {deposits} deposits; {compared} final statements of nodes agree"

@@ -82,6 +82,8 @@ def credited_in_full_and_no_sooner(run):
     waiting_from = list(first_uncredited(buried, everyones))
 
     answers, shown = [line for line in run.recorded("depositor") if line["seen"] and line["seen"][0] < len(buried)], {}
+    # An answer from before a rewind rests on Basalt blocks that are gone. After it, an account keeps what it had been given.
+    answers, (_, given) = [line for line in answers if line["demand"][0] >= run.rewound_at], run.credited_by(run.rewound_at)
     for line in answers:
         account = line["account"]
         spent = sum(each.get("sats", 0) + run.fees[each["id"]] for each in requests[account] if each["nonce"] < line["nonce"])
@@ -89,9 +91,10 @@ def credited_in_full_and_no_sooner(run):
         newest = min(buried[line["seen"][0]], run.basalt_tip(line["ms"]) - CONFIRMATIONS + 1)
         due = [credit for credit in credits[account] if credit.height < waiting_from[min(line["demand"][0], line["seen"][0])]]
         least, most = (sum(sats for height, sats in incoming[account] if height <= sealed) for sealed in sorted([line["demand"][0], line["seen"][0]]))
-        if credited - least < sum(credit.sats for credit in due):
-            yield "credited too little", f"{sum(credit.sats for credit in due) + least - credited} sat short: {line}"
-        elif credited - most > sum(credit.sats for credit in credits[account] if credit.height <= newest):
+        owed = max(given[account], sum(credit.sats for credit in due))
+        if credited - least < owed:
+            yield "credited too little", f"{owed + least - credited} sat short: {line}"
+        elif credited - most > max(given[account], sum(credit.sats for credit in credits[account] if credit.height <= newest)):
             yield "credited too much or too soon", f"{credited} sat, with Basalt buried to {newest}: {line}"
         shown.update({id(credit): credit.late for credit in due})
     return f"{len(answers)} balances, which show {len(shown)} credits, {sum(shown.values())} of them for late deposits"

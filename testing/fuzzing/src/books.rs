@@ -226,9 +226,9 @@ impl Sheet {
 
     fn audit(&self) {
         let (genesis, vaults, _) = &*START;
-        let balance = self.books.balance_at(vaults);
+        let balance = self.books.balance_at(vaults, Sats::ZERO);
         assert_eq!(balance.held + balance.shortfall, balance.owed + balance.uncredited + balance.reserve);
-        let opening = START.2.books.balance_at(vaults);
+        let opening = START.2.books.balance_at(vaults, Sats::ZERO);
         assert!(self.vault_has_spent || balance.reserve >= opening.reserve, "strangers drew on the reserve");
 
         let baton = self.books.baton();
@@ -246,7 +246,7 @@ impl Sheet {
                 let coins = self.coins.iter().filter(is_here).filter(|(_, output)| output.value >= least);
                 baton.amount + coins.map(|(_, output)| Sats::from(output.value)).sum()
             };
-            let held = self.books.balance_at([vault]).held;
+            let held = self.books.balance_at([vault], Sats::ZERO).held;
             assert!(
                 (worth(DUST)..=worth(Amount::ZERO)).contains(&held),
                 "every coin is found, however early"

@@ -38,6 +38,8 @@ enum Kind {
     BasaltReorg,
     /// One that changes buried commitments, and so the prices of Larkspur's newest blocks.
     DeepBasaltReorg,
+    /// The same, after which some depositors take their money back.
+    DoubleSpend,
     LarkspurReorg,
     FeeJump,
     /// The market rises for good during a reorg, so that some of what was mined never is again.
@@ -150,6 +152,11 @@ impl Faults {
         self.kinds.extend([(Kind::DeepBasaltReorg, 8), (Kind::FeeJump, 4)]);
     }
 
+    /// Adds deep reorgs in which deposits are lost.
+    pub(crate) fn allow_double_spends(&mut self) {
+        self.kinds.push((Kind::DoubleSpend, 12));
+    }
+
     /// Causes and ends the faults that are due.
     pub(crate) fn act(&mut self, cluster: &mut Cluster, users: &mut Users) {
         let now = cluster.now();
@@ -250,6 +257,7 @@ impl Faults {
             Kind::Heckle => cluster.heckle(host, 100),
             Kind::BasaltReorg => cluster.reorg_basalt(rng.random_range(1..BURIED_DEPTH)),
             Kind::DeepBasaltReorg => cluster.reorg_basalt(rng.random_range(BURIED_DEPTH..2 * BURIED_DEPTH)),
+            Kind::DoubleSpend => double_spend(cluster, users, rng),
             Kind::LarkspurReorg => note(kind, fork(cluster, host, rng.random_range(1..=16), rng).is_some()),
             Kind::Pin => self.pin(cluster, users),
             Kind::Fill | Kind::HiddenFill => return self.fill(kind, cluster, users),
@@ -360,6 +368,12 @@ fn draw_storm(rng: &mut SeededRng) -> LinkConditions {
 /// For the faults that need the right moment.
 fn note(kind: Kind, took_effect: bool) {
     tracing::info!(?kind, took_effect);
+}
+
+fn double_spend(cluster: &mut Cluster, users: &Users, rng: &mut SeededRng) {
+    let depth = rng.random_range(BURIED_DEPTH..4 * BURIED_DEPTH);
+    cluster.reorg_basalt(depth.min(cluster.ledger().height().saturating_sub(1)));
+    users.double_spend(cluster, rng.random_range(0..4));
 }
 
 fn crash(cluster: &mut Cluster, hosts: Vec<HostId>) -> Repair {

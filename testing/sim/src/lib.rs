@@ -9,6 +9,7 @@
 //! | [`Cluster`] | runs real replicas and Basalt's real ledger, and can break them, or keep back and replay what they sign |
 //! | [`Users`] | withdraw, deposit and ask |
 //! | [`Depositors`] | pay their own deposit addresses, announce and reclaim |
+//! | [`Operators`] | top the vault up and lift the alarm after a deep reorg |
 //! | `faults.rs` | draws what goes wrong for a while |
 //! | `permanent_faults.rs` | draws what is wrong throughout |
 //! | `forgery.rs` | makes blocks and seals that no process made |
@@ -23,6 +24,7 @@ mod conflicting_seal;
 mod depositors;
 mod faults;
 mod forgery;
+mod operators;
 mod permanent_faults;
 mod rigging;
 mod run;
@@ -32,8 +34,9 @@ mod users;
 pub use check::{Checker, Violation};
 pub use cluster::{Cluster, HostId, LinkConditions};
 pub use depositors::Depositors;
+pub use operators::Operators;
 pub use rigging::{Rigging, Tactic};
-pub use run::{Failure, Summary, Trial, run};
+pub use run::{Failure, Summary, Trial, lose_deposits, run};
 pub use topology::{FederationSize, Topology};
 pub use users::Users;
 

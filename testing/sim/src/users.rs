@@ -1,6 +1,6 @@
 //! What the network's users do, and their own record of it.
 
-use basalt::faucet::Faucet;
+use basalt::faucet::{self, Faucet};
 use basalt::{Rate, filler};
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::opcodes::all::OP_DROP;
@@ -103,6 +103,21 @@ impl Users {
         if let Some(txid) = self.pay_the_vault(cluster, &outputs) {
             self.deposits.push(Deposit { coin: OutPoint::new(txid, vout as u32), account, amount });
         }
+    }
+
+    /// The senders of up to `most` deposits that are in the mempool take their money back. Returns the accounts that those were for.
+    pub fn double_spend(&self, cluster: &mut Cluster, most: usize) -> Vec<Key> {
+        let taken_back = self.deposits.iter().filter(|deposit| {
+            let pending = cluster.ledger().mempool().entries().find(|entry| entry.txid == deposit.coin.txid);
+            let rival = pending.map(|entry| faucet::double_spend(&entry.tx));
+            rival.is_some_and(|rival| cluster.broadcast(rival).is_ok())
+        });
+        taken_back.map(|deposit| deposit.account).take(most).collect()
+    }
+
+    /// Pays `vault` with no memo, which adds to the reserve.
+    pub fn top_up(&mut self, cluster: &mut Cluster, vault: &Vault, amount: Sats) {
+        self.pay_the_vault(cluster, &[vault.output(amount)]);
     }
 
     /// A recipient of a pending payout hangs a large spend on it. False if none can.

@@ -46,6 +46,9 @@ pub enum InvalidBlock {
     /// A deposit would be credited twice, or passed over.
     #[error("a credit is not the next of the log")]
     CreditOutOfOrder,
+    /// An account would owe an advance that it never got, or keep a credit for nothing.
+    #[error("it undoes credits that are not the newest of the log")]
+    WrongRewind,
     /// The credit is from above the block's own Basalt height.
     #[error("a credit is not buried")]
     CreditNotBuried,

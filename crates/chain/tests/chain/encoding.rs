@@ -4,7 +4,7 @@ use bitcoin::ScriptBuf;
 use chain::testing::{FixedPeg, Network, Setup, account, device};
 use chain::{
     Block, Body, Genesis, GenesisError, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS,
-    MAX_BLOCK_REQUESTS, Reference, Request, Seal,
+    MAX_BLOCK_REQUESTS, MAX_UNDONE_CREDITS, Reference, Request, Rewind, Seal,
 };
 use primitives::{Millis, Sats, Slot};
 use proptest::prelude::*;
@@ -32,9 +32,15 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
     };
     let credit = FixedPeg::default().deposit(account(0).key(), Sats(1));
     let orphan = net.block(&net.genesis.header(), 1, Body::default()).signed_header();
+    let rewind = |undone| Rewind { undone: vec![credit.clone(); undone], kept: Some(credit.clone()) };
     let block = |requests, credits, orphans| {
         let (credits, requests) = (vec![credit.clone(); credits], vec![request(59); requests]);
-        let body = Body { credits, requests, orphans: vec![orphan; orphans] };
+        let body = Body {
+            credits,
+            requests,
+            orphans: vec![orphan; orphans],
+            rewind: Some(rewind(MAX_UNDONE_CREDITS).into()),
+        };
         net.block(&net.genesis.header(), 0, body)
     };
 
@@ -44,6 +50,7 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
     assert!(!survives(&block(0, MAX_BLOCK_CREDITS + 1, 0)));
     assert!(!survives(&block(0, 0, MAX_BLOCK_ORPHANS + 1)));
     assert!(!survives(&request(60)));
+    assert!(!survives(&rewind(MAX_UNDONE_CREDITS + 1)));
 }
 
 #[test]

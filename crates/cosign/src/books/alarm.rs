@@ -3,10 +3,10 @@
 use bitcoin::{OutPoint, Txid};
 use primitives::BlockId;
 
-/// Something that must never happen has happened. The node signs nothing more.
+/// Something that must never happen has happened. The node stops signing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Alarm {
-    /// Larkspur owes coins that the vault may never get.
+    /// Larkspur owes coins that the vault may never get. This is the one alarm that operators can [lift](crate::Recovery).
     #[error("a Basalt reorg undid deposit {deposit}, which Larkspur has credited")]
     CreditUndone {
         /// The newest credited deposit.

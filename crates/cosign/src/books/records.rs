@@ -41,6 +41,6 @@ pub struct Balance {
     pub fee_outputs: Sats,
     /// What is left to pay Basalt's fees.
     pub reserve: Sats,
-    /// What is missing. Only a theft makes this more than zero.
+    /// What is missing. Only a theft, or a deposit that a deep reorg has undone, makes this more than zero.
     pub shortfall: Sats,
 }

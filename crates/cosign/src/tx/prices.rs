@@ -36,5 +36,5 @@ pub(crate) fn is_stale(mined: FeeRate, new: FeeRate) -> bool {
 /// The margin is 1 with the reserve at its target or above, and rises in a straight line to 2 with the reserve empty.
 pub(crate) fn with_margin(view: &View, rate: FeeRate) -> FeeRate {
     let target = view.genesis.params.reserve_target;
-    rate + rate.scaled(target.saturating_sub(view.books.balance().reserve).0, target.0)
+    rate + rate.scaled(target.saturating_sub(view.balance().reserve).0, target.0)
 }

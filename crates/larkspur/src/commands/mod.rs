@@ -10,6 +10,7 @@ mod generate;
 mod genesis;
 mod history;
 mod keygen;
+mod recover;
 mod scenario;
 mod sim;
 mod spread;
@@ -52,6 +53,8 @@ pub(crate) enum Command {
     Device(device::Args),
     /// Recompute the committees, the payments and the reserve from the two chains.
     Audit(audit::Args),
+    /// As a node's operator: see what a deep Basalt reorg has cost, and let the node sign again.
+    Recover(recover::Args),
     /// Print the script with which a shell completes these commands.
     Completions(completions::Args),
 }
@@ -74,6 +77,7 @@ impl Command {
             Self::Genesis(args) => genesis::run(args),
             Self::Device(args) => device::run(args),
             Self::Audit(args) => audit::run(args),
+            Self::Recover(args) => recover::run(args),
             Self::Completions(args) => {
                 completions::run(args, Self::augment_subcommands(clap::Command::new("larkspur")))
             }

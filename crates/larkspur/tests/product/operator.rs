@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use primitives::{Epoch, Weight};
+use api::{Awaits, Recovery, SyncState};
+use bitcoin::TxOut;
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
+use primitives::{Epoch, Sats, Weight};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -89,6 +92,65 @@ async fn operators_replace_a_dead_device_and_an_outsider_sees_it() {
 
     let audit = network.run(&["audit"]).await.unwrap();
     assert_eq!(audit["committees"].as_array().unwrap().last().unwrap()["devices"][3], new);
+}
+
+#[tokio::test]
+async fn operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_passes() {
+    let network = Network::running().await;
+    let (basalt, node) = (network.basalt(), network.client("device-1"));
+    let height = async || basalt.rpc::<u32>("getblockcount", json!([])).await.unwrap();
+    let (fork, account) = (height().await, node.genesis().await.unwrap().accounts[0].0);
+    let (home, amount) =
+        (answer(async || node.committees().await).await.unwrap().remove(0).script, Sats(2_000_000_000));
+    let memo = chain::deposit_memo(&[(account, amount)]);
+    let pay = |script_pubkey, value: Sats| TxOut { value: value.into(), script_pubkey };
+    basalt.pause().await.unwrap();
+    let deposit = basalt.faucet(vec![pay(home, amount), pay(memo, Sats::ZERO)], None).await.unwrap();
+    let deposit: String = basalt.rpc("getrawtransaction", json!([deposit])).await.unwrap();
+    basalt.resume().await.unwrap();
+    // This is more than the account had before the deposit.
+    until("it is credited", async || node.account(account).await.ok().filter(|it| it.saved.balance > amount))
+        .await;
+    network.run(&["wallet", "withdraw", "15btc", RECIPIENT, "--wait"]).await.unwrap();
+    let before = answer(async || node.account(account).await).await.unwrap().saved;
+
+    basalt.pause().await.unwrap();
+    basalt.reorg(height().await - fork).await.unwrap();
+    let rival = basalt::faucet::double_spend(&deserialize_hex(&deposit).unwrap());
+    basalt.rpc::<Value>("sendrawtransaction", json!([serialize_hex(&rival), 0])).await.unwrap();
+    basalt.resume().await.unwrap();
+    let recover = async |node, more: &[&str]| {
+        let command = ["recover", "--node", &network.operator_url(node), "--data-dir", node];
+        serde_json::from_value::<Recovery>(network.run(&[&command, more].concat()).await.unwrap()).unwrap()
+    };
+    let awaiting = async |node, step| {
+        until("it gets there", async || Some(recover(node, &[]).await).filter(|it| it.awaits == step)).await
+    };
+    let short = awaiting("device-1", Awaits::TopUp).await;
+    assert_eq!(
+        (short.advances[0].account, node.status().await.unwrap().sync_state),
+        (account, SyncState::Halted)
+    );
+
+    let vault = api::script_of(&short.address.unwrap()).unwrap();
+    basalt.faucet(vec![pay(vault, short.loss)], None).await.unwrap();
+    for node in NODES {
+        awaiting(node, Awaits::Operator).await;
+    }
+    // Three of the four devices are enough, and the seal then ends the alarm on the other.
+    for node in &NODES[1..] {
+        recover(node, &["--accept", &format!("{}sat", short.loss.0)]).await;
+    }
+    awaiting("device-1", Awaits::Nothing).await;
+
+    let after = answer(async || node.account(account).await).await.unwrap();
+    assert_eq!((after.saved, after.advance), (before, short.loss));
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    let figures = network.run(&["audit", "--genesis", "genesis.json"]).await.unwrap()["figures"].take();
+    assert_eq!(
+        [&figures["paid"], &figures["undone_credits"], &figures["loss"]],
+        [&json!(2), &json!(1), &json!(short.loss)]
+    );
 }
 
 #[tokio::test]

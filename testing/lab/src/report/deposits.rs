@@ -65,9 +65,12 @@ pub(super) fn credits(evidence: &Evidence, analysis: &Analysis) -> BTreeMap<OutP
         // A block's time is the start of its slot, which can be just before the Basalt block that buried its credits.
         let height =
             analysis.timeline.height_at(block.time_ms).max(block.basalt_height.plus(BURIED_DEPTH - 1));
-        block.credited.iter().map(move |credit| ((credit.deposit, credit.account), (credit.amount, height)))
+        let undone = block.undone.iter().map(|credit| (credit, None));
+        let made = block.credited.iter().map(move |credit| (credit, Some((credit.amount, height))));
+        undone.chain(made).map(|(credit, outcome)| ((credit.deposit, credit.account), outcome))
     });
-    let (recorded, history) = (BTreeMap::from_iter(recorded), &analysis.audit.history);
+    let standing = BTreeMap::from_iter(recorded).into_iter().filter_map(|(key, last)| Some((key, last?)));
+    let (recorded, history) = (BTreeMap::from_iter(standing), &analysis.audit.history);
     // An account's deposits in one forward share a credit, and the memo has each one's part.
     let forwarded = history.forwarded.iter().filter_map(|(&outpoint, deposit)| {
         let ((account, amount), forward) = (deposit.entry?, history.spends.get(deposit.spend)?);

@@ -103,7 +103,8 @@ impl Player {
             if now.basalt < last_deadline && self.awaits_the_deadline(now) {
                 countdown = now;
             }
-            halted_since = self.alarm().and(halted_since.or(Some(now.basalt)));
+            let is_given_up = self.alarm().is_some() && !self.operators.are_recovering();
+            halted_since = halted_since.or(Some(now.basalt)).filter(|_| is_given_up);
             if halted_since.is_some_and(|since| now.basalt >= since.plus(HALTED_BLOCKS))
                 || self.is_overdue(countdown, last_block, now)
             {

@@ -191,6 +191,10 @@ impl Player {
                 self.operators.accept_pace(&self.cluster, &self.network);
             }
             Action::ReplaceDevice { who } => self.replacements.add(event, who),
+            Action::AcceptLoss => {
+                self.network.history.fault(event, action, Vec::new(), "done");
+                self.operators.accept_loss(&self.cluster, &self.network);
+            }
             _ => self.sabotage(event, action),
         }
     }

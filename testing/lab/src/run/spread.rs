@@ -104,6 +104,9 @@ impl Machine {
             if event.action == Action::AcceptPace {
                 self.network.history.fault(index, &event.action, Vec::new(), "done");
                 operators.accept_pace(&self.cluster, &self.network);
+            } else if event.action == Action::AcceptLoss {
+                self.network.history.fault(index, &event.action, Vec::new(), "done");
+                operators.accept_loss(&self.cluster, &self.network);
             } else if is_done_to_processes(&event.action) {
                 injector.strike(&mut self.cluster, &self.network, index, &event.action);
             }

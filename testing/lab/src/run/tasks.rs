@@ -19,6 +19,7 @@ use crate::scenario::{Action, Ledger, Scenario};
 use crate::users::address_deposits::AddressDeposits;
 use crate::users::clients::Clients;
 use crate::users::depositors::{self, Deposit};
+use crate::users::double_spend;
 use crate::users::fill;
 use crate::users::pin;
 
@@ -155,13 +156,14 @@ impl Work {
                 let rate = sat_per_vb.try_into().map_err(Error::Refused)?;
                 basalt.set_market_rate(rate).await.map(|()| format!("the market is at {rate}"))
             }
-            Some(&Action::Reorg { chain: Ledger::Basalt, depth }) => {
+            Some(&Action::Reorg { chain: Ledger::Basalt, depth, lost_deposits }) => {
                 let height: u32 = basalt.rpc("getblockcount", serde_json::json!([])).await?;
                 let depth = depth.min(height);
-                basalt
-                    .reorg(depth)
-                    .await
-                    .map(|_| format!("replaced Basalt's newest {depth} of {height} blocks"))
+                let outcome = format!("replaced Basalt's newest {depth} of {height} blocks");
+                let Some(most) = lost_deposits else { return basalt.reorg(depth).await.map(|_| outcome) };
+                let sent = self.deposits_sent.lock().unwrap_or_else(PoisonError::into_inner).clone();
+                let lost = double_spend::reorg_and_take_back(basalt, depth, &sent, most).await?;
+                Ok(format!("{outcome}, and lost {lost} deposits"))
             }
             Some(&Action::Fill { by, sat_per_vb, blocks }) => {
                 let rate = sat_per_vb.try_into().map_err(Error::Refused)?;

@@ -133,6 +133,7 @@ enum Verb {
     Withhold,
     AcceptPace,
     ReplaceDevice,
+    AcceptLoss,
 }
 
 /// Every field that any event can have. Serde reads a tagged enum through a buffer, which loses the name of a
@@ -158,6 +159,7 @@ struct Fields {
     sides: Option<Vec<Vec<Who>>>,
     chain: Option<Ledger>,
     depth: Option<u32>,
+    lost_deposits: Option<usize>,
     by: Option<Limit>,
     blocks: Option<u32>,
     times: Option<u16>,
@@ -200,12 +202,15 @@ impl Fields {
             Verb::SkewClock => Action::SkewClock { who: who?, millis: self.millis.ok_or("millis")? },
             Verb::Partition => Action::Partition { sides: self.sides.clone().ok_or("sides")? },
             Verb::Heal => Action::Heal,
-            Verb::Reorg => {
-                Action::Reorg { chain: self.chain.ok_or("chain")?, depth: self.depth.ok_or("depth")? }
-            }
+            Verb::Reorg => Action::Reorg {
+                chain: self.chain.ok_or("chain")?,
+                depth: self.depth.ok_or("depth")?,
+                lost_deposits: self.lost_deposits,
+            },
             Verb::Withhold => Action::Withhold { producer: self.producer.ok_or("producer")? },
             Verb::AcceptPace => Action::AcceptPace,
             Verb::ReplaceDevice => Action::ReplaceDevice { who: who? },
+            Verb::AcceptLoss => Action::AcceptLoss,
             Verb::Pin => Action::Pin { sat_per_vb: self.sat_per_vb, blocks: self.blocks },
             Verb::Fill => Action::Fill {
                 by: self.by.ok_or("by")?,

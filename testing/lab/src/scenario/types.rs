@@ -176,8 +176,14 @@ pub enum Action {
     Partition { sides: Vec<Vec<Who>> },
     /// Ends the partition.
     Heal,
-    /// A longer branch replaces the newest `depth` blocks of `chain`.
-    Reorg { chain: Ledger, depth: u32 },
+    /// A longer branch replaces the newest `depth` blocks of `chain`. On Basalt, the senders of the oldest `lost_deposits`
+    /// deposits in those blocks then take their money back.
+    Reorg {
+        chain: Ledger,
+        depth: u32,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        lost_deposits: Option<usize>,
+    },
     /// A recipient of the pending payout hangs a large child on it, which is cheap unless it pays `sat_per_vb`. With
     /// `blocks`, every payout is pinned until Basalt has mined that many.
     Pin {
@@ -196,6 +202,8 @@ pub enum Action {
     AcceptPace,
     /// A new key on a new process is proposed for a device's seat, and every operator approves.
     ReplaceDevice { who: Who },
+    /// The operator of every node that an undone credit has halted accepts the loss.
+    AcceptLoss,
 }
 
 /// How a deposit says whose it is.
@@ -294,7 +302,7 @@ impl Scenario {
     /// Whether it has a reorg of Basalt that is deep enough to replace a buried block.
     pub fn undoes_buried_blocks(&self) -> bool {
         self.events.iter().any(|event| {
-            matches!(event.action, Action::Reorg { chain: Ledger::Basalt, depth } if depth >= chain::BURIED_DEPTH)
+            matches!(event.action, Action::Reorg { chain: Ledger::Basalt, depth, .. } if depth >= chain::BURIED_DEPTH)
         })
     }
 

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use primitives::Sats;
 use vault::{MAX_DEVICES, MAX_MEMBERS};
 
-use super::{AccountId, Action, BadScenario, ChainTime, Event, FeeMarket, LEAST_MAX_FEE, Scenario, Who};
+use super::{
+    AccountId, Action, BadScenario, ChainTime, Event, FeeMarket, LEAST_MAX_FEE, Ledger, Scenario, Who,
+};
 
 /// Basalt's mempool holds 75 blocks' worth.
 const MAX_FILLED_BLOCKS: u32 = 50;
@@ -122,6 +124,9 @@ impl Scenario {
                 self.validate_node(*who, "who").and(so_far.require_killed(*who))
             }
             Action::Partition { sides } => self.validate_sides(sides),
+            Action::Reorg { chain: Ledger::Larkspur, lost_deposits: Some(_), .. } => {
+                require(false, "lost_deposits", || "only a reorg of Basalt can lose deposits".into())
+            }
             Action::Reorg { depth, .. } => require((1..=MAX_REORG_DEPTH).contains(depth), "depth", || {
                 format!("must be 1 to {MAX_REORG_DEPTH}")
             }),
@@ -132,7 +137,7 @@ impl Scenario {
                 require(matches!(who, Who::Device(_)), "who", || "expected `device:I`".into())?;
                 self.validate_who(*who, "who")
             }
-            Action::Heal | Action::AcceptPace => Ok(()),
+            Action::Heal | Action::AcceptPace | Action::AcceptLoss => Ok(()),
         }
     }
 

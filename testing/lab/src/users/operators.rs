@@ -1,10 +1,10 @@
-//! The nodes' operators, who vote for a slower rate of blocks when the scenario says so.
+//! The nodes' operators, who vote for a slower rate of blocks, or accept the loss from a deep reorg, when the scenario says so.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::CastVote;
+use api::{AcceptLoss, Awaits, CastVote};
 use primitives::Epoch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -15,14 +15,31 @@ use crate::observe::network::{Endpoint, Network};
 /// Each operator acts again after this time for each node of the network, in case its node was down or its vote was lost.
 const REPEAT_PER_NODE: Duration = Duration::from_millis(25);
 
-/// A vote can only name an election that has closed, and the one that is open may be part fast and part slow. So they
-/// vote for the last that has closed, and go on until that is the first to have begun after the event.
 #[derive(Default)]
 pub(crate) struct Operators {
     tasks: JoinSet<()>,
+    recoveries: JoinSet<()>,
 }
 
 impl Operators {
+    /// Each operator accepts whatever its node shows, until the node has nothing left to wait for.
+    pub(crate) fn accept_loss(&mut self, cluster: &Cluster, network: &Arc<Network>) {
+        self.recoveries = JoinSet::new();
+        for endpoint in network.endpoints.iter().cloned() {
+            if let Some(data_dir) = cluster.data_dir(endpoint.node) {
+                self.recoveries.spawn(recover(network.clone(), endpoint, data_dir));
+            }
+        }
+    }
+
+    /// Whether some of them are still at that.
+    pub(crate) fn are_recovering(&mut self) -> bool {
+        while self.recoveries.try_join_next().is_some() {}
+        !self.recoveries.is_empty()
+    }
+
+    /// A vote can only name an election that has closed, and the one that is open may be part fast and part slow. So they
+    /// vote for the last that has closed, and go on until that is the first to have begun after the event.
     pub(crate) fn accept_pace(&mut self, cluster: &Cluster, network: &Arc<Network>) {
         let last = network.genesis.params.epoch_closed_by(*network.height.borrow()).next().next();
         self.tasks = JoinSet::new();
@@ -49,6 +66,29 @@ async fn operate(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf, l
                 && noted.replace(keep) != Some(keep)
             {
                 network.history.voted(endpoint.node, keep);
+            }
+        }
+        sleep(REPEAT_PER_NODE * network.endpoints.len() as u32).await;
+    }
+}
+
+async fn recover(network: Arc<Network>, endpoint: Endpoint, data_dir: PathBuf) {
+    loop {
+        if let Ok(operator) = endpoint.operator_port.as_operator(&data_dir)
+            && let Ok(recovery) = operator.recovery().await
+        {
+            match recovery.awaits {
+                Awaits::Operator => _ = operator.accept_loss(AcceptLoss { most: recovery.loss }).await,
+                // The reorg may have undone a handover, so a top-up cannot go to the last address that was shown.
+                Awaits::TopUp => {
+                    let script = recovery.address.and_then(|address| api::script_of(&address).ok());
+                    let mut view = network.view();
+                    let home = view.offices.iter().find(|office| Some(&office.script) == script.as_ref());
+                    view.deposit_epoch = home.map_or(view.deposit_epoch, |office| office.epoch);
+                }
+                // A node that has just started may not have read as far as the reorg.
+                Awaits::Nothing if operator.vault().await.is_ok() => return,
+                _ => {}
             }
         }
         sleep(REPEAT_PER_NODE * network.endpoints.len() as u32).await;

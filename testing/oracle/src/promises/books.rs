@@ -38,7 +38,11 @@ struct Bounds {
 /// Every balance, and each node's totals, are what the two chains make them, and the vault covers what is owed.
 pub fn balanced(audit: &Audit, records: &Records) -> Promise {
     let held = held(audit);
-    let mut breaches = credited_too_soon(audit, records);
+    let mut breaches = credited_too_soon(audit);
+    let unexplained = audit.credits.undone.iter().filter(|_| !records.has_undone_buried_blocks);
+    breaches.extend(
+        unexplained.map(|it| format!("the credit for {} was undone without a deep reorg", it.deposit)),
+    );
     let miscounted = audit.charges.miscounted.iter();
     breaches.extend(miscounted.map(|height| format!("block {} has the wrong total of fees", height.0)));
     breaches.extend(miscounts(audit, records));
@@ -102,13 +106,12 @@ fn errors_in(books: &Books, audit: &Audit, bounds: &BTreeMap<Key, Bounds>, unpai
 }
 
 /// A late deposit must not be credited until its sweep is buried, since until then a retired committee could take it back.
-fn credited_too_soon(Audit { history, .. }: &Audit, records: &Records) -> Vec<String> {
-    let credits =
-        records.larkspur.iter().flat_map(|block| block.credited.iter().map(move |it| (block, it.deposit)));
-    let too_soon = credits.filter(|(block, deposit)| {
+fn credited_too_soon(Audit { history, credits, .. }: &Audit) -> Vec<String> {
+    let credits = credits.standing.iter().map(|&(buried, credit)| (buried, credit.deposit));
+    let too_soon = credits.filter(|&(buried, ref deposit)| {
         let late = history.coins.get(deposit).filter(|coin| coin.epoch < coin.baton_then);
         // A block's Basalt height is buried.
-        late.is_some_and(|coin| history.spender(coin).is_none_or(|sweep| sweep.height > block.basalt_height))
+        late.is_some_and(|coin| history.spender(coin).is_none_or(|sweep| sweep.height > buried))
     });
     too_soon
         .map(|(_, deposit)| format!("deposit {deposit} was credited while its coin was at a retired address"))
@@ -138,7 +141,8 @@ fn miscounts(audit: &Audit, records: &Records) -> Vec<String> {
 /// The bounds meet unless a deposit is still on its way to its account.
 fn balances(audit: &Audit, records: &Records, claims: &Claims, all_credited: bool) -> BTreeMap<Key, Bounds> {
     let mut bounds = BTreeMap::<Key, Bounds>::new();
-    for (key, sats) in records.genesis.accounts.iter().copied().chain(audit.charges.received.clone()) {
+    let received = audit.charges.received.clone().into_iter().chain(audit.credits.advances.clone());
+    for (key, sats) in records.genesis.accounts.iter().copied().chain(received) {
         let account = bounds.entry(key).or_default();
         *account = Bounds { least: account.least + sats, most: account.most + sats };
     }

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use bitcoin::OutPoint;
 use primitives::Sats;
 
-use crate::{AddressDeposit, Audit, CONNECTOR, Forwarded, Promise, Records, Spend, VaultHistory};
+use crate::{AddressDeposit, Audit, CONNECTOR, Credits, Forwarded, Promise, Records, Spend, VaultHistory};
 
 /// Every forward has its proper shape, names each deposit as its address demands, and is credited as its memo says.
-pub fn forwarded_in_full(Audit { history, .. }: &Audit, records: &Records) -> Promise {
+pub fn forwarded_in_full(Audit { history, credits, .. }: &Audit, records: &Records) -> Promise {
     let forwards = || history.spends.iter().filter(|spend| spend.deposits > 0);
     let misshapen = forwards().filter_map(|forward| {
         check_shape(history, records, forward).err().map(|flaw| format!("forward {} {flaw}", forward.txid))
@@ -17,7 +17,7 @@ pub fn forwarded_in_full(Audit { history, .. }: &Audit, records: &Records) -> Pr
         let checked = check_entry(history, deposit, records.address_deposits.get(outpoint));
         checked.err().map(|flaw| format!("deposit {outpoint} {flaw}"))
     });
-    let breaches = misshapen.chain(wronged).chain(wrong_credits(history, records)).collect();
+    let breaches = misshapen.chain(wronged).chain(wrong_credits(history, credits, records)).collect();
     let left = records.address_deposits.keys().filter(|it| !history.forwarded.contains_key(it)).count();
     let (deposits, forwards) = (history.forwarded.len(), forwards().count());
     Promise::new(
@@ -71,9 +71,9 @@ fn check_entry(
 }
 
 /// A credit needs a forward on the final chain, and then a reclaim cannot be there too. A run that halts may have lost that forward.
-fn wrong_credits(history: &VaultHistory, records: &Records) -> Vec<String> {
+fn wrong_credits(history: &VaultHistory, credits: &Credits, records: &Records) -> Vec<String> {
     let mut seen = BTreeSet::new();
-    let wrong = records.larkspur.iter().flat_map(|block| &block.credited).filter_map(|credit| {
+    let wrong = credits.standing.iter().map(|(_, credit)| credit).filter_map(|credit| {
         let flaw = match history.coins.get(&credit.deposit) {
             _ if !seen.insert((credit.deposit, credit.account)) => "twice",
             None if records.unfinished.is_none() => "although the vault never had it",

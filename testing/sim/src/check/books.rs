@@ -36,7 +36,7 @@ impl Checker {
     /// Each deposit, as its sender knows it, is credited once and to the satoshi. Each has an account of its own.
     pub(super) fn check_credits(
         &self,
-        Audit { history, .. }: &Audit,
+        Audit { history, credits, .. }: &Audit,
         cluster: &Cluster,
         users: &Users,
     ) -> Result<(), Violation> {
@@ -45,7 +45,7 @@ impl Checker {
                 .coins
                 .get(&deposit.coin)
                 .map(|coin| history.deposit_fee(coin, &cluster.genesis().params));
-            let credits = self.blocks.iter().flat_map(|block| &block.credited);
+            let credits = credits.standing.iter().map(|(_, credit)| credit);
             let amounts =
                 credits.filter(|credit| credit.account == deposit.account).map(|credit| credit.amount);
             if !fee.is_some_and(|fee| amounts.eq([deposit.amount.saturating_sub(fee)])) {

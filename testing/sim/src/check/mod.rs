@@ -127,6 +127,11 @@ impl Checker {
         Height(self.blocks.len() as u64)
     }
 
+    /// How many credits the final blocks undo.
+    pub fn undone_credits(&self) -> usize {
+        self.blocks.iter().map(|block| block.undone.len()).sum()
+    }
+
     /// Whether a client was told that this withdrawal is saved.
     pub fn is_saved(&self, request: RequestId) -> bool {
         self.saved.contains(&request)
@@ -191,6 +196,7 @@ impl Checker {
         let unsaved = users.withdrawals.iter().filter(|it| !self.is_saved(it.request.id())).count();
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
         let credits: usize = self.blocks.iter().map(|block| block.credited.len()).sum();
+        let credits = credits.saturating_sub(self.undone_credits());
         let forwarded: usize = mined_forwards(cluster).map(|tx| chain::memo_amounts(&tx.output).len()).sum();
         let uncredited = (users.mined_deposits(cluster).count() + forwarded).abs_diff(credits);
         let unready = cluster
@@ -199,7 +205,9 @@ impl Checker {
             .filter(|it| *it != SyncState::Ready)
             .count();
         // A seal takes a moment to reach every host, and the audit reads the balances at all of them.
-        let moves_money = |block: &&BlockSummary| !block.credited.is_empty() || !block.requests.is_empty();
+        let moves_money = |block: &&BlockSummary| {
+            !block.credited.is_empty() || !block.undone.is_empty() || !block.requests.is_empty()
+        };
         let newest = self.blocks.iter().rfind(moves_money).map(|block| block.height);
         let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
         let lagging = replicas.filter(|replica| Some(replica.chain().sealed().height) < newest).count();

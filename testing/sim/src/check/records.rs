@@ -72,8 +72,11 @@ fn books(replica: &Replica, cluster: &Cluster, users: &Users) -> Books {
     let is_current = replica.custody().basalt_height() == Some(BasaltHeight(cluster.ledger().height()));
     let totals = is_current.then(|| {
         // A host that is current and has no books says, in effect, that the vault is empty.
-        let (holdings, owed, reserve) =
-            replica.custody().balance().map(|it| (it.held, it.owed, it.reserve)).unwrap_or_default();
+        let (holdings, owed, reserve) = replica
+            .custody()
+            .balance(replica.chain())
+            .map(|it| (it.held, it.owed, it.reserve))
+            .unwrap_or_default();
         Totals { holdings, owed, reserve }
     });
     let balances: BTreeMap<_, _> =

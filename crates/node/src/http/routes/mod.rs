@@ -100,6 +100,7 @@ fn operator_routes() -> OpenApiRouter<App> {
     OpenApiRouter::new()
         .routes(routes!(operator::vote))
         .routes(routes!(operator::approval, operator::approve))
+        .routes(routes!(operator::recovery, operator::accept_loss))
 }
 
 /// Adds the responses that all calls share: a plain description of success, and the one error format.

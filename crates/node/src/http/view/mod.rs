@@ -6,6 +6,7 @@ mod deposits;
 mod federation;
 mod money;
 mod queue;
+mod recovery;
 mod search;
 mod signers;
 mod status;

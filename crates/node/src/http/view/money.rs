@@ -45,6 +45,7 @@ impl View<'_> {
             key,
             latest: balance(self.chain.account(key)),
             saved: balance(self.chain.sealed_account(key)),
+            advance: self.chain.advance(key),
             next_nonce: self.chain.next_nonce(key),
         }
     }
@@ -87,7 +88,7 @@ impl View<'_> {
 
     pub(in crate::http) fn vault(&self) -> Option<VaultSummary> {
         let vaults = self.or_hurry(self.custody.vaults(self.chain))?;
-        let (balance, home) = (self.custody.balance()?, self.custody.home()?.epoch());
+        let (balance, home) = (self.custody.balance(self.chain)?, self.custody.home()?.epoch());
         let describe = |(vault, status): (&Vault, cosign::AddressStatus)| VaultAddress {
             epoch: status.epoch,
             role: match status.epoch.cmp(&home) {

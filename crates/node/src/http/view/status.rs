@@ -181,13 +181,13 @@ impl View<'_> {
             _ => None,
         });
         let fees = fees.or_else(|| {
-            let covered = self.custody.outgrown_rescue_rate()?;
+            let covered = self.custody.outgrown_rescue_rate(self.chain)?;
             let message = format!(
                 "the reserve can pay to evict a pin only up to {covered}, and the market is higher; a plain payment to the vault tops it up"
             );
             Some(alarm("reserve_low", message, false))
         });
-        let floor = self.custody.is_at_floor().then(|| {
+        let floor = self.custody.is_at_floor(self.chain).then(|| {
             let message =
                 "sweeps have stopped at the reserve's floor; a plain payment to the vault tops it up";
             alarm("reserve_floor", message.into(), false)

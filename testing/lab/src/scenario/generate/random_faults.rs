@@ -104,13 +104,23 @@ fn actions(
             let side = shuffled.iter().copied().take(rng.random_range(1..=12)).collect();
             (vec![Action::Partition { sides: vec![Vec::new(), side] }], vec![Action::Heal])
         }
-        // Six deep could undo a credit, which must stop the network for good.
-        Kind::BasaltReorg => {
-            (vec![Action::Reorg { chain: Ledger::Basalt, depth: rng.random_range(1..=5) }], vec![])
-        }
-        Kind::LarkspurReorg => {
-            (vec![Action::Reorg { chain: Ledger::Larkspur, depth: rng.random_range(1..=14) }], vec![])
-        }
+        // Six deep could undo a credit, which must halt the network until its operators act.
+        Kind::BasaltReorg => (
+            vec![Action::Reorg {
+                chain: Ledger::Basalt,
+                depth: rng.random_range(1..=5),
+                lost_deposits: None,
+            }],
+            vec![],
+        ),
+        Kind::LarkspurReorg => (
+            vec![Action::Reorg {
+                chain: Ledger::Larkspur,
+                depth: rng.random_range(1..=14),
+                lost_deposits: None,
+            }],
+            vec![],
+        ),
         Kind::Fees => (
             vec![Action::Feerate { sat_per_vb: rng.random_range(1..=60).into() }],
             vec![Action::Feerate { sat_per_vb: OPENING_MARKET_RATE }],

@@ -1,0 +1,58 @@
+//! Following Basalt through a reorg that undoes credits.
+//!
+//! An unsealed block with such a credit is parked, like any other that disagrees with Basalt. A sealed one is final, so the next
+//! blocks [rewind](Rewind) the log past it. Producers do that by themselves. It takes operators to seal it.
+
+use primitives::{Height, Key, Sats};
+
+use super::Chain;
+use crate::types::{Credit, MAX_UNDONE_CREDITS, Peg, Rewind};
+
+impl Chain {
+    /// The newest credit at the sealed block or at the tip, if Basalt has undone it.
+    pub fn undone_credit(&self, peg: &dyn Peg) -> Option<&Credit> {
+        let newest = [&self.sealed_state.last_credit, &self.tip_state.last_credit];
+        newest.into_iter().flatten().find(|credit| peg.has_undone(credit))
+    }
+
+    /// The accounts that have an advance at the tip, with its amount.
+    pub fn advances(&self) -> impl Iterator<Item = (Key, Sats)> {
+        self.tip_state.advances.iter().map(|(&key, &advance)| (key, advance))
+    }
+
+    /// One account's advance at the tip.
+    pub fn advance(&self, key: Key) -> Sats {
+        self.tip_state.advance(&key)
+    }
+
+    /// The sum of the advances, which is what Larkspur owes beyond the deposits that Basalt shows.
+    pub fn advanced(&self) -> Sats {
+        self.tip_state.advances.values().sum()
+    }
+
+    /// A node accepts a rewind only while a sealed credit is undone. It has then raised its alarm, so it attests no such block,
+    /// and votes for none, until its operator says so.
+    pub(super) fn vouches_for_rewind(&self, rewind: &Rewind, peg: &dyn Peg) -> bool {
+        self.sealed_state.last_credit.as_ref().is_some_and(|credit| peg.has_undone(credit))
+            && rewind.undone.iter().all(|credit| peg.has_undone(credit))
+    }
+
+    /// What the next block should undo, if anything.
+    pub(super) fn next_rewind(&self, peg: &dyn Peg) -> Option<Rewind> {
+        let newest = self.tip_state.last_credit.clone().filter(|credit| peg.has_undone(credit))?;
+        let blocks = (1..=self.tip().height.0).rev().map_while(|height| self.block_at(Height(height)));
+        let mut recorded = blocks.flat_map(|block| block.body.credits.into_iter().rev());
+        let mut rewind = Rewind { undone: Vec::new(), kept: Some(newest) };
+        while rewind.undone.len() < MAX_UNDONE_CREDITS
+            && let Some(credit) = rewind.kept.take_if(|credit| peg.has_undone(credit))
+        {
+            // Basalt is asked first, because the last credit that stands may lie months back.
+            rewind.kept = credit.number.checked_sub(1).and_then(|number| {
+                let mut candidates = peg.credit(number).into_iter().chain(&mut recorded);
+                candidates.find(|candidate| candidate.digest() == credit.previous)
+            });
+            rewind.undone.push(credit);
+        }
+        self.vouches_for_rewind(&rewind, peg).then_some(rewind)
+    }
+}

@@ -1,0 +1,25 @@
+//! How far the node is on its way back from an undone credit.
+
+use api::{Advance, Awaits, Recovery};
+
+use super::View;
+
+impl View<'_> {
+    pub(in crate::http) fn recovery(&self) -> Recovery {
+        let recovery = self.custody.recovery();
+        Recovery {
+            awaits: match recovery.map(|it| it.awaits) {
+                Some(cosign::Awaits::Rewind) => Awaits::Rewind,
+                Some(cosign::Awaits::TopUp) => Awaits::TopUp,
+                Some(cosign::Awaits::Operator) => Awaits::Operator,
+                Some(cosign::Awaits::Seal) => Awaits::Seal,
+                None => Awaits::Nothing,
+            },
+            loss: self.custody.loss(self.chain),
+            accepted: recovery.and_then(|it| it.accepted),
+            deficit: recovery.map(|it| it.deficit).unwrap_or_default(),
+            address: self.custody.home().map(|home| home.address(api::NETWORK).to_string()),
+            advances: self.chain.advances().map(|(account, amount)| Advance { account, amount }).collect(),
+        }
+    }
+}

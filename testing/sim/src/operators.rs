@@ -1,0 +1,38 @@
+//! Operators who follow the runbook after a deep reorg of Basalt has undone a credit.
+
+use cosign::Awaits;
+use primitives::{Millis, Sats};
+
+use crate::{Cluster, HostId, Users};
+
+/// What they pay beyond the deficit, to have a reserve again.
+const NEW_RESERVE: Sats = Sats(1_000_000_000);
+
+/// They give a top-up, and the deposits that are mined again, about 12 Basalt blocks to be buried.
+const TOP_UP_EVERY: Millis = Millis(18_000);
+
+/// All the hosts' operators.
+#[derive(Default)]
+pub struct Operators {
+    topped_up_at: Option<Millis>,
+}
+
+impl Operators {
+    /// The operator of `host` does what its node waits for.
+    pub fn attend(&mut self, cluster: &mut Cluster, users: &mut Users, host: HostId) {
+        let Some(custody) = cluster.replica(host).map(|replica| replica.custody()) else { return };
+        let Some(recovery) = custody.recovery() else { return };
+        let may_top_up = self.topped_up_at.is_none_or(|at| cluster.now() >= at + TOP_UP_EVERY);
+        match (recovery.awaits, custody.home()) {
+            (Awaits::TopUp, Some(home)) if may_top_up => {
+                let (home, amount) = (home.clone(), recovery.deficit + NEW_RESERVE);
+                users.top_up(cluster, &home, amount);
+                self.topped_up_at = Some(cluster.now());
+            }
+            (Awaits::Operator, _) => {
+                cluster.call(host, |replica, _| replica.accept_loss(replica.custody().loss(replica.chain())));
+            }
+            _ => {}
+        }
+    }
+}
