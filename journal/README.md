@@ -19,6 +19,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [fee-limit](fee-limit.md): fee outputs, one pending payout and a daily limit, in place of rules that signers had to remember.
 - [reserve-floor](reserve-floor.md): sharing the reserve between sweeps and payouts.
 - [deposits](deposits.md): a log that Basalt alone determines.
+- [recovery](recovery.md): going on after a deep reorg has undone credits.
 - [memo](memo.md): why a deposit's memo names amounts, and is backed by one output.
 - [forwards](forwards.md): an address for each account, and a connector that ends every withheld forward.
 - [rescan](rescan.md): why the books keep nothing for strangers, and read the last blocks again at a handover.
