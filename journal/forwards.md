@@ -66,3 +66,14 @@ Payments that could not pay their way even in a full forward are not announced, 
   those payments were never credited. No node ever gives such an address out, so the lab now pays the one that was given out at the time.
 - To reach a reclaim, the simulation mines a week of blocks in six seconds. Ten of the first 300 seeds then failed, because the fault that slows each host's fetching of blocks was
   still on. The hurried week now turns it off.
+
+## What a review found
+
+An independent review found no double credit, no charge above a limit and no way to pay a set that is safe to forget. It did find these, each with a test.
+
+- **A bound on the fee stopped deposits with no attacker.** Signers held a forward's fee near their estimate, as they do a payout's. When 200 small deposits were stuck at 5 sat/vB and
+  the market rose to 12, no replacement could pay for evicting them, and a later deposit was still waiting after 30 blocks. We deleted the rule. The deposits' own limits are the bound, and
+  the policy for forwards now reads nothing but the chains. The price is that a hostile device can charge each deposit its whole limit.
+- **An old set could pass its own money off as the reserve.** The books took output 1 of any spend of a connector for the next connector, whatever its amount, and counted it as secure.
+  The thieves had fees signed against 0.1 BTC, took it back, and left the vault 4,946,516 sat short. A connector is now exactly 330 sat, or it is not one.
+- **A late deposit was forwarded while the reserve was at its floor,** and then could be neither swept nor reclaimed. Coordinators now leave it where it is.

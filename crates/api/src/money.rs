@@ -137,7 +137,8 @@ pub struct SafeToForget {
 pub struct AtRisk {
     /// Its epoch.
     pub epoch: Epoch,
-    /// What lies at its address, or could still be swept there. It is zero during the six blocks after the last of that has moved.
+    /// What lies at its address, or could still be swept there. Payments to its deposit addresses come on top, since Basalt does not
+    /// show them until they are forwarded. It is zero during the six blocks after the last of that has moved.
     pub value: Sats,
 }
 

@@ -1,10 +1,9 @@
-//! Which fees a signer accepts for a payout or a forward. This is the only rule that reads anything but the two chains: the signer's own estimate
-//! of the market fee rate. It protects no money, since the [budget](crate::tx::budget) or the deposits' own limits bound every fee. It keeps prices fair and waste small.
+//! Which fees a signer accepts for a payout. This is the only rule that reads anything but the two chains: the signer's own estimate
+//! of the market fee rate. It protects no money, since the [budget](crate::tx::budget) bounds every fee. It keeps prices fair and waste small.
 
 use primitives::{FeeRate, Sats, VBytes};
 
 use crate::tx::refusal::{Refusal, require};
-use crate::tx::spend::Spend;
 use crate::view::chains::View;
 
 /// Any payout may pay for this much more than its own size, which evicts the ordinary transactions of its recipients.
@@ -24,11 +23,6 @@ pub(crate) fn check(
     let is_within =
         rate <= top_of_band(view, estimate) && fee <= most_fee(view, estimate, size, allowance(view));
     require(is_within, Refusal::FeeTooHigh)
-}
-
-/// A forward that pays too little can be replaced, so it has only an upper bound.
-pub(crate) fn check_forward(view: &View, estimate: FeeRate, forward: &Spend) -> Result<(), Refusal> {
-    require(forward.fee <= most_fee(view, estimate, forward.size, LEAST_ALLOWANCE), Refusal::FeeTooHigh)
 }
 
 /// The highest rate that a signer with this estimate accepts.

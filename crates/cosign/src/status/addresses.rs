@@ -25,7 +25,8 @@ pub struct AddressStatus {
 pub struct SafeToForget {
     /// The sets of all earlier epochs may. It is the epoch of the buried baton.
     pub before: Epoch,
-    /// But not these. Each comes with what lies at its address or could still arrive there, which is zero while a reorg could change that.
+    /// But not these. Each comes with what lies at its address or could still be swept there, which is zero while a reorg could change that.
+    /// Basalt does not show what could still be forwarded there.
     pub except: Vec<(Epoch, Sats)>,
 }
 
