@@ -57,3 +57,13 @@ of runs without such a reorg.
 
 Two old tests failed. The hostile devices' decoy seal named an unknown epoch, and so no longer misled anyone; it now names the epoch in office. The test of the late seal took counted orphans as its
 proof of a reorg, and the new genesis hash drew a lottery that left none; it now looks at the pool's tip.
+
+## What a review found
+
+An independent review found no way to lose money or to change a seat with one layer, and 240 seeds of faults at the seating seal all passed.
+
+- **A machine that held both its old key and its new one went on coordinating with the old,** which signers refuse. With every seat replaced in that way, payments stopped.
+- **Approvals did not lapse after all.** The chain clears them at each election, but nodes renewed them for ever, and the devices completed a change that members had approved ten elections
+  before. A node now renews an approval for two weeks.
+- **A member of genesis whose key was not advertised could become a device.** Genesis must now advertise its members.
+- Switching off the retired device before the handover stops payments if four others are dead, and losing a new key can do the same to elections. Both follow from the quorums, so the runbook now says so.

@@ -205,3 +205,10 @@ fn a_retired_device_raises_no_alarm_and_another_epochs_seal_is_no_forgery() {
     _ = chain.add_seal(net.commit_by(chain.federation(), statement, attestations));
     assert!(chain.conflict().is_some());
 }
+
+#[test]
+fn a_member_of_genesis_must_be_advertised_so_that_it_cannot_become_a_device() {
+    let mut genesis = Setup::default().genesis();
+    genesis.advertised.retain(|key| *key != producer(1).key());
+    assert!(matches!(genesis.check(), Err(chain::GenesisError::UnadvertisedMember(_))));
+}
