@@ -8,38 +8,17 @@ use rayon::prelude::*;
 use sim::{Cluster, FederationSize, HostId, Rigging, Topology, Trial};
 use store::MemoryStore;
 
+use crate::replacing::{changes, observer, replace, work_until};
 use crate::{busy_network, chain, run_until, seconds};
-
-fn observer(cluster: &Cluster) -> HostId {
-    cluster.hosts().last().unwrap()
-}
 
 fn observed(cluster: &Cluster) -> &chain::Chain {
     chain(cluster, observer(cluster))
-}
-
-fn changes(cluster: &Cluster) -> usize {
-    observed(cluster).device_changes().count()
-}
-
-#[track_caller]
-fn work_until(trial: &mut Trial, done: impl Fn(&Cluster) -> bool) {
-    let limit = trial.cluster.now() + seconds(180);
-    while !done(&trial.cluster) {
-        assert!(trial.cluster.now() < limit, "it never happened");
-        trial.work_for(Millis(50)).unwrap();
-    }
 }
 
 fn approve(trial: &mut Trial, seat: u8) {
     let before = changes(&trial.cluster);
     assert!(trial.cluster.approve_spare(seat, trial.cluster.hosts()));
     work_until(trial, |cluster| changes(cluster) > before);
-}
-
-fn replace(trial: &mut Trial, seat: u8) {
-    approve(trial, seat);
-    work_until(trial, |cluster| observed(cluster).incoming_device().is_none());
 }
 
 fn paid(cluster: &Cluster) -> primitives::Seq {
