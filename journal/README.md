@@ -46,7 +46,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [operators](operators.md): a port for health checks, a node's role, and names for the devices.
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
-- [history](history.md): what a long history costs, and what only seemed to.
+- [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.
 - [api](api.md): answers that stay true.
 - [search-index](search-index.md): an optional index that never has to undo anything.
 - [final-answers](final-answers.md): when a request is dead, and signing again is safe.
