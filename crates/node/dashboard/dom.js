@@ -17,7 +17,10 @@ export function h(selector, ...rest) {
 
 /** Changes only what differs, so that a selection, a tooltip or a click survives the next update. */
 export function render(parent, ...children) {
-  const wanted = children.flat().filter(Boolean);
+  const wanted = children
+    .flat()
+    .filter(Boolean)
+    .map((child) => (child instanceof Node ? child : new Text(child)));
   wanted.forEach((fresh, index) => {
     const old = parent.childNodes[index];
     if (!old) parent.append(fresh);
