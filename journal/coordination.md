@@ -77,7 +77,7 @@ new fee output in place of an old one. Its epochs were also shorter than a backu
 and steps in only for an address whose count has not fallen.
 
 We also tried running the threads that sign sweeps at a lower priority. In the hard hour on 8 cores the p99 signing wait was 529 ms against 765 and 1,195 ms, but the median, which sweeps cannot
-affect, differed as much between the machines. We left it out.
+affect, differed as much between the machines. We left it out, until [a better measurement](signing-wait.md#the-slowest-1-with-aggregate-keys) showed the gain.
 
 ## Recipients who spend at once
 

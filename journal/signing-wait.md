@@ -53,3 +53,36 @@ follow a deep fork afterwards, and hostile devices would then hold a signed paym
 
 **Both layers could sign early and hold the share until the seal comes.** That is safe, and would hide the 4 ms of planning and judging that are left.
 It saves no message, and a round would stay open for as long as a seal can stall.
+
+## The slowest 1%, with aggregate keys
+
+At 47f4ddf the p99 signing wait was 1.7 times that of 4ca4fc3. We guessed that derivation and large payouts were to blame, and logged each step again, in hard hours with `--nodes 24` on idle
+machines with 8 cores. These runs are of the code just before forwards and replaceable devices came in. The table has the means of one run, in milliseconds.
+
+| Withdrawals signed | Share | Whole wait | Attesting | Sealing | Summing nonces | Signing | The rest |
+|---|---|---|---|---|---|---|---|
+| with nothing else going on | 92% | 40 | 11 | 11 | 4 | 12 | 2 |
+| while sweeps were signed | 5% | 135 | 45 | 26 | 6 | 34 | 24 |
+| while an address was derived | 3% | 82 | 12 | 35 | 8 | 23 | 3 |
+
+The guess was partly wrong. Sweeps made most of the tail and derivation some, because every step then waits for a processor. A payout of over 600 outputs took only 10 to 18 ms longer than a small one.
+
+**Sweeps now run at a niceness of 10.** These are the mean waits during sweeps, in short runs of `whole-recycle`. The recycle took 4 blocks in each.
+
+| As before | Niceness 10 | Niceness 19 | `SCHED_IDLE` | Two sweeps at once, not four | One thread for sweeps |
+|---|---|---|---|---|---|
+| 83, 96, 104 | 64, 90, 60 | 66, 64, 56 | 45, 35 | 62, 76 | 83, 114 |
+
+`SCHED_IDLE` was best, but a machine that is always busy might then never finish a sweep. The same niceness for derivation gave a p99 of 61, 75 and 86 ms against 104, 88 and 87. We left that out,
+because a member cannot attest until it has derived, and one thread hardly competes on a signer's own machine.
+
+**A vault keeps the keys of its last spend path,** and the steps of a small session run on the spot. Summing, signing and combining fell from 12, 16, 16 and 16 ms to 8, 13, 11 and 11.
+Half of building a payout went to making a dummy witness for each size that it tried, and the sizes are now added up.
+
+**Long gaps did cost blocks, but not by signing time.** A replacement that adds a few payments to many must raise the fee rate by up to 0.1 sat/vB. In one gap the rate rose to 7.45 sat/vB, the most
+that a coordinator offers at a market fee rate of 5, and 190 withdrawals missed the block. Above the band, such a replacement now waits for more payments. That gives a few withdrawals a signing wait of a seal or more.
+In a still longer gap the payout reaches Basalt's limit of 100,000 vB, at about 2,940 payments, and the rest miss the block. That is the price of having only one payout pending.
+
+**The gain was not confirmed.** With those changes the p99 on 8 cores was 87 to 106 ms, where 4ca4fc3 had 100 to 117 with longer epochs. But on 32 cores with 79 nodes, 42e323f had
+[491, 576 and 377 ms](../docs/performance.md#the-hard-hour) against 108, 80 and 91. In two of the runs the p99 was within 3 ms of the longest wait, so one event held up over 1% of the withdrawals. The third had a full payout.
+We kept no logs of those runs. The cause may be the waiting replacement, the lower priority, or the forwards and replaceable devices that 42e323f also has.
