@@ -63,9 +63,12 @@ is then read from the shared original. That costs two more reads for an old page
 
 **A node that was catching up outgrew its memory after only eight days of history.** It wrote to disk every one or two seconds, and in that time it took in thousands of blocks. Our first measurement hid
 most of that, at 63 MiB, because it asked for the status twice a second and a node writes before it answers. Asked every two seconds, the node peaked at 77 MiB. It now also writes whenever
-2 MiB are waiting, and peaked at 57 and 59. With the whole year it reached 64 MiB by the middle, and 67 in its last seconds, which is a miss.
+2 MiB are waiting, and peaked at 57 and 59. With the whole year it reached 64 MiB by the middle, and 67 in its last seconds, which is a miss. Of those, 23 MiB are
+the pages of the program and its libraries, and the lab's `larkspur` is larger than `larkspurd`. Our one attempt to sync a `larkspurd` lost its cluster after 40 epochs, at 51 MiB, so we claim nothing for it.
 
 **Catching up is bound by one thread.** About two fifths of its time go to checking signatures, and it takes 17 minutes of the hour allowed, so we did not spread it over the cores.
 It writes 13 times the size of its store, most likely because requests and accounts are indexed by random keys, so that each commit rewrites thousands of pages. A slow disk would feel that, and we have not tried one.
 
-**The disk grows by 21 MiB a day, for ever.** Seals that a new node does not need are 2.2 GiB of the year's 7.6. They could be pruned, but an auditor reads them, so we kept them.
+**`larkspur audit` replays into a store in memory,** so its memory grows with history. We have not run it on a year.
+
+**The disk grows by 21 MiB a day, for ever.** Seals that a new node does not need are 2.2 GiB of the year's 7.6. Pruning them would be the first saving, and we have not built it.
