@@ -108,7 +108,7 @@ function details({ txid, vout, account, state, paid, amount, max_fee, epoch, bas
     amount !== null && ["Credit", sats(amount)],
     epoch !== null && ["Deposit address", `of epoch ${epoch}, with a fee limit of ${count(max_fee)} sat`],
     spent_by && (state === "reclaimed" ? ["Reclaim", copyable("reclaim", h("code", spent_by))] : ["Forward", copyable("forward", searchLink(spent_by))]),
-    reclaim_from !== null && ["Can be reclaimed", `from Basalt block ${count(reclaim_from)}`],
+    reclaim_from !== null && ["If it is not forwarded", `it can be reclaimed from Basalt block ${count(reclaim_from)}`],
     ["Link to this page", copyable("link", h("a", { href: address }, h("code", address)))],
   ];
   const items = rows.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]);

@@ -127,7 +127,7 @@ function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_f
       ["Price", perVbyte(rate)],
       ["Market fee rate", vault.market_rate === null ? "unknown" : perVbyte(vault.market_rate)],
       ["Deposit", vault.forward_fee === null ? "unknown" : `${count(vault.forward_fee)} sat`],
-      ["With a memo", `${count(vault.deposit_fee)} sat`],
+      ["Deposit with a memo", `${count(vault.deposit_fee)} sat`],
       ["Withdrawal to P2WPKH", `${count(withdrawal_fee)} sat`],
       ["Transfer", `${count(transfer_fee)} sat`],
       ["New account", `${count(account_fee)} sat`],
@@ -290,9 +290,9 @@ function addresses(vault, samples, status, { params, speed }) {
     figures(
       ["Deposits credited", count(vault.deposits_credited)],
       ["Deposits confirming", count(Math.max(0, vault.deposits - vault.deposits_credited))],
-      ["Forwarded from", epochs(vault.forwarding)],
       ["Payouts pending", count(vault.pending_payouts)],
     ),
+    h("p.caption", `Payments to the deposit addresses of ${epochs(vault.forwarding)} are forwarded.`),
   );
 }
 

@@ -1,7 +1,7 @@
 // What a search finds: a request by its id or number, a deposit by its transaction, or a list by account, recipient, transaction or reference.
 
 import { depositCards, depositList } from "./deposit.js";
-import { card, h, pill, searchLink, table } from "./dom.js";
+import { card, copyable, figures, h, pill, searchLink, table } from "./dom.js";
 import { STATES, btc, count, short } from "./format.js";
 import { withdrawal } from "./withdrawal.js";
 
@@ -31,14 +31,15 @@ export async function results(context, text, from) {
   const number = text.replace(/[#,]/g, "");
   const isNumber = /^\d{1,15}$/.test(number);
   const request = (isHash || isNumber) && (await find(isHash ? `requests/${text}` : `withdrawals/${number}`));
+  const account = /^lark1/i.test(text) && (await find(`accounts/${encoded}`));
   const lists = [
-    /^lark1/i.test(text) && ["History of the account", `accounts/${encoded}/history?`],
+    account && ["History of the account", `accounts/${encoded}/history?`],
     isHash && ["In this Basalt transaction", `search?txid=${encoded}&`],
     !isHash && text.length > 25 && ["Withdrawals to this address", `search?recipient=${encoded}&`],
     ["With this reference", `search?reference=${encoded}&`],
   ];
   const deposits = isHash && !request && !from && (await find(`deposits/${text}`));
-  const ofAccount = /^lark1/i.test(text) && !from && (await find(`accounts/${encoded}/deposits`));
+  const ofAccount = account && !from && (await find(`accounts/${encoded}/deposits`));
   const unsaved = (ofAccount || []).filter(({ state }) => state !== "saved");
   const cards = unsaved.length ? [depositList("Deposits that are not saved", unsaved)] : [];
   for (const [title, path] of lists.filter(Boolean)) {
@@ -52,14 +53,26 @@ export async function results(context, text, from) {
     return [back, ...cards, ...found];
   }
   if (deposits) return [back, ...depositCards(deposits)];
+  if (account) return [back, balance(account, lacksIndex), ...cards];
   const advice = lacksIndex
     ? "This node keeps no index, so it finds a request only by its id or its number."
     : "Until it is saved, a request can be found only by its id or its number. One that is not found may still be paid.";
-  const ofDeposits = isHash && " A deposit may be known only to the node that gave out its address.";
+  const ofDeposits = isHash
+    ? " A deposit may be known only to the node that gave out its address."
+    : " To find a deposit, search for its transaction or its account.";
   const verdict = lacksIndex ? "This node cannot say" : "Not found";
   if (!cards.length) cards.push(card("hero.full", "Search", null, h("p.answer", verdict), h("p.detail", advice, ofDeposits)));
   return [back, ...cards];
 }
+
+const balance = ({ key, latest, saved, next_nonce }, lacksIndex) =>
+  card(
+    "full",
+    "Account",
+    lacksIndex && "this node keeps no index, so it cannot list the history",
+    h("p.detail", copyable("account", h("code", key))),
+    figures(["Balance", btc(latest.balance)], ["Saved balance", btc(saved.balance)], ["Next nonce", count(next_nonce)]),
+  );
 
 const link = (text, ends = 7) => searchLink(text, short(text, ends));
 
@@ -82,7 +95,7 @@ function list(title, text, { items, next }) {
     ["Reference", "wide", ({ reference }) => reference && link(reference, 10)],
     ["Block", "number.wide", ({ height }) => count(height)],
     ["Amount", "number", ({ amount }) => amount > 0 && btc(amount, 8, 8)],
-    ["State", "number", ({ request: it }) => (it ? pill(it.state, STATES[it.state].split(" ")[0]) : pill("paid", "Credited"))],
+    ["State", "number", ({ request: it }) => (it ? pill(it.state, STATES[it.state].split(" ")[0]) : pill("good", "Saved"))],
   ];
   const older = next !== null && h("a", { href: `#/search/${encodeURIComponent(text)}/${next}` }, "Older →");
   return card("full", title, older, h("p.detail", h("code", text)), table(columns, items));
