@@ -9,6 +9,8 @@ pub struct Progress {
     pub events_fired: usize,
     /// The first device's API, its operator's port and Basalt's controls, once they answer.
     pub clients: Option<(api::Client, api::Client, basalt::control::Client)>,
+    /// The API of the last node, which holds no device's key.
+    pub other_api: Option<api::Client>,
     /// What the node that is furthest along says.
     pub status: Option<api::Status>,
 }

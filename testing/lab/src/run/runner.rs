@@ -88,7 +88,8 @@ pub(super) async fn start(
         .endpoints
         .first()
         .map(|first| (first.api.clone(), first.operator_port.clone(), cluster.basalt().clone()));
-    progress.send_modify(|progress| progress.clients = clients);
+    let other_api = network.endpoints.last().map(|last| last.api.clone());
+    progress.send_modify(|progress| (progress.clients, progress.other_api) = (clients, other_api));
     Ok(Player::new(cluster, network, scenario.clone(), seed, progress.clone()))
 }
 

@@ -39,7 +39,8 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     let clients =
         progress.wait_for(|now| now.clients.is_some()).await.ok().and_then(|now| now.clients.clone());
     if let Some((api, operator, basalt)) = clients {
-        panel.suspend(|| show_endpoints(&api, &operator, &basalt));
+        let other = progress.borrow().other_api.clone();
+        panel.suspend(|| show_endpoints(&api, &operator, other.as_ref(), &basalt));
         let mut narration = Narration {
             began: Instant::now(),
             paid: 0,
@@ -65,10 +66,13 @@ pub(super) async fn narrate(mut progress: watch::Receiver<Progress>) -> anyhow::
     Ok(())
 }
 
-fn show_endpoints(api: &Client, operator: &Client, basalt: &basalt::control::Client) {
+fn show_endpoints(api: &Client, operator: &Client, other: Option<&Client>, basalt: &basalt::control::Client) {
     let (url, credential, basalt) = (api.url(), basalt.credential(), basalt.address());
-    println!("Dashboard  {url}/\nAPI        {url}/v1/openapi.json\nMetrics    {}/metrics\n", operator.url());
-    println!("To try `larkspur wallet` and `larkspur audit`, paste this into another terminal:");
+    println!("Dashboard  {url}/\nAPI        {url}/v1/openapi.json\nMetrics    {}/metrics", operator.url());
+    if let Some(other) = other {
+        println!("Other node {}/  (a producer's, with no index)", other.url());
+    }
+    println!("\nTo try `larkspur wallet` and `larkspur audit`, paste this into another terminal:");
     if let Some(directory) = std::env::current_exe().ok().as_deref().and_then(Path::parent) {
         println!("  export PATH=\"{}:$PATH\"", directory.display());
     }
