@@ -41,6 +41,7 @@ pub struct QuoteQuery {
     #[param(value_type = u64)]
     pub amount: Sats,
     /// The recipient's address. With it, the quote fails if the withdrawal would be refused for its recipient.
+    /// Without it, the fee is that of the largest kind of output.
     pub address: Option<String>,
 }
 

@@ -48,6 +48,11 @@ pub(crate) fn advise(message: impl ToString, what_to_do: impl ToString) -> api::
 pub(crate) fn explain(error: &anyhow::Error) -> api::Error {
     match (error.downcast_ref(), error.downcast_ref()) {
         (Some(error), _) | (_, Some(ClientError::Api(error))) => error.clone(),
+        // `openssl req -x509` makes such a certificate unless it is told otherwise.
+        (_, Some(ClientError::Untrusted(problem))) if problem.contains("CaUsedAsEndEntity") => advise(
+            "the node cannot be trusted: its certificate is that of a certificate authority",
+            "Have that authority issue the proxy a certificate, or make a self-signed one with `basicConstraints=CA:FALSE`.",
+        ),
         (_, Some(refusal @ ClientError::Untrusted(_))) => advise(
             refusal,
             "Check the URL. If the node has its own certificate authority, name that with --ca-cert.",

@@ -26,7 +26,11 @@ impl Authority {
         let (mut params, key) =
             (CertificateParams::new([host.into()]).unwrap(), KeyPair::generate().unwrap());
         params.not_after = rcgen::date_time_ymd(year, 1, 1);
-        let chain = vec![params.signed_by(&key, &self.0, &self.1).unwrap().into()];
+        Self::serve(network, params.signed_by(&key, &self.0, &self.1).unwrap(), &key).await
+    }
+
+    async fn serve(network: &Network, certificate: Certificate, key: &KeyPair) -> String {
+        let chain = vec![certificate.into()];
         let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
         #[expect(deprecated, reason = "the client uses `ring` too, and a test needs no post-quantum cipher")]
         let config = ServerConfig::builder_with_provider(ring::default_provider().into());
@@ -65,6 +69,11 @@ async fn the_wallet_withdraws_over_https_and_refuses_every_bad_certificate() {
         assert!(refusal.message.contains("invalid peer certificate") && !refusal.retryable, "{refusal:?}");
     }
     assert!(withdraw(&["--node", &good]).await.unwrap_err().message.contains("UnknownIssuer"));
+    let Authority(certificate, key) = Authority::new();
+    network.write("own.pem", &certificate.pem());
+    let self_signed = Authority::serve(&network, certificate, &key).await;
+    let refusal = withdraw(&["--node", &self_signed, "--ca-cert", "own.pem"]).await.unwrap_err();
+    assert!(refusal.what_to_do.contains("CA:FALSE"), "{refusal:?}");
 
     let paid = withdraw(&["--node", &good, "--ca-cert", "ca.pem"]).await.unwrap();
     assert!(paid["state"] == "paid" && paid["withdrawal"]["seq"] == 0, "{paid}");

@@ -113,8 +113,8 @@ pub(super) async fn announce(
     if deposits.is_empty() {
         return Err(HttpError::advise(
             ErrorCode::NotFound,
-            "this node finds no unspent output of that transaction at an address of that account which is still forwarded",
-            "Check the transaction id, and the account's balance, since it may have been forwarded already. A payment to an address over a week old can be taken back with `larkspur wallet reclaim --scan`.",
+            "that transaction has no unspent payment to a deposit address of that account, or the address is too old",
+            "Check the transaction id and the account. Check the balance too, since the payment may have been forwarded already. A payment to an address that is too old can be taken back after a week, with `larkspur wallet reclaim --scan`.",
         ));
     }
     Ok(Json(deposits))
