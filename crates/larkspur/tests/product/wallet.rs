@@ -314,9 +314,10 @@ async fn the_wallet_says_what_it_is_waiting_for() {
     says("pending on Basalt").await;
     let mut deposit = start(&["wallet", "deposit", "--faucet", "1btc"]);
     says("waiting for a Basalt block").await;
-    network.basalt().mine(2).await.unwrap();
-    says("of 6 confirmations").await;
+    network.basalt().mine(1).await.unwrap();
+    says("waiting to be forwarded").await;
     network.basalt().resume().await.unwrap();
+    says("of 6 confirmations").await;
     assert!(deposit.succeeds().await);
 }
 
