@@ -1,6 +1,7 @@
 //! Members need not guard their keys once their set is safe to forget, so hostile devices may come to own its address outright.
 //! They can take what is sent there, and must gain no hold on the rest of the vault.
 
+use basalt::faucet::double_spend;
 use bitcoin::{OutPoint, TxOut};
 use chain::testing::account;
 use chain::{BURIED_DEPTH, Params};
@@ -117,4 +118,29 @@ fn a_large_output_in_the_connectors_place_is_not_taken_for_the_reserve() {
     }
     take_everything(&mut bench);
     assert_eq!(bench.balance().shortfall, Sats::ZERO);
+}
+
+/// A deep reorg has cost the vault a deposit of account 9, and the operators have covered it.
+#[test]
+fn a_deposit_at_a_forgotten_address_does_not_count_against_an_advance() {
+    let mut bench = with_stolen_keys(1_000_000, Params::default());
+    let deposit = bench.deposit(8, &account(9), COIN);
+    let rival =
+        double_spend(&bench.ledger.mempool().entries().find(|it| it.txid == deposit.txid).unwrap().tx);
+    bench.mine(8);
+    bench.save(&[]);
+    bench.ledger.reorg(8).unwrap();
+    bench.ledger.mine_privately([rival]);
+    bench.mine(1);
+    bench.save(&[]);
+    bench.send(&[bench.vault(8).output(bench.chain.advanced())]);
+    bench.mine(BURIED_DEPTH);
+
+    for _ in 0..4 {
+        bench.deposit(0, &account(9), COIN);
+        bench.mine(BURIED_DEPTH);
+        draw_fee_outputs(&mut bench);
+        take_everything(&mut bench);
+        assert_eq!(bench.balance().shortfall, Sats::ZERO);
+    }
 }
