@@ -264,6 +264,27 @@ once after it lost sight of the payout, and once when it was cut off and the pay
 independent checker in 2 of 6 runs of random faults with a deadline of 7 to 9 Basalt blocks; no fault run had reached a deadline before.
 Such an answer now says `provisional`, and `RequestStatus::is_saved` is the one test for clients.
 
+**Keys that were safe to forget could drain users' BTC.** The threat model lets such keys leak, and the devices then own an address that the books still follow. The earlier attacks
+had only imagined those keys deleted. A reviewer in the position of all 15 devices found four holes, each now a test in `old_keys.rs`. In each, honest members send fee outputs after
+the thieves' own coins, and the thieves take both.
+
+| What the thieves did | Result in the test | Fix |
+|---|---|---|
+| They deposited 10 BTC there and spent it to the same address. The books dropped the claim, and took the BTC for spendable reserve. | With a reserve of 0.01 BTC, the vault ended 0.019 BTC short after four payouts. | A dropped claim is surplus until it meets the baton. |
+| They put 10 BTC in the place of a forward's connector, with the same effect. This needs a set that is not yet safe to forget. | 0.018 BTC short | Only 330 sat there is a connector. |
+| They spent each fee output to their own address, or deposited it to their account. The books called that change, and refilled the daily limit. | 0.068 BTC lost in 120 blocks, where the limit allowed 0.026 | Change is what reaches the baton's address unclaimed. A sweep that a handover overtakes now refills nothing. |
+| With an advance from a deep reorg, they deposited there. That cancelled the loss, and turned the operators' top-up into reserve. | 0.004 BTC short | A waiting deposit counts only at an address with a connector. |
+
+Two more attacks worked and are only documented. The same keys can deposit without the fee, and can take a payment to their deposit addresses that the devices never let be forwarded. The books
+cannot see such a payment, so "safe to forget" cannot wait for it. A set would have to forward for longer than a payment's six days plus the week before its reclaim, and even then its owner might not act.
+
+**The devices alone could make a node call the wrong set safe to forget.** Attestations name a block and no office, so the devices can show a syncing node seals that skip a set. The node matched the
+baton's addresses to its offices by position, and did not halt. In the test it called a set with 89 of the vault's 100 BTC safe to forget. The check of one seat at a time read the same list. A node now derives every address that is
+not safe to forget, answers only if each is the one that the baton named, and halts otherwise.
+
+That review found nothing, by reading alone, in forwards that are withheld past their connector's demotion, handovers withheld across several offices, attestations of a rewind that are replayed after a second reorg,
+or votes and approvals that are moved to a fork. The simulation has no thief with old keys and no devices that seal two versions of an office, so only the custody tests cover these fixes.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since

@@ -8,9 +8,9 @@ The chain now holds signer sets only, and custody derives the addresses as a job
 
 ## Which ones
 
-A node needs the baton's address, those of later offices, and retired addresses that still hold coins. A node with an empty disk can tell
+A node needs the baton's address, those of later offices, and retired addresses that are not safe to forget. A node with an empty disk can tell
 which those are without deriving any, because handovers name every office's address in order, so the nth address in the books is the nth
-office's. It starts only once it has reached Basalt's tip. After a year it derives one address, and one more for each that holds coins.
+office's. It starts only once it has reached Basalt's tip. After a year it derives one address, and one more for each of those.
 
 The balance sheet counts the addresses that the baton has named, so it does not wait. The list of past committees takes old addresses from
 the same source. A deposit address is always derived.

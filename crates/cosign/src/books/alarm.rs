@@ -1,7 +1,7 @@
 //! The events after which no signature can be trusted to be safe.
 
 use bitcoin::{OutPoint, Txid};
-use primitives::BlockId;
+use primitives::{BlockId, Epoch};
 
 /// Something that must never happen has happened. The node stops signing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,6 +15,9 @@ pub enum Alarm {
     /// Basalt has paid a different history than the one that is sealed here.
     #[error("the baton relies on Larkspur block {} at height {}, which is off the sealed chain", .0.hash, .0.height.0)]
     BatonOffChain(BlockId),
+    /// The devices have sealed two versions of a change of office, and this node holds the one that Basalt did not follow.
+    #[error("the baton has named another address than that of {0}, which took office on the sealed chain")]
+    OfficeOffChain(Epoch),
     /// Both layers signed something that no honest signer would.
     #[error("transaction {0} spent the baton and is not a payout")]
     BatonLost(Txid),

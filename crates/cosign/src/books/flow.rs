@@ -78,12 +78,14 @@ fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
     let moving_on = spent.iter().filter(|coin| addresses.place(coin.address) < addresses.place(address));
     let claims = moving_on.flat_map(|coin| coin.claims.iter().copied()).collect();
     let (outpoint, amount) = (OutPoint::new(tx.txid, 0), output.value.into());
-    let carried = spent.iter().filter(|coin| coin.fee_output.is_none());
-    let surplus = Sats::saturating_sub(amount, carried.map(|it| it.amount.saturating_sub(it.surplus)).sum());
-    let mut coin = Coin { claims, surplus, ..Coin::new(outpoint, address, amount) };
+    let mut coin = Coin { claims, ..Coin::new(outpoint, address, amount) };
     if coin.claimed() > amount {
         coin.claims.clear();
     }
+    // Funds are lost if a dropped claim counts as the reserve before it meets the baton. The thieves can still take it away.
+    let carried = spent.iter().filter(|it| it.fee_output.is_none());
+    let carried = carried.map(|it| it.unclaimed().saturating_sub(it.surplus)).sum();
+    coin.surplus = coin.unclaimed().saturating_sub(carried);
     Some(coin)
 }
 
@@ -111,7 +113,7 @@ fn paid(tx: &BasaltTx, addresses: &Addresses, deposit_fee: Sats) -> Vec<Coin> {
             amount: named.saturating_sub(deposit_fee),
         };
         largest.claims = amounts.into_iter().map(claim).filter(|claim| claim.amount > Sats::ZERO).collect();
-        largest.surplus = largest.amount.saturating_sub(largest.claimed());
+        largest.surplus = largest.unclaimed();
     }
     coins
 }

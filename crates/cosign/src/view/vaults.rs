@@ -1,7 +1,7 @@
 //! The vaults that this node has derived from the signer sets in its chain.
 //!
 //! Deriving one takes up to a second, so it is a background job, and the result is stored. A node derives only what it
-//! needs: the baton's address, those of later offices, and retired addresses that still hold coins. Until a vault is
+//! needs: the baton's address, those of later offices, and retired addresses that are not safe to forget. Until a vault is
 //! here, whatever needs it answers "not yet".
 //!
 //! Every vault here was derived by this node. An address that was taken on trust could send deposits to a thief.
@@ -78,9 +78,21 @@ impl Vaults {
         self.loaded.values()
     }
 
-    /// Whether every retired address that holds coins has its vault.
-    pub(crate) fn has_retired(&self, chain: &Chain, books: &Books) -> bool {
-        retired_offices(chain, books).all(|office| self.of(office.epoch()).is_some())
+    /// Whether every address in use has its vault, and is the one that the baton named.
+    pub(crate) fn has_all(&self, chain: &Chain, books: &Books) -> bool {
+        needed_offices(chain, books).all(|office| self.of(office.epoch()).is_some())
+            && self.off_chain(chain, books).is_none()
+    }
+
+    /// An office in whose place the baton has named another address.
+    ///
+    /// Members attest blocks and not offices, so the devices can show one node a seal that seats a set, and another a seal that skips it.
+    /// Funds are lost if the node that Basalt did not follow then says whose keys can be deleted.
+    pub(crate) fn off_chain(&self, chain: &Chain, books: &Books) -> Option<Epoch> {
+        self.iter().find_map(|vault| {
+            let place = chain.offices().binary_search_by_key(&vault.epoch(), Office::epoch).ok()?;
+            books.has_other_at(place, vault.into()).then_some(vault.epoch())
+        })
     }
 
     /// Whether the baton's address and every later one has its vault.
@@ -221,10 +233,16 @@ impl Vaults {
 
 /// The offices whose vaults are in use: the baton's, since payouts wait for it, and then the others, newest first.
 ///
-/// The books list the vault's addresses in the order of the offices, which tells whose each one is without deriving it.
-pub(crate) fn needed_offices<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a Office> {
+/// The books list the vault's addresses in the order of the offices, which tells which to derive.
+fn needed_offices<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a Office> {
     let mut current = current_offices(chain, books).iter();
     current.next().into_iter().chain(current.rev()).chain(retired_offices(chain, books))
+}
+
+/// The offices that may be asked to sign: the baton's, later ones, and those that hold coins.
+pub(crate) fn signing_offices<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a Office> {
+    let with_coins = books.places_with_coins().filter_map(|place| chain.offices().get(place));
+    current_offices(chain, books).iter().chain(with_coins)
 }
 
 /// The office that has the mined baton, and those after it. There is none while the chain lags behind the books.
@@ -232,10 +250,9 @@ fn current_offices<'a>(chain: &'a Chain, books: &Books) -> &'a [Office] {
     chain.offices().get(books.place_of(books.baton())..).unwrap_or_default()
 }
 
-/// The offices before those, if they still hold coins. Newest first.
+/// The offices before those, if they are not safe to forget. Newest first.
 fn retired_offices<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a Office> {
     let home = books.place_of(books.baton());
-    let mut places: Vec<_> = books.places_with_coins().filter(|&place| place < home).collect();
-    places.sort_unstable();
-    places.into_iter().rev().filter_map(|place| chain.offices().get(place))
+    let places = books.at_risk().into_keys().filter(move |&place| place < home);
+    places.rev().filter_map(|place| chain.offices().get(place))
 }

@@ -121,8 +121,7 @@ fn a_large_output_in_the_connectors_place_is_not_taken_for_the_reserve() {
 }
 
 /// A deep reorg has cost the vault a deposit of account 9, and the operators have covered it.
-#[test]
-fn a_deposit_at_a_forgotten_address_does_not_count_against_an_advance() {
+fn with_an_advance() -> Bench {
     let mut bench = with_stolen_keys(1_000_000, Params::default());
     let deposit = bench.deposit(8, &account(9), COIN);
     let rival =
@@ -135,7 +134,12 @@ fn a_deposit_at_a_forgotten_address_does_not_count_against_an_advance() {
     bench.save(&[]);
     bench.send(&[bench.vault(8).output(bench.chain.advanced())]);
     bench.mine(BURIED_DEPTH);
+    bench
+}
 
+#[test]
+fn a_deposit_at_a_forgotten_address_does_not_count_against_an_advance() {
+    let mut bench = with_an_advance();
     for _ in 0..4 {
         bench.deposit(0, &account(9), COIN);
         bench.mine(BURIED_DEPTH);
@@ -143,4 +147,18 @@ fn a_deposit_at_a_forgotten_address_does_not_count_against_an_advance() {
         take_everything(&mut bench);
         assert_eq!(bench.balance().shortfall, Sats::ZERO);
     }
+}
+
+#[test]
+fn nor_does_it_while_a_reorg_could_put_it_back_there() {
+    let mut bench = with_an_advance();
+    bench.deposit(0, &account(9), 2 * COIN);
+    bench.mine(BURIED_DEPTH);
+    let coin = coins_at_the_old_address(&bench).0;
+    let sweep = spend_as_old_signers(&bench, &coin, vec![bench.vault(8).output(Sats(2 * COIN - FEE))]);
+    bench.ledger.mine_privately([sweep]);
+    bench.mine(BURIED_DEPTH - 2);
+    assert_eq!(bench.witness().loss(&bench.chain), bench.chain.advanced());
+    bench.mine(1);
+    assert_eq!(bench.witness().loss(&bench.chain), Sats::ZERO);
 }

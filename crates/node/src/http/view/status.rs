@@ -241,7 +241,7 @@ fn costly(payout: cosign::CostlyPayout) -> api::CostlyPayout {
 fn name_of(alarm: &cosign::Alarm) -> &'static str {
     match alarm {
         cosign::Alarm::CreditUndone { .. } => "credit_undone",
-        cosign::Alarm::BatonOffChain(_) => "baton_off_chain",
+        cosign::Alarm::BatonOffChain(_) | cosign::Alarm::OfficeOffChain(_) => "baton_off_chain",
         cosign::Alarm::BatonLost(_) => "baton_lost",
         cosign::Alarm::WrongBasalt => "wrong_basalt",
     }
