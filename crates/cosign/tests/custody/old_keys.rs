@@ -5,12 +5,13 @@ use basalt::faucet::double_spend;
 use bitcoin::{OutPoint, TxOut};
 use chain::testing::account;
 use chain::{BURIED_DEPTH, Params};
-use cosign::Terms;
+use cosign::{CONNECTOR, Terms};
 use primitives::Sats;
 
 use crate::bench::{Bench, COIN, devices};
 use crate::deposits::spend_as_old_signers;
 use crate::forgetting::forget_the_first_set;
+use crate::recycling::finish;
 use crate::strangers::{memo, output, wallet};
 
 const LIMIT: u64 = 1_440_000;
@@ -100,24 +101,24 @@ fn nor_does_one_that_they_deposit_to_their_own_account() {
 
 /// This set is not safe to forget yet. Even so, its keys may take only what is at their address.
 #[test]
-fn a_large_output_in_the_connectors_place_is_not_taken_for_the_reserve() {
-    let mut bench = Bench::with(&[COIN; 3], 1_000_000, Params::default());
+fn outputs_that_look_like_the_next_connector_are_not_taken_for_the_reserve() {
+    let mut bench = Bench::with(&[COIN; 3], 200_000, Params::default());
     bench.elect();
-    crate::recycling::finish(&mut bench);
+    finish(&mut bench);
     (bench.mute, bench.unsweepable) = (devices(0..15), Some(bench.vault(0).epoch()));
-    let coins = [bench.connector(0).unwrap(), bench.send(&[bench.vault(0).output(Sats(10 * COIN))])];
-    bench.mine(1);
-    let outputs = vec![output(&wallet(9).0, 330), bench.vault(0).output(Sats(10 * COIN - 2 * FEE))];
-    let tx = spend_as_old_signers(&bench, &coins, outputs);
-    bench.ledger.mine_privately([tx]);
+    let coins = [bench.connector(0).unwrap(), bench.send(&[bench.vault(0).output(Sats(900_000))])];
     bench.mine(BURIED_DEPTH);
+    bench.save(&[50_000]);
+    let most_fee = |bench: &Bench| {
+        cosign::testing::most_fee(bench.witness(), &bench.chain, &Terms::Payout(bench.payout_terms()))
+            .unwrap()
+    };
+    let before = most_fee(&bench);
 
-    for _ in 0..4 {
-        draw_fee_outputs(&mut bench);
-        move_everything(&mut bench, |bench, sats| vec![bench.vault(0).output(Sats(sats))]);
-    }
-    take_everything(&mut bench);
-    assert_eq!(bench.balance().shortfall, Sats::ZERO);
+    let tx = spend_as_old_signers(&bench, &coins, vec![bench.vault(0).output(CONNECTOR); 1_500]);
+    bench.ledger.submit(tx).unwrap();
+    bench.mine(BURIED_DEPTH);
+    assert_eq!((bench.coins_at(0).len(), most_fee(&bench)), (1_499, before));
 }
 
 /// A deep reorg has cost the vault a deposit of account 9, and the operators have covered it.
