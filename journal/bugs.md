@@ -265,13 +265,13 @@ independent checker in 2 of 6 runs of random faults with a deadline of 7 to 9 Ba
 Such an answer now says `provisional`, and `RequestStatus::is_saved` is the one test for clients.
 
 **Keys that were safe to forget could drain users' BTC.** The threat model lets such keys leak, and the devices then own an address that the books still follow. The earlier attacks
-had only imagined those keys deleted. A reviewer in the position of all 15 devices found four holes, each now a test in `old_keys.rs`. In each, honest members send fee outputs after
-the thieves' own coins, and the thieves take both.
+had only imagined those keys deleted. A reviewer in the position of all 15 devices found four holes, each now a test in `old_keys.rs`. To cash in, the thieves pay their own address,
+wait for honest members to send fee outputs after those UTXOs, and take both.
 
 | What the thieves did | Result in the test | Fix |
 |---|---|---|
 | They deposited 10 BTC there and spent it to the same address. The books dropped the claim, and took the BTC for spendable reserve. | With a reserve of 0.01 BTC, the vault ended 0.019 BTC short after four payouts. | A dropped claim is surplus until it meets the baton. |
-| They put 10 BTC in the place of a forward's connector, with the same effect. This needs a set that is not yet safe to forget. | 0.018 BTC short | Only 330 sat there is a connector. |
+| They spent their connector into 1,500 look-alikes. This needs a set that is not yet safe to forget. | All of them counted as spendable reserve. | Only the one that becomes the connector does. |
 | They spent each fee output to their own address, or deposited it to their account. The books called that change, and refilled the daily limit. | 0.068 BTC lost in 120 blocks, where the limit allowed 0.026 | Change is what reaches the baton's address unclaimed. A sweep that a handover overtakes now refills nothing. |
 | With an advance from a deep reorg, they deposited there. That cancelled the loss, and turned the operators' top-up into reserve. | 0.004 BTC short | A waiting deposit counts only at an address with a connector. |
 
