@@ -6,13 +6,13 @@
 use primitives::{Height, Key, Sats};
 
 use super::Chain;
-use crate::types::{Credit, MAX_UNDONE_CREDITS, Peg, Rewind};
+use crate::types::{MAX_UNDONE_CREDITS, Peg, Rewind};
 
 impl Chain {
-    /// The newest credit at the sealed block or at the tip, if Basalt has undone it.
-    pub fn undone_credit(&self, peg: &dyn Peg) -> Option<&Credit> {
+    /// Whether Basalt has undone the newest credit at the sealed block or at the tip.
+    pub(super) fn has_undone_credit(&self, peg: &dyn Peg) -> bool {
         let newest = [&self.sealed_state.last_credit, &self.tip_state.last_credit];
-        newest.into_iter().flatten().find(|credit| peg.has_undone(credit))
+        newest.into_iter().flatten().any(|credit| peg.has_undone(credit))
     }
 
     /// The accounts that have an advance at the tip, with its amount.

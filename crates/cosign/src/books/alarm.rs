@@ -9,7 +9,7 @@ pub enum Alarm {
     /// Larkspur owes coins that the vault may never get. This is the one alarm that operators can [lift](crate::Recovery).
     #[error("a Basalt reorg undid deposit {deposit}, which Larkspur has credited")]
     CreditUndone {
-        /// The newest credited deposit.
+        /// The newest deposit whose credit is sealed.
         deposit: OutPoint,
     },
     /// Basalt has paid a different history than the one that is sealed here.

@@ -1,4 +1,4 @@
-//! The alarm for an undone credit, and the way back from it.
+//! The alarm for a sealed credit that Basalt has undone, and the way back from it.
 //!
 //! The alarm stops attestations and votes, so no seal can cover the rewind until the operators of both layers have lifted it.
 //! That seal then ends the alarm on every node, including one whose operator did nothing and one that syncs years later.
@@ -6,8 +6,8 @@
 //! No money rests on this file, and nothing in it is stored. Whatever an operator has accepted, the signing policy counts the advances
 //! as owed, and approves no payout while the vault is short.
 
-use chain::Chain;
-use primitives::{Height, Sats};
+use chain::{Chain, Peg};
+use primitives::Sats;
 
 use crate::books::alarm::Alarm;
 use crate::books::follower::Follower;
@@ -22,8 +22,6 @@ pub struct Recovery {
     /// What the vault lacks.
     pub deficit: Sats,
     alarm: Alarm,
-    /// The tip at the time of the alarm. A seal up to there may have been under way, and shows nobody's consent.
-    raised_at: Height,
 }
 
 /// The steps of a recovery, in order.
@@ -42,15 +40,16 @@ pub enum Awaits {
 impl Recovery {
     /// The recovery that is under way now, given the one that was.
     pub(super) fn update(earlier: Option<Self>, chain: &Chain, follower: &Follower) -> Option<Self> {
-        let (alarm, raised_at, accepted) = match (earlier, chain.undone_credit(follower)) {
-            (Some(earlier), None) if chain.sealed().height > earlier.raised_at && follower.backs(chain) => {
-                return None;
-            }
-            (Some(earlier), _) => (earlier.alarm, earlier.raised_at, earlier.accepted),
-            (None, credit) => {
-                let alarm = Alarm::CreditUndone { deposit: credit?.deposit };
+        let sealed = chain.last_sealed_credit();
+        let (alarm, accepted) = match earlier {
+            // Only Basalt's word ends it. A node that is reading a second reorg cannot say yet what is undone.
+            Some(_) if follower.holds(sealed) && follower.backs(chain) => return None,
+            Some(earlier) => (earlier.alarm, earlier.accepted),
+            None => {
+                let deposit = sealed.filter(|credit| follower.has_undone(credit))?.deposit;
+                let alarm = Alarm::CreditUndone { deposit };
                 tracing::error!(%alarm, "signing has stopped");
-                (alarm, chain.tip().height, None)
+                (alarm, None)
             }
         };
         let (books, loss) = (follower.books(), follower.loss(chain));
@@ -64,7 +63,7 @@ impl Recovery {
             Awaits::Seal
         };
         let deficit = books.map_or(Sats::ZERO, |books| books.deficit(loss));
-        Some(Self { awaits, accepted, deficit, alarm, raised_at })
+        Some(Self { awaits, accepted, deficit, alarm })
     }
 
     pub(super) fn alarm(&self) -> Option<&Alarm> {
