@@ -83,7 +83,7 @@ def books_balance(run):
     """After every block the vault holds all that it owes beside its fee outputs, and at the end the nodes say the same."""
     owed, earned = sum(sats for _, sats in run.genesis["accounts"]), 0
     credits, claimed = follow_deposits(run)
-    held, deposits = 0, len(credits)
+    held, deposits, spare = 0, len(credits), []
     for height, block in enumerate(run.basalt):
         for tx in block.transactions:
             held -= sum(run.coin(each.spends).sats for each in tx.inputs if run.owner(each.spends) and each.spends not in run.fee_outputs)
@@ -93,6 +93,7 @@ def books_balance(run):
                 owed -= sum(output.sats for output in run.payouts[tx.txid].payments.values())
             owed += claimed[tx.txid]
         owed, earned = owed - (run.commitments[height].fees - earned), run.commitments[height].fees
+        spare.append(held - owed)
         if held < owed and height >= run.genesis["basalt"]["height"] and not run.halted:
             yield "holds less than it owes", f"{held} sat against {owed} at Basalt's height {height}"
 
@@ -107,6 +108,12 @@ def books_balance(run):
         for credit in credits:
             left[credit.account] -= credit.sats * (run.mined_at[credit.output[0]] <= tip - CONFIRMATIONS + 1)
         return sum((+left).values())
+
+    # A payout that was signed before the reorg stays valid, and may be mined whatever the vault holds.
+    for txid in (payout.tx.txid for payout in run.mined_payouts if run.rewound_at):
+        height = run.mined_at[txid]
+        if run.accepted_ms.get(txid, 0) > max(run.deep_reorgs, default=0) + READING_MS and spare[height] < loss(height):
+            yield "paid while the vault was short", f"{txid}, by {loss(height) - spare[height]} sat"
 
     compared = 0
     for line in run.recorded("vault"):
