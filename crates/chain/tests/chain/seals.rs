@@ -243,6 +243,18 @@ fn no_device_votes_for_a_parked_block_but_a_seal_pulls_the_node_onto_it() {
 }
 
 #[test]
+fn the_devices_prevotes_stand_in_for_a_nodes_view_of_basalt_but_not_for_the_members() {
+    let net = Network::default();
+    let (_, parked) = grown(&net.buried_at(9), 5);
+    let mut chain = net.chain();
+    net.feed(&mut chain, &parked);
+    let Seal { statement, attestations, .. } = net.seal(&chain, parked[2].id());
+
+    assert_eq!(chain.check_prevoted_statement(&statement, &attestations), Ok(()));
+    assert!(chain.check_prevoted_statement(&statement, &net.attest(&statement, [0])).is_err());
+}
+
+#[test]
 fn a_seal_may_lie_below_a_settled_block_and_still_change_the_office() {
     let net = Network::default();
     let (mut chain, blocks) = grown(&net, 60);
