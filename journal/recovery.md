@@ -40,6 +40,28 @@ Consent lives in memory, so it must not be what protects the money. That is the 
   a handover can do that. The loss is now the advances less the buried deposits that will repay them.
 - **The books stopped at zero.** They subtracted payments from what Basalt showed as owed. An account can withdraw its advance, so that difference can be negative. They now keep both sums.
 
+## What a review broke
+
+Someone who had not written it attacked it, and found three faults. Each now has a test. A [review of old keys](bugs.md) found the first one too.
+
+- **Old keys could hide the loss.** Any buried deposit offset its account's advance, even at an address that was safe to forget. Whoever held those keys could park 3 BTC there against an advance of 3 BTC.
+  Nodes then showed no loss and signed payouts, and the keys could take the deposit back. The same trick lifted the bound of the reserve on a false history's advances. A deposit now counts only at an
+  address that still forwards, or once its sweep is buried.
+- **The books still stopped at zero.** They kept both sums, but worked out the reserve from their difference. Once an advance greater than all other balances had been withdrawn, each deposit looked like
+  unburied income, which left no reserve to spend, and payments stopped while deposits kept coming. The balance sheet now compares two sums.
+- **The seal did not end every alarm.** A node waited for a seal above its tip at the time of the alarm. After a restart that was above the seal on the rewind, and if the quorum needed that device no
+  further seal came. The height served only the alarm for an unsealed credit, whose block is parked anyway, so we removed both.
+
+The checker missed a payout that was signed between the operators' consent and the top-up, since it compared the vault with the advances only at the end. It now does so at each payout.
+
+Voting for a parked block weakens neither layer: the members' attestations are still checked, and a quorum that prevotes could as well commit. Such a seal can cover an undone credit, which the next
+rewind takes off again. We also simulated these on 8 to 12 seeds for each case, and all recovered: a second reorg before and after the seal, a partition and then a power cut on every host, a reorg across a change of
+device, a recovery by the emergency path, a reorg during an emergency, signed transactions kept back and replayed, and a needed device that came back with an old or empty disk.
+
+One halt remains. If a reorg parks a block that a device is locked on, and a normal quorum never returns, that device refuses every emergency payout, since its block may have been sealed and no
+producer builds on it. A simulation with three devices stopped paying in this way, and paid without the reorg. A cure would let a prevoted block override a node's view of Basalt in fork choice, as a
+seal does. That gives the devices more say over the best chain, so we left it as a stated limit.
+
 ## What we did not build
 
 The other alarms have no way back. After conflicting seals, any choice takes back a saved withdrawal, and after a lost baton the keys must be taken as stolen.
