@@ -61,6 +61,6 @@ fn next_step(recovery: &Recovery) -> String {
             recovery.loss.0
         ),
         Awaits::Seal => "This node signs again. Seals resume once enough operators of both layers have accepted.".into(),
-        Awaits::Nothing => "No credit is undone, so there is nothing to do.".into(),
+        Awaits::Nothing => "This node has no `credit_undone` alarm, so there is nothing to do.".into(),
     }
 }

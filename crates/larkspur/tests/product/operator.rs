@@ -1,5 +1,6 @@
 //! Founding a network, watching it, and auditing it.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use api::{Awaits, Recovery, SyncState};
@@ -8,6 +9,8 @@ use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use primitives::{Epoch, Sats, Weight};
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
 
 use crate::http::{answer, call};
 use crate::network::{NODES, Network, RECIPIENT, repository, until};
@@ -65,6 +68,58 @@ async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
     for entry in signed {
         let has = |layer| entry["seats"].as_array().unwrap().iter().any(|seat| seat.get(layer).is_some());
         assert!(has("device") && has("member"), "{entry}");
+    }
+}
+
+/// Starts a proxy for `node` that refuses the first call of each path as rate limited, and returns its URL.
+async fn rate_limiting_proxy(node: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let limited = json!(api::Error::new(api::ErrorCode::RateLimited, "too many calls")).to_string();
+    tokio::spawn(async move {
+        let mut seen = BTreeSet::new();
+        while let Ok((mut client, _)) = listener.accept().await {
+            let (mut reader, mut head) = (BufReader::new(&mut client), String::new());
+            while reader.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+            let path = head.split(' ').nth(1).unwrap();
+            let (status, body) = if seen.insert(path.to_owned()) {
+                (429, limited.clone())
+            } else {
+                call(Method::GET, format!("{node}{path}"), "").await
+            };
+            let answer = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}");
+            client.write_all(answer.as_bytes()).await.unwrap();
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn an_audit_waits_whenever_the_node_limits_its_calls() {
+    let network = Network::running().await;
+    let proxy = rate_limiting_proxy(network.operator_url("device-1")).await;
+    answer(async || network.client("device-1").committees().await).await.unwrap();
+
+    let (passed, text) = network.output(network.command(&["audit", "--node", &proxy])).await;
+
+    assert!(passed, "{text}");
+}
+
+#[tokio::test]
+async fn an_operator_whose_vote_or_approval_is_refused_is_told_what_to_do_about_it() {
+    let network = Network::running().await;
+    let at = network.operator_url("producer-1");
+    let propose = ["device", "propose", "--seat", "3", "--key", "device-1.key", "--node", &at];
+    let proposal = network.run(&propose).await.unwrap()["proposal"].as_str().unwrap().to_owned();
+    let approve = ["device", "approve", &proposal, "--node", &at, "--data-dir", "producer-1"];
+    let refusal = network.run(&approve).await.unwrap_err();
+    assert!(refusal.what_to_do.contains("another proposal"), "{refusal}");
+
+    let operator = api::Client::new(at).as_operator(&network.path("producer-1")).unwrap();
+    for force in [false, true] {
+        let vote = async || operator.vote(api::CastVote { keep: Epoch(99), force }).await;
+        let refusal = answer(vote).await.unwrap_err();
+        assert!(refusal.to_string().contains("Check `keep`"), "{refusal}");
     }
 }
 
