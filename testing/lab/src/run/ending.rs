@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use api::{AddressRole, Committee, Status, SyncState, VaultSummary};
+use api::{AddressRole, Committee, Status, SyncState, VaultAddress, VaultSummary};
 use bitcoin::Txid;
 use primitives::{BasaltHeight, Height};
 use serde_json::json;
@@ -125,7 +125,7 @@ impl Player {
     fn blocks_for_dust(&self, vault: &VaultSummary) -> u32 {
         let params = &self.network.genesis.params;
         let blocks = (2 * params.epoch_blocks * params.block_seconds).div_ceil(params.basalt_block_seconds);
-        let has_dust = vault.addresses.iter().any(|it| it.role == AddressRole::Retired && it.coins > 0);
+        let has_dust = dust(&vault.addresses) > 0;
         if has_dust && blocks <= MOST_BLOCKS_FOR_DUST { blocks as u32 } else { 0 }
     }
 
@@ -228,12 +228,11 @@ impl Player {
         let mempool = timeout(CATCH_UP, mempool).await.ok()?.ok()?;
         let unmined = self.background.deposits_sent().iter().filter(|txid| mempool.contains(*txid)).count();
         let uncredited = vault.deposits.saturating_sub(vault.deposits_credited) + unmined as u64;
-        let old = vault.addresses.iter().filter(|address| address.role == AddressRole::Retired);
         let elected = status.election_rates.elected > status.office;
         [
             (uncredited, "deposits are not credited"),
             (*small_deposits as u64, "small deposits are not forwarded"),
-            (old.map(|address| address.coins as u64).sum(), "small coins are at old addresses"),
+            (dust(&vault.addresses), "small coins are at old addresses"),
             (elected.into(), "elected committee is not in office"),
             (self.laggards(status) as u64, "nodes are catching up"),
         ]
@@ -283,5 +282,34 @@ impl Player {
             let _ = timeout(CATCH_UP, basalt.resume()).await;
         }
         frozen
+    }
+}
+
+/// How many coins at old addresses are worth a short wait. Each handover leaves one connector for the next to sweep, so a run that
+/// waited for those would never be done.
+fn dust(addresses: &[VaultAddress]) -> u64 {
+    let old = addresses.iter().filter(|it| it.role == AddressRole::Retired && it.value > oracle::CONNECTOR);
+    old.map(|address| address.coins as u64).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use primitives::{Epoch, Sats};
+
+    use super::*;
+
+    #[test]
+    fn a_run_waits_for_dust_but_not_for_a_connector_that_has_been_retired() {
+        let holding = |sats| VaultAddress {
+            epoch: Epoch::ZERO,
+            role: AddressRole::Retired,
+            address: String::new(),
+            script: bitcoin::ScriptBuf::new(),
+            coins: 1,
+            value: Sats(sats),
+            coins_worth_sweeping: 0,
+            deadline: BasaltHeight::ZERO,
+        };
+        assert_eq!([330, 331].map(|sats| dust(&[holding(sats)])), [0, 1]);
     }
 }
