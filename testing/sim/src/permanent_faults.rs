@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use crate::{Cluster, HostId, SeededRng};
 
 /// A third of the time between two Basalt blocks, so that a host which has fallen behind still catches up.
-const LONGEST_BLOCK_LAG: Millis = Millis(500);
+pub(crate) const LONGEST_BLOCK_LAG: Millis = Millis(500);
 
 /// Factors within 1 ± this are at most 25% apart, which is what the signers must bear.
 const WIDEST_SPREAD: f64 = 1.0 / 9.0;
