@@ -1,10 +1,10 @@
 //! Splits and outages cost time, and stop only what they must.
 
-use chain::{RequestStatus, SAVED_DEPTH};
+use chain::{BURIED_DEPTH, RequestStatus, SAVED_DEPTH};
 use primitives::{Epoch, Sats};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 
-use crate::{busy_network, chain, run_until, run_while, seconds};
+use crate::{busy_network, chain, forwarding_network, run_until, run_while, seconds};
 
 #[test]
 fn only_one_side_of_a_split_saves_and_the_others_request_is_recorded_afterwards_unasked() {
@@ -64,6 +64,31 @@ fn eight_of_fifteen_devices_restart_by_themselves_and_pay_after_the_deadline() {
         trial.users.withdraw(&mut trial.cluster, HostId(7), from, Sats(50_000)).unwrap();
     }
     assert!(trial.finish().unwrap().emergency_payouts > 0);
+}
+
+/// Nothing is sealed, so a credit becomes final only when a later emergency payout is buried.
+#[test]
+fn eight_of_fifteen_devices_forward_deposits_after_the_deadline_and_their_next_payout_makes_the_credits_final()
+ {
+    let topology =
+        Topology { federation: FederationSize::FIFTEEN, emergency_delay_blocks: 20, ..Topology::default() };
+    let mut trial = forwarding_network(topology);
+    trial.cluster.hosts().take(7).for_each(|host| trial.cluster.crash(host));
+    trial.work_for(seconds(5)).unwrap();
+
+    let only_credits_are_left = |Trial { cluster, users, checker, .. }: &Trial| {
+        checker.work_left(cluster, users, Epoch::ZERO).is_some_and(|left| left.contains("not credited"))
+    };
+    while !only_credits_are_left(&trial) {
+        assert!(trial.cluster.now() < seconds(120), "the deposits were never forwarded");
+        trial.watch_for(seconds(1)).unwrap();
+    }
+    let buried = trial.cluster.ledger().height() + BURIED_DEPTH;
+    run_until(&mut trial.cluster, |cluster| cluster.ledger().height() > buried);
+    assert!(only_credits_are_left(&trial));
+
+    trial.users.withdraw(&mut trial.cluster, HostId(7), 0, Sats(50_000)).unwrap();
+    assert!(trial.finish().unwrap().forwarded > 0);
 }
 
 #[test]
