@@ -1,12 +1,12 @@
 //! What the oracle is given.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use api::{BlockSummary, Committee, Replacement};
 use bitcoin::{Block, OutPoint, TxOut};
 use chain::Genesis;
-use primitives::{Epoch, FeeRate, Height, Key, Millis, RequestId, Sats, Seq};
+use primitives::{BasaltHeight, Epoch, FeeRate, Height, Key, Millis, RequestId, Sats, Seq};
 
 /// The two chains, and what the clients sent and were told.
 #[derive(Clone, Debug)]
@@ -17,8 +17,8 @@ pub struct Records {
     pub unfinished: Option<String>,
     /// Basalt's final chain, from height 0.
     pub basalt: Vec<Block>,
-    /// Whether a reorg ever replaced a Basalt block that was buried.
-    pub has_undone_buried_blocks: bool,
+    /// The heights at which a reorg replaced a Basalt block that was buried.
+    pub unburied: BTreeSet<BasaltHeight>,
     /// Basalt's market fee rate at the end, if it is known.
     pub market: Option<FeeRate>,
     /// Larkspur's final chain, from height 1.
@@ -50,7 +50,7 @@ impl Records {
             genesis,
             unfinished: None,
             basalt: Vec::new(),
-            has_undone_buried_blocks: false,
+            unburied: BTreeSet::new(),
             market: None,
             larkspur: Vec::new(),
             depth12: BTreeMap::new(),

@@ -1,15 +1,17 @@
 //! Collecting the evidence at the end of a run, finished or not.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
+use basalt::log::Event;
 use bitcoin::consensus::deserialize;
 use bitcoin::hex::FromHex;
 use bitcoin::{Block, BlockHash};
 use futures::{StreamExt, TryStreamExt};
 use oracle::{Books, Records, Totals};
-use primitives::{Key, Sats};
+use primitives::{BasaltHeight, Key, Sats};
 use serde_json::json;
 
 use super::ending::FinalState;
@@ -80,7 +82,7 @@ impl Player {
         let records = Records {
             unfinished: ending.err(),
             basalt,
-            has_undone_buried_blocks: scenario.undoes_buried_blocks(),
+            unburied: unburied(&log).unwrap_or_default(),
             depth12: view.blocks.depth12_times(&larkspur),
             larkspur,
             orders,
@@ -161,4 +163,19 @@ async fn with_retries<T, E, F: Future<Output = Result<T, E>>>(call: impl Fn() ->
         tokio::time::sleep(RETRY).await;
     }
     call().await
+}
+
+/// The heights at which Basalt's log shows that a buried block was replaced.
+fn unburied(log: &Path) -> anyhow::Result<BTreeSet<BasaltHeight>> {
+    let (mut tip, mut unburied) = (0, BTreeSet::new());
+    for record in basalt::log::read(log)? {
+        match record?.event {
+            Event::Started { height, .. } | Event::Connected { height, .. } => tip = height,
+            Event::Disconnected { height, .. } if height + chain::BURIED_DEPTH <= tip + 1 => {
+                unburied.insert(BasaltHeight(height));
+            }
+            _ => {}
+        }
+    }
+    Ok(unburied)
 }

@@ -299,13 +299,6 @@ impl Scenario {
         })
     }
 
-    /// Whether it has a reorg of Basalt that is deep enough to replace a buried block.
-    pub fn undoes_buried_blocks(&self) -> bool {
-        self.events.iter().any(|event| {
-            matches!(event.action, Action::Reorg { chain: Ledger::Basalt, depth, .. } if depth >= chain::BURIED_DEPTH)
-        })
-    }
-
     /// How many devices will be replaced.
     pub fn replacements(&self) -> usize {
         self.events.iter().filter(|event| matches!(event.action, Action::ReplaceDevice { .. })).count()

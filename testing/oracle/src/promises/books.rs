@@ -39,7 +39,7 @@ struct Bounds {
 pub fn balanced(audit: &Audit, records: &Records) -> Promise {
     let held = held(audit);
     let mut breaches = credited_too_soon(audit);
-    let unexplained = audit.credits.undone.iter().filter(|_| !records.has_undone_buried_blocks);
+    let unexplained = audit.credits.undone.iter().filter(|_| records.unburied.is_empty());
     breaches.extend(
         unexplained.map(|it| format!("the credit for {} was undone without a deep reorg", it.deposit)),
     );
