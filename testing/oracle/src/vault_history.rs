@@ -1,6 +1,6 @@
 //! The vault's UTXOs, followed through Basalt's blocks. It shares no code with the books that the nodes keep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bitcoin::{Block, OutPoint, Script, Transaction, TxOut, Txid};
@@ -38,7 +38,7 @@ pub struct Coin {
 
 impl Coin {
     /// Whether signers made it for their forwards, so that it stays behind after a recycle.
-    pub fn is_connector(&self) -> bool {
+    fn is_connector(&self) -> bool {
         self.is_from_signers && self.value == CONNECTOR
     }
 }
@@ -140,6 +140,12 @@ impl VaultHistory {
     /// The coins that the vault holds at the end.
     pub fn unspent(&self) -> impl Iterator<Item = &Coin> + Clone {
         self.coins.values().filter(|coin| coin.spent_by.is_none())
+    }
+
+    /// The same, without the one connector that each address may keep.
+    pub fn unspent_but_connectors(&self) -> impl Iterator<Item = &Coin> + Clone {
+        let mut have_one = BTreeSet::new();
+        self.unspent().filter(move |coin| !(coin.is_connector() && have_one.insert(coin.epoch)))
     }
 
     /// The transaction that spent `coin`.

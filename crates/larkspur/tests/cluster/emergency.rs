@@ -62,7 +62,7 @@ async fn between_a_third_and_a_half_the_survivors_pay_and_hand_the_vault_to_a_ne
     stage.until_all_is_well().await;
 
     let history = stage.close().await.analysis.audit.history;
-    assert!(history.unspent().all(|coin| coin.epoch == epoch || coin.is_connector()));
+    assert!(history.unspent_but_connectors().all(|coin| coin.epoch == epoch));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -82,7 +82,7 @@ async fn a_committee_elected_during_the_outage_takes_office_once_the_deadline_is
     stage.hand_over(epoch).await;
     assert!(!stage.pays(10).await.is_emergency());
     let history = stage.close().await.analysis.audit.history;
-    assert!(history.unspent().all(|coin| coin.epoch == epoch || coin.is_connector()));
+    assert!(history.unspent_but_connectors().all(|coin| coin.epoch == epoch));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -86,7 +86,7 @@ async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_a
 
     // The market stays where it is, so the sweeps that were left have to be bumped too.
     let history = stage.close().await.analysis.audit.history;
-    assert!(history.unspent().all(|coin| coin.epoch == epoch || coin.is_connector()));
+    assert!(history.unspent_but_connectors().all(|coin| coin.epoch == epoch));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -203,7 +203,7 @@ async fn a_recycle_that_the_reserve_cannot_pay_for_stops_at_the_floor_and_payout
 
     stage.deposit(&stage.committees().await[1].script, None, COIN).await;
     let history = stage.close().await.analysis.audit.history;
-    assert!(history.unspent().all(|coin| coin.epoch == epoch || coin.is_connector()));
+    assert!(history.unspent_but_connectors().all(|coin| coin.epoch == epoch));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,8 +10,9 @@ use crate::{Audit, Books, Claims, Coin, Commitment, Promise, Records, Totals};
 /// Apart from its connector, no coin at an old address is worth more than the most expensive input that could sweep it, at the closing market fee rate.
 pub fn nothing_stranded(Audit { history, .. }: &Audit, records: &Records) -> Promise {
     let newest = records.reported_committees().map(|committee| committee.epoch).max();
-    let left = history.unspent().filter(|coin| coin.epoch != newest.unwrap_or_default().max(history.home));
-    let left = left.filter(|coin| !coin.is_connector());
+    let left = history
+        .unspent_but_connectors()
+        .filter(|coin| coin.epoch != newest.unwrap_or_default().max(history.home));
     let is_worth_sweeping = |coin: &&Coin| {
         let leaf = history.vaults.get(&coin.epoch).map(|vault| vault.leaf(Tier::Normal));
         let size = leaf.map_or(VBytes::ZERO, |leaf| leaf.spend_size(1, leaf.most_members(), 1, 43));
