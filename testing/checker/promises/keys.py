@@ -3,15 +3,18 @@
 from collections import defaultdict
 
 from basalt import Outpoint
+from evidence import CONNECTOR
 
 from .deposits import CONFIRMATIONS
 
 
-def safe_heights(run):
-    """By epoch, the Basalt heights at which that set was safe to forget."""
+def safe_heights(run, confirmations=CONFIRMATIONS, above=0):
+    """By epoch, the Basalt heights at which that set was safe to forget, counting only coins `above` some amount."""
     needed = defaultdict(set)
     for coin, (made, spent) in run.vault_coins.items():
-        heights = range(made, min(spent + CONFIRMATIONS - 1, len(run.basalt)))
+        if run.coin(coin).sats <= above:
+            continue
+        heights = range(made, min(spent + confirmations - 1, len(run.basalt)))
         needed[run.owner(coin).epoch].update(heights)
         if coin in run.fee_outputs and (made_for := run.owner(coin._replace(vout=0))):
             needed[made_for.epoch].update(heights)
@@ -24,8 +27,11 @@ def safe_heights(run):
 
 
 def safe_to_forget(run):
-    """An answer is true of some Basalt height between the client's `Larkspur-Seen` and the tip."""
-    safe, judged = safe_heights(run), 0
+    """An answer is true of some Basalt height between the client's `Larkspur-Seen` and the tip.
+
+    Few runs last until a set loses its connector. So a set that is said to have nothing else at risk is held to that.
+    """
+    safe, idle, judged, judged_idle = safe_heights(run), safe_heights(run, confirmations=1, above=CONNECTOR), 0, 0
     for line in (line for line in run.recorded("vault") if "safe_to_forget" in line):
         heights = range(line.get("demand", [0, 0])[1], run.basalt_tip(line["ms"]) + 1)
         if heights.stop > len(run.basalt) or not run.undone.isdisjoint(heights):
@@ -35,4 +41,8 @@ def safe_to_forget(run):
             judged += 1
             if safe[epoch].isdisjoint(heights):
                 yield "not safe to forget", f"epoch {epoch}: {line}"
-    return f"{judged} times that a set was called so"
+        for epoch in idle.keys() & {each["epoch"] for each in said["except"] if each["value"] <= CONNECTOR}:
+            judged_idle += 1
+            if idle[epoch].isdisjoint(heights):
+                yield "more at risk than was said", f"epoch {epoch}: {line}"
+    return f"{judged} times that a set was called so, and {judged_idle} that one had only its connector at risk"

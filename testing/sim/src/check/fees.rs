@@ -5,7 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Transaction};
-use primitives::Epoch;
+use oracle::CONNECTOR;
+use primitives::{Epoch, Sats};
 
 use super::{Checker, Violation};
 use crate::cluster::{Signed, is_forward};
@@ -68,7 +69,25 @@ impl Checker {
             }
             self.forgotten.insert(epoch, cluster.signed().len());
         }
+        self.check_at_risk(cluster, &safe.except)?;
         self.check_forgotten(cluster)
+    }
+
+    /// Few runs last until a set loses its connector. So a set that is said to have nothing else at risk is held to that.
+    fn check_at_risk(&self, cluster: &Cluster, at_risk: &[(Epoch, Sats)]) -> Result<(), Violation> {
+        let idle = BTreeMap::from_iter(at_risk.iter().copied().filter(|&(_, value)| value <= CONNECTOR));
+        if idle.is_empty() || cluster.has_undone_buried_blocks() {
+            return Ok(());
+        }
+        let (coins, replayable) = (Vec::from_iter(self.vault_coins(cluster)), cluster.replayable(usize::MAX));
+        for (epoch, said) in idle {
+            let held: Sats = coins.iter().filter(|it| it.0 == epoch).map(|it| it.1).sum();
+            let may_get_more = |it: &&Signed| !is_forward(&it.tx) && self.moves_coins_to(&it.tx, epoch);
+            if held > said || replayable.iter().any(may_get_more) {
+                return Err(Violation::UnderstatedRisk(epoch));
+            }
+        }
+        Ok(())
     }
 
     /// What is buried is promised only against shallow reorgs.
@@ -94,7 +113,7 @@ mod tests {
     use std::sync::Arc;
 
     use oracle::{Commitment, promises};
-    use primitives::{Millis, Sats};
+    use primitives::Millis;
 
     use super::*;
     use crate::check::records::audit_of;
@@ -164,6 +183,8 @@ mod tests {
         trial.work_for(Millis(8_000)).unwrap();
         let (first, count) = (trial.cluster.signed()[0].txid, trial.cluster.signed().len());
 
+        let verdict = trial.checker.check_at_risk(&trial.cluster, &[(Epoch::ZERO, CONNECTOR)]);
+        assert_eq!(verdict, Err(Violation::UnderstatedRisk(Epoch::ZERO)));
         trial.checker.forgotten.insert(Epoch::ZERO, count);
         let verdict = trial.checker.check_forgotten(&trial.cluster);
         assert_eq!(verdict, Err(Violation::PaysForgotten(first, Epoch::ZERO)));

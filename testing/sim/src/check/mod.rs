@@ -71,6 +71,10 @@ pub enum Violation {
     #[error("{0} is called safe to forget, and its address holds coins")]
     ForgottenWithCoins(Epoch),
     #[error(
+        "{0} is said to have only its connector at risk, and more lies at its address or could be swept there"
+    )]
+    UnderstatedRisk(Epoch),
+    #[error(
         "transaction {0} can still pay the address of {1}, which was called safe to forget after it was signed"
     )]
     PaysForgotten(Txid, Epoch),
