@@ -77,3 +77,7 @@ An independent review found no double credit, no charge above a limit and no way
 - **An old set could pass its own money off as the reserve.** The books took output 1 of any spend of a connector for the next connector, whatever its amount, and counted it as secure.
   The thieves had fees signed against 0.1 BTC, took it back, and left the vault 4,946,516 sat short. A connector is now exactly 330 sat, or it is not one.
 - **A late deposit was forwarded while the reserve was at its floor,** and then could be neither swept nor reclaimed. Coordinators now leave it where it is.
+
+Four of 3,200 further seeds of the simulation ended with something left at an old address. In two, dust such as an expired connector got a fee output for the key path only, a week after that set's
+election, when those signers were gone. It then took several handovers to double the output. A batch of dust now gets enough to move one UTXO by the script. Giving every batch that much was our first
+try, and it starved the later batches of a short budget. In the other two seeds, a hostile sweep had burnt a lone fee output whole on a large witness, and nothing could outbid it. That is waste within the limit.
