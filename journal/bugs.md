@@ -285,6 +285,10 @@ not safe to forget, answers only if each is the one that the baton named, and ha
 That review found nothing, by reading alone, in forwards that are withheld past their connector's demotion, handovers withheld across several offices, attestations of a rewind that are replayed after a second reorg,
 or votes and approvals that are moved to a fork. The simulation has no thief with old keys and no devices that seal two versions of an office, so only the custody tests cover these fixes.
 
+**A payment with no memo could still hide a shortfall.** A review of those fixes paid 3 BTC to a forgotten address while the vault was 3 BTC short. The books count that as held, and the rule against
+signing read only the shortfall. Earlier tests missed it because an empty reserve also stops a small payout. A hundred withdrawals pay their payout's whole fee, and all were paid. The rule now leaves out what has
+yet to reach the baton, as the recovery already did. The same review could not make an honest node halt over its offices, by lag or by a reorg that makes the baton skip sets.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
