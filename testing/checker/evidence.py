@@ -15,6 +15,7 @@ from devices import with_devices
 from fees import fees_by_block
 
 CONNECTOR = 330
+FORWARDING_SETS = 7
 
 
 class Withdrawal(NamedTuple):
@@ -269,6 +270,12 @@ class Evidence:
             for vout, output in enumerate(payout.tx.outputs)
             if vout > 0 and vout not in payout.payments and output.script in self.signer_sets
         }
+
+    def with_connectors(self, height):
+        """The scripts of the addresses that have a connector at a Basalt height: the newest that a payout has given one."""
+        given = (coin for coin, sats in self.beside_batons.items() if sats == CONNECTOR and self.mined_at.get(coin.txid, math.inf) <= height)
+        epochs = {self.coin(coin).script: self.owner(coin).epoch for coin in given}
+        return set(sorted(epochs, key=epochs.get)[-FORWARDING_SETS:])
 
     @cached_property
     def mined_payouts(self):

@@ -1,7 +1,8 @@
 """Promise 4 and the balance sheet, from Basalt's own coins."""
 
 from bisect import bisect_right
-from functools import cache
+from functools import cache, partial
+from itertools import pairwise
 
 from basalt import Outpoint
 from fees import fees_by_block
@@ -79,6 +80,21 @@ def prices_follow_the_baton(run):
     return f"{len({block['price'] for block in run.larkspur})} prices in {len(run.larkspur)} blocks"
 
 
+def loss_at(run, credits, tip):
+    """What accounts had been given by the last rewind, less what their deposits with six confirmations come to.
+
+    A deposit does not count while it waits at an address without a connector, or while a reorg could put it back there.
+    """
+    buried, (_, left) = tip - CONFIRMATIONS + 1, run.credited_by(run.rewound_at)
+    guarded = run.with_connectors(buried) & run.with_connectors(tip)
+    for credit in credits:
+        stays = pairwise([*credit.stops, (credit.height, None)])
+        waits_at = {script for (since, script), (until, _) in stays if since <= tip and since < credit.height and until > buried}
+        if run.mined_at[credit.output[0]] <= buried and waits_at <= guarded:
+            left[credit.account] -= credit.sats
+    return sum((+left).values())
+
+
 def books_balance(run):
     """After every block the vault holds all that it owes beside its fee outputs, and at the end the nodes say the same."""
     owed, earned = sum(sats for _, sats in run.genesis["accounts"]), 0
@@ -101,13 +117,7 @@ def books_balance(run):
     if advanced and held < owed + advanced and not run.halted:
         yield "holds less than it owes", f"{held} sat against {owed + advanced}, advances included"
 
-    @cache
-    def loss(tip):
-        """What accounts had been given by the last rewind, less what their deposits with six confirmations come to."""
-        _, left = run.credited_by(run.rewound_at)
-        for credit in credits:
-            left[credit.account] -= credit.sats * (run.mined_at[credit.output[0]] <= tip - CONFIRMATIONS + 1)
-        return sum((+left).values())
+    loss = cache(partial(loss_at, run, credits))
 
     # A payout that was signed before the reorg stays valid, and may be mined whatever the vault holds.
     for txid in (payout.tx.txid for payout in run.mined_payouts if run.rewound_at):

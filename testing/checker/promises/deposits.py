@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from basalt import Outpoint
 from formats import deposits_in, memo_entries
@@ -21,6 +21,7 @@ class Credit:
     late: bool
     output: tuple
     height: float = math.inf  # Of the Basalt block from which its money is at the baton's address.
+    stops: list = field(default_factory=list)  # Each script that its money came to on the way, after the height at which it did.
 
 
 def deposit_fee(run, signers, height):
@@ -43,10 +44,12 @@ def follow_deposits(run):
             home = tx.outputs[0].script
         elif carried := [credit for each in tx.inputs for credit in waiting.pop(each.spends, (None, []))[1]]:
             waiting[tx.txid, 0] = tx.outputs[0].script, carried
+            for credit in carried:
+                credit.stops.append((height, tx.outputs[0].script))
         for vout, account, sats in deposits_in(tx, run.signer_sets):
             script = tx.outputs[vout].script
             fee = 0 if any(run.owner(each.spends) for each in tx.inputs) else deposit_fee(run, run.signer_sets[script], height)
-            credits.append(Credit(account, max(0, sats - fee), script != home, (tx.txid, vout)))
+            credits.append(Credit(account, max(0, sats - fee), script != home, (tx.txid, vout), stops=[(height, script)]))
             claimed[tx.txid] += credits[-1].sats
             waiting.setdefault((tx.txid, vout), (script, []))[1].append(credits[-1])
         for coin in [coin for coin, (script, _) in waiting.items() if script == home]:
