@@ -20,7 +20,7 @@ const AMPLE_LIMIT: Sats = Sats(1 << 21);
 /// A reclaim outbids any market.
 const RECLAIM_FEE: Sats = Sats(200_000);
 
-/// See the [module's description](self).
+/// The users who pay their own deposit addresses.
 pub struct Depositors {
     pub(crate) payments: Vec<Payment>,
     /// The transactions by which they have tried to take their payments back.
