@@ -215,19 +215,13 @@ async fn a_withdrawal_to_a_past_present_or_incoming_address_of_the_vault_is_refu
     until("a set waits for the baton", async || has(AddressRole::Incoming, 2).await).await;
     let offices = answer(async || node.committees().await).await.unwrap();
     assert!(offices.len() >= 3);
-    let addresses = answer(async || node.vault().await).await.unwrap().addresses;
-    let home = addresses.iter().find(|it| it.role == AddressRole::Current).unwrap().epoch;
 
-    // With an empty disk, a node knows from Basalt every address that has had the baton, before it has derived any.
+    // With an empty disk, a node knows the incoming address only once it has derived it, and must not answer before.
     network.kill("producer-3");
     std::fs::remove_dir_all(network.path("producer-3")).unwrap();
     network.start("producer-3");
     for node in [network.client("producer-3"), node] {
-        for office in &offices {
-            if office.epoch > home {
-                // It knows an incoming address once it has derived that.
-                answer(async || node.vault().await).await.unwrap();
-            }
+        for office in offices.iter().rev() {
             let request = sign(0, office.script.clone(), 50_000);
             let refusal = answer(async || node.submit(&request).await).await.unwrap_err();
             assert_eq!(refusal.code(), Some(ErrorCode::RecipientIsVault), "{}", office.epoch);

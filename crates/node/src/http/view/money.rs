@@ -50,13 +50,15 @@ impl View<'_> {
         }
     }
 
-    /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve.
+    /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve. Until this node knows
+    /// every office's address, any Taproot address could be one of them.
     pub(in crate::http) fn check_recipient(&self, script: &Script) -> Result<(), HttpError> {
         let Some(address) = Address::of(script) else { return Ok(()) };
         if self.custody.is_vault(self.chain, address) {
             return Err(HttpError::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
-        Ok(())
+        let knows_all = self.custody.office_addresses(self.chain).len() == self.chain.offices().len();
+        knows_all.then_some(()).ok_or_else(HttpError::no_address)
     }
 
     pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, HttpError> {
