@@ -135,13 +135,27 @@ async fn approve(
     let operator = node
         .as_operator(data_dir)
         .with_context(|| format!("reading the cookie in {}", data_dir.display()))?;
-    let mut rows = match proposal {
-        Some(proposal) => describe(proposal.change, &node.federation().await?)?,
-        None => Vec::new(),
+    let approving = async {
+        let mut rows = match proposal {
+            Some(proposal) => describe(proposal.change, &node.federation().await?)?,
+            None => Vec::new(),
+        };
+        let approval = operator.approve(proposal.as_ref()).await?;
+        rows.push((
+            "",
+            format!("This node now approves {}.", proposal.map_or("no change", |_| "this change")),
+        ));
+        output.show(&approval, &rows)
     };
-    let approval = operator.approve(proposal.as_ref()).await?;
-    rows.push(("", format!("This node now approves {}.", proposal.map_or("no change", |_| "this change"))));
-    output.show(&approval, &rows)
+    let Err(error) = approving.await else { return Ok(()) };
+    // An operator who comes after the quorum has done nothing wrong.
+    let changes = node.federation().await.map(|it| it.changes).unwrap_or_default();
+    let approved =
+        changes.iter().find(|it| Some(it.change) == proposal.map(|it| it.change.into())).ok_or(error)?;
+    output.show(
+        &json!({"approved": approved}),
+        &[("", "Enough others have approved this change already.".into())],
+    )
 }
 
 /// What an operator must compare with what the new device's owner has told them, if this can be the next change.

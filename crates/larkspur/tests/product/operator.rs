@@ -144,6 +144,8 @@ async fn operators_replace_a_dead_device_and_an_outsider_sees_it() {
     }
     let in_office = async || network.run(&inspect).await.ok()?["approved"]["in_office"].as_u64();
     until("the new device is in office", in_office).await;
+    let late = ["device", "approve", &proposal, "--node", &at("device-1"), "--data-dir", "device-1"];
+    assert_eq!(network.run(&late).await.unwrap()["approved"]["change"]["key"], new);
 
     let audit = network.run(&["audit"]).await.unwrap();
     assert_eq!(audit["committees"].as_array().unwrap().last().unwrap()["devices"][3], new);
