@@ -291,6 +291,15 @@ yet to reach the baton, as the recovery already did. The same review could not m
 
 ## Still open
 
+**Seven of 3,000 seeds of the simulation fail at b78afbc.** None shows a wrong payment or credit. Replay one with `larkspur sim --seeds SEED --log info` at that commit.
+
+| Seeds | What is reported | What we know |
+|---|---|---|
+| 44241, 49057 | A withdrawal or a deposit still waits when the calm ends. | Both mine a week of blocks in a hurry, and a late handover then skips many sets. Half the nodes still show the old baton 100 s later, which fits a rescan of the whole week over a slow link. Nobody signs during a rescan. |
+| 42217, 50257 | UTXOs are left at old addresses, or a withdrawal waits. | Their length suggests the same hurried week. We have not replayed them. |
+| 43250 | A deposit is not credited when the calm ends. | Coordinators keep blaming one signer for holding up sessions, and no sweep is signed for the last 65 s. We have not found why they do not get past it. |
+| 46039, 48244 | A handover changes a second seat before the first is buried. | In both, reorgs deeper than six blocks undid earlier payouts, which is outside the guarantee. We have not found why the oracle's allowance for that does not apply. |
+
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,
 above. At c755e43 that check failed `random-24689` in the same way, over 2,140 sats, while the independent checker passed it. Nothing
