@@ -26,7 +26,11 @@ impl Checker {
                 outpoint.vout > 0 && cluster.signed().iter().any(|it| it.txid == outpoint.txid);
             let pending = ledger.mempool().spender(outpoint).filter(|sweep| sweep.tx.input.len() == 1);
             // Nothing can outbid a hostile sweep that burns it whole on a large witness.
-            let is_used_up = pending.is_some_and(|sweep| sweep.fee + SMALLEST_COIN == output.value);
+            let is_used_up = pending.is_some_and(|sweep| {
+                sweep.fee + SMALLEST_COIN == output.value
+                    && sweep.rate() < ledger.market_rate()
+                    && cluster.signed().iter().any(|it| it.by_hostile && it.tx == sweep.tx)
+            });
             is_fee_output
                 && (is_used_up || output.value < ledger.market_rate().fee(LONE_SWEEP_VBYTES) + SMALLEST_COIN)
         };
