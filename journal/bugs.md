@@ -289,6 +289,14 @@ or votes and approvals that are moved to a fork. The simulation has no thief wit
 signing read only the shortfall. Earlier tests missed it because an empty reserve also stops a small payout. A hundred withdrawals pay their payout's whole fee, and all were paid. The rule now leaves out what has
 yet to reach the baton, as the recovery already did. The same review could not make an honest node halt over its offices, by lag or by a reorg that makes the baton skip sets.
 
+**A small miner could make every node delete a block that signers were bound to.** A node keeps four blocks of a ticket, and dropped any other that was off its best and preferred chains. In an emergency, a miner
+forked below a pending payout, and signed four longer branches with the ticket of the block that the payout relied on. Basalt then mined the payout. No node had its block, so no payout could ever follow it. The same flood
+could take a block from devices that were locked on it. A node now keeps every block that has been 12 deep on its best chain until a seal or Basalt decides. Found by a reviewer in the position of a small miner. The simulation has no
+miner that plans a fork, so only the chain and custody tests cover it.
+
+Forks that deep are also easier than we had written. A miner can use each ticket on two branches, and move the honest producers from one to the other. In 1,000 days of random tickets, with every tie counted against it, a miner with 15% had 173
+chances to undo 12 blocks that way, and 11 with a private branch. With 19% it had 898 and 175, and with 10% it had 9 and none.
+
 ## Still open
 
 **Seven of 3,000 seeds of the simulation fail at b78afbc.** None shows a wrong payment or credit. Replay one with `larkspur sim --seeds SEED --log info` at that commit.

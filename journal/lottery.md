@@ -27,8 +27,8 @@ Only this one was built. The others were set aside on argument, with no numbers:
 **One ticket can sign any number of blocks.** Proof of work does not have this weakness. A node keeps four blocks of a
 ticket. Refusing the fifth would be simplest, but then a rig could show a node four decoys and the rest of the network a
 fifth, and that node could never follow. So the newest is always admitted, and the rival whose branch reaches least high
-is dropped, unless it is on the best or the preferred chain. The tree is then at most four times the tickets won since the
-sealed block, and any branch, a sealed one included, can still be fetched.
+is dropped, unless it is on the best or the preferred chain, or was once 12 deep ([bugs.md](bugs.md)). Apart from those, the tree is then at most
+four times the tickets won since the sealed block, and any branch, a sealed one included, can still be fetched.
 
 **Ties.** Between branches of equal height the earlier slot wins. Two winners of one slot need a further rule. The lower
 draw would favour small rigs, whose winning draws are all low, and the lower block hash can be ground. The next 64 bits of

@@ -22,6 +22,8 @@ pub(crate) struct TreeNode {
     pub(crate) election: SignerSet,
     pub(crate) tie_break: u64,
     pub(crate) parked: bool,
+    /// Whether it has ever been at depth 12 of the best chain. If so, its ancestors have too.
+    pub(crate) was_deep: bool,
 }
 
 /// Fork choice: the greatest rank wins. Every block weighs the same. Between equal heights the earlier slot
@@ -142,6 +144,9 @@ impl BlockTree {
 
     /// The block to give up when `newest` is one too many for its ticket: of the others, the one whose
     /// descendants reach least high. The newest always stays, so any branch can still be fetched block by block.
+    ///
+    /// Funds freeze if a block that was deep is given up. Signers may be locked on it, or have signed an emergency payout
+    /// that relies on it, and a miner that made every node drop it would hold the only copy.
     pub(crate) fn surplus(&self, newest: BlockId, preferred: Option<BlockId>) -> Option<BlockId> {
         let ticket = self.get(newest)?.header.ticket();
         let from = (ticket, BlockId { height: Height::ZERO, hash: LEAST_HASH });
@@ -150,8 +155,12 @@ impl BlockTree {
         if rivals.clone().count() <= MAX_BLOCKS_PER_TICKET {
             return None;
         }
-        let needed =
-            |id| id == newest || self.on_best(id) || preferred.is_some_and(|to| self.descends(to, id));
+        let needed = |id| {
+            id == newest
+                || self.on_best(id)
+                || self.get(id).is_some_and(|node| node.was_deep)
+                || preferred.is_some_and(|to| self.descends(to, id))
+        };
         rivals.filter(|&id| !needed(id)).min_by_key(|&id| self.subtree(id).last().map(|top| top.height))
     }
 
@@ -192,6 +201,16 @@ impl BlockTree {
         let children: Vec<_> = level.filter(|(_, parent)| *parent == id.hash).map(|(id, _)| id).collect();
         self.waiting.extend(children.iter().map(|&child| (child, None)));
         children
+    }
+
+    /// Notes that `deep` is at depth 12. Returns those of it and its ancestors that never were before.
+    pub(crate) fn mark_deep(&mut self, deep: BlockId) -> Vec<BlockId> {
+        let new = self.lineage(deep).take_while(|&(id, node)| id != self.root && !node.was_deep);
+        let new: Vec<_> = new.map(|(id, _)| id).collect();
+        for &id in &new {
+            self.nodes.entry(id).and_modify(|node| node.was_deep = true);
+        }
+        new
     }
 
     /// Replaces the best chain's top `leave` blocks with `enter`.
