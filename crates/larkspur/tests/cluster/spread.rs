@@ -35,6 +35,7 @@ impl Machines {
             "vault_outputs": [40_000_000, 90_000_000, 7_000_000],
             "producers": [0.4, 0.3, 0.2, 0.1],
             "federation": {"n": 4, "m": 3},
+            "epoch_blocks": 30,
             "events": events,
         });
         let dir = TempDir::new().unwrap();
@@ -89,9 +90,12 @@ fn a_run_over_three_machines_pays_everything_though_one_is_replaced_by_an_empty_
     assert!(figures.contains("device_peak_mib") && !figures.contains("device_peak_mib 0.00"), "{figures}");
     assert_eq!(processes_under(&machines.dir), 4 + 3, "producer 3 must have been killed again");
 
-    // Each machine has its own operators.
-    for history in ["127.0.0.2/history.jsonl", "127.0.0.3/history.jsonl", "out/history.jsonl"] {
-        assert!(machines.read(history).contains("accept_pace"), "{history}");
+    // Each machine has its own operators, and the node of each one's largest producer took their vote.
+    for (history, node) in
+        [("127.0.0.2/history.jsonl", "producer:0"), ("127.0.0.3/history.jsonl", "producer:1")]
+    {
+        let lines = machines.read(history);
+        assert!(lines.lines().any(|line| line.contains("\"voted\"") && line.contains(node)), "{lines}");
     }
 
     let usage: Value = serde_json::from_str(&machines.read("127.0.0.2/usage.json")).unwrap();
