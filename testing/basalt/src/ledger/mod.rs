@@ -171,6 +171,12 @@ impl Ledger {
         self.coins.get(outpoint)
     }
 
+    /// The same coin's output, and how deep it is, counting its own block.
+    pub fn confirmed(&self, outpoint: &OutPoint) -> Option<(TxOut, u32)> {
+        let coin = self.coin(outpoint)?;
+        Some((coin.output.clone(), self.height() + 1 - coin.height?))
+    }
+
     /// Every mined coin that no block has spent, by outpoint.
     pub fn coins(&self) -> Vec<(OutPoint, &Coin)> {
         self.coins_where(|_| true)
