@@ -297,15 +297,18 @@ miner that plans a fork, so only the chain and custody tests cover it.
 Forks that deep are also easier than we had written. A miner can use each ticket on two branches, and move the honest producers from one to the other. In 1,000 days of random tickets, with every tie counted against it, a miner with 15% had 173
 chances to undo 12 blocks that way, and 11 with a private branch. With 19% it had 898 and 175, and with 10% it had 9 and none.
 
+**A small deposit at an old address waited for a hostile signer.** A handover gave pure dust enough for the script, but a UTXO of 4,995 sat only enough for the key path, because the offer followed
+its value. A hostile device had a seat on the key path, no other path was paid for, and only the next handover could send more. Found by seed 43250 at b78afbc, where the next elections were void.
+We first suspected the coordinators, which kept blaming that device, but they were right. Small batches now get what dust gets.
+
 ## Still open
 
-**Seven of 3,000 seeds of the simulation fail at b78afbc.** None shows a wrong payment or credit. Replay one with `larkspur sim --seeds SEED --log info` at that commit.
+**These seeds, of 3,000 that were run at b78afbc, still fail.** None shows a wrong payment or credit. Replay one with `larkspur sim --seeds SEED --log info` at that commit.
 
 | Seeds | What is reported | What we know |
 |---|---|---|
 | 44241, 49057 | A withdrawal or a deposit still waits when the calm ends. | Both mine a week of blocks in a hurry, and a late handover then skips many sets. Half the nodes still show the old baton 100 s later, which fits a rescan of the whole week over a slow link. Nobody signs during a rescan. |
 | 42217, 50257 | UTXOs are left at old addresses, or a withdrawal waits. | Their length suggests the same hurried week. We have not replayed them. |
-| 43250 | A deposit is not credited when the calm ends. | Coordinators keep blaming one signer for holding up sessions, and no sweep is signed for the last 65 s. We have not found why they do not get past it. |
 | 46039, 48244 | A handover changes a second seat before the first is buried. | In both, reorgs deeper than six blocks undid earlier payouts, which is outside the guarantee. We have not found why the oracle's allowance for that does not apply. |
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
