@@ -301,6 +301,11 @@ chances to undo 12 blocks that way, and 11 with a private branch. With 19% it ha
 its value. A hostile device had a seat on the key path, no other path was paid for, and only the next handover could send more. Found by seed 43250 at b78afbc, where the next elections were void.
 We first suspected the coordinators, which kept blaming that device, but they were right. Small batches now get what dust gets.
 
+**The oracle and the checker forbade what the guarantee on seats allows.** In seeds 46039 and 48244 at b78afbc, a handover was buried, signers approved the next change, and a deep reorg then undid the handover.
+It paid too little to be mined again, so its replacement brought both new devices. Both judges excused two handovers in quick succession after such a reorg, but never one with two new devices.
+Signers could pass the baton through the set in between, but that would only prolong the time in which the two federations differ by two seats. We therefore changed the judges. They now see the transactions of
+undone blocks, and ask that the baton was really buried with each earlier federation. Before, any deep reorg near the handover excused the wait. `larkspur audit` sees no undone blocks, and still reports such a handover.
+
 ## Still open
 
 **These seeds, of 3,000 that were run at b78afbc, still fail.** None shows a wrong payment or credit. Replay one with `larkspur sim --seeds SEED --log info` at that commit.
@@ -309,7 +314,6 @@ We first suspected the coordinators, which kept blaming that device, but they we
 |---|---|---|
 | 44241, 49057 | A withdrawal or a deposit still waits when the calm ends. | Both mine a week of blocks in a hurry, and a late handover then skips many sets. Half the nodes still show the old baton 100 s later, which fits a rescan of the whole week over a slow link. Nobody signs during a rescan. |
 | 42217, 50257 | UTXOs are left at old addresses, or a withdrawal waits. | Their length suggests the same hurried week. We have not replayed them. |
-| 46039, 48244 | A handover changes a second seat before the first is buried. | In both, reorgs deeper than six blocks undid earlier payouts, which is outside the guarantee. We have not found why the oracle's allowance for that does not apply. |
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,

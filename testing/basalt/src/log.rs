@@ -57,6 +57,8 @@ pub enum Event {
         height: u32,
         /// Its hash.
         hash: BlockHash,
+        /// Its transactions, which nothing else shows once it is stale.
+        txids: Vec<Txid>,
     },
     /// The market rate was set, or found at a start.
     MarketRate {

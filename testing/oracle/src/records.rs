@@ -1,12 +1,12 @@
 //! What the oracle is given.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use api::{BlockSummary, Committee, Replacement};
-use bitcoin::{Block, OutPoint, TxOut};
+use bitcoin::{Block, OutPoint, Transaction, TxOut};
 use chain::Genesis;
-use primitives::{BasaltHeight, Epoch, FeeRate, Height, Key, Millis, RequestId, Sats, Seq};
+use primitives::{Epoch, FeeRate, Height, Key, Millis, RequestId, Sats, Seq};
 
 /// The two chains, and what the clients sent and were told.
 #[derive(Clone, Debug)]
@@ -17,8 +17,8 @@ pub struct Records {
     pub unfinished: Option<String>,
     /// Basalt's final chain, from height 0.
     pub basalt: Vec<Block>,
-    /// The heights at which a reorg replaced a Basalt block that was buried.
-    pub unburied: BTreeSet<BasaltHeight>,
+    /// The transactions of each Basalt block that a reorg replaced after it was buried. Parents come first.
+    pub unburied: Vec<Vec<Transaction>>,
     /// Basalt's market fee rate at the end, if it is known.
     pub market: Option<FeeRate>,
     /// Larkspur's final chain, from height 1.
@@ -50,7 +50,7 @@ impl Records {
             genesis,
             unfinished: None,
             basalt: Vec::new(),
-            unburied: BTreeSet::new(),
+            unburied: Vec::new(),
             market: None,
             larkspur: Vec::new(),
             depth12: BTreeMap::new(),

@@ -188,7 +188,7 @@ impl VaultHistory {
         self.spends.iter().take(below).rev().find_map(|spend| spend.commitment)
     }
 
-    fn epoch_of(&self, script: &Script) -> Option<Epoch> {
+    pub(crate) fn epoch_of(&self, script: &Script) -> Option<Epoch> {
         self.epochs.get(script).copied()
     }
 

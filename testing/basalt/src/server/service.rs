@@ -232,10 +232,12 @@ impl Service {
         let mut ledger = self.ledger.blocking_write();
         let old_height = ledger.height();
         let stale = ledger.adopt(branch)?;
-        ledger.forget_bodies(MAX_REORG_DEPTH, &stale);
-        for (height, hash) in (0..=old_height).rev().zip(stale) {
-            self.log.note(Event::Disconnected { height, hash });
+        for (height, &hash) in (0..=old_height).rev().zip(&stale) {
+            let transactions = ledger.block(&hash).into_iter().flat_map(|block| &block.txdata);
+            let txids = transactions.map(bitcoin::Transaction::compute_txid).collect();
+            self.log.note(Event::Disconnected { height, hash, txids });
         }
+        ledger.forget_bodies(MAX_REORG_DEPTH, &stale);
         for (height, block) in branch.blocks() {
             self.log.note(Event::Connected { height, hash: block.block_hash() });
         }

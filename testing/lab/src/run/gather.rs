@@ -1,6 +1,6 @@
 //! Collecting the evidence at the end of a run, finished or not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
@@ -8,10 +8,10 @@ use anyhow::Context;
 use basalt::log::Event;
 use bitcoin::consensus::deserialize;
 use bitcoin::hex::FromHex;
-use bitcoin::{Block, BlockHash};
+use bitcoin::{Block, BlockHash, Transaction};
 use futures::{StreamExt, TryStreamExt};
 use oracle::{Books, Records, Totals};
-use primitives::{BasaltHeight, Key, Sats};
+use primitives::{Key, Sats};
 use serde_json::json;
 
 use super::ending::FinalState;
@@ -165,17 +165,29 @@ async fn with_retries<T, E, F: Future<Output = Result<T, E>>>(call: impl Fn() ->
     call().await
 }
 
-/// The heights at which Basalt's log shows that a buried block was replaced.
-fn unburied(log: &Path) -> anyhow::Result<BTreeSet<BasaltHeight>> {
-    let (mut tip, mut unburied) = (0, BTreeSet::new());
+/// The callers' transactions in each block that Basalt's log shows was replaced after it was buried.
+fn unburied(log: &Path) -> anyhow::Result<Vec<Vec<Transaction>>> {
+    let (mut tip, mut blocks, mut first_of_reorg) = (0, Vec::new(), 0);
     for record in basalt::log::read(log)? {
         match record?.event {
-            Event::Started { height, .. } | Event::Connected { height, .. } => tip = height,
-            Event::Disconnected { height, .. } if height + chain::BURIED_DEPTH <= tip + 1 => {
-                unburied.insert(BasaltHeight(height));
+            Event::Started { height, .. } | Event::Connected { height, .. } => {
+                (tip, first_of_reorg) = (height, blocks.len());
+            }
+            // A reorg is logged from the tip down.
+            Event::Disconnected { height, txids, .. } if height + chain::BURIED_DEPTH <= tip + 1 => {
+                blocks.insert(first_of_reorg, txids);
             }
             _ => {}
         }
     }
-    Ok(unburied)
+    // The log of a long run is too large to hold, so it is read again for just these.
+    let (wanted, mut found) = (BTreeSet::from_iter(blocks.iter().flatten()), BTreeMap::new());
+    for record in basalt::log::read(log)? {
+        if let Event::Accepted { txid, tx, .. } = record?.event
+            && wanted.contains(&txid)
+        {
+            found.insert(txid, tx);
+        }
+    }
+    Ok(blocks.iter().map(|txids| txids.iter().filter_map(|it| found.get(it).cloned()).collect()).collect())
 }

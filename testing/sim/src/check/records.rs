@@ -30,7 +30,7 @@ impl Checker {
         let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
         Records {
             basalt: basalt.map(|block| bitcoin::Block::clone(block)).collect(),
-            unburied: cluster.unburied().clone(),
+            unburied: cluster.unburied().to_vec(),
             larkspur: self.blocks.clone(),
             depth12: self.blocks.iter().map(|block| (block.height, cluster.now())).collect(),
             orders: users.withdrawals.iter().map(|it| it.payment.clone()).enumerate().collect(),
