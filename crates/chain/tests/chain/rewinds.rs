@@ -120,6 +120,23 @@ fn an_unsealed_credit_is_parked_and_never_rewound() {
 }
 
 #[test]
+fn an_undone_credit_on_a_losing_branch_does_not_come_back_when_that_branch_grows() {
+    let (mut net, mut chain) = sealed_with(&[]);
+    let (fork, credit) = (chain.tip_header(), net.peg.deposit(account(10).key(), Sats(100)));
+    let crediting = net.block(&fork, 1, Body { credits: vec![credit], ..Body::default() });
+    net.feed(&mut chain, net.branch(&fork, run(0, 2)).iter().chain([&crediting]));
+    chain.retry(Network::LATE, &net.peg);
+    reorg(&mut net, 0, &[]);
+    chain.retry(Network::LATE, &net.peg);
+
+    net.feed(&mut chain, &net.branch(&crediting.header, run(1, 12)));
+    chain.retry(Network::LATE, &net.peg);
+
+    assert!(chain.is_parked(crediting.id()));
+    assert_eq!(balance_and_advance(&chain, 10), (0, 0));
+}
+
+#[test]
 fn an_unsealed_rewind_is_parked_when_basalt_returns_to_its_first_branch() {
     let (mut net, mut chain) = sealed_with(&[(10, 100)]);
     let first_branch = net.peg.credits.clone();
