@@ -1,7 +1,9 @@
-//! A seal that was begun and can never be finished does not freeze the funds.
+//! A fork does not freeze the funds, even if it orphans a block that devices have voted for or paid from.
 
-use chain::Hashrate;
-use sim::{Cluster, FederationSize, HostId, Topology};
+use chain::testing::producer;
+use chain::{Block, Body, Hashrate, Header, Request};
+use primitives::{BlockId, Millis, SecretKey, Slot};
+use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 
 use crate::{busy_network, chain, run_until, seconds};
 
@@ -9,23 +11,47 @@ const LOCKED: HostId = HostId(0);
 const DYING: HostId = HostId(2);
 const PRODUCER: HostId = HostId(3);
 
-/// Gives a producer a branch from the sealed block that is heavier than its own.
-fn fork_at_the_seal(cluster: &mut Cluster) {
-    let (genesis, (rig, owner)) = (cluster.genesis().clone(), cluster.topology().spare_rig());
-    cluster.call(PRODUCER, |replica, now| {
-        let (chain, lottery) = (replica.chain(), replica.chain().lottery().clone());
-        let (mut parent, goal) = (chain.header(chain.sealed()).unwrap(), chain.tip().height.plus(5));
-        while parent.height < goal {
-            let ticket = lottery.next_win(rig, Hashrate::MAX, parent.slot.next()..=genesis.slot_at(now.wall));
-            let block = lottery.mine(&parent, ticket.unwrap(), genesis.advertised[0], &owner);
-            parent = block.header;
-            replica.submit_block(block, now).unwrap();
-        }
+/// Empty blocks by the spare rig on `parent`, up to five above the tip of `host`.
+fn heavier_branch(cluster: &Cluster, host: HostId, mut parent: Header) -> Vec<Block> {
+    let (chain, (rig, owner)) = (chain(cluster, host), cluster.topology().spare_rig());
+    let (genesis, lottery) = (chain.genesis(), chain.lottery());
+    let length = chain.tip().height.plus(5).since(parent.height);
+    let mine = |_| {
+        let ticket = lottery.next_win(rig, Hashrate::MAX, parent.slot.next()..=Slot::MAX).unwrap();
+        let block = lottery.mine(&parent, ticket, genesis.advertised[0], &owner);
+        parent = block.header;
+        block
+    };
+    (0..length).map(mine).collect()
+}
+
+fn show(cluster: &mut Cluster, host: HostId, blocks: &[Block]) {
+    cluster.call(host, |replica, now| {
+        blocks.iter().for_each(|block| replica.submit_block(block.clone(), now).unwrap())
     });
 }
 
-#[test]
-fn producers_return_to_the_block_that_a_surviving_device_is_locked_on() {
+/// The miner of `block` signs four more with its ticket, builds a heavier branch on each, and shows them to every host.
+fn crowd_out(cluster: &mut Cluster, block: BlockId) {
+    let chain = chain(cluster, LOCKED);
+    let header = chain.header(block).unwrap();
+    let (parent, owner) = (chain.header(header.parent_id()).unwrap(), producer(header.rig.0 as usize));
+    let mut blocks = Vec::new();
+    for number in 0..4 {
+        let key = SecretKey::from_seed(&[number]);
+        let requests = vec![Request::advertise(chain.network(), &key, 0, None)];
+        let body = Body { requests, ..Body::default() };
+        let twin = parent.child(header.ticket(), key.key(), parent.basalt_height, &body);
+        blocks.push(Block::sign(chain.network(), twin, body, &owner));
+        blocks.extend(heavier_branch(cluster, LOCKED, twin));
+    }
+    for host in cluster.hosts() {
+        show(cluster, host, &blocks);
+    }
+}
+
+/// A network in which one of the three devices that a seal needs has died, just after another locked on the block returned.
+fn with_a_seal_undecided() -> (Trial, BlockId) {
     let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
     let topology = Topology { federation, emergency_delay_blocks: 10, ..Topology::default() };
     let mut trial = busy_network(topology);
@@ -39,14 +65,60 @@ fn producers_return_to_the_block_that_a_surviving_device_is_locked_on() {
     });
     let block = lock(&trial.cluster, LOCKED).unwrap();
     trial.cluster.crash(DYING);
-    fork_at_the_seal(&mut trial.cluster);
+    (trial, block)
+}
+
+#[track_caller]
+fn assert_that_payments_go_on_from(block: BlockId, mut trial: Trial) {
+    let paid = |trial: &Trial| trial.cluster.replica(PRODUCER).unwrap().custody().baton().unwrap().paid;
+    trial.work_for(seconds(30)).unwrap();
+    let halfway = paid(&trial);
+    trial.work_for(seconds(30)).unwrap();
+
+    assert!(paid(&trial) > halfway, "payments have stopped");
+    let chain = chain(&trial.cluster, PRODUCER);
+    assert!(chain.on_best_chain(block) && chain.sealed().height > block.height, "its fork is not final");
+}
+
+#[test]
+fn producers_return_to_the_block_that_a_surviving_device_is_locked_on() {
+    let (mut trial, block) = with_a_seal_undecided();
+    let ours = chain(&trial.cluster, PRODUCER);
+    let fork = heavier_branch(&trial.cluster, PRODUCER, ours.header(ours.sealed()).unwrap());
+    show(&mut trial.cluster, PRODUCER, &fork);
     run_until(&mut trial.cluster, |cluster| !chain(cluster, LOCKED).on_best_chain(block));
 
-    trial.work_for(seconds(60)).unwrap();
+    assert_that_payments_go_on_from(block, trial);
+}
 
-    let chain = chain(&trial.cluster, PRODUCER);
-    assert!(
-        chain.on_best_chain(block) && chain.sealed().height > block.height,
-        "Basalt has settled its fork"
-    );
+#[test]
+fn a_miner_cannot_make_a_device_drop_the_block_that_it_is_locked_on() {
+    let (mut trial, block) = with_a_seal_undecided();
+    crowd_out(&mut trial.cluster, block);
+
+    assert_that_payments_go_on_from(block, trial);
+}
+
+#[test]
+fn a_miner_cannot_make_signers_drop_the_block_that_an_emergency_payout_relies_on() {
+    let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
+    let mut trial = busy_network(Topology { federation, emergency_delay_blocks: 10, ..Topology::default() });
+    trial.cluster.crash(DYING);
+    let pending = |cluster: &Cluster| {
+        let custody = cluster.replica(LOCKED).unwrap().custody();
+        let (mined, next) = (custody.baton()?, custody.pending_baton()?);
+        (mined.by_emergency && next.relies_on.height > mined.relies_on.height).then_some(next.relies_on)
+    };
+    let limit = trial.cluster.now() + seconds(60);
+    while pending(&trial.cluster).is_none() && trial.cluster.now() < limit {
+        trial.work_for(Millis(1)).unwrap();
+    }
+    let block = pending(&trial.cluster).unwrap();
+
+    crowd_out(&mut trial.cluster, block);
+    run_until(&mut trial.cluster, |cluster| {
+        cluster.replica(LOCKED).unwrap().custody().preferred() == Some(block)
+    });
+
+    assert_that_payments_go_on_from(block, trial);
 }
