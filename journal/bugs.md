@@ -291,8 +291,8 @@ yet to reach the baton, as the recovery already did. The same review could not m
 
 **A small miner could make every node delete a block that signers were bound to.** A node keeps four blocks of a ticket, and dropped any other that was off its best and preferred chains. In an emergency, a miner
 forked below a pending payout, and signed four longer branches with the ticket of the block that the payout relied on. Basalt then mined the payout. No node had its block, so no payout could ever follow it. The same flood
-could take a block from devices that were locked on it. A node now keeps every block that has been 12 deep on its best chain until a seal or Basalt decides. Found by a reviewer in the position of a small miner. The simulation has no
-miner that plans a fork, so only the chain and custody tests cover it.
+could take a block from devices that were locked on it. A node now keeps every block that has been 12 deep on its best chain until a seal or Basalt decides. Found by a reviewer in the position of a small miner. The simulation's
+`locks.rs` plays both stories, but its random faults have no miner that plans a fork.
 
 Forks that deep are also easier than we had written. A miner can use each ticket on two branches, and move the honest producers from one to the other. In 1,000 days of random tickets, with every tie counted against it, a miner with 15% had 173
 chances to undo 12 blocks that way, and 11 with a private branch. With 19% it had 898 and 175, and with 10% it had 9 and none.
@@ -305,6 +305,9 @@ We first suspected the coordinators, which kept blaming that device, but they we
 It paid too little to be mined again, so its replacement brought both new devices. Both judges excused two handovers in quick succession after such a reorg, but never one with two new devices.
 Signers could pass the baton through the set in between, but that would only prolong the time in which the two federations differ by two seats. We therefore changed the judges. They now see the transactions of
 undone blocks, and ask that the baton was really buried with each earlier federation. Before, any deep reorg near the handover excused the wait. `larkspur audit` sees no undone blocks, and still reports such a handover.
+
+**An undone credit could wait on a losing branch.** After a deep reorg, a node looked for undone credits only if its best chain had one. Miners could let another branch win between two Basalt blocks, and
+honest devices would then seal a deposit that was gone. Found by a reviewer in the position of the whole committee. Blocks off the best chain are now checked at every Basalt block.
 
 ## Still open
 
