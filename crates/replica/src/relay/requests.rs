@@ -63,10 +63,10 @@ impl RequestRelay {
         now: Now,
     ) -> Result<Verdict, Misbehaviour> {
         let count = requests.len();
-        let new = accept_to_mempool(cx, from, requests, now)?;
-        // Our peers charge us for every request that we forward. If one new request could carry a thousand useless
-        // ones, a stranger could cheaply make honest nodes ignore each other.
-        if 2 * new.len() >= count.max(1) {
+        let (new, known) = accept_to_mempool(cx, from, requests, now)?;
+        // Our peers blame us for every request that we forward. One that was refused may not have been checked, and could get us
+        // banned. And if one new request could carry many old ones, a stranger could cheaply make honest nodes ignore each other.
+        if new.len() + known == count && new.len() >= known.max(1) {
             return Ok(Verdict::Accept);
         }
         self.unsent.extend(new);
@@ -80,7 +80,7 @@ impl RequestRelay {
         requests: Vec<Request>,
         now: Now,
     ) -> Result<(), Misbehaviour> {
-        self.unsent.extend(accept_to_mempool(cx, from, requests, now)?);
+        self.unsent.extend(accept_to_mempool(cx, from, requests, now)?.0);
         Ok(())
     }
 
@@ -124,26 +124,27 @@ impl RequestRelay {
     }
 }
 
-/// Adds a peer's requests to the mempool, and returns those that were new.
+/// Adds a peer's requests to the mempool, and returns those that were new, and how many it already had.
 fn accept_to_mempool(
     cx: &mut Context,
     from: PeerId,
     requests: Vec<Request>,
     now: Now,
-) -> Result<Vec<Request>, Misbehaviour> {
+) -> Result<(Vec<Request>, usize), Misbehaviour> {
     if !cx.peers.get(&from).is_some_and(|peer| peer.rate_limit.has_room_for_requests(now.steady)) {
-        return Ok(Vec::new());
+        return Ok((Vec::new(), 0));
     }
     cx.peers.charge(from, requests.len(), now);
-    let mut new = Vec::new();
+    let (mut new, mut known) = (Vec::new(), 0);
     for request in requests {
         match cx.chain.submit(request.clone()) {
             Ok(Submitted::New) => new.push(request),
+            Ok(Submitted::Known) => known += 1,
             Err(error) if error.is_forgery() => return Err(Misbehaviour::Forged),
-            Ok(Submitted::Known) | Err(_) => {}
+            Err(_) => {}
         }
     }
-    Ok(new)
+    Ok((new, known))
 }
 
 /// Prepares the advertisement of each key that a rig is pointed at, if this node holds the key.
