@@ -3,7 +3,9 @@
 //! No money depends on anything here. A payment to a deposit address is not the vault's until its [forward](crate::tx::forward) is
 //! mined. If every node forgets the payment, its owner can announce it again, or reclaim it.
 
+pub(crate) mod announcement;
 pub(crate) mod pool;
 pub(crate) mod records;
 pub(crate) mod tracker;
+mod unchecked;
 pub(crate) mod watchlist;

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
-use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
+use super::announcement::{Announcement, MAX_POOLED, Sender};
+use super::unchecked::Unchecked;
 use crate::basalt::{Request, Utxo};
 use crate::tx::deposit::Deposit;
 use crate::view::chains::View;
@@ -17,26 +18,16 @@ use crate::view::chains::View;
 /// A deposit with more confirmations is not forwarded, because its owner could soon reclaim it and so spoil everyone's forward.
 pub const FORWARD_UNTIL_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;
 
-/// The most deposits that are kept, and the most announcements that wait to be checked. It is four blocks' worth of forwards.
-pub(crate) const MAX_POOLED: usize = 4_096;
 /// The most outputs in one question to Basalt.
 const MAX_ASKED: usize = 512;
 
-/// Says that a deposit address of some set has been paid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Announcement {
-    /// The set.
-    pub epoch: Epoch,
-    /// The payment.
-    pub deposit: Deposit,
-}
-
 #[derive(Default)]
 pub(crate) struct Pool {
-    /// Each with whether it is news, which is passed on if it is true.
-    unchecked: BTreeMap<Announcement, bool>,
+    /// What this node has itself seen on Basalt, which is checked first. Each has whether it is news, which is passed on if it is true.
+    own: BTreeMap<Announcement, bool>,
+    from_peers: Unchecked,
     /// What Basalt has been asked about. It is emptied if the answer would be out of date.
-    asked: Option<Vec<(Announcement, bool)>>,
+    asked: Option<BTreeMap<Announcement, bool>>,
     /// What is unspent as of the newest block, with its confirmations.
     checked: BTreeMap<OutPoint, (Announcement, u32)>,
     /// The same by what they can pay. Those that can pay least are dropped first.
@@ -44,28 +35,38 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    pub(crate) fn add(&mut self, announcements: impl IntoIterator<Item = Announcement>) {
+    pub(crate) fn add_own(&mut self, announcements: impl IntoIterator<Item = Announcement>) {
         let is_new = |it: &Announcement| !self.checked.contains_key(&it.deposit.outpoint);
-        let room = (2 * MAX_POOLED).saturating_sub(self.unchecked.len());
+        let room = (2 * MAX_POOLED).saturating_sub(self.own.len());
         let new: Vec<_> = announcements.into_iter().filter(is_new).take(room).collect();
-        self.unchecked.extend(new.into_iter().map(|announcement| (announcement, true)));
+        self.own.extend(new.into_iter().map(|announcement| (announcement, true)));
+    }
+
+    pub(crate) fn add(&mut self, from: Sender, announcements: Vec<Announcement>) {
+        let is_new = |it: &Announcement| !self.checked.contains_key(&it.deposit.outpoint);
+        self.from_peers.add(from, announcements.into_iter().filter(is_new));
     }
 
     /// A new block may have spent any deposit. A coordinator checks them all again, and other nodes wait to hear of them again.
     pub(crate) fn block_connected(&mut self, is_coordinator: bool) {
         let known = std::mem::take(&mut self.checked).into_values().filter(|_| is_coordinator);
-        self.unchecked.extend(known.map(|(announcement, _)| (announcement, false)));
-        self.unchecked.extend(self.asked.iter_mut().flat_map(std::mem::take));
+        self.own.extend(known.map(|(announcement, _)| (announcement, false)));
+        self.own.extend(self.asked.iter_mut().flat_map(std::mem::take));
         self.by_fee.clear();
     }
 
     /// The next request, unless one is outstanding.
     pub(crate) fn ask(&mut self) -> Option<Request> {
-        if self.asked.is_some() || self.unchecked.is_empty() {
+        if self.asked.is_some() {
             return None;
         }
-        let next: Vec<_> = std::iter::from_fn(|| self.unchecked.pop_first()).take(MAX_ASKED).collect();
-        Some(Request::Outputs(self.asked.insert(next).iter().map(|(it, _)| it.deposit.outpoint).collect()))
+        // Several peers announce the same deposit, and the first of them may have been answered by now.
+        let news = std::iter::from_fn(|| self.from_peers.pop());
+        let news = news.filter(|it| !self.checked.contains_key(&it.deposit.outpoint)).map(|it| (it, true));
+        let next =
+            BTreeMap::from_iter(std::iter::from_fn(|| self.own.pop_first()).chain(news).take(MAX_ASKED));
+        self.asked = Some(next).filter(|next| !next.is_empty());
+        Some(Request::Outputs(self.asked.as_ref()?.keys().map(|it| it.deposit.outpoint).collect()))
     }
 
     /// Takes Basalt's answer, and returns the announcements to pass on.

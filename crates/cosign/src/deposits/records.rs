@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{BasaltHeight, Key, Sats, codec};
 use store::{SharedStore, Table};
 
-use super::pool::Announcement;
+use super::announcement::Announcement;
 use crate::basalt::{BasaltBlock, BasaltTx};
 use crate::books::coins::Coin;
 use crate::books::ledger::{Books, Entries};

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, Key, Sats};
 use store::{SharedStore, Table};
 
-use super::pool::Announcement;
+use super::announcement::Announcement;
 use crate::basalt::BasaltTx;
 use crate::books::coins::Address;
 use crate::tx::deposit::Deposit;

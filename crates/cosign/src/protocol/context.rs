@@ -8,7 +8,7 @@ use primitives::{BlockId, Key, Millis};
 use super::job::Job;
 use super::message::Message;
 use crate::basalt::Request;
-use crate::deposits::pool::Announcement;
+use crate::deposits::announcement::Announcement;
 use crate::view::poller::Poller;
 
 /// Something for the driver to do.

@@ -8,7 +8,8 @@ use vault::RECLAIM_AFTER_BLOCKS;
 use crate::basalt::BasaltTx;
 use crate::books::follower::Follower;
 use crate::books::ledger::Books;
-use crate::deposits::pool::{Announcement, FORWARD_UNTIL_BLOCKS};
+use crate::deposits::announcement::Announcement;
+use crate::deposits::pool::FORWARD_UNTIL_BLOCKS;
 use crate::deposits::records::{self, Arrival, Payment, Records, Source, Uncredited};
 
 /// One account's part of one output.

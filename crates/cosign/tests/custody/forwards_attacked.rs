@@ -3,14 +3,17 @@
 use bitcoin::{OutPoint, Transaction, TxOut};
 use chain::testing::{account, device, producer};
 use chain::{BURIED_DEPTH, Params};
-use cosign::{CONNECTOR, Deposit, DepositState, FORWARDING_SETS, ForwardTerms, PayoutTerms, Refusal, Terms};
-use primitives::{Epoch, Key, Sats};
+use cosign::{
+    Announcement, CONNECTOR, Deposit, DepositState, Event, FORWARDING_SETS, ForwardTerms, PayoutTerms,
+    Refusal, Terms,
+};
+use primitives::{Epoch, Key, Millis, Sats};
 use vault::testing::{Keyring, spend};
 use vault::{SpendPath, Tier};
 
-use crate::bench::{Bench, COIN, devices, open_script};
+use crate::bench::{Bench, COIN, STRANGER, devices, open_script};
 use crate::deposits::credited;
-use crate::forwarding::{LIMIT, mine, most_expensive_forward, pay, shop, state};
+use crate::forwarding::{GATHERING, LIMIT, mine, most_expensive_forward, pay, shop, state};
 use crate::recycling::finish;
 
 fn has_arrived(bench: &Bench, deposit: &Deposit) -> bool {
@@ -73,6 +76,25 @@ fn one_underpaid_forward_of_a_hostile_device_holds_up_no_deposit_for_long() {
     let deposit = pay(&mut bench, 0, 1, 10_000_000, Sats(1_000_000));
     mine(&mut bench, 30);
     assert!(has_arrived(&bench, &deposit), "after 30 blocks: {:?}", state(&bench, &deposit));
+}
+
+#[test]
+fn a_flood_of_false_announcements_holds_up_no_deposit() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay(&mut bench, 0, 1, 10_000_000, LIMIT);
+    let lie = |vout| Announcement {
+        epoch: Epoch(0),
+        deposit: Deposit { outpoint: OutPoint { vout, ..OutPoint::null() }, max_fee: Sats::MAX, ..deposit },
+    };
+    bench.has_slow_lookups = true;
+    bench.mine(1);
+    // 12,000 a second are a little more than Basalt looks up.
+    for tick in 0..GATHERING.0 as u32 / 50 {
+        let lies = Vec::from_iter((600 * tick..).take(600).map(lie));
+        bench.tell_all(|| Event::Announced(STRANGER, lies.clone()));
+        bench.run(Millis(50));
+    }
+    assert!(bench.ledger.mempool().spender(&deposit.outpoint).is_some());
 }
 
 #[test]
@@ -167,7 +189,7 @@ fn a_set_that_has_lost_its_connector_cannot_make_itself_another_unless_a_reorg_b
     // The handover goes back to the mempool, where it pays too little to be mined again.
     bench.ledger.set_market_rate(basalt::Rate::from_sat_per_vb(500));
     bench.ledger.reorg(1).unwrap();
-    bench.run(primitives::Millis(500));
+    bench.run(Millis(500));
     assert_eq!(bench.connector(0), Some(connector));
 
     bench.set_market(5);
