@@ -7,6 +7,9 @@
 //! Users' requests are the only input that honest senders can deliver faster than a machine can check it. They have a
 //! queue of their own, which gets a few milliseconds at a time, and [accepts](Inbox::accepts) nothing more while it is
 //! behind.
+//!
+//! Identities are free, so a limit on each sender does not bound what strangers can make a signer do. Their messages have a
+//! queue of their own too, which rests after each turn for as long as that turn took.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -19,7 +22,7 @@ use crate::queue_limit::Permit;
 use crate::timeouts;
 
 /// The most inputs of each [`Priority`] between two flushes. Nothing is sent before the flush, so it must come soon.
-const BATCH: [usize; 5] = [128, 32, 16, 1, 1];
+const BATCH: [usize; 6] = [128, 32, 16, 1, 1, 16];
 
 /// Runs on the replica's thread, and returns what to do once the store is synced, if anything.
 pub type Call = Box<dyn FnOnce(&mut Replica, Now) -> Option<Answer> + Send>;
@@ -48,6 +51,8 @@ pub enum Priority {
     Bulk,
     /// Up to [`replica::MAX_REQUESTS`] requests of users, from a client or a peer.
     Requests,
+    /// What a signer is sent by peers that it has no reason to trust.
+    Strangers,
 }
 
 /// The queues. Clones share them.
@@ -56,9 +61,12 @@ pub struct Inbox(Arc<(Mutex<Queues>, Condvar)>);
 
 #[derive(Default)]
 struct Queues {
-    waiting: [VecDeque<Waiting>; 5],
+    waiting: [VecDeque<Waiting>; 6],
     pushed: u64,
     last_batch_was_urgent: bool,
+    /// When the last batch was taken, if it held a stranger's message.
+    strangers_turn: Option<Instant>,
+    strangers_rest_until: Option<Instant>,
     closed: bool,
 }
 
@@ -100,10 +108,18 @@ impl Inbox {
     /// Waits for the next batch, which is empty if nothing arrived within `max_wait`. Returns `None` once the inbox is
     /// closed.
     pub fn take(&self, max_wait: Duration) -> Option<Vec<Input>> {
-        let idle = |queues: &mut Queues| !queues.closed && queues.waiting.iter().all(VecDeque::is_empty);
-        let (mut queues, _) =
-            self.0.1.wait_timeout_while(self.lock(), max_wait, idle).unwrap_or_else(PoisonError::into_inner);
-        (!queues.closed).then(|| queues.next_batch())
+        let (mut queues, now) = (self.lock(), Instant::now());
+        if let Some(began) = queues.strangers_turn.take() {
+            queues.strangers_rest_until = Some(now + (now - began));
+        }
+        let rest = queues.strangers_rest(now).min(max_wait);
+        // Only the other queues end the wait during a rest.
+        for (wait, awake) in [(rest, Priority::Strangers as usize), (max_wait - rest, BATCH.len())] {
+            let idle = |it: &mut Queues| !it.closed && it.waiting.iter().take(awake).all(VecDeque::is_empty);
+            (queues, _) =
+                self.0.1.wait_timeout_while(queues, wait, idle).unwrap_or_else(PoisonError::into_inner);
+        }
+        (!queues.closed).then(|| queues.next_batch(Instant::now()))
     }
 
     /// Drops every waiting input, and every input that is pushed from now on.
@@ -118,16 +134,25 @@ impl Inbox {
 }
 
 impl Queues {
+    fn strangers_rest(&self, now: Instant) -> Duration {
+        self.strangers_rest_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
+    }
+
     /// Urgent inputs go first and in a batch of their own, so that their answers do not wait for the rest. They never
     /// get two turns in a row while other inputs are ready, so they cannot starve the blocks that they depend on.
-    fn next_batch(&mut self) -> Vec<Input> {
+    fn next_batch(&mut self, now: Instant) -> Vec<Input> {
+        let strangers = self.waiting[Priority::Strangers as usize].len();
+        let mut sizes = BATCH;
+        if !self.strangers_rest(now).is_zero() {
+            sizes[Priority::Strangers as usize] = 0;
+        }
         let [urgent, others @ ..] = &mut self.waiting;
         let mut batch = Vec::new();
         if urgent.is_empty() || self.last_batch_was_urgent {
             // The replica ignores a peer that it has not been told of, so no input may overtake a `Connected` event.
             let connected = urgent.iter().find(|it| matches!(it.input, Input::Event(Event::Connected(_))));
             let barrier = connected.map_or(u64::MAX, |it| it.number);
-            for (queue, &most) in others.iter_mut().zip(&BATCH[1..]) {
+            for (queue, &most) in others.iter_mut().zip(&sizes[1..]) {
                 let free = queue.partition_point(|it| it.number < barrier);
                 batch.extend(queue.drain(..free.min(most)).map(|it| it.input));
             }
@@ -136,6 +161,7 @@ impl Queues {
         if self.last_batch_was_urgent {
             batch.extend(urgent.drain(..urgent.len().min(BATCH[0])).map(|it| it.input));
         }
+        self.strangers_turn = (self.waiting[Priority::Strangers as usize].len() < strangers).then_some(now);
         batch
     }
 }
@@ -180,6 +206,20 @@ mod tests {
         push(&inbox, Priority::Urgent, 5);
         assert_eq!([marks(&inbox), marks(&inbox), marks(&inbox)], [[5], [2], [3]]);
         assert!(inbox.accepts(Priority::Requests, later));
+    }
+
+    #[test]
+    fn after_a_long_turn_strangers_wait_and_nobody_else_does() {
+        let inbox = Inbox::default();
+        push(&inbox, Priority::Strangers, 1);
+        assert_eq!(marks(&inbox), [1]);
+        *inbox.lock().strangers_turn.as_mut().unwrap() -= Duration::from_secs(60);
+
+        push(&inbox, Priority::Strangers, 2);
+        push(&inbox, Priority::Gossip, 3);
+        assert_eq!([marks(&inbox), marks(&inbox)], [vec![3], vec![]]);
+        inbox.lock().strangers_rest_until = Some(Instant::now() + Duration::from_millis(10));
+        assert_eq!(inbox.take(Duration::from_secs(600)).unwrap().len(), 1);
     }
 
     #[test]

@@ -30,7 +30,7 @@ fn requests(salt: u64, requests: &[Request]) -> Vec<u8> {
     encode(GOSSIP_REQUESTS, ([salt; 2], requests))
 }
 
-fn presence(proofs: &[(Key, Signature)]) -> Frame {
+pub(crate) fn presence(proofs: &[(Key, Signature)]) -> Frame {
     Frame::Message(encode(DIRECT_PRESENCE, proofs).into())
 }
 

@@ -133,6 +133,11 @@ impl PeerManager {
         }
     }
 
+    /// Whether this node signs, and knows `peer` neither from its configuration nor as a signer.
+    pub(crate) fn is_stranger(&self, peer: &Identity) -> bool {
+        self.in_federation && self.needs_slot(peer) && !self.signers.contains(peer)
+    }
+
     pub(crate) fn connected(
         &mut self,
         peer: Identity,

@@ -22,7 +22,7 @@ pub struct PeerView {
     pub tip: Option<BlockId>,
     /// Its newest seal.
     pub seal: SealNumber,
-    /// The keys that it has proved.
+    /// The keys that it has proved, sorted.
     pub keys: Vec<Key>,
 }
 
