@@ -309,6 +309,16 @@ undone blocks, and ask that the baton was really buried with each earlier federa
 **An undone credit could wait on a losing branch.** After a deep reorg, a node looked for undone credits only if its best chain had one. Miners could let another branch win between two Basalt blocks, and
 honest devices would then seal a deposit that was gone. Found by a reviewer in the position of the whole committee. Blocks off the best chain are now checked at every Basalt block.
 
+**A stranger on the network could stop payments or forwards in three ways, each almost for free.** A reviewer in that position found them by reading, and each has a test that failed first. The simulation
+has none of them, since it models neither processor time nor a crowd of peers.
+
+- *It could make honest nodes ban each other.* A full mempool refuses a request before it checks the signature, and a batch was relayed if half of it was new. So a forgery travelled beside a new
+  request, and every peer with room banned the node that had relayed it. Requests behind a gap fill a mempool and never pay. A batch is now relayed only if every request in it was accepted.
+- *It could keep every deposit from being forwarded.* All announcements waited for Basalt in one queue, in the order of their outpoints, and false ones cost nothing. A node now checks its own first, and
+  then each peer's in turn. We deleted the charge for announcements on a peer's rate limit, which a stranger escapes with a new identity and an honest peer does not.
+- *It could keep a device from voting.* Each peer may use a tenth of a core, but a device admits 256, and their messages waited in one line with the votes. With 100 peers from one address, each proving 4,096 keys
+  within its limit, no withdrawal was paid in three minutes. On a signer, such peers now share one queue, which rests after each turn for as long as the turn took. The same test takes 10 s.
+
 ## Still open
 
 **These seeds, of 3,000 that were run at b78afbc, still fail.** None shows a wrong payment or credit. Replay one with `larkspur sim --seeds SEED --log info` at that commit.
