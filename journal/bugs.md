@@ -319,14 +319,12 @@ has none of them, since it models neither processor time nor a crowd of peers.
 - *It could keep a device from voting.* Each peer may use a tenth of a core, but a device admits 256, and their messages waited in one line with the votes. With 100 peers from one address, each proving 4,096 keys
   within its limit, no withdrawal was paid in three minutes. On a signer, such peers now share one queue, which rests after each turn for as long as the turn took. The same test takes 10 s.
 
+**A handover that was a week late stopped signing for as long as it takes to fetch that week again.** The rescan for the new address starts at its election, and a node could pass
+over only its last 64 blocks. Slow signers fetched 1,200 to 1,400 blocks a second time, which outlasted the calm. Found by seeds 42217, 44241, 49057 and 50257 at b78afbc, and by 12 of 20,000 more at 0a80918.
+A restart had the same effect on a smaller scale, and so had one payment to the new address, after which every block was fetched. The simulation's wait for slow hosts had
+allowed for such a rescan. That allowance is gone. A node now keeps a filter of each block on disk, with spends as well as payments ([rescan](rescan.md#a-late-handover)).
+
 ## Still open
-
-**These seeds, of 3,000 that were run at b78afbc, still fail.** None shows a wrong payment or credit. Replay one with `larkspur sim --seeds SEED --log info` at that commit.
-
-| Seeds | What is reported | What we know |
-|---|---|---|
-| 44241, 49057 | A withdrawal or a deposit still waits when the calm ends. | Both mine a week of blocks in a hurry, and a late handover then skips many sets. Half the nodes still show the old baton 100 s later, which fits a rescan of the whole week over a slow link. Nobody signs during a rescan. |
-| 42217, 50257 | UTXOs are left at old addresses, or a withdrawal waits. | Their length suggests the same hurried week. We have not replayed them. |
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,

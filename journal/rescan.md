@@ -39,11 +39,26 @@ No block rule needs to know the vault's addresses any more, so the rule against 
 ## What it costs
 
 - Each node at first fetched about 20 blocks again at each handover, and we took that for cheap. In the simulation, where epochs are short
-  and fetching can be slow, nodes then fell behind Basalt for good in about 3 seeds of 100. A node now keeps four bytes of each Taproot
-  address in its last 64 blocks, and fetches only from the first block that pays a new address. That is usually none. We thought of going back a whole epoch, to catch even an address that was
+  and fetching can be slow, nodes then fell behind Basalt for good in about 3 seeds of 100. A node now keeps a small filter of each block, and
+  fetches only those that pay a new address or spend from one. That is usually none. We thought of going back a whole epoch, to catch even an address that was
   guessed a day ahead. That is 150 blocks during which nobody signs, to save a coin that its sender meant to give away.
 - A mark that lists a skipped address is over 80 bytes. Basalt now relays large `OP_RETURN` outputs, as Bitcoin Core 30 does.
 - A sweep that gets ahead of its handover is still kept at an unnamed address, because its claims must not be lost. Only the
   vault's signers can make one.
 
-[docs/security.md](../docs/security.md#resource-limits) states the bound on memory.
+## A late handover
+
+The first filters covered 64 blocks, lived in memory and listed only payments. We had assumed that a handover follows its election closely. But it waits for the old set's signers,
+if need be until their deadline four weeks later, and then every node fetched all those blocks again while nobody signed.
+
+| Option | Verdict |
+|---|---|
+| More filters in memory | Four weeks take up to 400 MB. A restart loses them, and an outage is just when nodes restart. |
+| Follow each address from its election | The node knows an address only once it has derived it, which a node that is catching up avoids. The books would also depend on Larkspur. |
+| Start the rescan later | A payment to a skipped set's address would be lost. |
+| **Filters on disk, of payments and spends, back to where the last rescan began** | Chosen, and the only one built. No later rescan starts earlier, so no constant says how many to keep. |
+
+Any change to a rescan shifts a seed's timing, so a seed that passes afterwards proves little. We therefore switched the new filters on only from Basalt height 1,000. All 16 failing
+seeds then reached their late handover, passed over its 1,200 to 1,400 blocks, and finished. For four of them we compared the logs, which were the same up to that handover.
+
+[docs/security.md](../docs/security.md#resource-limits) states the bounds on memory and disk.

@@ -5,29 +5,20 @@
 //! Before they connect a handover they read the last blocks again, as a wallet does when it imports a key. How far back
 //! follows from the handover's commitment, so the result still depends on Basalt's chain alone.
 //!
-//! Nobody signs during a rescan, so it must be quick. A small filter of each recent block shows that the block pays none
-//! of the new addresses, and then it need not be fetched. As a rule none is.
-
-use std::collections::BTreeMap;
+//! Nobody signs during a rescan, so it must be quick, however late the handover is. It fetches only the blocks whose
+//! [`Filter`] shows a payment to a new address or a spend from one. As a rule there is none.
 
 use bitcoin::BlockHash;
 use primitives::{BasaltHeight, Sats};
 
-use super::coins::{Address, Coins};
+use super::coins::Coins;
+use super::filters::Filter;
 use super::flow::{self, Addresses};
 use crate::basalt::BasaltBlock;
 
 /// A rescan starts this many blocks before the height that was buried when the address was elected. That allows for
 /// a reorg three times as deep as deposits are meant to survive, and for a good guess at how the election will end.
 pub(crate) const MARGIN: u32 = 12;
-
-/// How many blocks have a filter. Even if all their outputs were Taproot's, the filters would take 6 MB.
-const FILTERED_BLOCKS: usize = 64;
-
-/// For each of the newest blocks in the books, its hash and the first bytes of every Taproot address that it pays, sorted.
-/// They are not stored: a node without them only reads more.
-#[derive(Default)]
-pub(crate) struct Filters(BTreeMap<BasaltHeight, (BlockHash, Vec<u32>)>);
 
 /// The reading that must come before [`Books::connect_block`](crate::Books::connect_block). For most blocks it is none.
 #[derive(Debug)]
@@ -37,6 +28,8 @@ pub struct Rescan {
     /// What they hold after the blocks read so far.
     pub(crate) coins: Coins,
     pub(crate) deposit_fee: Sats,
+    /// The first block to read, unless no address is new.
+    pub(crate) start: Option<BasaltHeight>,
     pub(crate) next: BasaltHeight,
     /// The newest block in the books, which is the last to read.
     pub(crate) end: (BasaltHeight, BlockHash),
@@ -47,37 +40,21 @@ pub struct Rescan {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reorganized;
 
-impl Filters {
-    /// Notes the block that is now the newest in the books.
-    pub(crate) fn add(&mut self, height: BasaltHeight, block: &BasaltBlock) {
-        let outputs = block.transactions.iter().flat_map(|tx| &tx.outputs);
-        let mut paid: Vec<_> = outputs.filter_map(|it| Address::of(&it.script_pubkey)).map(prefix).collect();
-        paid.sort_unstable();
-        self.0.retain(|&other, _| other < height);
-        self.0.insert(height, (block.hash, paid));
-        if self.0.len() > FILTERED_BLOCKS {
-            self.0.pop_first();
+impl Rescan {
+    /// Passes over the blocks that cannot matter. `filter_at` gives the filters of the books' own branch.
+    pub(crate) fn skip(&mut self, filter_at: impl Fn(BasaltHeight) -> Option<Filter>) {
+        while let Some(filter) = self.wanted().and_then(&filter_at)
+            && self.continues_with(filter.parent, filter.block)
+            && !self.addresses.iter().any(|address| filter.may_pay(address))
+            && !self.coins.iter().any(|coin| filter.may_spend(coin.outpoint))
+        {
+            (self.next, self.last_read) = (self.next.plus(1), Some(filter.block));
         }
     }
-}
 
-fn prefix(Address([a, b, c, d, ..]): Address) -> u32 {
-    u32::from_le_bytes([a, b, c, d])
-}
-
-impl Rescan {
-    /// Passes over the blocks that cannot matter: those that pay none of the addresses, while they hold nothing to spend.
-    pub(crate) fn skip(&mut self, filters: &Filters) {
-        // A block that came from another branch must be followed to the end, where that is found out.
-        let hash_before =
-            |height: BasaltHeight| filters.0.get(&BasaltHeight(height.0.checked_sub(1)?)).map(|it| it.0);
-        while self.coins.iter().next().is_none()
-            && self.last_read.is_none_or(|last| hash_before(self.next) == Some(last))
-            && let Some((hash, paid)) = self.wanted().and_then(|height| filters.0.get(&height))
-            && self.addresses.iter().all(|address| paid.binary_search(&prefix(address)).is_err())
-        {
-            (self.next, self.last_read) = (self.next.plus(1), Some(*hash));
-        }
+    /// Whether the next block may be `block`. One that came from another branch is followed to the end, and found out there.
+    fn continues_with(&self, parent: BlockHash, block: BlockHash) -> bool {
+        self.last_read.is_none_or(|last| last == parent) && (self.next != self.end.0 || block == self.end.1)
     }
 
     /// The height of the next block to [`read`](Self::read), until there is none.
@@ -87,8 +64,7 @@ impl Rescan {
 
     /// Reads the block at the height that is [`wanted`](Self::wanted).
     pub fn read(&mut self, block: &BasaltBlock) -> Result<(), Reorganized> {
-        let is_linked = self.last_read.is_none_or(|last| last == block.parent);
-        if !is_linked || (self.next == self.end.0 && block.hash != self.end.1) {
+        if !self.continues_with(block.parent, block.hash) {
             return Err(Reorganized);
         }
         for tx in &block.transactions {
