@@ -324,6 +324,11 @@ over only its last 64 blocks. Slow signers fetched 1,200 to 1,400 blocks a secon
 A restart had the same effect on a smaller scale, and so had one payment to the new address, after which every block was fetched. The simulation's wait for slow hosts had
 allowed for such a rescan. That allowance is gone. A node now keeps a filter of each block on disk, with spends as well as payments ([rescan](rescan.md#a-late-handover)).
 
+**One depositor could stop everyone's forwards, and take the money back afterwards.** A node keeps a bounded number of deposits, and dropped those that could pay least. But a payment that is never
+forwarded never pays. A reviewer in a user's position paid an expired deposit address 16,800 times with a high limit, and its node then announced no ordinary deposit. At a set that had lost its signers, or while the
+reserve was at its floor, about 4,100 such payments filled every node's pool, which late deposits could also do with no attacker. The sets now take turns at the room, and one that has stopped forwarding gives way to all
+(`crowding.rs`).
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since

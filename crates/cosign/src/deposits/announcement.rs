@@ -1,5 +1,7 @@
 //! How one node tells another that a deposit waits for its forward.
 
+use std::cmp::Reverse;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::Epoch;
 
@@ -20,3 +22,15 @@ pub struct Announcement {
 /// The peer that an announcement came from, by its identity on the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sender(pub [u8; 32]);
+
+/// The order in which deposits get a node's room. The sets take turns, and each puts first the deposits that can pay most.
+///
+/// A payment to a set that cannot forward just now costs its owner nothing, whatever it offers. It must not outbid another set's.
+pub(super) fn by_priority(announcements: impl Iterator<Item = Announcement>) -> Vec<Announcement> {
+    let mut all = Vec::from_iter(announcements);
+    all.sort_by_key(|it| Reverse((it.epoch, it.deposit.affordable_fee())));
+    let sets = all.chunk_by(|a, b| a.epoch == b.epoch);
+    let mut turns = Vec::from_iter(sets.flat_map(|set| set.iter().enumerate()));
+    turns.sort_by_key(|&(turn, _)| turn);
+    turns.into_iter().map(|(_, &announcement)| announcement).collect()
+}

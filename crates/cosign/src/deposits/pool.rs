@@ -3,13 +3,14 @@
 //! A node passes an announcement on only once its own Basalt node has confirmed it, and at most once in each Basalt block. The node
 //! that found the deposit repeats it after every block until it is forwarded, so an announcement can be lost without harm.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
-use primitives::{Epoch, Sats};
+use primitives::Epoch;
 use vault::RECLAIM_AFTER_BLOCKS;
 
-use super::announcement::{Announcement, MAX_POOLED, Sender};
+use super::announcement::{Announcement, MAX_POOLED, Sender, by_priority};
 use super::unchecked::Unchecked;
 use crate::basalt::{Request, Utxo};
 use crate::tx::deposit::Deposit;
@@ -30,8 +31,6 @@ pub(crate) struct Pool {
     asked: Option<BTreeMap<Announcement, bool>>,
     /// What is unspent as of the newest block, with its confirmations.
     checked: BTreeMap<OutPoint, (Announcement, u32)>,
-    /// The same by what they can pay. Those that can pay least are dropped first.
-    by_fee: BTreeSet<(Sats, OutPoint)>,
 }
 
 impl Pool {
@@ -52,7 +51,6 @@ impl Pool {
         let known = std::mem::take(&mut self.checked).into_values().filter(|_| is_coordinator);
         self.own.extend(known.map(|(announcement, _)| (announcement, false)));
         self.own.extend(self.asked.iter_mut().flat_map(std::mem::take));
-        self.by_fee.clear();
     }
 
     /// The next request, unless one is outstanding.
@@ -80,26 +78,16 @@ impl Pool {
                 && utxo.confirmations <= FORWARD_UNTIL_BLOCKS
                 && let Some(vault) = view.and_then(|view| view.vault_of(epoch).filter(|it| view.forwards(it)))
                 && utxo.output == deposit.address(vault).output(deposit.amount)
-                && self.insert(announcement, utxo.confirmations)
-                && is_news
             {
-                confirmed.push(announcement);
+                self.checked.insert(deposit.outpoint, (announcement, utxo.confirmations));
+                confirmed.extend(is_news.then_some(announcement));
             }
         }
-        confirmed
-    }
-
-    /// Returns whether there was room for it.
-    fn insert(&mut self, announcement: Announcement, confirmations: u32) -> bool {
-        let Deposit { outpoint, .. } = announcement.deposit;
-        self.checked.insert(outpoint, (announcement, confirmations));
-        self.by_fee.insert((announcement.deposit.affordable_fee(), outpoint));
-        if self.by_fee.len() > MAX_POOLED
-            && let Some((_, poorest)) = self.by_fee.pop_first()
-        {
-            self.checked.remove(&poorest);
+        for dropped in by_priority(self.checked.values().map(|&(it, _)| it)).iter().skip(MAX_POOLED) {
+            self.checked.remove(&dropped.deposit.outpoint);
         }
-        self.checked.contains_key(&outpoint)
+        confirmed.retain(|it| self.checked.contains_key(&it.deposit.outpoint));
+        confirmed
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -109,7 +97,7 @@ impl Pool {
     /// The deposits of each set, oldest first.
     pub(crate) fn by_set(&self) -> BTreeMap<Epoch, Vec<Deposit>> {
         let mut oldest_first = Vec::from_iter(self.checked.values());
-        oldest_first.sort_by_key(|&(_, confirmations)| std::cmp::Reverse(confirmations));
+        oldest_first.sort_by_key(|&(_, confirmations)| Reverse(confirmations));
         let mut by_set = BTreeMap::<_, Vec<_>>::new();
         oldest_first.into_iter().for_each(|(it, _)| by_set.entry(it.epoch).or_default().push(it.deposit));
         by_set
