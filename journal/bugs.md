@@ -329,6 +329,10 @@ forwarded never pays. A reviewer in a user's position paid an expired deposit ad
 reserve was at its floor, about 4,100 such payments filled every node's pool, which late deposits could also do with no attacker. The sets now take turns at the room, and one that has stopped forwarding gives way to all
 (`crowding.rs`).
 
+**A stranger's memos could hide an account's deposits, and overstate what it was paid.** An account's list was read by transaction, up to 8,000 entries, other accounts' included. Four memos of 2,400 names
+left no room for its real deposit, which an event stream would then have called `unconfirmed`. Their `paid` was whatever the memo said, on an output of 330 sat. Found by the same review. The list is now read by output, and
+`paid` is at most what the output holds.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since

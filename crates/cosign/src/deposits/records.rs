@@ -21,11 +21,11 @@ const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
 const ARRIVALS: Table<(OutputKey, [u8; 32]), Arrival> = Table::new("deposits/arrivals");
 /// The number of the credit of each vault output and account.
 const CREDIT_NUMBERS: Table<(OutputKey, [u8; 32]), u64> = Table::new("deposits/credit-numbers");
-/// The transactions that have paid each account, by height. A read returns only the value, so it repeats the key.
+/// The outputs that have paid each account, by height. A read returns only the value, so it repeats the key.
 const BY_ACCOUNT: Table<AccountKey, AccountKey> = Table::new("deposits/by-account");
 
 pub(super) type OutputKey = ([u8; 32], u64);
-type AccountKey = ([u8; 32], (u64, [u8; 32]));
+type AccountKey = ([u8; 32], (u64, OutputKey));
 
 /// More outputs than a standard transaction has, and more accounts than its memos can name.
 const MOST_ROWS: usize = 4_096;
@@ -118,7 +118,7 @@ impl Records {
     pub(super) fn add_payment(&self, payment: &Payment) {
         let deposit = payment.announcement.deposit;
         PAYMENTS.put(&*self.store, &output_key(deposit.outpoint), payment);
-        self.add_to_account(deposit.account, payment.mined.height, deposit.outpoint.txid);
+        self.add_to_account(deposit.account, payment.mined.height, deposit.outpoint);
     }
 
     /// Records what `block` has brought to the vault, and returns the depositors' transactions.
@@ -141,7 +141,7 @@ impl Records {
                     &arrival,
                 );
                 if let Some(account) = account.filter(|_| self.payment(deposit).is_none()) {
-                    self.add_to_account(account, mined.height, deposit.txid);
+                    self.add_to_account(account, mined.height, deposit);
                 }
                 txids.push(deposit.txid);
             }
@@ -149,13 +149,17 @@ impl Records {
         txids
     }
 
-    fn add_to_account(&self, account: Key, height: BasaltHeight, txid: Txid) {
-        let key = (account.0, (height.0.into(), txid.to_byte_array()));
+    fn add_to_account(&self, account: Key, height: BasaltHeight, outpoint: OutPoint) {
+        let key = (account.0, (height.0.into(), output_key(outpoint)));
         BY_ACCOUNT.put(&*self.store, &key, &key);
     }
 
     pub(crate) fn payment(&self, outpoint: OutPoint) -> Option<Payment> {
         PAYMENTS.get(&*self.store, &output_key(outpoint))
+    }
+
+    pub(crate) fn arrival(&self, outpoint: OutPoint, account: Key) -> Option<Arrival> {
+        ARRIVALS.get(&*self.store, &(output_key(outpoint), account.0))
     }
 
     /// The rows about the outputs of one transaction, on any branch.
@@ -180,25 +184,28 @@ impl Records {
         changed.into_iter().flatten().map(Txid::from_byte_array).collect()
     }
 
-    /// The transactions that have paid `account` on any branch, newest first.
-    pub(crate) fn of_account(&self, account: Key) -> impl Iterator<Item = Txid> {
+    /// The outputs that have paid `account` on any branch, newest first.
+    pub(crate) fn of_account(&self, account: Key) -> impl Iterator<Item = OutPoint> {
         let at_or_below =
             move |place| BY_ACCOUNT.floor(&*self.store, &(account.0, place)).filter(|row| row.0 == account.0);
         let next = move |&(_, place): &AccountKey| at_or_below(place_before(place)?);
-        let rows = std::iter::successors(at_or_below((u64::MAX, [u8::MAX; 32])), next);
-        rows.map(|(_, (_, txid))| Txid::from_byte_array(txid))
+        let rows = std::iter::successors(at_or_below((u64::MAX, ([u8::MAX; 32], u64::MAX))), next);
+        rows.map(|(_, (_, (txid, vout)))| OutPoint::new(Txid::from_byte_array(txid), vout as u32))
     }
 }
 
 /// The greatest key below this one.
-fn place_before((height, mut txid): (u64, [u8; 32])) -> Option<(u64, [u8; 32])> {
+fn place_before((height, (mut txid, vout)): (u64, OutputKey)) -> Option<(u64, OutputKey)> {
+    if vout > 0 {
+        return Some((height, (txid, vout - 1)));
+    }
     for byte in txid.iter_mut().rev() {
         *byte = byte.wrapping_sub(1);
         if *byte != u8::MAX {
-            return Some((height, txid));
+            return Some((height, (txid, u64::MAX)));
         }
     }
-    Some((height.checked_sub(1)?, txid))
+    Some((height.checked_sub(1)?, (txid, u64::MAX)))
 }
 
 /// Most transactions have one row, so it reads a few before it reads many.
@@ -246,10 +253,11 @@ fn of_coin(coin: &Coin, backs_memo: bool, tx: Option<&BasaltTx>, mined: Source) 
     }
     let is_backed = named.values().sum::<Sats>() <= coin.amount;
     let otherwise = if is_backed { Uncredited::BelowFee } else { Uncredited::MemoTooLarge };
-    let of_account = |(account, paid)| {
+    let of_account = |(account, named): (_, Sats)| {
         let place = coin.claims.binary_search_by_key(&account, |claim| claim.account).ok();
         let credited = place.and_then(|place| coin.claims.get(place)).map(|claim| claim.amount);
-        arrival(Some(account), Some(paid), credited.ok_or(otherwise))
+        // Anyone can write any amount in a memo.
+        arrival(Some(account), Some(named.min(coin.amount)), credited.ok_or(otherwise))
     };
     named.into_iter().map(of_account).collect()
 }

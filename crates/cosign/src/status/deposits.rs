@@ -110,7 +110,17 @@ pub(crate) struct Reader<'a> {
 
 impl Reader<'_> {
     pub(crate) fn of_transaction(&self, txid: Txid) -> Vec<DepositStatus> {
-        let (mut payments, mut arrivals) = self.records.of_transaction(txid);
+        let (payments, arrivals) = self.records.of_transaction(txid);
+        self.of_rows(payments, arrivals)
+    }
+
+    /// It reads nothing about the other accounts that the same transaction pays.
+    pub(crate) fn of_output(&self, outpoint: OutPoint, account: Key) -> Option<DepositStatus> {
+        let (payment, arrival) = (self.records.payment(outpoint), self.records.arrival(outpoint, account));
+        self.of_rows(Vec::from_iter(payment), Vec::from_iter(arrival)).pop()
+    }
+
+    fn of_rows(&self, mut payments: Vec<Payment>, mut arrivals: Vec<Arrival>) -> Vec<DepositStatus> {
         payments.retain(|it| self.records.is_on_best_chain(self.books, it.mined));
         arrivals.retain(|it| self.records.is_on_best_chain(self.books, it.mined));
         let mut statuses: Vec<_> = arrivals.iter().map(|arrival| self.of_arrival(arrival)).collect();
