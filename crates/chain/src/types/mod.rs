@@ -19,7 +19,9 @@ pub use block::{
     Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, MAX_BLOCK_REQUESTS,
     SignedHeader,
 };
-pub use credit::{Credit, MAX_UNDONE_CREDITS, Peg, Rewind, deposit_memo, memo_amounts, memo_entries};
+pub use credit::{
+    Credit, MAX_UNDONE_CREDITS, Peg, Rewind, deposit_memo, deposit_memo_len, memo_amounts, memo_entries,
+};
 pub use device_change::{ApprovedChange, DeviceChange, DeviceProposal};
 pub use genesis::{BasaltStart, Genesis, GenesisError, first_vault};
 pub use invalid_block::InvalidBlock;

@@ -14,7 +14,7 @@
 //! - It spends its set's connector, which the books follow. The set is not safe to forget until that is spent, and then no forward
 //!   that was ever signed is still valid.
 
-use bitcoin::{Amount, TxOut};
+use bitcoin::{Amount, TxOut, VarInt};
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, FeeRate, Key, Sats, VBytes, codec};
 use vault::{SpendPath, Tier, Vault};
@@ -96,9 +96,9 @@ pub(crate) fn charge(view: &View, deposits: usize, fee: Sats) -> Sats {
 }
 
 pub(crate) fn size(from: &Vault, spend_path: SpendPath, deposits: usize) -> VBytes {
-    let memo = memo(&vec![(Key([0; 32]), Sats::ZERO); deposits]);
-    from.forward_size(spend_path, deposits, 3, 2 * VAULT_OUTPUT_BYTES + memo.size() as u64)
-        .unwrap_or(IMPOSSIBLE)
+    let script = chain::deposit_memo_len(deposits);
+    let memo = Amount::SIZE + VarInt::from(script).size() + script;
+    from.forward_size(spend_path, deposits, 3, 2 * VAULT_OUTPUT_BYTES + memo as u64).unwrap_or(IMPOSSIBLE)
 }
 
 fn memo(credits: &[(Key, Sats)]) -> TxOut {
