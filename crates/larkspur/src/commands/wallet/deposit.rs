@@ -13,7 +13,7 @@ use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 
 use super::address_book::{AddressBook, Entry};
-use super::{Wallet, within_rate_limit};
+use super::{Wallet, with_retries};
 use crate::amount::Amount;
 use crate::output::{advise, roughly};
 
@@ -73,8 +73,9 @@ impl Wallet {
         at_most: Option<Amount>,
     ) -> anyhow::Result<Instructions> {
         let max_fee = at_most.map(usual_limit).transpose()?;
-        let mut to = self.node.deposit_address(account, DepositAddressQuery { epoch: None, max_fee }).await?;
-        let vault = within_rate_limit(async || self.node.committees().await)
+        let query = DepositAddressQuery { epoch: None, max_fee };
+        let mut to = with_retries(async || self.node.deposit_address(account, query).await).await?;
+        let vault = with_retries(async || self.node.committees().await)
             .await?
             .into_iter()
             .find(|it| it.epoch == to.epoch);
@@ -112,7 +113,7 @@ impl Wallet {
     }
 
     async fn with_memo(&self, account: Key, amount: Amount) -> anyhow::Result<Instructions> {
-        let to = self.node.deposit_memo(account, amount.0).await?;
+        let to = with_retries(async || self.node.deposit_memo(account, amount.0).await).await?;
         if amount.0 <= to.fee {
             return Err(advise(format!("the deposit fee is {}", to.fee), "Deposit more than that.").into());
         }
