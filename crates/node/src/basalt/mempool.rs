@@ -90,6 +90,12 @@ pub(super) async fn snapshot(
     Ok(MempoolSnapshot { urgent_rate: rate(&urgent)?, patient_rate: rate(&patient)?, payout, sweeps })
 }
 
+/// For each of `coins`, the transaction in the mempool that spends it.
+pub(super) async fn spenders(rpc: &Rpc, coins: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
+    let [spends] = rpc.calls([spenders_of(coins)]).await?;
+    Ok(spends.parse::<Vec<Spend>>()?.into_iter().map(|it| it.spendingtxid).collect())
+}
+
 async fn payout(
     rpc: &Rpc,
     txid: Option<Txid>,

@@ -44,6 +44,11 @@ impl Client {
         Ok(unspent)
     }
 
+    /// For each of `outpoints`, the transaction in the mempool that spends it.
+    pub(crate) async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
+        super::mempool::spenders(&self.rpc, outpoints).await
+    }
+
     /// The outputs of a transaction, or only number `vout`. Some may be spent.
     pub(crate) async fn outputs(
         &self,

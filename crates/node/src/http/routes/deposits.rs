@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use api::{
     AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery,
-    DepositsQuery, ErrorCode, MAX_PAGE, PageQuery,
+    DepositState, DepositsQuery, ErrorCode, MAX_PAGE, PageQuery,
 };
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use bitcoin::{OutPoint, TxOut, Txid};
 use cosign::Announcement;
 use primitives::{Bech32Key, Key};
-use vault::Vault;
+use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
@@ -71,7 +71,8 @@ pub(super) async fn account_deposits(
 ) -> Result<Json<Vec<Deposit>>> {
     let limit = PageQuery { from: None, limit }.length();
     quota.spend_on(limit)?;
-    app.read(move |view| Ok(Json(view.deposits()?.of_account(account, limit)))).await?
+    let deposits = app.read(move |view| view.deposits().map(|it| it.of_account(account, limit))).await??;
+    with_pending_reclaims(&app, &quota, deposits).await.map(Json)
 }
 
 /// Where the deposits of a Basalt transaction are.
@@ -89,7 +90,7 @@ pub(super) async fn deposits(
             "Ask the node that gave out the address, or announce the transaction to this one with `larkspur wallet announce` or POST /v1/deposits.",
         ));
     }
-    Ok(Json(deposits))
+    with_pending_reclaims(&app, &quota, deposits).await.map(Json)
 }
 
 /// Announce a payment to a deposit address, so that this node has it forwarded.
@@ -200,6 +201,29 @@ async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>
         }
     });
     found.await?
+}
+
+/// An owner whose reclaim is in the mempool is told to wait for it, and not to make one.
+async fn with_pending_reclaims(
+    app: &App,
+    quota: &ClientQuota,
+    mut deposits: Vec<Deposit>,
+) -> Result<Vec<Deposit>> {
+    let is_reclaimable = |it: &&mut Deposit| {
+        it.state == DepositState::NotForwarded && it.confirmations >= RECLAIM_AFTER_BLOCKS.into()
+    };
+    let reclaimable = Vec::from_iter(deposits.iter_mut().filter(is_reclaimable));
+    if reclaimable.is_empty() {
+        return Ok(deposits);
+    }
+    quota.spend_on(LOOKUP_COST)?;
+    let outpoints = Vec::from_iter(reclaimable.iter().map(|it| OutPoint::new(it.txid, it.vout)));
+    for (deposit, spender) in reclaimable.into_iter().zip(app.node.basalt.spenders(&outpoints).await?) {
+        if let Some((problem, txid)) = deposit.problem.as_mut().zip(spender) {
+            problem.what_to_do = format!("Wait. Transaction {txid} spends it, and is in Basalt's mempool.");
+        }
+    }
+    Ok(deposits)
 }
 
 fn behind_basalt() -> HttpError {
