@@ -46,3 +46,9 @@ So such a device counts as one that has lost its disk. The log line, the runbook
 It adds about one round trip to opening a connection, which we did not measure, and nothing to a message. The greeting can never change, so it
 already holds a range of versions. Today it holds one. A later build can speak its predecessor's version by widening the range, and the older
 build will accept that without being changed. A refused peer keeps calling, so each is logged once a minute, and at most 64 are.
+
+## Pinning the rest
+
+Only the wire and the store had a number. Genesis now has one too, which stands for all that its network writes on either chain. A byte in each request, memo or commitment would have added nothing,
+since a network's rules cannot change while it runs. The number is not hashed: a later version takes another tag, which separates the hashes just as well. The hash also seeds the lottery, so changing
+it would have changed the run behind every seed in this journal. Keys and the wallet's files got no number, because a prefix or a file name already tells one format from the next.

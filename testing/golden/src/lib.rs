@@ -1,15 +1,16 @@
-//! Golden bytes: a sample of every message and of every stored row, recorded as hex in `data/`.
+//! Golden bytes: a sample of everything that leaves a process or outlives it, recorded in `data/`.
 //!
-//! These tests fail when an encoding changes. If you meant to change it, raise `WIRE_VERSION` or `STORE_VERSION` in the `p2p` or `node`
-//! crate, and record the new bytes:
+//! These tests fail when a format changes. The formats are pinned, so a change needs a new version, as `docs/formats.md` says. Then
+//! record the new bytes:
 //!
 //! ```text
-//! UPDATE_EXPECT=1 cargo test -p golden -p replica golden
+//! UPDATE_EXPECT=1 cargo test -p golden -p replica -p node -p larkspur golden
 //! ```
 //!
-//! The tests are in this crate, except the one for gossip and direct messages, whose types are private to `replica`.
+//! The tests are in this crate, except those of private types: messages in `replica`, the API in `node`, and the wallet's files in `larkspur`.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,6 +25,14 @@ impl Samples {
         self.0 += &format!("{heading}\n");
         for line in bytes.chunks(32) {
             self.0 += &format!("    {}\n", hex::encode(line));
+        }
+    }
+
+    /// Adds `text` under a heading.
+    pub fn text(&mut self, heading: &str, text: impl Display) {
+        self.0 += &format!("{heading}\n");
+        for line in text.to_string().lines() {
+            self.0 += &format!("    {line}\n");
         }
     }
 
@@ -58,13 +67,11 @@ impl Samples {
         assert_eq!(sampled, all, "every variant of {heading} needs a sample");
     }
 
-    /// Fails unless the samples are those recorded in `data/{name}.hex`.
-    pub fn compare(self, name: &str) {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("data/{name}.hex"));
+    /// Fails unless the samples are those recorded in `data/{file}`.
+    pub fn compare(self, file: &str) {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("data").join(file);
         // The test runner shows this only after a failure.
-        println!(
-            "If you meant to change this format, raise WIRE_VERSION or STORE_VERSION. See CONTRIBUTING.md."
-        );
+        println!("This format is pinned, so a change needs a new version. See CONTRIBUTING.md.");
         expect_test::expect_file![path].assert_eq(&self.0);
     }
 }

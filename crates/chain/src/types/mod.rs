@@ -23,7 +23,7 @@ pub use credit::{
     Credit, MAX_UNDONE_CREDITS, Peg, Rewind, deposit_memo, deposit_memo_len, memo_amounts, memo_entries,
 };
 pub use device_change::{ApprovedChange, DeviceChange, DeviceProposal};
-pub use genesis::{BasaltStart, Genesis, GenesisError, first_vault};
+pub use genesis::{BasaltStart, CHAIN_VERSION, Genesis, GenesisError, first_vault};
 pub use invalid_block::InvalidBlock;
 pub use params::{BURIED_DEPTH, DAY_SLOTS, Params, SAVED_DEPTH};
 pub use reference::{BadReference, Reference};

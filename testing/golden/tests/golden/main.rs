@@ -4,7 +4,9 @@
 
 #![cfg(test)]
 
+mod golden_basalt;
 mod golden_store;
+mod golden_text;
 mod golden_wire;
 
 use chain::testing::{Setup, account, federation, producer, recipient};

@@ -67,6 +67,7 @@ impl Founding {
         let baton = OutPoint::new(block.coinbase().context("an empty block")?.compute_txid(), largest);
 
         let genesis = Genesis {
+            version: chain::CHAIN_VERSION,
             name: scenario.name.clone(),
             start_ms: Millis::ZERO,
             speed,

@@ -31,13 +31,15 @@ use super::{App, Port, memory, parameters};
 #[openapi(
     info(
         title = "Larkspur",
+        version = "1",
         description = "Amounts are whole satoshis. Every call may be repeated safely. An unknown query parameter is an error. A node that is not up to date answers 503. A signed request is dead only once an error says `\"final\": true`."
     ),
     components(schemas(api::Error))
 )]
 struct Document;
 
-pub(super) fn all(port: Port, testing: bool) -> Router<App> {
+/// The routes under `/v1`, and the document that describes them.
+fn v1(port: Port) -> (Router<App>, serde_json::Value) {
     let permits = Arc::new(Semaphore::new(LONG_ANSWERS_AT_ONCE));
     let long_answers = OpenApiRouter::new()
         .routes(routes!(requests::lookup))
@@ -75,8 +77,12 @@ pub(super) fn all(port: Port, testing: bool) -> Router<App> {
     let (router, mut document) =
         OpenApiRouter::with_openapi(Document::openapi()).nest("/v1", v1).split_for_parts();
     describe_outcomes(&mut document);
-    let document = Arc::new(serde_json::to_value(document).expect("the document has a JSON form"));
+    (router, serde_json::to_value(document).expect("the document has a JSON form"))
+}
 
+pub(super) fn all(port: Port, testing: bool) -> Router<App> {
+    let (router, document) = v1(port);
+    let document = Arc::new(document);
     let router = router
         .route_layer(middleware::from_fn_with_state(document.clone(), parameters::refuse_unknown))
         .route("/v1/openapi.json", get(async move || Json(document.clone())))
@@ -113,5 +119,38 @@ fn describe_outcomes(document: &mut openapi::OpenApi) {
             success.description = "Success".into();
         }
         responses.insert("default".into(), failure.clone().into());
+    }
+}
+
+#[cfg(test)]
+mod golden_api {
+    use serde_json::Value;
+
+    use super::*;
+
+    /// The wording may change.
+    fn remove_prose(value: &mut Value) {
+        match value {
+            Value::Array(items) => items.iter_mut().for_each(remove_prose),
+            Value::Object(fields) => {
+                fields.retain(|name, it| {
+                    !(it.is_string() && matches!(&**name, "description" | "summary" | "operationId"))
+                });
+                fields.values_mut().for_each(remove_prose);
+            }
+            _ => {}
+        }
+    }
+
+    #[test]
+    fn every_route_and_schema() {
+        let (mut document, mut samples) = (v1(Port::Operator).1, golden::Samples::default());
+        remove_prose(&mut document);
+        document.sort_all_objects();
+        samples.text("version", &document["info"]["version"]);
+        for part in [&document["paths"], &document["components"]["schemas"]] {
+            part.as_object().unwrap().iter().for_each(|(name, shape)| samples.text(name, shape));
+        }
+        samples.compare("api.txt");
     }
 }

@@ -1,0 +1,42 @@
+//! What the vault and its depositors write on Basalt. `docs/addresses.json` has more addresses, and their spends.
+
+use bitcoin::consensus::serialize;
+use chain::SAVED_DEPTH;
+use chain::testing::{Network, account};
+use cosign::testing::{MARKET_RATE, ScriptedBasalt, commitment, draft};
+use cosign::{Custody, PayoutTerms, Prices, Terms};
+use golden::Samples;
+use primitives::{Epoch, Sats, Seq};
+use store::MemoryStore;
+use vault::SpendPath;
+use vault::testing::derived;
+
+use crate::setup;
+
+#[test]
+fn addresses_memos_and_commitments() {
+    let mut genesis = setup().genesis();
+    let basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
+    let net = Network::with(genesis);
+    let (mut chain, mut samples) = (net.chain(), Samples::default());
+    let vault = derived(&chain.office().signers);
+    samples.bytes("the vault's script", vault.script_pubkey().as_bytes());
+    let deposit = vault.deposit_address(account(3).key(), Sats(4_096)).output(Sats(60_000));
+    samples.bytes("a deposit address's script", deposit.script_pubkey.as_bytes());
+    let entries = [(account(1).key(), Sats(11_000)), (account(2).key(), Sats(22_000))];
+    samples.bytes("memo", chain::deposit_memo(&entries).as_bytes());
+
+    chain.submit(net.withdrawal(0, 0, Sats(50_000))).unwrap();
+    net.grow(&mut chain, [0; SAVED_DEPTH as usize + 2]);
+    let mut custody = Custody::open(net.genesis.clone(), MemoryStore::shared(), vec![]);
+    basalt.show(&mut custody, &chain);
+    let (relies_on, spend_path) = (chain.deep(), SpendPath::KeyPath);
+    let terms = PayoutTerms { relies_on, to: Epoch(0), spend_path, rate: MARKET_RATE, fee: Sats(2_000) };
+    let payout = draft(&custody, &chain, Terms::Payout(terms)).unwrap().tx;
+    samples.bytes("unsigned payout", &serialize(&payout));
+
+    let prices = Prices { rate: MARKET_RATE, deposit_fee: Sats(3_000) };
+    let handover = commitment(Seq(7), Sats(600), prices, &[vault]);
+    samples.bytes("commitment that names a skipped address", handover.script_pubkey.as_bytes());
+    samples.compare("basalt.hex");
+}

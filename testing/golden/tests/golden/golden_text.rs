@@ -1,0 +1,35 @@
+//! The files that people keep, and the text that they pass to each other.
+
+use std::fs;
+
+use bitcoin::hex::DisplayHex;
+use chain::testing::{Network, account};
+use chain::{Genesis, Params, Request};
+use golden::Samples;
+
+use crate::{requests, setup};
+
+#[test]
+fn files_and_text() {
+    let (net, mut samples) = (Network::new(&setup()), Samples::default());
+    let genesis = serde_json::to_string_pretty(&net.genesis).unwrap();
+    assert_eq!(serde_json::from_str::<Genesis>(&genesis).unwrap(), *net.genesis);
+    samples.text("genesis.json", genesis);
+    samples.text("its hash", net.id());
+    samples.text("the settings that it may leave out", serde_json::to_string(&Params::default()).unwrap());
+
+    let directory = tempfile::tempdir().unwrap();
+    let key_file = directory.path().join("key");
+    node::keys::write(&key_file, &[account(0), account(1)]).unwrap();
+    samples.text("key file", fs::read_to_string(key_file).unwrap());
+    samples.text("peer address", node::keys::peer_address(&account(0), ([192, 0, 2, 1], 7700).into()));
+
+    for request in requests(net.id()) {
+        let json = serde_json::to_string(&request).unwrap();
+        assert_eq!(serde_json::from_str::<Request>(&json).unwrap(), request);
+        samples.text(&format!("request {}", request.id()), json);
+    }
+    let proposal = borsh::to_vec(&net.proposal(&net.chain(), 1, 3)).unwrap();
+    samples.text("device proposal", proposal.as_hex());
+    samples.compare("text.txt");
+}
