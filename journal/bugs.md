@@ -333,6 +333,11 @@ reserve was at its floor, about 4,100 such payments filled every node's pool, wh
 left no room for its real deposit, which an event stream would then have called `unconfirmed`. Their `paid` was whatever the memo said, on an output of 330 sat. Found by the same review. The list is now read by output, and
 `paid` is at most what the output holds.
 
+**A hostile device let one deposit through in each block, and the others waited.** Only one forward of a set can be pending, and coordinators never replaced one that paid the market fee rate.
+We had listed that as a delay of one block each time, but it cost the device nothing and had no end. In seeds 108137 and 112386 at 0a80918, deposits were still trickling in 100 s into the calm. In 102917, 108479
+and 114465, small ones arrived alone at old addresses, where they needed a handover's dust budget. A coordinator now replaces such a forward if it can carry twice as many deposits. A small UTXO that
+reaches an old address alone can still wait for the next handover.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since

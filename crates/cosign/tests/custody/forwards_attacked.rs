@@ -98,6 +98,23 @@ fn a_flood_of_false_announcements_holds_up_no_deposit() {
 }
 
 #[test]
+fn a_forward_that_pays_the_market_rate_is_replaced_if_it_leaves_half_the_deposits_behind() {
+    for (taken, arrived) in [(1, 10), (5, 10), (6, 6)] {
+        let mut bench = Bench::with_connector(&[COIN; 5]);
+        let all = pay_many(&mut bench, 10, Sats(1_000_000), LIMIT);
+        bench.mute = devices(0..15);
+        mine(&mut bench, 1);
+        let (deposits, fee) = (all[..taken].to_vec(), Sats(2_000 * taken as u64));
+        let terms = ForwardTerms { from: Epoch(0), deposits, spend_path: SpendPath::KeyPath, fee };
+        bench.ledger.submit(bench.signed_for(Terms::Forward(terms)).unwrap()).unwrap();
+        bench.mute.clear();
+        bench.run(Millis(10_000));
+        bench.mine(1);
+        assert_eq!(all.iter().filter(|it| bench.ledger.coin(&it.outpoint).is_none()).count(), arrived);
+    }
+}
+
+#[test]
 fn an_old_set_cannot_pass_its_own_money_off_as_the_reserve() {
     let shortfall = |vout| {
         let mut bench = recycled(Bench::with(&[COIN; 5], 100_000, Params::default()));
