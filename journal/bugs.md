@@ -338,6 +338,10 @@ We had listed that as a delay of one block each time, but it cost the device not
 and 114465, small ones arrived alone at old addresses, where they needed a handover's dust budget. A coordinator now replaces such a forward if it can carry twice as many deposits. A small UTXO that
 reaches an old address alone can still wait for the next handover.
 
+**A sweep that burnt all it could held its fee output in the mempool for good,** so two sets never became safe to forget. A replacement must pay more, and a fee output with no UTXOs beside it is never doubled.
+In seed 112941 at 0a80918 the sweep was an honest one by the script, just under the market fee rate. In 113183 it was hostile, and a reorg had undone its other input. A sweep by the script, or with other UTXOs, must
+now leave 370 sat, which lets the fee output go home alone by aggregated keys. The simulation's exception for such sweeps is deleted.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since

@@ -13,7 +13,7 @@ Commit **b78afbc** has forwards, replaceable devices, recovery from a deep reorg
 | `all-replaced` twice at cbfbd0a, a few fixes earlier, once with 537 more deposits by address, three in four of them late | The oracle and the checker passed both. 98.9% and 99.0% of some 80,000 withdrawals were paid in the first block, with a p99 signing wait of 267 and 182 ms. Every deposit by address was credited within 13 blocks. |
 
 We loosened one check before it. The simulation no longer counts a lone fee output as stranded while a pending sweep burns it whole, since nothing can outbid that. An
-independent reading found that too wide, and it has since been narrowed to a hostile host's sweep that pays under the market fee rate.
+independent reading found that too wide, and the exception is gone, because [such a sweep can now be replaced](bugs.md).
 
 ## The check at 9ce4dab
 

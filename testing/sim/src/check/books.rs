@@ -24,15 +24,7 @@ impl Checker {
         let is_too_small = |outpoint: &OutPoint, output: &TxOut| {
             let is_fee_output =
                 outpoint.vout > 0 && cluster.signed().iter().any(|it| it.txid == outpoint.txid);
-            let pending = ledger.mempool().spender(outpoint).filter(|sweep| sweep.tx.input.len() == 1);
-            // Nothing can outbid a hostile sweep that burns it whole on a large witness.
-            let is_used_up = pending.is_some_and(|sweep| {
-                sweep.fee + SMALLEST_COIN == output.value
-                    && sweep.rate() < ledger.market_rate()
-                    && cluster.signed().iter().any(|it| it.by_hostile && it.tx == sweep.tx)
-            });
-            is_fee_output
-                && (is_used_up || output.value < ledger.market_rate().fee(LONE_SWEEP_VBYTES) + SMALLEST_COIN)
+            is_fee_output && output.value < ledger.market_rate().fee(LONE_SWEEP_VBYTES) + SMALLEST_COIN
         };
         let is_stranded = |(outpoint, coin): &(OutPoint, &basalt::Coin)| {
             self.epoch_of(&coin.output.script_pubkey).is_some_and(|address| address < epoch)

@@ -33,7 +33,7 @@ impl Checker {
             users.withdrawals.iter().map(|it| (&it.payment, it.request.id())).collect();
         // For each baton, all that is paid on the way to it.
         let mut paths = BTreeMap::from([(cluster.genesis().basalt.baton, Vec::new())]);
-        for &Signed { txid, ref tx, saved, .. } in signed {
+        for &Signed { txid, ref tx, saved } in signed {
             let payments =
                 self.leaving(tx).map(|output| asked.get(output).copied().ok_or(Violation::Theft(txid)));
             let payments: Vec<RequestId> = payments.collect::<Result<_, _>>()?;

@@ -57,8 +57,6 @@ pub struct Cluster {
 pub(crate) struct Signed {
     pub(crate) txid: Txid,
     pub(crate) tx: Arc<Transaction>,
-    /// Whether that host was hostile at the time.
-    pub(crate) by_hostile: bool,
     /// How many withdrawals were saved by then.
     pub(crate) saved: Seq,
 }
@@ -233,8 +231,7 @@ impl Cluster {
             Action::JoinFederation(joins) => self.network.join_federation(host, joins),
             Action::Basalt(request) => {
                 if let cosign::basalt::Request::Broadcast(tx) = &request {
-                    let (txid, by_hostile) = (tx.compute_txid(), self.is_hostile(host));
-                    self.signed.push(Signed { txid, tx: tx.clone(), by_hostile, saved: self.saved });
+                    self.signed.push(Signed { txid: tx.compute_txid(), tx: tx.clone(), saved: self.saved });
                 }
                 let delay = self.basalt_delay();
                 self.plan(delay, Scheduled::AskBasalt(caller, request));
