@@ -342,6 +342,9 @@ reaches an old address alone can still wait for the next handover.
 In seed 112941 at 0a80918 the sweep was an honest one by the script, just under the market fee rate. In 113183 it was hostile, and a reorg had undone its other input. A sweep by the script, or with other UTXOs, must
 now leave 370 sat, which lets the fee output go home alone by aggregated keys. The simulation's exception for such sweeps is deleted.
 
+**The simulation's operators ignored an alarm.** In seeds 104937 and 112067 at 0a80918, lost deposits left the reserve above zero but under its floor. Signing resumed, and sweeps stopped with `reserve_floor`, as the
+documents say. The runbook asks for a top-up, but the simulated operators paid only during a recovery. They now answer that alarm too, if there has been a loss. Nodes did not change.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since

@@ -20,12 +20,20 @@ pub struct Operators {
 impl Operators {
     /// The operator of `host` does what its node waits for.
     pub fn attend(&mut self, cluster: &mut Cluster, users: &mut Users, host: HostId) {
-        let Some(custody) = cluster.replica(host).map(|replica| replica.custody()) else { return };
-        let Some(recovery) = custody.recovery() else { return };
+        let Some(replica) = cluster.replica(host) else { return };
+        let (custody, chain) = (replica.custody(), replica.chain());
+        let (awaits, deficit) = match custody.recovery() {
+            Some(recovery) => (recovery.awaits, recovery.deficit),
+            // A loss that the reserve can bear may still leave it at its floor, where sweeps stop and an alarm asks for a top-up.
+            None if custody.loss(chain) > Sats::ZERO && custody.is_at_floor(chain) => {
+                (Awaits::TopUp, Sats::ZERO)
+            }
+            None => return,
+        };
         let may_top_up = self.topped_up_at.is_none_or(|at| cluster.now() >= at + TOP_UP_EVERY);
-        match (recovery.awaits, custody.home()) {
+        match (awaits, custody.home()) {
             (Awaits::TopUp, Some(home)) if may_top_up => {
-                let (home, amount) = (home.clone(), recovery.deficit + NEW_RESERVE);
+                let (home, amount) = (home.clone(), deficit + NEW_RESERVE);
                 users.top_up(cluster, &home, amount);
                 self.topped_up_at = Some(cluster.now());
             }
