@@ -32,7 +32,7 @@ struct OwnTickets {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VoteError {
     /// Try again in a moment.
-    #[error("this node is still counting the tickets that its rigs have won")]
+    #[error("this node is still counting the blocks that its rigs have won")]
     Counting,
     /// Find out why before forcing the vote.
     #[error("{0}")]
