@@ -19,6 +19,8 @@ pub struct Account {
     pub saved: Balance,
     /// What it got for deposits that a deep reorg of Basalt has undone, at the tip. Its next deposits repay this first.
     pub advance: Sats,
+    /// Whether its key is or once was a producer's, at the tip.
+    pub advertised: bool,
     /// The nonce for a new request, past those that wait in this node's mempool. Other nodes may hold requests that this
     /// one has not seen, and asking reserves nothing.
     pub next_nonce: u64,

@@ -7,10 +7,10 @@ use anyhow::{Context, bail, ensure};
 use api::{ApprovedChange, Client, Encoded, Federation, ProposedChange};
 use bitcoin::hex::{DisplayHex, FromHex};
 use chain::{DeviceChange, DeviceProposal};
-use primitives::{Bech32Key, Millis};
+use primitives::{Bech32Key, Key, Millis};
 use serde_json::json;
 
-use crate::output::Output;
+use crate::output::{Output, advise};
 
 type Rows = Vec<(&'static str, String)>;
 
@@ -82,6 +82,7 @@ async fn propose(node: &Client, seat: u8, key: &Path, output: Output) -> anyhow:
         bail!("{} must hold one key", key.display());
     };
     let (network, federation) = (node.status().await?.genesis, node.federation().await?);
+    check_unused(node, secret.key(), &federation).await?;
     let proposal = DeviceProposal::sign(network, &secret, federation.next_change, seat);
     let text = Encoded::of(&proposal).bytes.to_lower_hex_string();
     let mut rows = describe(proposal.change, &federation)?;
@@ -103,6 +104,7 @@ async fn inspect(node: &Client, proposal: DeviceProposal, output: Output) -> any
         Some(approved) => vec![("approved", history(approved, status.now_ms))],
         None => {
             let mut rows = describe(proposal.change, &federation)?;
+            check_unused(node, change.key, &federation).await?;
             rows.push(("approvals", proposed.map_or("none since the last election".into(), progress)));
             rows
         }
@@ -177,6 +179,21 @@ fn describe(
         rows.push(("waits for", format!("the handover of change {} to be buried", number.saturating_sub(1))));
     }
     Ok(rows)
+}
+
+/// The chain would refuse every approval of a used key, but only after the operators had restarted their nodes for it.
+async fn check_unused(node: &Client, key: Key, federation: &Federation) -> anyhow::Result<()> {
+    let changed = federation.changes.iter().any(|it| it.change.key == key || it.replaces == key);
+    let owner = if changed || federation.devices.contains(&key) {
+        "device"
+    } else if node.account(key).await?.advertised {
+        "producer"
+    } else {
+        return Ok(());
+    };
+    let message = format!("the key {} is or once was a {owner}'s", Bech32Key(key));
+    Err(advise(message, "A new device needs a new key. Its operator makes one with `larkspur keygen`.")
+        .into())
 }
 
 fn progress(

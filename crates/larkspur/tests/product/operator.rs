@@ -6,6 +6,7 @@ use std::fs;
 use api::{Awaits, Recovery, SyncState};
 use bitcoin::TxOut;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
+use bitcoin::hex::DisplayHex;
 use primitives::{Epoch, Sats, Weight};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -106,14 +107,22 @@ async fn an_audit_waits_whenever_the_node_limits_its_calls() {
 }
 
 #[tokio::test]
-async fn an_operator_whose_vote_or_approval_is_refused_is_told_what_to_do_about_it() {
+async fn an_operator_whose_vote_proposal_or_approval_is_refused_is_told_what_to_do_about_it() {
     let network = Network::running().await;
     let at = network.operator_url("producer-1");
-    let propose = ["device", "propose", "--seat", "3", "--key", "device-1.key", "--node", &at];
-    let proposal = network.run(&propose).await.unwrap()["proposal"].as_str().unwrap().to_owned();
-    let approve = ["device", "approve", &proposal, "--node", &at, "--data-dir", "producer-1"];
-    let refusal = network.run(&approve).await.unwrap_err();
-    assert!(refusal.what_to_do.contains("another proposal"), "{refusal}");
+    let genesis = network.client("producer-1").status().await.unwrap().genesis;
+    for (file, owner) in [("device-1.key", "a device's"), ("producer-2.key", "a producer's")] {
+        let secret = node::keys::read_one(&network.path(file)).unwrap();
+        let proposal = api::Encoded::of(&chain::DeviceProposal::sign(genesis, &secret, 1, 3));
+        let proposal = proposal.bytes.to_lower_hex_string();
+        for command in [&["propose", "--seat", "3", "--key", file][..], &["inspect", &proposal]] {
+            let refusal = network.run(&[&["device", "--node", &at], command].concat()).await.unwrap_err();
+            assert!(refusal.message.contains(owner) && refusal.what_to_do.contains("keygen"), "{refusal}");
+        }
+        let approve = ["device", "approve", &proposal, "--node", &at, "--data-dir", "producer-1"];
+        let refusal = network.run(&approve).await.unwrap_err();
+        assert!(refusal.what_to_do.contains("another proposal"), "{refusal}");
+    }
 
     let operator = api::Client::new(at).as_operator(&network.path("producer-1")).unwrap();
     for force in [false, true] {
@@ -146,6 +155,8 @@ async fn operators_replace_a_dead_device_and_an_outsider_sees_it() {
     until("the new device is in office", in_office).await;
     let late = ["device", "approve", &proposal, "--node", &at("device-1"), "--data-dir", "device-1"];
     assert_eq!(network.run(&late).await.unwrap()["approved"]["change"]["key"], new);
+    let retired = ["device", "propose", "--seat", "0", "--key", "device-4.key", "--node", &at("producer-1")];
+    assert!(network.run(&retired).await.unwrap_err().message.contains("once was a device's"));
 
     let audit = network.run(&["audit"]).await.unwrap();
     assert_eq!(audit["committees"].as_array().unwrap().last().unwrap()["devices"][3], new);

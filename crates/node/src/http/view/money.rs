@@ -46,6 +46,7 @@ impl View<'_> {
             latest: balance(self.chain.account(key)),
             saved: balance(self.chain.sealed_account(key)),
             advance: self.chain.advance(key),
+            advertised: self.chain.candidacy(key).is_some(),
             next_nonce: self.chain.next_nonce(key),
         }
     }
