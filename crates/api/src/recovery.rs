@@ -1,5 +1,6 @@
 //! What an operator sees, and says, after a deep reorg of Basalt has undone a credit.
 
+use bitcoin::ScriptBuf;
 use primitives::{Key, Sats};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,6 +18,8 @@ pub struct Recovery {
     pub deficit: Sats,
     /// Where to pay it: the baton's address, once the node has derived that.
     pub address: Option<String>,
+    /// The same, as an output script.
+    pub script: Option<ScriptBuf>,
     /// What each account has yet to repay. This includes what deposits at old addresses will repay once they are swept.
     pub advances: Vec<Advance>,
 }

@@ -201,6 +201,7 @@ async fn operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_pas
     );
 
     let vault = api::script_of(&short.address.unwrap()).unwrap();
+    assert_eq!(short.script.as_ref(), Some(&vault));
     basalt.faucet(vec![pay(vault, short.loss)], None).await.unwrap();
     for node in NODES {
         awaiting(node, Awaits::Operator).await;

@@ -19,6 +19,7 @@ impl View<'_> {
             accepted: recovery.and_then(|it| it.accepted),
             deficit: recovery.map(|it| it.deficit).unwrap_or_default(),
             address: self.custody.home().map(|home| home.address(api::NETWORK).to_string()),
+            script: self.custody.home().map(|home| home.script_pubkey().to_owned()),
             advances: self.chain.advances().map(|(account, amount)| Advance { account, amount }).collect(),
         }
     }
