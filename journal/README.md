@@ -43,7 +43,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [disk](disk.md): quick syncs, and no wrong answer from a damaged file.
 - [versions](versions.md): an upgrade must not look like a damaged disk or a forger.
 - [daemon](daemon.md): a signer's binary with no attack code in it, and a credential for every control.
-- [operators](operators.md): a port for health checks, a node's role, and names for the devices.
+- [operators](operators.md): a port for health checks, a node's role, names for the devices, and what following the runbook found.
 - [capacity](capacity.md): floods, memory and the ceiling.
 - [overload](overload.md): more requests than a machine can check, and why seals go on.
 - [history](history.md): what a long history costs, what only seemed to, and how we wrote a year of it.

@@ -20,3 +20,17 @@ A member tells only the devices that it signs, and a seat in the public status w
 
 Names are local settings, by key. Names in genesis could never be corrected, and names by seat would send the page for a new device to the company that ran the old one.
 A name on the chain would add a rule that protects no money. The cost is that operators may spell a name differently, so the alert decides by seat and only displays the name.
+
+## Following the runbook
+
+Two people who had not written the runbook followed it on real processes. Both ran its rehearsal. The second added what that leaves out: upgrades to builds with another release, protocol and
+store version, leaving, a lost producer's key, `retract`, a damaged and a wiped store, `announce`, `refuse_coordinators`, an unforced vote, the reserve's three alarms, `fee_limit`, `wrong_basalt`, and a recovery
+from a double-spent 20 BTC. These steps failed or misled:
+
+- The top-up in a recovery read `/v1/vault`, which a halted node refuses. The address that `recover` shows also changed within a minute of both reorgs, as Basalt mined the handovers again.
+- Nothing said how much to top up. The example's 0.5 BTC ended `reserve_empty`, and left `reserve_floor`.
+- After losing a producer's key, advertising without `--replaces` fails for want of a fee. Changing the settings is enough.
+- "Upgrade the older one" was wrong for the first node on a new protocol, which is merely `cut_off`. Restarting all nodes together works, and was not mentioned.
+- `propose` accepted a used key, which the chain refused only after every operator had restarted for it.
+
+Nobody has followed the steps for systemd, `baton_off_chain`, `conflicting_seals`, `baton_lost` or a theft, or traced a real hostile device through `costly_payouts`.
