@@ -87,6 +87,7 @@ fn a_rewind_names_exactly_the_newest_credits() {
         rewinding(&[&third], Some(&first)),
         rewinding(&[&third], None),
         rewinding(&[], None),
+        rewinding(&[], Some(&third)),
         rewinding(&[&smaller], Some(&second)),
     ] {
         let block = net.block(&chain.tip_header(), 0, body);
