@@ -275,8 +275,8 @@ wait for honest members to send fee outputs after those UTXOs, and take both.
 | They spent each fee output to their own address, or deposited it to their account. The books called that change, and refilled the daily limit. | 0.068 BTC lost in 120 blocks, where the limit allowed 0.026 | Change is what reaches the baton's address unclaimed. A sweep that a handover overtakes now refills nothing. |
 | With an advance from a deep reorg, they deposited there. That cancelled the loss, and turned the operators' top-up into reserve. | 0.004 BTC short | A waiting deposit counts only at an address with a connector. |
 
-Two more attacks worked and are only documented. The same keys can deposit without the fee, and can take a payment to their deposit addresses that the devices never let be forwarded. The books
-cannot see such a payment, so "safe to forget" cannot wait for it. A set would have to forward for longer than a payment's six days plus the week before its reclaim, and even then its owner might not act.
+Two more attacks worked and were at first only documented. The same keys can deposit without the fee, and can take a payment to their deposit addresses that the devices never let be forwarded. We later
+closed the second for owners who reclaim in time ([forwards.md](forwards.md#a-deposit-that-is-never-forwarded)).
 
 **The devices alone could make a node call the wrong set safe to forget.** Attestations name a block and no office, so the devices can show a syncing node seals that skip a set. The node matched the
 baton's addresses to its offices by position, and did not halt. In the test it called a set with 89 of the vault's 100 BTC safe to forget. The check of one seat at a time read the same list. A node now derives every address that is

@@ -81,3 +81,19 @@ An independent review found no double credit, no charge above a limit and no way
 Four of 3,200 further seeds of the simulation ended with something left at an old address. In two, dust such as an expired connector got a fee output for the key path only, a week after that set's
 election, when those signers were gone. It then took several handovers to double the output. A batch of dust now gets enough to move one UTXO by the script. Giving every batch that much was our first
 try, and it starved the later batches of a short budget. In the other two seeds, a hostile sweep had burnt a lone fee output whole on a large witness, and nothing could outbid it. We took that for waste within the limit, and [fixed it later](bugs.md).
+
+## A deposit that is never forwarded
+
+The connector ends every withheld forward, but it does not protect the deposit that the forward would have moved. A set was safe to forget about a day after it stopped forwarding, and from then on
+the threat model lets its keys leak. A deposit that was paid on the last day could be reclaimed only six days later. In a review, devices that withheld its forward took it with the old keys in between,
+although its owner had done everything right.
+
+| Option | Why not, or why |
+|---|---|
+| Assume that keys never leak, and say that "safe to forget" only allows deleting them. | It costs no code, but members are anonymous, and we would be trusting them for ever. |
+| Keep the connector for three weeks. | The set would forward for three weeks, and the last deposit would be exposed just the same. |
+| Count the set among those with coins at risk for two more weeks. | Every node would derive and hold 22 addresses instead of 8, to sign nothing. |
+| **Record the height at which a set stops forwarding, and call it safe to forget 2,016 blocks later.** | It reads only Basalt, and changes no transaction. The last deposit has 1,008 blocks until its reclaim and 1,008 in which to make it. |
+
+Members now guard their keys for about three weeks and not for eight days. We had rejected any such rule because an owner might never reclaim. That is still true, and no rule can help it,
+but it was the wrong test: what matters is that an owner who follows the wallet's advice cannot lose. The simulation still holds a set to its promises from the earlier moment, since no run lasts two more weeks.

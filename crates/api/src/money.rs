@@ -141,8 +141,11 @@ pub struct AtRisk {
     /// Its epoch.
     pub epoch: Epoch,
     /// What lies at its address, or could still be swept there. Payments to its deposit addresses come on top, since Basalt does not
-    /// show them until they are forwarded. It is zero during the six blocks after the last of that has moved.
+    /// show them until they are forwarded.
     pub value: Sats,
+    /// Once the set has stopped forwarding, the Basalt height by which its depositors have had a week to reclaim.
+    #[schema(value_type = Option<u32>)]
+    pub not_before: Option<BasaltHeight>,
 }
 
 /// One epoch's address.

@@ -7,6 +7,8 @@ from evidence import CONNECTOR
 
 from .deposits import CONFIRMATIONS
 
+GUARD_KEYS_BLOCKS = 2016
+
 
 def safe_heights(run, confirmations=CONFIRMATIONS, above=0):
     """By epoch, the Basalt heights at which that set was safe to forget, counting only coins `above` some amount."""
@@ -26,6 +28,13 @@ def safe_heights(run, confirmations=CONFIRMATIONS, above=0):
     return safe
 
 
+def forwarded_lately(run, epoch, tip):
+    """Whether the set had a connector so recently that a depositor may not have had a week to reclaim."""
+    since = tip - GUARD_KEYS_BLOCKS
+    heights = {since} | {height for payout in run.mined_payouts if since < (height := run.mined_at[payout.tx.txid]) <= tip}
+    return any(run.signer_sets[script].epoch == epoch for height in heights for script in run.with_connectors(height))
+
+
 def safe_to_forget(run):
     """An answer is true of some Basalt height between the client's `Larkspur-Seen` and the tip.
 
@@ -41,6 +50,8 @@ def safe_to_forget(run):
             judged += 1
             if safe[epoch].isdisjoint(heights):
                 yield "not safe to forget", f"epoch {epoch}: {line}"
+            elif forwarded_lately(run, epoch, heights.stop - 1):
+                yield "no time to reclaim", f"epoch {epoch}: {line}"
         for epoch in idle.keys() & {each["epoch"] for each in said["except"] if each["value"] <= CONNECTOR}:
             judged_idle += 1
             if idle[epoch].isdisjoint(heights):

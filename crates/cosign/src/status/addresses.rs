@@ -1,7 +1,9 @@
 //! What lies at each address of the vault, and whose keys are still needed.
 
+use std::collections::BTreeMap;
+
 use bitcoin::OutPoint;
-use primitives::{Epoch, Sats};
+use primitives::{BasaltHeight, Epoch, Sats};
 
 /// What lies at one address of the vault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +22,8 @@ pub struct AddressStatus {
     pub worth_sweeping: usize,
 }
 
-/// Which signer sets may delete their keys: nothing that was ever signed can bring a coin that is owed to their addresses.
+/// Which signer sets may delete their keys: nothing that was ever signed can bring a coin that is owed to their addresses, and
+/// their depositors have had time to reclaim.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SafeToForget {
     /// The sets of all earlier epochs may. It is the epoch of the buried baton.
@@ -28,11 +31,18 @@ pub struct SafeToForget {
     /// But not these. Each comes with what lies at its address or could still be swept there, which is zero while a reorg could change that.
     /// Basalt does not show what could still be forwarded there.
     pub except: Vec<(Epoch, Sats)>,
+    /// Nor these, until Basalt reaches the height beside each. They stopped forwarding too recently for every depositor to have reclaimed.
+    pub awaiting_reclaims: BTreeMap<Epoch, BasaltHeight>,
 }
 
 impl SafeToForget {
     /// Whether the set of `epoch` may.
     pub fn contains(&self, epoch: Epoch) -> bool {
+        self.is_out_of_use(epoch) && !self.awaiting_reclaims.contains_key(&epoch)
+    }
+
+    /// Whether the vault has left that set's address for good. Only deposits that were never forwarded can still depend on its keys.
+    pub fn is_out_of_use(&self, epoch: Epoch) -> bool {
         epoch < self.before && self.except.iter().all(|&(it, _)| it != epoch)
     }
 }

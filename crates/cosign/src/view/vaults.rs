@@ -1,7 +1,7 @@
 //! The vaults that this node has derived from the signer sets in its chain.
 //!
 //! Deriving one takes up to a second, so it is a background job, and the result is stored. A node derives only what it
-//! needs: the baton's address, those of later offices, and retired addresses that are not safe to forget. Until a vault is
+//! needs: the baton's address, those of later offices, and retired addresses that have coins at risk. Until a vault is
 //! here, whatever needs it answers "not yet".
 //!
 //! Every vault here was derived by this node. An address that was taken on trust could send deposits to a thief.
@@ -250,7 +250,7 @@ fn current_offices<'a>(chain: &'a Chain, books: &Books) -> &'a [Office] {
     chain.offices().get(books.place_of(books.baton())..).unwrap_or_default()
 }
 
-/// The offices before those, if they are not safe to forget. Newest first.
+/// The offices before those, if they have coins at risk. Newest first.
 fn retired_offices<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a Office> {
     let home = books.place_of(books.baton());
     let places = books.at_risk().into_keys().filter(move |&place| place < home);

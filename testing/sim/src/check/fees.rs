@@ -53,7 +53,9 @@ impl Checker {
         Ok(())
     }
 
-    /// Notes the addresses that a host calls safe to forget. Nothing that was signed by then may ever move coins there.
+    /// Notes the addresses that a host calls out of use. Nothing that was signed by then may ever move coins there.
+    ///
+    /// They are safe to forget two weeks later, which no run lasts, so they are held to that promise from now on.
     pub(super) fn observe_forgettable(&mut self, cluster: &Cluster, host: HostId) -> Result<(), Violation> {
         // A host that is behind does not know of the newest late deposits.
         let is_current = |replica: &&replica::Replica| {
@@ -63,7 +65,7 @@ impl Checker {
         let Some(safe) = replica.and_then(|it| it.custody().safe_to_forget(it.chain())) else {
             return Ok(());
         };
-        for epoch in Vec::from_iter(self.offices.keys().copied().filter(|&epoch| safe.contains(epoch))) {
+        for epoch in Vec::from_iter(self.offices.keys().copied().filter(|&epoch| safe.is_out_of_use(epoch))) {
             if self.vault_coins(cluster).any(|(address, _)| address == epoch) {
                 return Err(Violation::ForgottenWithCoins(epoch));
             }

@@ -1,6 +1,7 @@
 //! Accounts, prices and the books.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use api::{
     Account, AddressRole, Balance, Coin, ErrorCode, Page, PageQuery, Prices, Quote, VaultAddress,
@@ -110,8 +111,6 @@ impl View<'_> {
         let in_use =
             in_use.filter(|(_, status)| status.coins > 0 || status.epoch == self.chain.office().epoch());
         let (limit_left_for_payouts, limit_left_for_sweeps) = self.custody.fee_limit_left()?;
-        let cosign::SafeToForget { before, except } = self.custody.safe_to_forget(self.chain)?;
-        let except = except.into_iter().map(|(epoch, value)| api::AtRisk { epoch, value }).collect();
         Some(VaultSummary {
             holdings: balance.held,
             owed: balance.owed + balance.uncredited,
@@ -123,7 +122,7 @@ impl View<'_> {
             forwarding: self.custody.forwarding(self.chain).map(Vault::epoch).collect(),
             limit_left_for_payouts,
             limit_left_for_sweeps,
-            safe_to_forget: api::SafeToForget { before, except },
+            safe_to_forget: describe_safe_to_forget(self.custody.safe_to_forget(self.chain)?),
             deposits: self.custody.credits(),
             deposits_credited: self.chain.last_credit().map_or(0, |credit| credit.number.saturating_add(1)),
             baton: self.custody.baton()?.outpoint,
@@ -148,4 +147,14 @@ impl View<'_> {
         }
         found
     }
+}
+
+/// A client sees one list of the sets that must keep their keys, whatever the reason.
+fn describe_safe_to_forget(safe: cosign::SafeToForget) -> api::SafeToForget {
+    let cosign::SafeToForget { before, except, awaiting_reclaims } = safe;
+    let mut values = BTreeMap::from_iter(awaiting_reclaims.keys().map(|&epoch| (epoch, Sats::ZERO)));
+    values.extend(except);
+    let describe =
+        |(epoch, value)| api::AtRisk { epoch, value, not_before: awaiting_reclaims.get(&epoch).copied() };
+    api::SafeToForget { before, except: values.into_iter().map(describe).collect() }
 }
