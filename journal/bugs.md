@@ -344,6 +344,9 @@ now leave 370 sat, which lets the fee output go home alone by aggregated keys. T
 
 **The simulation's operators ignored an alarm.** In seeds 104937 and 112067 at 0a80918, lost deposits left the reserve above zero but under its floor. Signing resumed, and sweeps stopped with `reserve_floor`, as the
 documents say. The runbook asks for a top-up, but the simulated operators paid only during a recovery. They now answer that alarm too, if there has been a loss. Nodes did not change.
+**The test of a private fork failed in about one run in eight on real processes, through no fault of the system.** In the nine failures that we examined, the fork was either refused or never sealed. The attack itself
+depended on timing: its devices allow each other half a second to sign, which a busy machine does not give them, and a miner with half the hashrate could win a public election first. Resending
+lost blocks and shrinking the miner made it no better (6 failures in 25 runs). The same attack, by the same hostile code, now runs in the simulation, where it replays exactly, and every honest node is checked and not only one. It passed with 15 devices, and uses four to save minutes.
 
 ## Still open
 

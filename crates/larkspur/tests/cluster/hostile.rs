@@ -90,33 +90,6 @@ async fn with_both_layers_compromised_the_same_attacks_do_rob_the_vault() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_devices_cannot_seal_a_private_fork_that_elects_their_own_miner() {
-    let shares = vec![vec![0.1; 5], vec![0.1; 5], vec![0.0]];
-    let mut stage = Stage::open(Play { pools: shares, epoch_blocks: 20, ..Play::default() }).await;
-    compromise(&mut stage, [devices(0..15), pools([2])].concat()).await;
-
-    // While seals are still made, their miner is too small to be elected in public.
-    stage.set_hashrates(&[(0, 0.45), (1, 0.45), (2, 0.1)]).await;
-    let has_stopped = |status: &api::Status| status.tip.height.since(status.sealed.height) > 60;
-    stage.until_status("the devices stop sealing", has_stopped).await;
-    stage.set_hashrates(&[(0, 0.5), (1, 0.5), (2, 1.0)]).await;
-
-    let has_refused = async || stage.log_of(NodeId::Producer(0)).contains("refused a seal").then_some(());
-    stage.until("an honest member is shown the seal", has_refused).await;
-    assert!(stage.log_of(NodeId::Producer(0)).contains("attest with weight"));
-    // The devices may have seated a public election meanwhile. The fork's would give their miner a majority.
-    let miner = stage.keys_of(2);
-    for api::Committee { members, .. } in stage.committees().await {
-        let weight = |theirs| {
-            members.iter().filter(|it| miner.contains(&it.key) == theirs).map(|it| it.weight.0).sum()
-        };
-        let (theirs, others): (u32, u32) = (weight(true), weight(false));
-        assert!(theirs <= others);
-    }
-    assert_eq!(thefts(&stage), []);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn whoever_controls_a_retired_address_gets_back_its_own_deposits_and_no_credit_for_them() {
     let shares = vec![vec![0.2; 5], vec![0.0; 5], vec![0.0; 5]];
     let play = Play { pools: shares, coins: vec![COIN], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() };

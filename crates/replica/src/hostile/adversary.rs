@@ -66,6 +66,10 @@ impl Attacks {
         Some(self.adversary.as_ref()?.vault.scores())
     }
 
+    pub(crate) fn seal_of_private_fork(&self) -> Option<&chain::Seal> {
+        self.adversary.as_ref()?.forks.shown.as_ref()
+    }
+
     /// Shows an event to the adversary, if there is one.
     pub(crate) fn observe(&mut self, node: &Context, event: &Event, now: Now) {
         if let Some(adversary) = &mut self.adversary {

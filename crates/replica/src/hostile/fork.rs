@@ -5,7 +5,7 @@
 //! for them. If the accomplices are a quorum of devices they seal nothing else, wait for the branch to win an
 //! election, and show everyone a seal that puts their producers in office.
 
-use chain::Header;
+use chain::{Header, Seal};
 use primitives::{BlockId, Millis, Slot};
 use vault::{SignerSet, Tier};
 
@@ -25,6 +25,8 @@ pub(super) struct Forks {
     mine_at: Millis,
     has_a_miner: bool,
     forgery: Option<Forgery>,
+    /// The last seal of a private fork that this device has sent to the honest nodes.
+    pub(super) shown: Option<Seal>,
 }
 
 /// A producer's own chain.
@@ -55,8 +57,8 @@ impl Forks {
             cx.tell_accomplices(AdversaryMessage::Mined(end));
         }
         // An accomplice has had a whole period to answer.
-        if let Some(forgery) = self.forgery.take() {
-            show(cx, &forgery);
+        if let Some(seal) = self.forgery.take().and_then(|forgery| show(cx, &forgery)) {
+            self.shown = Some(seal);
         }
     }
 
@@ -107,19 +109,23 @@ impl Forks {
     }
 }
 
-fn show(cx: &mut AttackContext, forgery: &Forgery) {
+/// Returns the seal, if it was worth sending.
+fn show(cx: &mut AttackContext, forgery: &Forgery) -> Option<Seal> {
     let Some((seal, _)) = forgery.finish(cx) else {
         let attestations = forgery.attestations().into_iter();
-        return attestations.for_each(|it| cx.tell_devices(seal::Message::Attestation(it)));
+        attestations.for_each(|it| cx.tell_devices(seal::Message::Attestation(it)));
+        return None;
     };
     let elected = cx.node.chain.newest_election(seal.block());
     let is_theirs = |set: &SignerSet| {
         let seats = seal.attestations.iter().filter_map(|it| set.seat_of(&it.key));
         set.weight_of(seats) >= set.weight_needed(Tier::Normal)
     };
-    if seal.statement.changes_office() && elected.is_some_and(is_theirs) {
-        tracing::warn!("hostile: sealed a private fork that elects {}", seal.statement.office);
-        let honest = cx.node.peers.ids_where(|peer, _| !cx.accomplices.contains(peer));
-        cx.outbox.send(honest, &Direct::Seal(seal));
+    if !seal.statement.changes_office() || !elected.is_some_and(is_theirs) {
+        return None;
     }
+    tracing::warn!("hostile: sealed a private fork that elects {}", seal.statement.office);
+    let honest = cx.node.peers.ids_where(|peer, _| !cx.accomplices.contains(peer));
+    cx.outbox.send(honest, &Direct::Seal(seal.clone()));
+    Some(seal)
 }
