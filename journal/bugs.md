@@ -348,6 +348,40 @@ documents say. The runbook asks for a top-up, but the simulated operators paid o
 depended on timing: its devices allow each other half a second to sign, which a busy machine does not give them, and a miner with half the hashrate could win a public election first. Resending
 lost blocks and shrinking the miner made it no better (6 failures in 25 runs). The same attack, by the same hostile code, now runs in the simulation, where it replays exactly, and every honest node is checked and not only one. It passed with 15 devices, and uses four to save minutes.
 
+## Known and left alone
+
+Reviews found these too. Each costs only time, or is a detail of a limit that the [threat model](../docs/security.md) states, so none got a rule.
+
+**Delays in signing.**
+
+- Up to four hostile devices that lead slowly cost about 3 s, or a minute if they lie about their progress. One that seats a set before its address is derived costs about 1 s an epoch.
+- A signer that spoils a payout's MuSig2 session costs up to 1 s, and is then left out for 120 Larkspur blocks. Spoiled sweeps cost 2 s each, and 30 s before the script is used.
+- If a stranger pays an elected set's address before the baton arrives, each node fetches those blocks again at the handover.
+- A flood of direct messages can keep a reconnecting member waiting for minutes.
+
+**Crowding others out.**
+
+- For 2.9 BTC a day, 5,000 accounts can fill Larkspur's blocks. Thousands of funded accounts can, for free, make a node reject withdrawals that arrive out of order.
+- Deposits with high limits can fill a set's forwards. A node that holds 16,000 gives up the cheapest, whose owners must then announce them.
+- Old keys of both layers can deposit without the fee, and so open accounts for free or delay other credits with thousands of 1 sat each.
+- Dust with a memo can crowd an account's real deposits out of its list in the API. A lookup by transaction id still finds them.
+- While seals are stopped, a miner can make every node process long forks, and store any number that are 12 deep. The filters of Basalt's blocks grow for as long as the baton stays at one address.
+- A miner with 10% can orphan enough of the members' blocks that no node votes by itself to lower the usual rate. Their operators must then force the vote.
+- Many addresses together can slow the API, and free identities can delay a cold start.
+
+**Replacing a device.**
+
+- A node renews its operator's approval for two weeks. Within that time, restoring an old disk also restores an approval that was retracted.
+- If the new key is lost during the delay, its seat is dead until the next change.
+- Retired keys count among the old keys that can mislead a node with an empty disk, and such a node may show them which member it is.
+- `larkspur audit` fails if a handover brings two new devices, which honest signers do after some reorgs that are six deep.
+
+**Recovering from a deep reorg.**
+
+- An advance is repaid from its account's next deposit, even if a stranger made the one that was lost.
+- If a reorg undoes a forward or a handover, the deposits that depended on it count as lost until signing resumes. A top-up must cover them, and what comes back ends in the reserve.
+- Basalt keeps no trace of a lost branch, so a later node or auditor takes the seal's word that an undone credit was once real. Old keys of both layers can therefore add advances, up to the reserve, to a false history.
+
 ## Still open
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
