@@ -304,7 +304,8 @@ We first suspected the coordinators, which kept blaming that device, but they we
 **The oracle and the checker forbade what the guarantee on seats allows.** In seeds 46039 and 48244 at b78afbc, a handover was buried, signers approved the next change, and a deep reorg then undid the handover.
 It paid too little to be mined again, so its replacement brought both new devices. Both judges excused two handovers in quick succession after such a reorg, but never one with two new devices.
 Signers could pass the baton through the set in between, but that would only prolong the time in which the two federations differ by two seats. We therefore changed the judges. They now see the transactions of
-undone blocks, and ask that the baton was really buried with each earlier federation. Before, any deep reorg near the handover excused the wait. `larkspur audit` sees no undone blocks, and still reports such a handover.
+undone blocks, and ask that the baton was really buried with each earlier federation. Before, any deep reorg near the handover excused the wait. With the signers' wait removed, the new rule failed 16 of 100 seeds
+with deep reorgs and the old one 9, of which 7 were the same. `larkspur audit` sees no undone blocks, and still reports such a handover.
 
 **An undone credit could wait on a losing branch.** After a deep reorg, a node looked for undone credits only if its best chain had one. Miners could let another branch win between two Basalt blocks, and
 honest devices would then seal a deposit that was gone. Found by a reviewer in the position of the whole committee. Blocks off the best chain are now checked at every Basalt block.
@@ -383,6 +384,9 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 - Basalt keeps no trace of a lost branch, so a later node or auditor takes the seal's word that an undone credit was once real. Old keys of both layers can therefore add advances, up to the reserve, to a false history.
 
 ## Still open
+
+**Seed 102917 fails at f376fd1, with 370 sat left at an old address.** It is the change of a sweep, and arrived just after the baton had left. Only a handover pays for dust, and the next two elections seat nobody,
+so none comes in the calm. Nodes do what the documents say, but the simulation expects every old address to be empty. Either dust needs a budget between handovers, or the calm must last until one. We have done neither.
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,
