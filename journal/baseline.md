@@ -24,7 +24,7 @@ something about robustness.
 
 Both commits spend by the script. Each cell shows three seeds, and each seed ran on both commits on the same idle machines. To repeat a row, run
 `AGAINST=82c7562 scripts/compare` with its preset in a checkout of 5de4d3a. That commit's successors are in [performance.md](../docs/performance.md), and
-`git show 47f4ddf:docs/performance.md` prints every older run.
+`git show 47f4ddf:docs/performance.md` prints every older run. The same file at 5aced8a has the details of those that followed.
 
 | | 82c7562 | 5de4d3a |
 |---|---|---|

@@ -84,7 +84,7 @@ that a coordinator offers at a market fee rate of 5, and 190 withdrawals missed 
 In a still longer gap the payout reaches Basalt's limit of 100,000 vB, at about 2,940 payments, and the rest miss the block. That is the price of having only one payout pending.
 
 **The gain was not confirmed.** With those changes the p99 on 8 cores was 87 to 106 ms, where 4ca4fc3 had 100 to 117 with longer epochs. But on 32 cores with 79 nodes, 42e323f had
-[491, 576 and 377 ms](../docs/performance.md#the-hard-hour) against 108, 80 and 91. In two of the runs the p99 was within 3 ms of the longest wait, so one event held up over 1% of the withdrawals. The third had a full payout.
+491, 576 and 377 ms against 108, 80 and 91. In two of the runs the p99 was within 3 ms of the longest wait, so one event held up over 1% of the withdrawals. The third had a full payout.
 We kept no logs of those runs. The cause may be the waiting replacement, the lower priority, or the forwards and replaceable devices that 42e323f also has.
 
 **Nor did that tail come back.** We repeated the comparison at c94e9b5, with the same seeds and with the logs around the slowest waits, and had changed nothing for speed in between. The p99 was 102, 72 and 69 ms against
