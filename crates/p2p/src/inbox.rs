@@ -110,7 +110,7 @@ impl Inbox {
     pub fn take(&self, max_wait: Duration) -> Option<Vec<Input>> {
         let (mut queues, now) = (self.lock(), Instant::now());
         if let Some(began) = queues.strangers_turn.take() {
-            queues.strangers_rest_until = Some(now + (now - began));
+            queues.strangers_rest_until = Some(now + (now - began).min(timeouts::MAX_STRANGERS_REST));
         }
         let rest = queues.strangers_rest(now).min(max_wait);
         // Only the other queues end the wait during a rest.
@@ -209,12 +209,21 @@ mod tests {
     }
 
     #[test]
-    fn after_a_long_turn_strangers_wait_and_nobody_else_does() {
-        let inbox = Inbox::default();
+    fn a_pause_during_the_strangers_turn_is_not_followed_by_as_long_a_rest() {
+        let (inbox, before) = (Inbox::default(), Instant::now());
         push(&inbox, Priority::Strangers, 1);
         assert_eq!(marks(&inbox), [1]);
         *inbox.lock().strangers_turn.as_mut().unwrap() -= Duration::from_secs(60);
+        assert_eq!(marks(&inbox), []);
 
+        let rest_began = inbox.lock().strangers_rest_until.unwrap() - timeouts::MAX_STRANGERS_REST;
+        assert!((before..=Instant::now()).contains(&rest_began));
+    }
+
+    #[test]
+    fn during_their_rest_strangers_wait_and_nobody_else_does() {
+        let inbox = Inbox::default();
+        inbox.lock().strangers_rest_until = Some(Instant::now() + Duration::from_secs(3_600));
         push(&inbox, Priority::Strangers, 2);
         push(&inbox, Priority::Gossip, 3);
         assert_eq!([marks(&inbox), marks(&inbox)], [vec![3], vec![]]);
