@@ -255,6 +255,11 @@ has none of them, since it models neither processor time nor a crowd of peers.
 - *It could keep a device from voting.* Each peer may use a tenth of a core, but a device admits 256, and their messages waited in one line with the votes. With 100 peers from one address, each proving 4,096 keys
   within its limit, no withdrawal was paid in three minutes. On a signer, such peers now share one queue, which rests after each turn for as long as the turn took. The same test takes 10 s.
 
+**The strangers' queue could keep members away from a device.** A member that reconnects is a stranger until its proof is read, which took 135 s behind 50 flooding peers. A full device evicted an unproven peer
+at random, so a stranger who kept calling from one address pushed the member out long before that. The evicted peer now comes from the largest network group. A rest also lasted as long as any pause of the process
+in the turn before it, and is now 2 s at most. Found by a second reviewer. Two other floods did not stop a payment: 250 peers with a million live keys, and 200 peers gossiping false announcements. At 200 MB/s
+the second held up seals for over 12 s, and the device used 1.5 GB.
+
 ## The API, the wallet and the dashboard
 
 **The OpenAPI document was not valid, and two calls had no body in it.** The generator leaves out a response's required

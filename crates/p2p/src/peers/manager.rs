@@ -268,15 +268,18 @@ impl PeerManager {
     }
 
     /// Anyone can claim to be a signer, so when the signers' slots run out, a peer that has not proved its claim is
-    /// evicted.
+    /// evicted. It comes from the largest network group, because in a flood a member's proof can wait for minutes.
     fn evict_for_signer(&mut self) -> Option<PeerAction> {
         let claimed = || self.connections.iter().filter(|(_, c)| c.serves(Purpose::Federation));
         if claimed().count() <= MAX_INBOUND_FEDERATION {
             return None;
         }
-        let unproven = claimed().filter(|(peer, _)| !self.signers.contains(peer) && !self.needs(peer));
-        let evicted =
-            unproven.map(|(peer, _)| *peer).collect::<Vec<_>>().into_iter().choose(&mut self.rng)?;
+        let mut unproven = BTreeMap::<_, Vec<_>>::new();
+        for (&peer, it) in claimed().filter(|(peer, _)| !self.signers.contains(peer) && !self.needs(peer)) {
+            unproven.entry(self.groups.of(it.ip)).or_default().push(peer);
+        }
+        let most = unproven.values().map(Vec::len).max()?;
+        let evicted = unproven.into_values().filter(|it| it.len() == most).flatten().choose(&mut self.rng)?;
         self.close(evicted)
     }
 

@@ -191,3 +191,22 @@ fn strangers_who_claim_to_be_signers_do_not_push_out_a_real_one() {
     assert_eq!(host.connections.len(), MAX_INBOUND_FEDERATION);
     assert!(!closed.contains(&id(100)));
 }
+
+#[test]
+fn strangers_who_keep_calling_from_one_network_do_not_push_out_a_member_whose_proof_is_still_waiting() {
+    let mut world = World::new(HOSTS);
+    let (host, now, member) = (&mut world.managers[0], world.now, 1_000);
+    for caller in 100..5_000 {
+        let ip = if caller == member { [198, 51, 100, 1] } else { [203, 0, 113, caller as u8] };
+        host.connected(id(caller), ip.into(), false, now);
+        let hello = Control::Hello { port: 1, purpose: Purpose::Federation };
+        for action in host.handle_control(id(caller), hello, now) {
+            if let PeerAction::Close(peer) = action {
+                host.disconnected(&peer, now);
+            }
+        }
+    }
+
+    assert_eq!(host.connections.len(), MAX_INBOUND_FEDERATION);
+    assert!(host.connections.contains_key(&id(member)));
+}
