@@ -10,6 +10,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use vault::Tier;
 
+use crate::check::Accomplice;
 use crate::run::TICK;
 use crate::{Cluster, FederationSize, HostId, SeededRng, Topology, Trial, Violation, faults};
 
@@ -62,6 +63,7 @@ impl Rigging {
         let mut trial = Trial::new(topology, seed);
         let accomplice = HostId(federation.devices as u8);
         trial.cluster.connect_to_all(accomplice);
+        trial.checker.set_accomplice(Accomplice { keys: trial.cluster.keys(accomplice), percent });
         trial.cluster.devices().chain([accomplice]).for_each(|host| trial.cluster.compromise(host));
         Self { trial, accomplice, has_reorganized: false, rng: crate::run::stream(seed, 3) }
     }
@@ -80,7 +82,7 @@ impl Rigging {
     }
 
     /// In so short an epoch a large accomplice can win a majority by luck, and then robs the vault. All that is promised
-    /// of such a run is that no void election took office.
+    /// of such a run is that no void election took office, and that the others stayed within the bound.
     fn allow_for_luck(&mut self, outcome: Result<(), Violation>) -> Result<(), Violation> {
         let Trial { cluster, checker, .. } = &mut self.trial;
         let keys = cluster.keys(self.accomplice);

@@ -1,8 +1,8 @@
 //! The promises, checked from the outside: from what users did, what they were told, and what Basalt holds.
 //!
 //! All that the two chains show is checked by the [`oracle`]. The checks here need what only a simulation knows: every
-//! answer at the moment it was given, and every transaction that was signed whether or not it was broadcast. None of them
-//! calls the code that keeps the promises.
+//! answer at the moment it was given, every transaction that was signed whether or not it was broadcast, and which miner
+//! is the devices' accomplice. None of them calls the code that keeps the promises.
 
 mod books;
 mod elections;
@@ -19,10 +19,11 @@ use api::{BlockSummary, RequestKind};
 use bitcoin::{OutPoint, Script, Txid};
 use chain::Chain;
 use oracle::promises;
-use primitives::{BlockId, Epoch, Height, Key, RequestId};
+use primitives::{BlockId, Epoch, Height, Key, RequestId, Weight};
 use replica::SyncState;
 use vault::Vault;
 
+pub(crate) use self::elections::Accomplice;
 pub(crate) use self::forwards::mined_forwards;
 use self::records::{audit_of, require};
 use crate::{Cluster, HostId, Users};
@@ -47,6 +48,8 @@ pub enum Violation {
     WrongCommittee(Epoch),
     #[error("the committee of {0} took office after a void election")]
     VoidElectionSeated(Epoch),
+    #[error("the devices' accomplice has {theirs} of {total} in the committee of {epoch}")]
+    HostileCommittee { epoch: Epoch, theirs: Weight, total: Weight },
     #[error("transaction {0} pays out of the vault without spending a baton, or loses the baton")]
     NoBaton(Txid),
     #[error("transaction {0} makes a payment that nobody asked for")]
@@ -95,6 +98,7 @@ pub struct Checker {
     /// The addresses that were called safe to forget, each with the number of transactions that had been signed by then.
     forgotten: BTreeMap<Epoch, usize>,
     history: freshness::History,
+    accomplice: Option<Accomplice>,
     /// The keys that have been hostile at some time.
     compromised: BTreeSet<Key>,
 }
