@@ -73,6 +73,12 @@ chances to undo 12 blocks that way, and 11 with a private branch. With 19% it ha
 **An undone credit could wait on a losing branch.** After a deep reorg, a node looked for undone credits only if its best chain had one. Miners could let another branch win between two Basalt blocks, and
 honest devices would then seal a deposit that was gone. Found by a reviewer in the position of the whole committee. Blocks off the best chain are now checked at every Basalt block.
 
+**Twelve tickets could fill a disk.** Blocks that have been 12 deep are never evicted, and between twin branches of the same tickets the greater hash won. A miner could sort any number of them by hash, and have each be the
+best in turn. With 14 tickets and 2,000 branches a node held 6,044 blocks. A twin no longer displaces the tip, and the same flood leaves 56. Found by a review of the rule that keeps such blocks.
+
+**Three tickets in a row could keep a node on a fork for ever.** The miner shows the network three blocks that fill a batch, and the victim their twins. The victim downloads the three, and the miner's peer then sends
+another twin, which evicts them before the next batch. Five such devices would stop seals. A branch that is being downloaded from a signer in office is now never evicted. Found by the same review.
+
 ## Payouts and sweeps
 
 **A bump could be refused again and again after a Basalt reorg.** A replacement of several pending payouts was priced to beat the
@@ -401,7 +407,9 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 - Deposits with high limits can fill a set's forwards. A node that holds 16,000 gives up the cheapest, whose owners must then announce them.
 - Old keys of both layers can deposit without the fee, and so open accounts for free or delay other credits with thousands of 1 sat each.
 - Dust with a memo can crowd an account's real deposits out of its list in the API. A lookup by transaction id still finds them.
-- While seals are stopped, a miner can make every node process long forks, and store any number that are 12 deep. The filters of Basalt's blocks grow for as long as the baton stays at one address.
+- A node that is cut off from the honest chain keeps more of a miner's forks the longer that lasts, by about the cube of its tickets beyond 12. A miner's twins can keep a node on a fork while no signer is among its peers.
+- A rewind can stay on a node's best chain if Basalt restores its credit at the very next check. The next block credits it again, and no balance changes.
+- While seals are stopped, a miner can make every node process long forks. The filters of Basalt's blocks grow for as long as the baton stays at one address.
 - A miner with 10% can orphan enough of the members' blocks that no node votes by itself to lower the usual rate. Their operators must then force the vote.
 - Many addresses together can slow the API, and free identities can delay a cold start.
 

@@ -27,14 +27,14 @@ Only this one was built. The others were set aside on argument, with no numbers:
 **One ticket can sign any number of blocks.** Proof of work does not have this weakness. A node keeps four blocks of a
 ticket. Refusing the fifth would be simplest, but then a rig could show a node four decoys and the rest of the network a
 fifth, and that node could never follow. So the newest is always admitted, and the rival whose branch reaches least high
-is dropped, unless it is on the best or the preferred chain, or was once 12 deep ([bugs.md](bugs.md)). Apart from those, the tree is then at most
+is dropped, unless it is on the best or the preferred chain, is being downloaded from a signer, or was once 12 deep ([bugs.md](bugs.md)). Apart from those, the tree is then at most
 four times the tickets won since the sealed block, and any branch, a sealed one included, can still be fetched.
 
 **Ties.** Between branches of equal height the earlier slot wins. Two winners of one slot need a further rule. The lower
 draw would favour small rigs, whose winning draws are all low, and the lower block hash can be ground. The next 64 bits of
 the same draw have neither fault. The rule does not depend on the order of arrival, so nodes agree on a tie before the
 next block, and a restart finds the same tip. The price is that a rig which holds back an earlier block wins the tie. That once
-earned it weight, and [no longer does](election.md).
+earned it weight, and [no longer does](election.md). Only between two blocks of one ticket does the first to arrive stay the tip.
 
 **A ceiling is all that others can check.** A throttled rig could have used more tickets than it did, and can spend them
 later on a fork. The test network's reorgs are made this way. Finality therefore rests on the seal and never on the lottery.

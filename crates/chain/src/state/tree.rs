@@ -27,7 +27,8 @@ pub(crate) struct TreeNode {
 }
 
 /// Fork choice: the greatest rank wins. Every block weighs the same. Between equal heights the earlier slot
-/// wins, then chance, so nodes that hold the same blocks choose alike whatever order they came in.
+/// wins, then chance, so nodes that hold the same blocks choose alike whatever order they came in. The hash
+/// only tells apart the twins of one ticket, and does not displace a tip.
 pub(crate) type Rank = (Height, Reverse<Slot>, u64, BlockHash);
 
 pub(crate) struct BlockTree {
@@ -143,11 +144,12 @@ impl BlockTree {
     }
 
     /// The block to give up when `newest` is one too many for its ticket: of the others, the one whose
-    /// descendants reach least high. The newest always stays, so any branch can still be fetched block by block.
+    /// descendants reach least high. The newest always stays, so any branch can still be fetched block by block, and so do
+    /// the branches that lead to a `wanted` block.
     ///
     /// Funds freeze if a block that was deep is given up. Signers may be locked on it, or have signed an emergency payout
     /// that relies on it, and a miner that made every node drop it would hold the only copy.
-    pub(crate) fn surplus(&self, newest: BlockId, preferred: Option<BlockId>) -> Option<BlockId> {
+    pub(crate) fn surplus(&self, newest: BlockId, wanted: &[BlockId]) -> Option<BlockId> {
         let ticket = self.get(newest)?.header.ticket();
         let from = (ticket, BlockId { height: Height::ZERO, hash: LEAST_HASH });
         let rivals =
@@ -159,7 +161,7 @@ impl BlockTree {
             id == newest
                 || self.on_best(id)
                 || self.get(id).is_some_and(|node| node.was_deep)
-                || preferred.is_some_and(|to| self.descends(to, id))
+                || wanted.iter().any(|&to| self.descends(to, id))
         };
         rivals.filter(|&id| !needed(id)).min_by_key(|&id| self.subtree(id).last().map(|top| top.height))
     }
