@@ -40,6 +40,10 @@ closed the second for owners who reclaim in time ([forwards.md](forwards.md#a-de
 baton's addresses to its offices by position, and did not halt. In the test it called a set with 89 of the vault's 100 BTC safe to forget. The check of one seat at a time read the same list. A node now derives every address that is
 not safe to forget, answers only if each is the one that the baton named, and halts otherwise.
 
+**Two kinds of set were still called safe to forget before their depositors could reclaim.** The wait began when a set lost its connector, and was matched to an epoch by position. A second review reproduced both gaps (`forgetting.rs`).
+A set whose handover a shallow reorg undid, and which the baton then skipped, had shown deposit addresses but had no connector to lose. And the devices could show a node with an empty disk another set in the place of one that
+was waiting, which the node no longer derived. One rule closes both: no set is safe to forget from the oldest that forwards or waits, and a node derives that one address. The API now also tells a depositor not to put a reclaim off.
+
 That review found nothing, by reading alone, in forwards that are withheld past their connector's demotion, handovers withheld across several offices, attestations of a rewind that are replayed after a second reorg,
 or votes and approvals that are moved to a fork. The simulation has no thief with old keys and no devices that seal two versions of an office, so only the custody tests cover these fixes.
 
@@ -405,6 +409,7 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 
 - For 2.9 BTC a day, 5,000 accounts can fill Larkspur's blocks. Thousands of funded accounts can, for free, make a node reject withdrawals that arrive out of order.
 - Deposits with high limits can fill a set's forwards. A node that holds 16,000 gives up the cheapest, whose owners must then announce them.
+- While some 32 peers flood a node with false announcements, it checks only the best-paying of each honest peer's, whatever their sets. Payments to a set that cannot forward can then keep out another set's.
 - Old keys of both layers can deposit without the fee, and so open accounts for free or delay other credits with thousands of 1 sat each.
 - Dust with a memo can crowd an account's real deposits out of its list in the API. A lookup by transaction id still finds them.
 - A node that is cut off from the honest chain keeps more of a miner's forks the longer that lasts, by about the cube of its tickets beyond 12. A miner's twins can keep a node on a fork while no signer is among its peers.

@@ -131,7 +131,7 @@ pub struct VaultSummary {
 pub struct SafeToForget {
     /// Those of all earlier epochs.
     pub before: Epoch,
-    /// The earlier epochs that must still keep their keys.
+    /// The retired sets that have something at risk, or whose depositors may have yet to reclaim. They must keep their keys, whatever `before` is.
     pub except: Vec<AtRisk>,
 }
 

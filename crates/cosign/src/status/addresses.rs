@@ -31,14 +31,16 @@ pub struct SafeToForget {
     /// But not these. Each comes with what lies at its address or could still be swept there, which is zero while a reorg could change that.
     /// Basalt does not show what could still be forwarded there.
     pub except: Vec<(Epoch, Sats)>,
-    /// Nor these, until Basalt reaches the height beside each. They stopped forwarding too recently for every depositor to have reclaimed.
+    /// Nor this set or any later one. It forwards, or stopped too recently for every depositor to have reclaimed.
+    pub guarded_from: Epoch,
+    /// The sets that stopped so recently, each with the Basalt height at which its wait ends.
     pub awaiting_reclaims: BTreeMap<Epoch, BasaltHeight>,
 }
 
 impl SafeToForget {
     /// Whether the set of `epoch` may.
     pub fn contains(&self, epoch: Epoch) -> bool {
-        self.is_out_of_use(epoch) && !self.awaiting_reclaims.contains_key(&epoch)
+        self.is_out_of_use(epoch) && epoch < self.guarded_from
     }
 
     /// Whether the vault has left that set's address for good. Only deposits that were never forwarded can still depend on its keys.

@@ -1,13 +1,13 @@
 //! The vaults that this node has derived from the signer sets in its chain.
 //!
 //! Deriving one takes up to a second, so it is a background job, and the result is stored. A node derives only what it
-//! needs: the baton's address, those of later offices, and retired addresses that have coins at risk. Until a vault is
-//! here, whatever needs it answers "not yet".
+//! needs: the baton's address, those of later offices, retired addresses that have coins at risk, and the oldest whose
+//! depositors may have yet to reclaim. Until a vault is here, whatever needs it answers "not yet".
 //!
 //! Every vault here was derived by this node. An address that was taken on trust could send deposits to a thief.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chain::{Chain, Office, SAVED_DEPTH};
 use primitives::{Epoch, Key, Millis};
@@ -251,8 +251,11 @@ fn current_offices<'a>(chain: &'a Chain, books: &Books) -> &'a [Office] {
 }
 
 /// The offices before those, if they have coins at risk. Newest first.
+///
+/// The oldest that must guard its keys is among them, since only its address shows that the chain has the right set in that place.
 fn retired_offices<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a Office> {
     let home = books.place_of(books.baton());
-    let places = books.at_risk().into_keys().filter(move |&place| place < home);
+    let places = BTreeSet::from_iter(books.at_risk().into_keys().chain([books.oldest_guarded()]));
+    let places = places.into_iter().filter(move |&place| place < home);
     places.rev().filter_map(|place| chain.offices().get(place))
 }

@@ -151,10 +151,10 @@ impl View<'_> {
 
 /// A client sees one list of the sets that must keep their keys, whatever the reason.
 fn describe_safe_to_forget(safe: cosign::SafeToForget) -> api::SafeToForget {
-    let cosign::SafeToForget { before, except, awaiting_reclaims } = safe;
+    let cosign::SafeToForget { before, except, guarded_from, awaiting_reclaims } = safe;
     let mut values = BTreeMap::from_iter(awaiting_reclaims.keys().map(|&epoch| (epoch, Sats::ZERO)));
     values.extend(except);
     let describe =
         |(epoch, value)| api::AtRisk { epoch, value, not_before: awaiting_reclaims.get(&epoch).copied() };
-    api::SafeToForget { before, except: values.into_iter().map(describe).collect() }
+    api::SafeToForget { before: before.min(guarded_from), except: values.into_iter().map(describe).collect() }
 }
