@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use api::{Awaits, Recovery, SyncState};
-use bitcoin::TxOut;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::hex::DisplayHex;
+use bitcoin::{OutPoint, TxOut};
 use primitives::{Epoch, Sats, Weight};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
+use vault::Tier;
+use vault::testing::{Keyring, spend};
 
 use crate::http::{answer, call};
 use crate::network::{NODES, Network, RECIPIENT, repository, until};
@@ -70,6 +72,36 @@ async fn after_a_recycle_an_outsider_arrives_at_the_figures_of_the_node() {
         let has = |layer| entry["seats"].as_array().unwrap().iter().any(|seat| seat.get(layer).is_some());
         assert!(has("device") && has("member"), "{entry}");
     }
+}
+
+#[tokio::test]
+async fn an_audit_that_finds_the_vault_short_still_names_who_signed_the_theft() {
+    let mut network = Network::founded().await;
+    let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
+
+    // The deposit is larger than the reserve, and is stolen before any node can sweep it.
+    let (basalt, amount) = (network.basalt(), Sats(2_000_000_000));
+    let memo = chain::deposit_memo(&[(genesis.accounts[0].0, amount)]);
+    let outputs = [thieves.vault().output(amount), TxOut { value: Sats::ZERO.into(), script_pubkey: memo }];
+    until("Basalt answers", async || basalt.mine(1).await.ok()).await;
+    let deposit = OutPoint::new(basalt.faucet(outputs.to_vec(), None).await.unwrap(), 0);
+    basalt.mine(1).await.unwrap();
+    let loot = TxOut { value: Sats(amount.0 - 100_000).into(), script_pubkey: cosign::hostile::loot() };
+    let theft = spend(thieves.vault().leaf(Tier::Normal), [deposit], vec![loot]);
+    let theft = thieves.sign(Tier::Normal, &theft, &outputs[..1], thieves.signers().seats()).unwrap();
+    basalt.rpc::<Value>("sendrawtransaction", json!([serialize_hex(&theft), 0])).await.unwrap();
+    basalt.mine(chain::BURIED_DEPTH).await.unwrap();
+    NODES.into_iter().for_each(|node| network.start(node));
+
+    let finds_it_short = async || {
+        let (passed, text) = network.output(network.command(&["audit", "--signers"])).await;
+        (!passed && text.contains("less than Larkspur owes")).then_some(text)
+    };
+    let text = until("the audit finds the vault short", finds_it_short).await;
+    let line = text.lines().find(|line| line.contains(&theft.compute_txid().to_string())).expect(&text);
+    assert!(line.contains("device:") && line.contains("member:"), "{line}");
 }
 
 /// Starts a proxy for `node` that refuses the first call of each path as rate limited, and returns its URL.
