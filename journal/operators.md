@@ -33,4 +33,12 @@ from a double-spent 20 BTC. These steps failed or misled:
 - "Upgrade the older one" was wrong for the first node on a new protocol, which is merely `cut_off`. Restarting all nodes together works, and was not mentioned.
 - `propose` accepted a used key, which the chain refused only after every operator had restarted for it.
 
-Nobody has followed the steps for systemd, `baton_off_chain`, `conflicting_seals`, `baton_lost` or a theft, or traced a real hostile device through `costly_payouts`.
+A third followed the rest with 3 of 4 devices: refusing a hostile coordinator, the other causes of delay, releasing an advance, the automatic vote, a theft, `baton_lost`, `baton_off_chain` and
+`conflicting_seals`. Copies of the signers' directories made the second history, and compromised copies signed the thefts. These steps failed or misled:
+
+- `audit --signers` named nobody while the vault was short, which is when the runbook asks for it. A theft also shows as `reserve_empty`, whose row said only to top up, and paying just the shortfall resumed nothing.
+- A node with `baton_off_chain` from a second sealed history gives every node `conflicting_seals` once it connects. One row then said to wipe it, and the other not to.
+- Releasing an advance pointed to routes that a halted node refuses. A memo built by hand works. A halted node cannot be audited either.
+- Only devices report `estimates_differ`, and an unreachable Basalt shows as `catching_up`, not as `awaiting_basalt`.
+
+Nobody has followed the steps for systemd, or seen real processes raise `baton_off_chain` over who took office.
