@@ -390,6 +390,12 @@ disk full until three blocks have passed with no partition.
 **The simulation's operators ignored an alarm.** In seeds 104937 and 112067 at 0a80918, lost deposits left the reserve above zero but under its floor. Signing resumed, and sweeps stopped with `reserve_floor`, as the
 documents say. The runbook asks for a top-up, but the simulated operators paid only during a recovery. They now answer that alarm too, if there has been a loss. Nodes did not change.
 
+**A handover could leave the reserve just under its floor.** The UTXOs that it carries could cost half of what lay above the floor, and so could its fee outputs, but its own first input was counted in
+neither. A test on real processes saw 249,242 sat against a floor of 250,000, in a run where it looked before the sweeps' change had come back. The handover's whole fee now counts. No money was at stake.
+
+**The simulation took a rightful halt for a false one** in seed 247107 at 51a8b4e. A deep reorg had undone a credit, and one node raised the alarm again and ended it within a single step. The check read the node's state after that step, and not the
+reason that the node had reported. It now reads the reason, and still accepts only an undone credit after a deep reorg.
+
 **The test of a private fork failed in about one run in eight on real processes, through no fault of the system.** In the nine failures that we examined, the fork was either refused or never sealed. The attack itself
 depended on timing: its devices allow each other half a second to sign, which a busy machine does not give them, and a miner with half the hashrate could win a public election first. Resending
 lost blocks and shrinking the miner made it no better (6 failures in 25 runs). The same attack, by the same hostile code, now runs in the simulation, where it replays exactly, and every honest node is checked and not only one. It passed with 15 devices, and uses four to save minutes.
