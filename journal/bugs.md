@@ -410,6 +410,7 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 - A signer that spoils a payout's MuSig2 session costs up to 1 s, and is then left out for 120 Larkspur blocks. Spoiled sweeps cost 2 s each, and 30 s before the script is used.
 - If a stranger pays an elected set's address before the baton arrives, each node fetches those blocks again at the handover.
 - A flood of direct messages can keep a reconnecting member waiting for minutes.
+- With the reserve at its floor, or within a few fees of it, a handover takes few UTXOs along or none. The next withdrawal may then wait for a sweep, which took two more blocks in a test.
 
 **Crowding others out.**
 
