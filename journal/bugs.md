@@ -400,6 +400,16 @@ reason that the node had reported. It now reads the reason, and still accepts on
 depended on timing: its devices allow each other half a second to sign, which a busy machine does not give them, and a miner with half the hashrate could win a public election first. Resending
 lost blocks and shrinking the miner made it no better (6 failures in 25 runs). The same attack, by the same hostile code, now runs in the simulation, where it replays exactly, and every honest node is checked and not only one. It passed with 15 devices, and uses four to save minutes.
 
+**The calm demanded two things that nodes do not promise.** Both seeds failed at 51a8b4e, and we changed the simulation and not the nodes.
+
+- In seed 102917, 370 sat of a sweep's change reached an address just after the baton had left, and only a handover pays for dust. None came, because a fault had throttled the largest rig for good. The next two
+  elections were void, with under 34% of the usual rate. No node votes by itself for less than half, and no simulated operator forced the vote.
+- In seed 226766, hostile devices signed forwards at 0.1 sat/vB for deposits that could not pay the market fee rate, and a miner took one now and then, all through the calm. The last two came 11 and 7 blocks
+  before its end. Each deposit then needed a sweep and six more blocks, and the last was so small that it needed a handover.
+
+All other work still has 80 blocks. If dust or such a forward outlasts them, replays pause, the operators vote as the runbook says, and a handover must come. Everything must be done 80 blocks after that.
+This gives those two kinds of work more time than they had, and exempts nothing. A dust budget between handovers would have been one more signing rule, and a way for strangers to spend the reserve in every block.
+
 ## Known and left alone
 
 Reviews found these too. Each costs only time, or is a detail of a limit that the [threat model](../docs/security.md) states, so none got a rule.
@@ -439,9 +449,6 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 - Basalt keeps no trace of a lost branch, so a later node or auditor takes the seal's word that an undone credit was once real. Old keys of both layers can therefore add advances, up to the reserve, to a false history.
 
 ## Still open
-
-**Seed 102917 fails at f376fd1, with 370 sat left at an old address.** It is the change of a sweep, and arrived just after the baton had left. Only a handover pays for dust, and the next two elections seat nobody,
-so none comes in the calm. Nodes do what the documents say, but the simulation expects every old address to be empty. Either dust needs a budget between handovers, or the calm must last until one. We have done neither.
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,

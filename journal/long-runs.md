@@ -9,7 +9,7 @@ Commit **b78afbc** has forwards, replaceable devices, recovery from a deep reorg
 | What | Result |
 |---|---|
 | The 36 fault scenarios with `--seed 10`, and `random-21` to `24`, under the lab and the checker | All 40 passed. |
-| Simulation, 3,000 seeds: the first 300 of each thousand from 42,000 to 51,000 | 2,993 passed. [The other seven are open](bugs.md#still-open). |
+| Simulation, 3,000 seeds: the first 300 of each thousand from 42,000 to 51,000 | 2,993 passed, and seven failed. |
 | `all-replaced` twice at cbfbd0a, a few fixes earlier, once with 537 more deposits by address, three in four of them late | The oracle and the checker passed both. 98.9% and 99.0% of some 80,000 withdrawals were paid in the first block, with a p99 signing wait of 267 and 182 ms. Every deposit by address was credited within 13 blocks. |
 
 We loosened one check before it. The simulation no longer counts a lone fee output as stranded while a pending sweep burns it whole, since nothing can outbid that. An

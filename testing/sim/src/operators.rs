@@ -1,4 +1,4 @@
-//! Operators who follow the runbook after a deep reorg of Basalt has undone a credit.
+//! Operators who follow the runbook after a deep reorg of Basalt has undone a credit, or after hashrate has left for good.
 
 use cosign::Awaits;
 use primitives::{Millis, Sats};
@@ -18,6 +18,16 @@ pub struct Operators {
 }
 
 impl Operators {
+    /// If the last election was void, every producer's operator forces a vote for its rate.
+    pub(crate) fn accept_pace(cluster: &mut Cluster) {
+        for host in cluster.producers() {
+            cluster.call(host, |replica, _| {
+                let last = replica.chain().void_elections().next()?.epoch;
+                replica.vote_to_keep(last, true).ok()
+            });
+        }
+    }
+
     /// The operator of `host` does what its node waits for.
     pub fn attend(&mut self, cluster: &mut Cluster, users: &mut Users, host: HostId) {
         let Some(replica) = cluster.replica(host) else { return };

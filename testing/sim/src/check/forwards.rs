@@ -43,21 +43,54 @@ impl Checker {
 
     /// How many mined payments wait although their sets forward, and they could pay for a forward of their own.
     pub(super) fn unforwarded(&self, cluster: &Cluster, users: &Users) -> usize {
-        let (ledger, params) = (cluster.ledger(), &cluster.genesis().params);
-        let payouts = Vec::from_iter(mined(cluster).filter_map(|(_, tx)| Some((tx, Commitment::of(tx)?))));
-        let holders = payouts.iter().filter_map(|(tx, _)| self.epoch_of(&tx.output.first()?.script_pubkey));
+        let payouts = mined(cluster).filter(|(_, tx)| Commitment::of(tx).is_some());
+        let holders = payouts.filter_map(|(_, tx)| self.epoch_of(&tx.output.first()?.script_pubkey));
         let holders = BTreeSet::from_iter(holders.chain([Epoch::ZERO]));
-        let deposit_fee =
-            payouts.last().map_or(params.opening_deposit_fee, |(_, it)| Sats(it.deposit_fee.into()));
-        let charge =
-            Sats::from(ledger.market_rate().fee(LONE_FORWARD_VBYTES)) + deposit_fee + params.account_fee;
+        let charge = lone_charge(cluster);
         let is_due = |payment: &&Payment| {
             payment.confirmations(cluster).is_some_and(|depth| depth <= FORWARD_UNTIL_BLOCKS)
-                && payment.deposit.max_fee.min(payment.deposit.amount) > charge
+                && can_pay(payment, charge)
                 && holders.iter().rev().take(FORWARDING_SETS).any(|&epoch| epoch == payment.vault.epoch())
         };
         users.depositors.payments.iter().filter(is_due).count()
     }
+
+    /// The forwards mined above `height` and not yet credited, in which no deposit could pay for a forward of its own. Hostile devices
+    /// can have a miner take one at any moment. Each comes with the number of its credits.
+    pub(super) fn unowed_forwards(
+        &self,
+        cluster: &Cluster,
+        users: &Users,
+        height: u32,
+    ) -> BTreeMap<Txid, usize> {
+        let charge = lone_charge(cluster);
+        let payers = users.depositors.payments.iter().filter(|payment| can_pay(payment, charge));
+        let payers = BTreeSet::from_iter(payers.map(|payment| payment.deposit.outpoint));
+        let credits = self.blocks.iter().flat_map(|block| &block.credited);
+        let credited = BTreeSet::from_iter(credits.map(|credit| credit.deposit.txid));
+        let is_unowed = |(txid, tx): &(Txid, &Transaction)| {
+            is_forward(tx)
+                && cluster.ledger().locate(txid).is_some_and(|it| it.height > height)
+                && !credited.contains(txid)
+                && !tx.input.iter().any(|input| payers.contains(&input.previous_output))
+        };
+        mined(cluster)
+            .filter(is_unowed)
+            .map(|(txid, tx)| (txid, chain::memo_amounts(&tx.output).len()))
+            .collect()
+    }
+}
+
+/// What a deposit is charged for a forward of its own.
+fn lone_charge(cluster: &Cluster) -> Sats {
+    let params = &cluster.genesis().params;
+    let posted = mined(cluster).filter_map(|(_, tx)| Commitment::of(tx)).last();
+    let deposit_fee = posted.map_or(params.opening_deposit_fee, |it| Sats(it.deposit_fee.into()));
+    Sats::from(cluster.ledger().market_rate().fee(LONE_FORWARD_VBYTES)) + deposit_fee + params.account_fee
+}
+
+fn can_pay(payment: &Payment, charge: Sats) -> bool {
+    payment.deposit.max_fee.min(payment.deposit.amount) > charge
 }
 
 /// The forwards that Basalt has mined.

@@ -86,6 +86,15 @@ pub enum Violation {
     Unfinished(String),
 }
 
+/// The work that may wait for another handover.
+#[derive(Default)]
+struct NotDue {
+    /// Whether that includes the coins that cannot pay for their own sweep.
+    dust: bool,
+    /// Forwards that nobody was owed, each with the number of its credits.
+    forwards: BTreeMap<Txid, usize>,
+}
+
 /// All that clients have been told is final.
 #[derive(Default)]
 pub struct Checker {
@@ -197,11 +206,34 @@ impl Checker {
 
     /// What is still to be done, if anything. Addresses before `epoch` must be empty.
     pub fn work_left(&self, cluster: &Cluster, users: &Users, epoch: Epoch) -> Option<String> {
+        self.work_besides(cluster, users, epoch, &NotDue::default())
+    }
+
+    /// The part of that work which is due in a calm that began at Basalt's `height`, even if no handover comes.
+    pub(crate) fn work_due(
+        &self,
+        cluster: &Cluster,
+        users: &Users,
+        epoch: Epoch,
+        height: u32,
+    ) -> Option<String> {
+        let not_due = NotDue { dust: true, forwards: self.unowed_forwards(cluster, users, height) };
+        self.work_besides(cluster, users, epoch, &not_due)
+    }
+
+    fn work_besides(
+        &self,
+        cluster: &Cluster,
+        users: &Users,
+        epoch: Epoch,
+        not_due: &NotDue,
+    ) -> Option<String> {
         let unsaved = users.withdrawals.iter().filter(|it| !self.is_saved(it.request.id())).count();
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
         let credits: usize = self.blocks.iter().map(|block| block.credited.len()).sum();
         let credits = credits.saturating_sub(self.undone_credits());
         let forwarded: usize = mined_forwards(cluster).map(|tx| chain::memo_amounts(&tx.output).len()).sum();
+        let forwarded = forwarded - not_due.forwards.values().sum::<usize>();
         let uncredited = (users.mined_deposits(cluster).count() + forwarded).abs_diff(credits);
         let unready = cluster
             .honest_hosts()
@@ -224,7 +256,7 @@ impl Checker {
             (uncredited, "deposits are mined and not credited, or the reverse"),
         ];
         let stranded = || {
-            let coins = self.stranded_coins(cluster, epoch);
+            let coins = self.stranded_coins(cluster, epoch, not_due);
             Some((coins, "coins are at old addresses")).filter(|_| coins > 0)
         };
         left.into_iter()
