@@ -139,6 +139,9 @@ We first suspected the coordinators, which kept blaming that device, but they we
 In seed 112941 at 0a80918 the sweep was an honest one by the script, just under the market fee rate. In 113183 it was hostile, and a reorg had undone its other input. A sweep by the script, or with other UTXOs, must
 now leave 370 sat, which lets the fee output go home alone by aggregated keys. The simulation's exception for such sweeps is deleted.
 
+**A handover could leave the reserve just under its floor.** The UTXOs that it carries could cost half of what lay above the floor, and so could its fee outputs, but its own first input was counted in
+neither. A test on real processes saw 249,242 sat against a floor of 250,000, in a run where it looked before the sweeps' change had come back. The handover's whole fee now counts. No money was at stake.
+
 ## Deposits, forwards and rescans
 
 **The smallest late deposit paid for the whole sweep.** A claim never exceeds what its sweep delivers. When a sweep held only late
@@ -213,6 +216,9 @@ before it is saved, and the answer looked like any other. The lab's own client t
 once after it lost sight of the payout, and once when it was cut off and the payout grew past its chain. No payment was wrong. Found by the
 independent checker in 2 of 6 runs of random faults with a deadline of 7 to 9 Basalt blocks; no fault run had reached a deadline before.
 Such an answer now says `provisional`, and `RequestStatus::is_saved` is the one test for clients.
+
+**A restarted node said that no set forwards deposits.** It was ready a moment before its first look at Basalt's mempool, and its list of forwarding sets needlessly depended on that. The test that compares a
+returning node's very first answer with the others' caught it once, on a busy machine. The list now reads only the books, and `/v1/vault`, which also shows the pending payout and the market fee rate, waits for the mempool.
 
 ## Peers and floods
 
@@ -389,9 +395,6 @@ disk full until three blocks have passed with no partition.
 
 **The simulation's operators ignored an alarm.** In seeds 104937 and 112067 at 0a80918, lost deposits left the reserve above zero but under its floor. Signing resumed, and sweeps stopped with `reserve_floor`, as the
 documents say. The runbook asks for a top-up, but the simulated operators paid only during a recovery. They now answer that alarm too, if there has been a loss. Nodes did not change.
-
-**A handover could leave the reserve just under its floor.** The UTXOs that it carries could cost half of what lay above the floor, and so could its fee outputs, but its own first input was counted in
-neither. A test on real processes saw 249,242 sat against a floor of 250,000, in a run where it looked before the sweeps' change had come back. The handover's whole fee now counts. No money was at stake.
 
 **The simulation took a rightful halt for a false one** in seed 247107 at 51a8b4e. A deep reorg had undone a credit, and one node raised the alarm again and ended it within a single step. The check read the node's state after that step, and not the
 reason that the node had reported. It now reads the reason, and still accepts only an undone credit after a deep reorg.

@@ -100,12 +100,12 @@ pub struct VaultSummary {
     pub reserve: Sats,
     /// What the reserve has sent to old addresses to pay for sweeps. What they do not need comes back.
     pub fee_outputs: Sats,
-    /// This node's estimate of Basalt's market fee rate, in satoshis per 1,000 vB, if it has one.
-    pub market_rate: Option<FeeRate>,
+    /// This node's estimate of Basalt's market fee rate, in satoshis per 1,000 vB.
+    pub market_rate: FeeRate,
     /// What is taken from a deposit with a memo.
     pub deposit_fee: Sats,
-    /// About what a payment to a deposit address is charged if it is forwarded alone, if this node has an estimate.
-    pub forward_fee: Option<Sats>,
+    /// About what a payment to a deposit address is charged if it is forwarded alone.
+    pub forward_fee: Sats,
     /// The epochs whose deposit addresses are still forwarded, oldest first.
     pub forwarding: Vec<Epoch>,
     /// What is left of the daily limit for the fees of payouts, beyond what their users pay.

@@ -125,8 +125,8 @@ function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_f
     why,
     figures(
       ["Price", perVbyte(rate)],
-      ["Market fee rate", vault.market_rate === null ? "unknown" : perVbyte(vault.market_rate)],
-      ["Deposit", vault.forward_fee === null ? "unknown" : `${count(vault.forward_fee)} sat`],
+      ["Market fee rate", perVbyte(vault.market_rate)],
+      ["Deposit", `${count(vault.forward_fee)} sat`],
       ["Deposit with a memo", `${count(vault.deposit_fee)} sat`],
       ["Withdrawal to P2WPKH", `${count(withdrawal_fee)} sat`],
       ["Transfer", `${count(transfer_fee)} sat`],

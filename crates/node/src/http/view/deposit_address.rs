@@ -15,7 +15,7 @@ impl View<'_> {
     /// The vaults of the sets that still forward, or only that of `epoch`.
     pub(in crate::http) fn forwarding(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
         let is_asked = |vault: &&Vault| epoch.is_none_or(|epoch| epoch == vault.epoch());
-        let vaults = Vec::from_iter(self.custody.forwarding(self.chain).filter(is_asked).cloned());
+        let vaults = Vec::from_iter(self.custody.forwarding().filter(is_asked).cloned());
         if epoch.is_none() || vaults.is_empty() {
             self.or_hurry(self.custody.vaults(self.chain).map(drop)).ok_or_else(HttpError::no_address)?;
         }
