@@ -399,6 +399,10 @@ documents say. The runbook asks for a top-up, but the simulated operators paid o
 **The simulation took a rightful halt for a false one** in seed 247107 at 51a8b4e. A deep reorg had undone a credit, and one node raised the alarm again and ended it within a single step. The check read the node's state after that step, and not the
 reason that the node had reported. It now reads the reason, and still accepts only an undone credit after a deep reorg.
 
+**Two fuzz oracles had fallen behind the rules,** and failed within minutes at 3fa6d1a. The policy's priced the whole allowance at the market fee rate, where the rule says the top of the band. It now states the rule exactly, which is
+stricter whenever fewer than four blocks have passed. The books' did not expect thieves with both layers' keys to pay out more than was ever credited, which the books cannot tell from an advance. It now accounts for that amount
+exactly, and has lost its exception for the debt.
+
 **The test of a private fork failed in about one run in eight on real processes, through no fault of the system.** In the nine failures that we examined, the fork was either refused or never sealed. The attack itself
 depended on timing: its devices allow each other half a second to sign, which a busy machine does not give them, and a miner with half the hashrate could win a public election first. Resending
 lost blocks and shrinking the miner made it no better (6 failures in 25 runs). The same attack, by the same hostile code, now runs in the simulation, where it replays exactly, and every honest node is checked and not only one. It passed with 15 devices, and uses four to save minutes.
@@ -452,6 +456,11 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 - Basalt keeps no trace of a lost branch, so a later node or auditor takes the seal's word that an undone credit was once real. Old keys of both layers can therefore add advances, up to the reserve, to a false history.
 
 ## Still open
+
+**On a very fast clock, a deposit can wait long for a backup coordinator** (seed 338351 at 3fa6d1a, with a Basalt block every 1.5 s). A forward paid 25.9 sat/vB in a market of 26, and one of its deposits was still waiting after 80 blocks.
+Nothing was lost. The device that was first in line did not know of the deposit, and so never replaced the forward. It was hostile, but it had also restarted, and by our reading a device announces a deposit that it watches only once, where other nodes
+do so after every block. The backups look as each block arrives, when announcements are still being gathered, and then rest for 3.5 s or more, so they rarely looked in time. At real speed they all look within a minute. The likely cure is to
+look again when the gathering ends, and to have devices repeat their announcements. We found this during the final checks, and did not change the code that they had run on.
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,

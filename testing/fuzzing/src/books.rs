@@ -227,7 +227,14 @@ impl Sheet {
     fn audit(&self) {
         let (genesis, vaults, _) = &*START;
         let balance = self.books.balance_at(vaults, Sats::ZERO);
-        assert_eq!(balance.held + balance.shortfall, balance.owed + balance.uncredited + balance.reserve);
+        // Only thieves pay out more than was credited. The debt then stops at zero, and the books take the excess for an advance.
+        let credited = genesis.supply() + self.credits.iter().map(|credit| credit.amount).sum();
+        let excess = Sats(self.debited).saturating_sub(credited);
+        assert_eq!(balance.owed, credited.saturating_sub(Sats(self.debited)));
+        assert_eq!(
+            balance.held + balance.shortfall + excess,
+            balance.owed + balance.uncredited + balance.fee_outputs + balance.reserve
+        );
         let opening = START.2.books.balance_at(vaults, Sats::ZERO);
         assert!(self.vault_has_spent || balance.reserve >= opening.reserve, "strangers drew on the reserve");
 
@@ -267,10 +274,6 @@ impl Sheet {
             };
             assert!(self.made.iter().any(covers), "credits are no more than their deposit paid the vault");
         }
-        // Only thieves pay out more than is owed, and then the debt stops at zero.
-        let credited = genesis.supply() + self.credits.iter().map(|credit| credit.amount).sum();
-        let owed = credited.saturating_sub(Sats(self.debited));
-        assert!(balance.owed == owed || (self.debited > genesis.supply().0 && balance.owed > owed));
     }
 
     /// A snapshot holds the coins, the claims and the undo data, so its size stands for the books' memory too.

@@ -15,7 +15,7 @@ use chain::{Chain, Params, Request, SAVED_DEPTH};
 use cosign::basalt::BasaltTx;
 use cosign::testing::{self, Draft, MARKET_RATE, ScriptedBasalt};
 use cosign::{CONNECTOR, Custody, Deposit, ForwardTerms, PayoutTerms, SweepTerms, Terms};
-use primitives::{Epoch, Sats};
+use primitives::{Epoch, FeeRate, Sats, VBytes};
 use store::MemoryStore;
 use vault::{SpendPath, Tier};
 
@@ -52,6 +52,7 @@ pub(crate) struct Scene {
     sealed: usize,
     /// The mined baton, and how much of the queue it has paid.
     baton: (OutPoint, usize),
+    baton_height: usize,
     /// What the vault holds.
     coins: BTreeMap<OutPoint, TxOut>,
     fee_outputs: BTreeSet<OutPoint>,
@@ -91,6 +92,7 @@ impl Scene {
             queue: Vec::new(),
             sealed: 0,
             baton,
+            baton_height: 0,
             coins,
             fee_outputs: BTreeSet::new(),
         };
@@ -132,6 +134,7 @@ impl Scene {
         self.coins.extend(outputs(&payout).take(1).chain(fee_outputs()));
         self.fee_outputs.extend(fee_outputs().map(|(outpoint, _)| outpoint));
         self.baton = (OutPoint::new(payout.txid, 0), self.sealed);
+        self.baton_height = self.basalt.blocks.len();
         self.basalt.mine(vec![payout]);
     }
 
@@ -208,8 +211,10 @@ impl Scene {
         );
 
         if inputs.contains(&self.baton.0) {
-            let allowance = self.network.genesis.params.max_cluster_size;
-            let most = MARKET_RATE.fee_for(load.size + load.size + allowance);
+            let blocks_without_payout = (self.basalt.blocks.len() - 1 - self.baton_height) as u64;
+            let allowance = VBytes((25_250 * blocks_without_payout.min(4)).max(2_500));
+            let top_of_band = MARKET_RATE.scaled(5, 4) + FeeRate::from_sat_per_vb(1);
+            let most = top_of_band.fee_for(load.size + allowance);
             assert!(fee <= most.0, "the fee is near the market's, but for the allowance");
             self.audit_payout(tx, self.baton);
         } else {
