@@ -5,8 +5,11 @@ use std::fs;
 use lab::cluster::Derivation;
 use lab::history::{self, Size, Trial};
 
+use crate::stage::wait_for_turn;
+
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_pay_on_from_a_written_history_and_an_empty_one_checks_all_of_it() {
+    let _turn = tokio::task::block_in_place(wait_for_turn);
     let dir = tempfile::tempdir().unwrap();
     let size = Size { epochs: 3, epoch_blocks: 200, accounts: 500 };
 
