@@ -53,8 +53,10 @@ async fn decoy_seals_stop_no_pool_from_mining() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_miner_that_wins_while_the_pools_are_silenced_is_not_seated() {
-    let mut stage = open(0.3).await;
+    const SHARE: f64 = 0.3;
+    let mut stage = open(SHARE).await;
     stage.hang(pools(0..ACCOMPLICE));
+    stage.keep_the_first_election_slow(ACCOMPLICE, SHARE).await;
     let has_closed = |status: &api::Status| status.tip.height.0 > u64::from(EPOCH_BLOCKS) + 6;
     stage.until_at(NodeId::Producer(ACCOMPLICE), "the election closes", has_closed).await;
     stage.revive(pools(0..ACCOMPLICE));

@@ -30,8 +30,29 @@ impl Stage {
     /// Stops every rig, and settles any tie between the last blocks.
     pub(crate) async fn stop_mining(&mut self) {
         self.set_hashrates(&[]).await;
-        let tip = self.status().await.tip.height;
+        // The last blocks may have yet to reach the witness, but their producers have them.
+        let mut tip = Height::ZERO;
+        for node in self.running() {
+            tip = tip.max(self.until_at(node, "it answers", |_| true).await.tip.height);
+        }
+        self.until_status("the last block has arrived", |status| status.tip.height >= tip).await;
         self.mine_to(tip.plus(3), &self.keys_of(0)).await;
+    }
+
+    /// Leaves luck no way to make the first election valid, while the one key of `pool` mines alone at `share`. If the key is
+    /// too far ahead at three quarters of the epoch, it rests until that is no longer so.
+    pub(crate) async fn keep_the_first_election_slow(&mut self, pool: usize, share: f64) {
+        let (genesis, node) = (self.cluster().genesis(), NodeId::Producer(pool));
+        let (key, blocks) = (self.play.keys()[pool][0], genesis.params.epoch_blocks);
+        let longest_valid = blocks * genesis.params.block_seconds * 100 / genesis.params.void_below_percent();
+        let opened =
+            self.until_at(node, "the election opens", |it| it.tip.height > Height::ZERO).await.now_ms;
+        let too_late = opened + genesis.real_time(longest_valid);
+
+        self.until_at(node, "the election nears its end", |it| it.tip.height.0 >= blocks * 3 / 4).await;
+        self.faults().set_share(key, 0.0).unwrap();
+        self.until_at(node, "it is too late for a valid election", |it| it.now_ms > too_late).await;
+        self.faults().set_share(key, share).unwrap();
     }
 
     pub(crate) async fn until_grown(&self, blocks: u64) -> Status {
