@@ -20,6 +20,10 @@ Scenario files with tiny epochs were the alternative. That was not built, for th
   height that its block records, so the change of office comes five Basalt blocks later.
 - The first dust story never reached the dust budget: at 5 sat/vB the dust that rides with real coins costs too little. It now runs at
   100 sat/vB.
+- Two stories took it for granted that a first election at 30% or 20% of the hashrate is void. By our calculation the faster one is valid in one run in 1,700, and in one in 20 if
+  a slow start lets 20 blocks come at the full rate. A miner that is too far ahead now rests before the end.
+- The story about the reserve's floor required that the reserve stays above it, but the floor binds only fee outputs. On a slow machine the handover went by the script, and payouts'
+  own fees then took the reserve 6,708 sat below.
 
 ## Can they fail?
 

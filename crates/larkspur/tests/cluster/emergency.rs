@@ -61,8 +61,7 @@ async fn between_a_third_and_a_half_the_survivors_pay_and_hand_the_vault_to_a_ne
     assert!(!stage.pays(10).await.is_emergency());
     stage.until_all_is_well().await;
 
-    let history = stage.close().await.analysis.audit.history;
-    assert!(history.unspent_but_connectors().all(|coin| coin.epoch == epoch));
+    stage.close_with_every_coin_at(epoch).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -81,8 +80,7 @@ async fn a_committee_elected_during_the_outage_takes_office_once_the_deadline_is
     stage.mine_basalt(1).await;
     stage.hand_over(epoch).await;
     assert!(!stage.pays(10).await.is_emergency());
-    let history = stage.close().await.analysis.audit.history;
-    assert!(history.unspent_but_connectors().all(|coin| coin.epoch == epoch));
+    stage.close_with_every_coin_at(epoch).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

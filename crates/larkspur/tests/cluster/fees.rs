@@ -1,5 +1,7 @@
 //! What Basalt charges changes, or cannot be met.
 
+use std::collections::BTreeMap;
+
 use api::DelayCause::{self, AwaitingSeal, CommitteeBelowQuorum, DevicesBelowQuorum};
 use api::{BumpCause, Status};
 use basalt::Rate;
@@ -26,6 +28,12 @@ async fn coins_left_behind(stage: &Stage) -> usize {
         .filter(|address| address.role == api::AddressRole::Retired)
         .map(|it| it.coins)
         .sum()
+}
+
+/// Of the payouts that spend one baton, only the last counts.
+fn fees_of_payouts(stage: &Stage) -> Sats {
+    let by_baton = stage.payouts().into_iter().map(|payout| (payout.tx.input[0].previous_output, payout.fee));
+    BTreeMap::from_iter(by_baton).into_values().sum()
 }
 
 /// A bump is what keeps a payout from being late, so the status must show it with no delay while Basalt stands still.
@@ -85,8 +93,7 @@ async fn when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_a
     stage.pays_in_the_next_block().await;
 
     // The market stays where it is, so the sweeps that were left have to be bumped too.
-    let history = stage.close().await.analysis.audit.history;
-    assert!(history.unspent_but_connectors().all(|coin| coin.epoch == epoch));
+    stage.close_with_every_coin_at(epoch).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -195,15 +202,18 @@ async fn a_recycle_that_the_reserve_cannot_pay_for_stops_at_the_floor_and_payout
         alarms(&stage.status().await).contains(&"reserve_floor").then_some(())
     };
     stage.until("sweeps stop at the floor", at_the_floor).await;
-    let floor = stage.cluster().genesis().params.reserve_target.0 / 4;
+    let target = stage.cluster().genesis().params.reserve_target.0;
+    let floor = target / 4;
     let reserve = stage.ask(async || stage.witness().vault().await).await.reserve;
-    assert!(reserve.0 >= floor && coins_left_behind(&stage).await > 100, "{reserve}");
+    // The floor does not bind payouts' own fees. They take more than the half that fee outputs leave them only if a late
+    // signer has made the handover go by the script.
+    let excess = fees_of_payouts(&stage).0.saturating_sub((target - floor) / 2);
+    assert!(reserve.0 + excess >= floor && coins_left_behind(&stage).await > 100, "{reserve}");
     stage.revive(devices(DOWN));
     stage.pays(10).await;
 
     stage.deposit(&stage.committees().await[1].script, None, COIN).await;
-    let history = stage.close().await.analysis.audit.history;
-    assert!(history.unspent_but_connectors().all(|coin| coin.epoch == epoch));
+    stage.close_with_every_coin_at(epoch).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

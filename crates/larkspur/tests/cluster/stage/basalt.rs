@@ -15,6 +15,7 @@ use super::Stage;
 #[derive(Clone, Debug)]
 pub(crate) struct Accepted {
     pub(crate) txid: Txid,
+    pub(crate) fee: Sats,
     pub(crate) rate: Rate,
     pub(crate) tx: Transaction,
     /// How far the queue is paid after it, if it is a payout.
@@ -54,7 +55,7 @@ impl Stage {
             let paid = batons.contains(&tx.input[0].previous_output).then(|| paid_by(&tx));
             batons.extend(paid.map(|_| OutPoint::new(txid, 0)));
             if paid.is_some() || tx.output.len() == 1 {
-                spends.push(Accepted { txid, rate: Rate::of(fee, vsize), tx, paid });
+                spends.push(Accepted { txid, fee: fee.into(), rate: Rate::of(fee, vsize), tx, paid });
             }
         }
         spends

@@ -6,6 +6,7 @@ mod larkspur;
 mod play;
 mod queue;
 
+use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -16,6 +17,7 @@ use api::{Status, SyncState};
 use lab::Cluster;
 use lab::cluster::NodeId;
 use lab::run::{Outcome, Session};
+use primitives::Epoch;
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -90,6 +92,13 @@ impl Stage {
     /// Lets Basalt run until all the work is done, and requires that every promise held and no process crashed.
     pub(crate) async fn close(self) -> Outcome {
         self.close_keeping_logs().await.0
+    }
+
+    /// Closes, and requires that the whole vault is at the address of `epoch`.
+    pub(crate) async fn close_with_every_coin_at(self, epoch: Epoch) {
+        let (outcome, _logs) = self.close_keeping_logs().await;
+        let coins = outcome.analysis.audit.history.unspent_but_connectors();
+        assert_eq!(BTreeSet::from_iter(coins.map(|coin| coin.epoch)), [epoch].into());
     }
 
     /// Closes, and has the independent checker judge the run as well.
