@@ -462,6 +462,10 @@ Nothing was lost. The device that was first in line did not know of the deposit,
 do so after every block. The backups look as each block arrives, when announcements are still being gathered, and then rest for 3.5 s or more, so they rarely looked in time. At real speed they all look within a minute. The likely cure is to
 look again when the gathering ends, and to have devices repeat their announcements. We found this during the final checks, and did not change the code that they had run on.
 
+**Sweeps can stall for minutes when 17 signers share two cores.** A coordinator signs four sweeps at a time, however slow the signers are. If those take longer than a round's 2 s, it begins them again,
+the other devices see no progress and step in with four each, and no round ends in time any more. Seals go on. At ea99a9a on two cores, the story with thousands of dust deposits failed in 6 of 8 runs,
+and still failed when we held Basalt still. The story about the reserve's floor failed in 2 of 13, because the stall outlasted an epoch.
+
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,
 above. At c755e43 that check failed `random-24689` in the same way, over 2,140 sats, while the independent checker passed it. Nothing
