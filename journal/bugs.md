@@ -366,6 +366,9 @@ Signers could pass the baton through the set in between, but that would only pro
 undone blocks, and ask that the baton was really buried with each earlier federation. Before, any deep reorg near the handover excused the wait. With the signers' wait removed, the new rule failed 16 of 100 seeds
 with deep reorgs and the old one 9, of which 7 were the same. `larkspur audit` sees no undone blocks, and still reports such a handover.
 
+**The oracle overlooked a burial that two reorgs undid.** In seed 328489 at 3fa6d1a, a handover had six confirmations when a deep reorg undid it, and a later reorg undid its parent. The oracle traced the baton through the undone blocks
+in the order of the reorgs, met the child first, and did not know it for a handover. It now traces the baton in any order, and its rule is the same. No guarantee was broken, and no money or answer was wrong.
+
 **The lab called right books wrong.** After a Basalt reorg a late deposit was swept to an address that the baton had already left, and so
 swept again. The second fee took 3,904 sats from its credit, as the rule says, and the independent checker agreed to the satoshi. The lab
 knew of only one sweep. Found by `random-204`. It now allows each further sweep its fee and no more.
@@ -465,6 +468,10 @@ look again when the gathering ends, and to have devices repeat their announcemen
 **Sweeps can stall for minutes when 17 signers share two cores.** A coordinator signs four sweeps at a time, however slow the signers are. If those take longer than a round's 2 s, it begins them again,
 the other devices see no progress and step in with four each, and no round ends in time any more. Seals go on. At ea99a9a on two cores, the story with thousands of dust deposits failed in 6 of 8 runs,
 and still failed when we held Basalt still. The story about the reserve's floor failed in 2 of 13, because the stall outlasted an epoch.
+
+**A device announces a deposit only once,** as seed 308595 at 3fa6d1a confirms, with no attacker. A device checks its known deposits again at each block, and then drops its own repeat as old news. One announced a payment of 14,834 sat
+during a partition, so the device that was first in line never heard of it. As a backup on a fast clock, it forwarded the payment itself only 80 blocks later, and the calm rightly failed. No money or answer was wrong.
+In a test at real speed with 15 devices, that forward came 79 s after the first block that followed the outage, where it should take under 22 s.
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,

@@ -17,7 +17,7 @@ pub struct Records {
     pub unfinished: Option<String>,
     /// Basalt's final chain, from height 0.
     pub basalt: Vec<Block>,
-    /// The transactions of each Basalt block that a reorg replaced after it was buried. Parents come first.
+    /// The transactions of each Basalt block that a reorg replaced after it was buried. Parents come first only within one reorg.
     pub unburied: Vec<Vec<Transaction>>,
     /// Basalt's market fee rate at the end, if it is known.
     pub market: Option<FeeRate>,
