@@ -2,6 +2,31 @@
 
 These are the results of the longest test runs, newest first. [docs/testing.md](../docs/testing.md) describes the tools.
 
+## The check at 3fa6d1a
+
+Commit **3fa6d1a**, checked by someone who wrote none of it. The lab and all 27 lines of the checker judged every run. The machines were virtual, and their speeds vary.
+
+| What | Result |
+|---|---|
+| 1,000 nodes on 37 machines in three sites 80 ms apart, at 30× speed, with seed 29001 | Passed. 11,707 withdrawals were paid once and in order, and all 1,076 deposits were credited, 538 of them by address. Two recycles left no UTXO behind but two connectors. |
+| The 36 fault scenarios with `--seed 2901`, and `random-29011` to `29018`, two at a time on 8 cores | 42 passed. **Two failed:** see 1 and 2. |
+| `random-29101` to `29104` with epochs of 100 blocks, and what that preset lacks: own estimates and mempools, a replaced device, and the three largest pools gone, with `accept_pace` | All passed. In each a new device held the baton, an election was void and members voted, but the run ended before another set took office. |
+
+The thousand ran on 36 machines of 4 cores, with Basalt and the clients on one of 8, and the probe questioned 60 of them. They carried the peak load for 520 blocks, with epochs of 250, 8,000 UTXOs, estimates off by 10%
+and mempools 10 s apart. The market went from 5 to 20 sat/vB and back, and Basalt undid two blocks. We paused one machine for 20 s and a site for 15 s, and split the network three times for 25 s, once in one direction only.
+The first leader's machine lost its power. Later all 36 did, for 8 s, with the first recycle's sweeps pending, and the probed nodes were ready 10 s after their restart at the latest.
+
+The signing wait had a median of 365 ms. Its maximum was 27 s, during a split that left no quorum. 88.7% of withdrawals were paid in the first block, and none waited more than four. Devices peaked at 129 MiB, and other nodes at 60.
+
+1. `credit-recovered` never resumed. Its one top-up paid the address that the halted nodes showed, and Basalt's next block mined it together with a handover that the reorg had undone. It then lay at a retired address,
+   where it does not count until it is swept, and halted nodes sweep nothing. That is the rule, and the runbook says to wait for six confirmations first, which the lab's operators do not. To test this reading we played the file with
+   that top-up earlier, and a second one later. The first again left the `deficit` unchanged, and signing resumed after the second. **An operator whose top-up is overtaken by a handover must pay twice.**
+   Both judges also complained of credits and of unpaid withdrawals, because the record of Larkspur ends at the halt, before the rewind. All 2,116 saved withdrawals were paid once, and what the lab called repeats were the probe's unsaved ones.
+2. `random-29011` did not finish. Four deposits by address waited for a paused Basalt, and then bid 4.1 sat/vB during a dip in a market that ended at 5. Basalt never mined them, and the lab waited for their forward until it gave up.
+   That was one block after a handover, so two UTXOs were at the old address, with their sweep in the mempool. The lab's depositors are at fault. All 5,281 withdrawals were paid.
+
+Neither run was played again as it stood, and no check was changed. We did not play `all-replaced` or `scenarios/fees`. No run lasted until a set was safe to forget, and the lab's clients never reclaim a deposit.
+
 ## The check at b78afbc
 
 Commit **b78afbc** has forwards, replaceable devices, recovery from a deep reorg, and the fixes from their reviews. The runs were on machines with 8 cores.
