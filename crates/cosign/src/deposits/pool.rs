@@ -41,6 +41,10 @@ impl Pool {
         self.own.extend(new.into_iter().map(|announcement| (announcement, true)));
     }
 
+    pub(crate) fn has_checked(&self, announcement: &Announcement) -> bool {
+        self.checked.contains_key(&announcement.deposit.outpoint)
+    }
+
     pub(crate) fn add(&mut self, from: Sender, announcements: Vec<Announcement>) {
         let is_new = |it: &Announcement| !self.checked.contains_key(&it.deposit.outpoint);
         self.from_peers.add(from, announcements.into_iter().filter(is_new));
