@@ -142,6 +142,8 @@ now leave 370 sat, which lets the fee output go home alone by aggregated keys. T
 **A handover could leave the reserve just under its floor.** The UTXOs that it carries could cost half of what lay above the floor, and so could its fee outputs, but its own first input was counted in
 neither. A test on real processes saw 249,242 sat against a floor of 250,000, in a run where it looked before the sweeps' change had come back. The handover's whole fee now counts. No money was at stake.
 
+**Sweeps stalled for minutes when 17 signers shared two cores,** with no attacker. A coordinator now [adapts how many it signs at once](coordination.md#how-many-sweeps-at-once).
+
 ## Deposits, forwards and rescans
 
 **The smallest late deposit paid for the whole sweep.** A claim never exceeds what its sweep delivers. When a sweep held only late
@@ -175,6 +177,9 @@ left no room for its real deposit, which an event stream would then have called 
 We had listed that as a delay of one block each time, but it cost the device nothing and had no end. In seeds 108137 and 112386 at 0a80918, deposits were still trickling in 100 s into the calm. In 102917, 108479
 and 114465, small ones arrived alone at old addresses, where they needed a handover's dust budget. A coordinator now replaces such a forward if it can carry twice as many deposits. A small UTXO that
 reaches an old address alone can still wait for the next handover.
+
+**A device announced a deposit that it watched only once.** It checks its known deposits again at each block, and then dropped its own repeat as old news. A coordinator that had restarted or been cut off never heard of the deposit,
+which then waited for a backup: 79 s at real speed, and over 80 blocks in seeds 308595 and 338351 at 3fa6d1a. Nothing was lost. A device now repeats its announcements after every block, as other nodes do.
 
 ## Stale answers
 
@@ -429,6 +434,7 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 - Up to four hostile devices that lead slowly cost about 3 s, or a minute if they lie about their progress. One that seats a set before its address is derived costs about 1 s an epoch.
 - A signer that spoils a payout's MuSig2 session costs up to 1 s, and is then left out for 120 Larkspur blocks. Spoiled sweeps cost 2 s each, and 30 s before the script is used.
 - If a stranger pays an elected set's address before the baton arrives, each node fetches those blocks again at the handover.
+- If the first coordinator withholds a forward, a backup makes it within a minute. On a clock so fast that Basalt's blocks come every second or two, that can take dozens of blocks.
 - A flood of direct messages can keep a reconnecting member waiting for minutes.
 - With the reserve at its floor, or within a few fees of it, a handover takes few UTXOs along or none. The next withdrawal may then wait for a sweep, which took two more blocks in a test.
 
@@ -459,19 +465,6 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 - Basalt keeps no trace of a lost branch, so a later node or auditor takes the seal's word that an undone credit was once real. Old keys of both layers can therefore add advances, up to the reserve, to a false history.
 
 ## Still open
-
-**On a very fast clock, a deposit can wait long for a backup coordinator** (seed 338351 at 3fa6d1a, with a Basalt block every 1.5 s). A forward paid 25.9 sat/vB in a market of 26, and one of its deposits was still waiting after 80 blocks.
-Nothing was lost. The device that was first in line did not know of the deposit, and so never replaced the forward. It was hostile, but it had also restarted, and by our reading a device announces a deposit that it watches only once, where other nodes
-do so after every block. The backups look as each block arrives, when announcements are still being gathered, and then rest for 3.5 s or more, so they rarely looked in time. At real speed they all look within a minute. The likely cure is to
-look again when the gathering ends, and to have devices repeat their announcements. We found this during the final checks, and did not change the code that they had run on.
-
-**Sweeps can stall for minutes when 17 signers share two cores.** A coordinator signs four sweeps at a time, however slow the signers are. If those take longer than a round's 2 s, it begins them again,
-the other devices see no progress and step in with four each, and no round ends in time any more. Seals go on. At ea99a9a on two cores, the story with thousands of dust deposits failed in 6 of 8 runs,
-and still failed when we held Basalt still. The story about the reserve's floor failed in 2 of 13, because the stall outlasted an epoch.
-
-**A device announces a deposit only once,** as seed 308595 at 3fa6d1a confirms, with no attacker. A device checks its known deposits again at each block, and then drops its own repeat as old news. One announced a payment of 14,834 sat
-during a partition, so the device that was first in line never heard of it. As a backup on a fast clock, it forwarded the payment itself only 80 blocks later, and the calm rightly failed. No money or answer was wrong.
-In a test at real speed with 15 devices, that forward came 79 s after the first block that followed the outage, where it should take under 22 s.
 
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,

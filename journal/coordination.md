@@ -79,6 +79,15 @@ and steps in only for an address whose count has not fallen.
 We also tried running the threads that sign sweeps at a lower priority. In the hard hour on 8 cores the p99 signing wait was 529 ms against 765 and 1,195 ms, but the median, which sweeps cannot
 affect, differed as much between the machines. We left it out, until [a better measurement](signing-wait.md#the-slowest-1-with-aggregate-keys) showed the gain.
 
+## How many sweeps at once
+
+A coordinator signed four sweeps at a time, however slow the signers were. We saw what that does only when we ran the tests on two cores. Four sweeps of 99 inputs took longer than a round's 2 s, so the coordinator began them again. The
+backups saw no progress and stepped in with four each, and then no round ended in time. Seals went on, but almost nothing was swept for minutes. At ea99a9a the test with thousands of dust deposits failed in 6 of 8 runs, with 100 to 218 takeovers in each failure.
+We first suspected the fast clock, but it failed just the same with Basalt held still.
+
+A longer round would only move the point of collapse, and would give stallers longer too. One sweep at a time would be safe, but leaves distant signers idle between round trips. We built neither. A coordinator now starts with one sweep, adds another
+each time that one is signed within half a round, up to four, and halves the extra ones after a slow or failed one. With that, the same test passed 8 of 8 runs on two cores.
+
 ## Recipients who spend at once
 
 With estimates 10% apart, mempools 10 s apart and 2% of recipients spending their payment while it was unconfirmed, only 31% of withdrawals were paid in the first block at first.
