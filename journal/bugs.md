@@ -409,7 +409,7 @@ reason that the node had reported. It now reads the reason, and still accepts on
 
 **Two fuzz oracles had fallen behind the rules,** and failed within minutes at 3fa6d1a. The policy's priced the whole allowance at the market fee rate, where the rule says the top of the band. It now states the rule exactly, which is
 stricter whenever fewer than four blocks have passed. The books' did not expect thieves with both layers' keys to pay out more than was ever credited, which the books cannot tell from an advance. It now accounts for that amount
-exactly, and has lost its exception for the debt.
+exactly, and has lost its exception for the debt. After 2.4 million more inputs it failed again, because it charged the deposit fee to a forward, whose memo names amounts after the fee.
 
 **The test of a private fork failed in about one run in eight on real processes, through no fault of the system.** In the nine failures that we examined, the fork was either refused or never sealed. The attack itself
 depended on timing: its devices allow each other half a second to sign, which a busy machine does not give them, and a miner with half the hashrate could win a public election first. Resending

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
-use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{Setup, account, recipient};
 use chain::{Credit, Genesis};
@@ -44,7 +44,7 @@ static START: LazyLock<(Genesis, Vec<Vault>, Sheet)> = LazyLock::new(|| {
         made: Vec::new(),
         credits: Vec::new(),
         debited: 0,
-        vault_has_spent: false,
+        by_signers: BTreeSet::new(),
         named: genesis.first_vault().iter().map(|vault| vault.script_pubkey().into()).collect(),
         sweeps: Vec::new(),
     };
@@ -91,7 +91,8 @@ struct Sheet {
     credits: Vec<Credit>,
     /// What payouts have taken off the debt.
     debited: u64,
-    vault_has_spent: bool,
+    /// The transactions that spend from the vault.
+    by_signers: BTreeSet<Txid>,
     /// The scripts that the baton has had or has named, by our own reading.
     named: BTreeSet<ScriptBuf>,
     /// The output of each transaction that has only one, and the scripts that it spent from.
@@ -200,7 +201,7 @@ impl Sheet {
         let is_ours = |script: &ScriptBuf| {
             self.named.contains(script) || START.1.iter().any(|vault| vault.script_pubkey() == &**script)
         };
-        self.vault_has_spent |= sources.iter().any(is_ours);
+        self.by_signers.extend(sources.iter().any(is_ours).then_some(tx.txid));
         if tx.outputs.len() == 1 {
             self.sweeps.push((OutPoint::new(tx.txid, 0), sources));
         }
@@ -236,7 +237,10 @@ impl Sheet {
             balance.owed + balance.uncredited + balance.fee_outputs + balance.reserve
         );
         let opening = START.2.books.balance_at(vaults, Sats::ZERO);
-        assert!(self.vault_has_spent || balance.reserve >= opening.reserve, "strangers drew on the reserve");
+        assert!(
+            !self.by_signers.is_empty() || balance.reserve >= opening.reserve,
+            "strangers drew on the reserve"
+        );
 
         let baton = self.books.baton();
         assert!(
@@ -266,7 +270,10 @@ impl Sheet {
             let is_new = deposits.insert((credit.deposit, credit.account));
             assert!(credit.number == number && is_new, "credited once, in order");
             let drawn = drawn.entry(credit.deposit).or_default();
-            *drawn += credit.amount + genesis.params.opening_deposit_fee;
+            // A forward has taken its fee before it names the amounts.
+            let is_forward = self.by_signers.contains(&credit.deposit.txid);
+            *drawn +=
+                credit.amount + if is_forward { Sats::ZERO } else { genesis.params.opening_deposit_fee };
             let covers = |(coin, paid): &(_, TxOut)| {
                 *coin == credit.deposit
                     && self.named.contains(&paid.script_pubkey)
