@@ -408,7 +408,7 @@ documents say. The runbook asks for a top-up, but the simulated operators paid o
 reason that the node had reported. It now reads the reason, and still accepts only an undone credit after a deep reorg.
 
 **Two fuzz oracles had fallen behind the rules,** and failed within minutes at 3fa6d1a. The policy's priced the whole allowance at the market fee rate, where the rule says the top of the band. It now states the rule exactly, which is
-stricter whenever fewer than four blocks have passed. The books' did not expect thieves with both layers' keys to pay out more than was ever credited, which the books cannot tell from an advance. It now accounts for that amount
+stricter whenever fewer than three blocks have passed. The books' did not expect thieves with both layers' keys to pay out more than was ever credited, which the books cannot tell from an advance. It now accounts for that amount
 exactly, and has lost its exception for the debt. After 2.4 million more inputs it failed again, because it charged the deposit fee to a forward, whose memo names amounts after the fee.
 
 **The test of a private fork failed in about one run in eight on real processes, through no fault of the system.** In the nine failures that we examined, the fork was either refused or never sealed. The attack itself
