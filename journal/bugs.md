@@ -179,7 +179,8 @@ and 114465, small ones arrived alone at old addresses, where they needed a hando
 reaches an old address alone can still wait for the next handover.
 
 **A device announced a deposit that it watched only once.** It checks its known deposits again at each block, and then dropped its own repeat as old news. A coordinator that had restarted or been cut off never heard of the deposit,
-which then waited for a backup: 79 s at real speed, and over 80 blocks in seeds 308595 and 338351 at 3fa6d1a. Nothing was lost. A device now repeats its announcements after every block, as other nodes do.
+which then waited for a backup: 79 s at real speed, and over 80 blocks in seeds 308595 and 338351 at 3fa6d1a. Nothing was lost. Our first fix repeated only the deposits that a device watches itself, and a review found that other devices did not relay those. A device now passes on
+whatever it has checked again, which deleted a flag.
 
 ## Stale answers
 

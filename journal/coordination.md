@@ -86,7 +86,7 @@ backups saw no progress and stepped in with four each, and then no round ended i
 We first suspected the fast clock, but it failed just the same with Basalt held still.
 
 A longer round would only move the point of collapse, and would give stallers longer too. One sweep at a time would be safe, but leaves distant signers idle between round trips. We built neither. A coordinator now starts with one sweep, adds another
-each time that one is signed within half a round, up to four, and halves the extra ones after a slow or failed one. With that, the same test passed 8 of 8 runs on two cores.
+each time that one is signed within half a round, up to four, and halves the extra ones after a slow or failed one. A first version, which did not yet react to a failed sweep, passed the same test 8 of 8 times on two cores.
 
 A review found what that cost. Each Basalt block starts the pass afresh, so with a block every 1.5 s a hung set at the head of the queue was the only one ever asked. Another set's UTXOs still waited after 100 blocks, where four
 slots had swept them at once. A set whose turn a block cuts short now goes last until it signs something. One signer that answers just within each round can still keep the window at one: 14 sweeps then took 55 s, against 17 s with four slots.

@@ -4,7 +4,7 @@
 //! that found the deposit repeats it after every block until it is forwarded, so an announcement can be lost without harm.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use primitives::Epoch;
@@ -24,11 +24,11 @@ const MAX_ASKED: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Pool {
-    /// What this node has itself seen on Basalt, which is checked first. Each has whether it is news, which is passed on if it is true.
-    own: BTreeMap<Announcement, bool>,
+    /// What this node has itself seen on Basalt, which is checked first.
+    own: BTreeSet<Announcement>,
     from_peers: Unchecked,
     /// What Basalt has been asked about. It is emptied if the answer would be out of date.
-    asked: Option<BTreeMap<Announcement, bool>>,
+    asked: Option<BTreeSet<Announcement>>,
     /// What is unspent as of the newest block, with its confirmations.
     checked: BTreeMap<OutPoint, (Announcement, u32)>,
 }
@@ -38,11 +38,7 @@ impl Pool {
         let is_new = |it: &Announcement| !self.checked.contains_key(&it.deposit.outpoint);
         let room = (2 * MAX_POOLED).saturating_sub(self.own.len());
         let new: Vec<_> = announcements.into_iter().filter(is_new).take(room).collect();
-        self.own.extend(new.into_iter().map(|announcement| (announcement, true)));
-    }
-
-    pub(crate) fn has_checked(&self, announcement: &Announcement) -> bool {
-        self.checked.contains_key(&announcement.deposit.outpoint)
+        self.own.extend(new);
     }
 
     pub(crate) fn add(&mut self, from: Sender, announcements: Vec<Announcement>) {
@@ -50,10 +46,11 @@ impl Pool {
         self.from_peers.add(from, announcements.into_iter().filter(is_new));
     }
 
-    /// A new block may have spent any deposit. A coordinator checks them all again, and other nodes wait to hear of them again.
+    /// A new block may have spent any deposit. A coordinator checks them all again and passes them on, since another may have
+    /// restarted. Other nodes wait to hear of them again.
     pub(crate) fn block_connected(&mut self, is_coordinator: bool) {
         let known = std::mem::take(&mut self.checked).into_values().filter(|_| is_coordinator);
-        self.own.extend(known.map(|(announcement, _)| (announcement, false)));
+        self.own.extend(known.map(|(announcement, _)| announcement));
         self.own.extend(self.asked.iter_mut().flat_map(std::mem::take));
     }
 
@@ -64,18 +61,18 @@ impl Pool {
         }
         // Several peers announce the same deposit, and the first of them may have been answered by now.
         let news = std::iter::from_fn(|| self.from_peers.pop());
-        let news = news.filter(|it| !self.checked.contains_key(&it.deposit.outpoint)).map(|it| (it, true));
+        let news = news.filter(|it| !self.checked.contains_key(&it.deposit.outpoint));
         let next =
-            BTreeMap::from_iter(std::iter::from_fn(|| self.own.pop_first()).chain(news).take(MAX_ASKED));
+            BTreeSet::from_iter(std::iter::from_fn(|| self.own.pop_first()).chain(news).take(MAX_ASKED));
         self.asked = Some(next).filter(|next| !next.is_empty());
-        Some(Request::Outputs(self.asked.as_ref()?.keys().map(|it| it.deposit.outpoint).collect()))
+        Some(Request::Outputs(self.asked.as_ref()?.iter().map(|it| it.deposit.outpoint).collect()))
     }
 
     /// Takes Basalt's answer, and returns the announcements to pass on.
     pub(crate) fn handle_outputs(&mut self, view: Option<&View>, unspent: &[Utxo]) -> Vec<Announcement> {
         let unspent: BTreeMap<_, _> = unspent.iter().map(|utxo| (utxo.outpoint, utxo)).collect();
         let mut confirmed = Vec::new();
-        for (announcement, is_news) in self.asked.take().unwrap_or_default() {
+        for announcement in self.asked.take().unwrap_or_default() {
             let Announcement { epoch, deposit } = announcement;
             if let Some(utxo) = unspent.get(&deposit.outpoint)
                 && !self.checked.contains_key(&deposit.outpoint)
@@ -84,7 +81,7 @@ impl Pool {
                 && utxo.output == deposit.address(vault).output(deposit.amount)
             {
                 self.checked.insert(deposit.outpoint, (announcement, utxo.confirmations));
-                confirmed.extend(is_news.then_some(announcement));
+                confirmed.push(announcement);
             }
         }
         for dropped in by_priority(self.checked.values().map(|&(it, _)| it)).iter().skip(MAX_POOLED) {
