@@ -38,7 +38,7 @@ pub struct Coin {
 
 impl Coin {
     /// Whether signers made it for their forwards, so that it stays behind after a recycle.
-    fn is_connector(&self) -> bool {
+    pub fn is_connector(&self) -> bool {
         self.is_from_signers && self.value == CONNECTOR
     }
 }

@@ -44,6 +44,8 @@ impl Recycle {
         // Deposits go to the old address until the handover is mined, so the coins are counted then.
         let counted = handover.unwrap_or(BasaltHeight::MAX);
         let old = history.coins.values().filter(|coin| coin.epoch < epoch && coin.made <= counted);
+        // A connector is meant to stay for seven epochs, so it is no part of a recycle.
+        let old = old.filter(|coin| !coin.is_connector());
         let old = old.map(|coin| (history.spender(coin).map(|spend| spend.height), coin.value));
         let (mut moved, left): (Vec<_>, Vec<_>) = old
             .filter(|(spent, _)| spent.is_none_or(|spent| spent >= counted))
