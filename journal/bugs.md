@@ -467,6 +467,11 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 
 ## Still open
 
+**Two runs of the lab failed at 3fa6d1a through its own clients** ([long-runs.md](long-runs.md#the-check-at-3fa6d1a)). In `credit-recovered` its operators top up without waiting as the runbook says, and a handover can overtake the payment.
+In `random-29011` its depositors bid too little after Basalt had been paused. Neither is fixed.
+
+**`random-faults` lacks some events.** It never replaces a device, changes the hashrate, votes or reorganizes Basalt six deep, and the campaign gives it no separate estimates. The simulation does all of those.
+
 **At c755e43 the lab exited with 1 in one run of `random-203`, and we cannot say why.** Its files were overwritten. The seed has since
 passed 75 times at that commit and 28 times at 72ae076. The likeliest cause is the lab's old check of a deposit that is swept twice,
 above. At c755e43 that check failed `random-24689` in the same way, over 2,140 sats, while the independent checker passed it. Nothing
