@@ -11,7 +11,7 @@ Commit **3fa6d1a**, checked by someone who wrote none of it. The lab and all 27 
 | 1,000 nodes on 37 machines in three sites 80 ms apart, at 30× speed, with seed 29001 | Passed. 11,707 withdrawals were paid once and in order, and all 1,076 deposits were credited, 538 of them by address. Two recycles left no UTXO behind but two connectors. |
 | The 36 fault scenarios with `--seed 2901`, and `random-29011` to `29018`, two at a time on 8 cores | 42 passed. **Two failed:** see 1 and 2. |
 | Simulation, 48,905 seeds from 300,000 up. Some 330 more, mostly long ones, were stopped unfinished. | **Three failed,** with no wrong payment or credit: 308595 and 338351 showed a late forward, and 328489 a fault of the oracle ([bugs.md](bugs.md)). |
-| Fuzzing, 31.7 million inputs over 11 targets | No panic or hang in the system. **Two targets' oracles failed** and were corrected, one of them twice ([bugs.md](bugs.md#faults-in-the-tests-themselves)). |
+| Fuzzing, 31.7 million inputs over 11 targets | No panic or hang in the system. **Two targets' oracles failed** and were corrected, one of them twice ([bugs.md](bugs.md#faults-in-the-tests-themselves)). At 570e57b, 31.2 million more inputs all passed. |
 | The model with five devices: 7,188,341 states, 2,493,633 with a liar, and 1,440,974 with a replaced device and one payout | Every promise held. With a replaced device and a liar together it breaks, as the threat model says. |
 | The tests in shards on two cores each, at ea99a9a | 1,102 passed. **Two failed,** because [sweeps stalled](coordination.md#how-many-sweeps-at-once). |
 | `random-29101` to `29104` with epochs of 100 blocks, and what that preset lacks: own estimates and mempools, a replaced device, and the three largest pools gone, with `accept_pace` | All passed. In each a new device held the baton, an election was void and members voted, but the run ended before another set took office. |
