@@ -413,7 +413,7 @@ stricter whenever fewer than three blocks have passed. The books' did not expect
 exactly, and has lost its exception for the debt. After 2.4 million more inputs it failed again, because it charged the deposit fee to a forward, whose memo names amounts after the fee.
 
 **A test demanded that three hostile retired devices of four sweep their own address.** That held by luck until a change of timing left a fee output of 1,210 sat there. Every payment must still be made while they are hostile, in the same
-time, and every old address must be empty once they are honest again.
+time, and every address with an honest quorum swept. The others must be empty once those devices are honest again.
 
 **The test of a private fork failed in about one run in eight on real processes, through no fault of the system.** In the nine failures that we examined, the fork was either refused or never sealed. The attack itself
 depended on timing: its devices allow each other half a second to sign, which a busy machine does not give them, and a miner with half the hashrate could win a public election first. Resending
