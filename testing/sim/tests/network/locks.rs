@@ -2,8 +2,8 @@
 
 use chain::testing::producer;
 use chain::{Block, Body, Hashrate, Header, Request};
-use primitives::{BlockId, Millis, SecretKey, Slot};
-use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+use primitives::{BlockId, Millis, Sats, SecretKey, Slot};
+use sim::{Cluster, FederationSize, HostId, LinkConditions, Topology, Trial};
 
 use crate::{busy_network, chain, run_until, seconds};
 
@@ -121,4 +121,61 @@ fn a_miner_cannot_make_signers_drop_the_block_that_an_emergency_payout_relies_on
     });
 
     assert_that_payments_go_on_from(block, trial);
+}
+
+/// Two rounds of one seal are cut short, with a fork between them, and the only device that saw the second polka dies for good.
+#[test]
+fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
+    let topology = Topology { epoch_blocks: 10_000, emergency_delay_blocks: 60, ..Topology::default() };
+    let mut trial = Trial::new(topology, 0);
+    trial.takes_deposits = false;
+    trial.work_for(seconds(10)).unwrap();
+    trial.finish().unwrap();
+    let cluster = &mut trial.cluster;
+    cluster.hosts().for_each(|host| cluster.connect_to_all(host));
+    cluster.run_for(seconds(2));
+    let lock = |cluster: &Cluster, host| cluster.replica(host)?.lock();
+    let (devices, loner) = (Vec::from_iter(cluster.devices()), cluster.producers().last().unwrap());
+    let locked = |cluster: &Cluster| -> Vec<_> {
+        let is_open = |block: BlockId| block.height > chain(cluster, loner).sealed().height;
+        cluster.devices().filter(|&host| lock(cluster, host).is_some_and(is_open)).collect()
+    };
+    // The power fails as the first device locks.
+    let cut_round_short = |cluster: &mut Cluster| {
+        run_until(cluster, |cluster| !locked(cluster).is_empty());
+        let &[first] = &locked(cluster)[..] else { panic!("two devices locked in one millisecond") };
+        devices.iter().filter(|&&host| host != first).for_each(|&host| cluster.crash(host));
+        (first, lock(cluster, first).unwrap())
+    };
+
+    cluster.set_conditions(LinkConditions { delay: Millis(40), ..LinkConditions::FAIR });
+    devices.iter().for_each(|&host| cluster.pause(host));
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    cluster.run_for(seconds(8));
+    devices.iter().for_each(|&host| cluster.resume(host));
+    run_until(cluster, |cluster| locked(cluster).is_empty());
+    let (survivor, first_block) = cut_round_short(cluster);
+    cluster.crash(survivor);
+
+    let members: Vec<_> = cluster.producers().filter(|&host| host != loner).collect();
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    run_until(cluster, |cluster| {
+        members.iter().all(|&host| !chain(cluster, host).on_best_chain(first_block))
+    });
+    devices.iter().filter(|&&host| host != survivor).for_each(|&host| cluster.start(host));
+    let (dead, _) = cut_round_short(cluster);
+    cluster.run_for(seconds(5));
+    cluster.crash(dead);
+
+    let second_survivor = devices.iter().copied().find(|host| ![survivor, dead].contains(host)).unwrap();
+    [survivor, second_survivor].into_iter().for_each(|host| cluster.start(host));
+    let deadline = chain(cluster, survivor).office().signers.deadline().0;
+    while cluster.ledger().height() < deadline {
+        cluster.run_for(seconds(1));
+    }
+    trial.users.withdraw(cluster, loner, 0, Sats(50_000)).unwrap();
+    trial.finish().unwrap();
 }
