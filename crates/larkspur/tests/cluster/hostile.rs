@@ -132,8 +132,8 @@ async fn hostile_coordinators_and_two_fifths_of_the_weight_stop_neither_payouts_
     assert_fees_are_within_the_bound(&stage.close().await);
 }
 
-/// The bound of `docs/security.md`: the top of the band on what had to be sent, and on one empty payout a seal, and each
-/// payout's allowance at the market fee rate.
+/// The bound of `docs/security.md`: the top of the band on what had to be sent, on one empty payout a seal, and on each
+/// payout's allowance.
 fn assert_fees_are_within_the_bound(Outcome { analysis, .. }: &Outcome) {
     let (history, outcomes) = (&analysis.audit.history, &analysis.outcomes);
     let top_of_band = FeeRate::from_sat_per_kvb((OPENING_MARKET_RATE * 1_250.0) as u64 + 1_000);
@@ -158,7 +158,6 @@ fn assert_fees_are_within_the_bound(Outcome { analysis, .. }: &Outcome) {
         let blocks_without = (height - 1).saturating_sub(std::mem::replace(last, height));
         Some((25_250 * u64::from(blocks_without.min(4))).max(2_500))
     });
-    let market = FeeRate::from_sat_per_kvb((OPENING_MARKET_RATE * 1_000.0) as u64);
-    let bound = top_of_band.fee_for(allowed) + market.fee_for(VBytes(allowances.sum()));
+    let bound = top_of_band.fee_for(allowed + VBytes(allowances.sum()));
     assert!(fees <= bound, "{payouts} payouts for {causes} causes cost {fees} of {bound}");
 }
