@@ -145,7 +145,10 @@ async fn approve(
         let approval = operator.approve(proposal.as_ref()).await?;
         rows.push((
             "",
-            format!("This node now approves {}.", proposal.map_or("no change", |_| "this change")),
+            format!(
+                "This node now approves {}.",
+                proposal.map_or("no change", |_| "this change, until it restarts")
+            ),
         ));
         output.show(&approval, &rows)
     };
