@@ -52,7 +52,7 @@ pub struct VoidElection {
     /// The weight of all the voters.
     pub total: Weight,
     /// This node votes by itself at the first close from this time on, if it is void too and the node has no
-    /// `objection`. It is null if the node holds no voter's key, or if its operator has turned that off.
+    /// `objection`. It is null on the public port, if the node holds no voter's key, or if its operator has turned that off.
     pub self_vote_ms: Option<Millis>,
     /// Why this node did not vote at the last close, although that time had come.
     pub objection: Option<String>,

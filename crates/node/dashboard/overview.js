@@ -222,7 +222,7 @@ function voidElection({ election_rates: { closed }, void: { since, voters, voted
   const wait = Math.ceil((self_vote_ms - now_ms) / 1000);
   const ownVote =
     self_vote_ms === null
-      ? "This node casts no vote by itself."
+      ? "This node casts no vote by itself, or says so only on its operator's port."
       : objection
         ? `This node did not vote by itself at the last close, because ${objection}.`
         : wait > 0

@@ -1,7 +1,7 @@
 //! A node says what it is, and a device that is missing is known by its name.
 
 use api::{Client, RoleKind, SyncState};
-use primitives::Bech32Key;
+use primitives::{Bech32Key, Weight};
 use reqwest::Method;
 
 use crate::http::call;
@@ -91,4 +91,20 @@ async fn missing_devices_are_named_even_below_quorum_and_a_member_never_is() {
 
     ["device-3", "device-4"].into_iter().for_each(|node| network.kill(node));
     metrics_show(&network, "device-1", &[&live(2, 1), &live(3, 0), &live(4, 0)]).await;
+}
+
+#[tokio::test]
+async fn a_members_public_port_does_not_give_away_which_member_it_is() {
+    let mut network = Network::running().await;
+    let member = network.client("producer-3");
+    // Without these there is no seal, so a node that is no device hears of no member.
+    ["producer-1", "producer-2"].into_iter().for_each(|node| network.kill(node));
+
+    let has_no_quorum = |it: &api::Layer| it.live < it.needed;
+    let members =
+        until("the seals are old", async || Some(member.signers().await.ok()?.members).filter(has_no_quorum));
+    let members = members.await;
+
+    let live = Vec::from_iter(members.signers.iter().filter(|it| it.live).map(|it| it.key));
+    assert_eq!(members.live, Weight(0), "it lists {live:?}, and its key is {:?}", network.key("producer-3"));
 }

@@ -91,6 +91,8 @@ pub(super) async fn read_status(node: &Handle) -> Result<Status> {
 /// be known by its silence.
 pub(super) async fn read_public_status(node: &Handle) -> Result<Status> {
     let mut status = read_status(node).await?;
-    status.role.take_if(|role| role.kind != RoleKind::Device);
+    if status.role.take_if(|role| role.kind != RoleKind::Device).is_some() {
+        status.costly_payouts.clear();
+    }
     Ok(status)
 }
