@@ -25,6 +25,17 @@ struct Tip {
     hash: BlockHash,
     #[serde(alias = "blocks")]
     height: BasaltHeight,
+    /// Only `getblockchaininfo` has this and the next. A node asks that first, and again after any failure.
+    #[serde(default)]
+    initialblockdownload: bool,
+    headers: Option<BasaltHeight>,
+}
+
+impl Tip {
+    /// A server that is one block behind its headers is only downloading the newest.
+    fn is_syncing(&self) -> bool {
+        self.initialblockdownload || self.headers > Some(self.height.plus(1))
+    }
 }
 
 pub(super) async fn fetch(
@@ -40,6 +51,9 @@ pub(super) async fn fetch(
     // The tip is read first. The other way round, a block that came in between would look like a reorg.
     let [tip, hash] = rpc.calls([tip, ("getblockhash", json!([height]))]).await?;
     let tip: Tip = tip.parse()?;
+    if tip.is_syncing() {
+        return Err(Error::Syncing(tip.height));
+    }
     let hash = match hash.parse() {
         Err(Error::Refused { code: OUT_OF_RANGE, .. }) => return Ok(Fetched::NoneYet { tip: tip.hash }),
         hash => hash?,

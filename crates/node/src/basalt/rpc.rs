@@ -32,6 +32,9 @@ pub enum Error {
         /// The reason.
         message: String,
     },
+    /// The server says itself that its tip is not the chain's.
+    #[error("the Basalt server is still syncing, and is at height {0}")]
+    Syncing(primitives::BasaltHeight),
     /// The answer is not what Bitcoin Core would send.
     #[error("unexpected answer from Basalt: {0}")]
     Unexpected(String),

@@ -143,3 +143,20 @@ async fn an_outage_is_an_answer_that_does_not_give_away_the_password() {
     assert!(matches!(fetch(&client, 1, None).await, Fetched::Unreachable));
     assert!(!broadcast(&client, &spend(OutPoint::null(), 1)).await.unwrap_err().contains("hunter2"));
 }
+
+#[tokio::test]
+async fn a_server_that_says_it_is_still_syncing_confirms_no_tip() {
+    for (initial, headers, confirms) in [(false, 5, true), (true, 5, false), (false, 9, false)] {
+        let tip = "11".repeat(32);
+        let answers = serde_json::json!([
+            {"id": 0, "result": {"bestblockhash": tip, "blocks": 5, "headers": headers, "initialblockdownload": initial}},
+            {"id": 1, "error": {"code": -8, "message": "Block height out of range"}},
+        ]);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
+        let server = axum::Router::new().fallback(async move || answers.to_string());
+        tokio::spawn(axum::serve(listener, server).into_future());
+
+        assert_eq!(matches!(fetch(&client, 6, None).await, Fetched::NoneYet { .. }), confirms);
+    }
+}
