@@ -110,6 +110,10 @@ fn a_genesis_that_no_network_could_run_from_says_why() {
     assert_eq!(broken(|g| g.params.committee_size = 21).to_string(), "`committee_size` must be from 1 to 20");
     assert!(matches!(broken(|g| g.params.epoch_blocks = 0), GenesisError::OutOfRange { .. }));
     assert_eq!(broken(|g| g.speed = 7_777_771).to_string(), "`speed` must be from 1 to 10000");
+    let apart = broken(|g| g.federation = chain::testing::federation(15, 11, 4));
+    assert_eq!(apart, GenesisError::QuorumsDoNotOverlap);
+    let too_large = broken(|g| g.params.committee_size = g.committee.len() - 1);
+    assert_eq!(too_large, GenesisError::FirstCommitteeTooLarge);
     assert_eq!(broken(|g| g.rigs.clear()), GenesisError::NoProducers);
     assert_eq!(broken(|g| g.advertised.push(device(0).key())), GenesisError::IneligibleKey(device(0).key()));
     assert_eq!(broken(|g| g.accounts.push(g.accounts[0])), GenesisError::DuplicateAccount(account(0).key()));

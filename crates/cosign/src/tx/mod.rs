@@ -8,5 +8,6 @@ pub(crate) mod forward;
 pub(crate) mod payout;
 pub(crate) mod prices;
 pub(crate) mod refusal;
+pub(crate) mod settings;
 pub(crate) mod spend;
 pub(crate) mod sweep;

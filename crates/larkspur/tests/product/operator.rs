@@ -32,6 +32,33 @@ async fn anyone_with_the_plan_builds_the_same_genesis_and_neither_it_nor_a_key_i
 }
 
 #[tokio::test]
+async fn founders_and_nodes_refuse_a_network_that_could_fork_or_freeze() {
+    let network = Network::founded().await;
+    let shipped: toml::Table = toml::from_str(&network.read("network.toml")).unwrap();
+    for (table, setting, value) in [
+        ("federation", "emergency_threshold", 1),
+        ("params", "committee_size", 2),
+        ("params", "daily_fee_limit", 5),
+        ("params", "emergency_delay_blocks", 1),
+        ("params", "fee_cap", 0),
+        ("params", "max_tx_size", 300),
+        ("params", "max_cluster_size", 300),
+    ] {
+        let mut plan = shipped.clone();
+        plan[table].as_table_mut().unwrap().insert(setting.into(), value.into());
+        network.write("unsound.toml", &plan.to_string());
+        let refusal = network.run(&["genesis", "unsound.toml", "--out", "unsound"]).await.unwrap_err();
+        assert!(refusal.message.contains(&format!("`{setting}`")), "{refusal}");
+    }
+
+    let mut genesis: Value = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    genesis["params"]["daily_fee_limit"] = json!(5);
+    network.write("genesis.json", &genesis.to_string());
+    let (ran, text) = network.output(network.command(&["node", "--config", "device-1.toml"])).await;
+    assert!(!ran && text.contains("`daily_fee_limit` must be at least"), "{text}");
+}
+
+#[tokio::test]
 async fn genesis_says_when_the_reserve_could_not_evict_a_pin() {
     let network = Network::founded().await;
     let shipped = network.run(&["genesis", "network.toml", "--out", "shipped"]).await.unwrap();

@@ -84,6 +84,7 @@ fn a_bad_network_is_named_by_field() {
         ("producers", json!([0, 0]), "producers"),
         ("producers", json!([1, -1]), "producers[1]"),
         ("federation", json!({"n": 4, "m": 5}), "federation.m"),
+        ("federation", json!({"n": 5, "m": 3}), "federation.m"),
         ("epoch_blocks", json!(0), "epoch_blocks"),
     ] {
         let mut file = file(json!([]));

@@ -67,6 +67,12 @@ impl Scenario {
         require((2..=n).contains(&m), "federation.m", || {
             format!("must be 2 to {n}, since no single device may move anything")
         })?;
+        require(m + self.federation.emergency() > n, "federation.m", || {
+            format!(
+                "must be at least {}, or a seal and an emergency payout could have no device in common",
+                n / 2 + 1 + n % 2
+            )
+        })?;
         require((1..=10).contains(&self.basalt_limits), "basalt_limits", || "must be 1 to 10".into())?;
         self.fee_market.validate()?;
         require(self.min_rate_percent <= 100, "min_rate_percent", || "must be 0 to 100".into())?;

@@ -1,0 +1,58 @@
+//! Whether a network's settings leave room for its transactions. They cannot be changed once it has started.
+
+use chain::{BURIED_DEPTH, Genesis};
+use primitives::{FeeRate, VBytes};
+
+use super::fee_outputs::largest_input;
+
+/// Enough for a handover's own outputs, one payment and one fee output.
+const SMALL_PAYOUT_OUTPUTS: VBytes = VBytes(500);
+
+/// A setting under which the vault's funds would freeze, or would not have the full thresholds' protection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{name}` must be at least {least}, or {otherwise}")]
+pub struct SettingTooLow {
+    name: &'static str,
+    least: u64,
+    otherwise: &'static str,
+}
+
+/// Checks the settings of a network that is to hold money. Tests reach rare states quickly by going below these bounds.
+pub fn check_settings(genesis: &Genesis) -> Result<(), SettingTooLow> {
+    let params = &genesis.params;
+    // A large withdrawal needs the baton to take in other UTXOs, and the signers may have only the script left.
+    let small_payout = VBytes(2 * largest_input(genesis).0) + SMALL_PAYOUT_OUTPUTS;
+    // A deadline counts from a height that is buried already.
+    let epoch = params.epoch_blocks.saturating_mul(params.block_seconds);
+    let until_successor =
+        epoch.div_ceil(params.basalt_block_seconds.max(1)).saturating_add(BURIED_DEPTH.into());
+    let bounds = [
+        (
+            "fee_cap",
+            params.fee_cap.sat_per_kvb(),
+            FeeRate::from_sat_per_vb(1).sat_per_kvb(),
+            "Basalt would mine no payout",
+        ),
+        ("max_tx_size", params.max_tx_size.0, small_payout.0, "a payout may not fit"),
+        (
+            "max_cluster_size",
+            params.max_cluster_size.0,
+            params.max_tx_size.0,
+            "Basalt would not keep a full payout",
+        ),
+        (
+            "daily_fee_limit",
+            params.daily_fee_limit.0,
+            params.fee_cap.fee_for(small_payout).saturating_mul(2).0,
+            "its half for payouts could not pay for one at `fee_cap`; it is in satoshis",
+        ),
+        (
+            "emergency_delay_blocks",
+            params.emergency_delay_blocks.into(),
+            until_successor.saturating_add(1),
+            "every set would reach its deadline before the next is elected",
+        ),
+    ];
+    let too_low = bounds.into_iter().find(|(_, value, least, _)| value < least);
+    too_low.map_or(Ok(()), |(name, _, least, otherwise)| Err(SettingTooLow { name, least, otherwise }))
+}

@@ -1,0 +1,23 @@
+# Bug 14: genesis accepted quorums that need not overlap
+
+## How it showed
+
+With 3 of 5 devices and an emergency threshold of 2, a split that outlasted the deadline sealed one history on one side and paid another on the other. Nobody was hostile, and 8 of 11 nodes halted.
+
+## Cause
+
+A pledge stops a conflicting seal only if some device is in both quorums. Genesis checked only that the emergency threshold was the lower one.
+
+## Fix
+
+`Genesis::check`, which every node and `larkspur genesis` run, demands that the two thresholds add up to more than the number of devices. Any two seals then share a device too. A scenario with such a
+federation is refused as bad input, with the least threshold that would do.
+
+## Cost
+
+Federations such as 2 of 3 and 3 of 5 can no longer be founded, because they have no reduced threshold that is safe.
+
+## Tests
+
+Three tests in `testing/sim/tests/network/founding.rs` split such networks, and forked before the fix. A fourth shows that 11 and 8 of 15 keep one history.
+`founders_and_nodes_refuse_a_network_that_could_fork_or_freeze` runs the command.
