@@ -10,6 +10,7 @@ use store::StoreError;
 use crate::basalt;
 use crate::disk::DataDirError;
 use crate::keys::KeyFileError;
+use crate::run::DESCRIPTORS_NEEDED;
 
 /// Why a node did not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +40,11 @@ pub enum Error {
     /// A port cannot be bound.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
+    /// Strangers could use up the process's file descriptors.
+    #[error(
+        "this process may open only {0} files, and a node needs {DESCRIPTORS_NEEDED}; raise the hard limit (`ulimit -Hn`, or `LimitNOFILE`)"
+    )]
+    TooFewDescriptors(u64),
     /// Basalt's URL is invalid.
     #[error(transparent)]
     Basalt(#[from] basalt::Error),

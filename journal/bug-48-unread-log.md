@@ -1,0 +1,21 @@
+# Bug 48: a node hung while nobody read its log
+
+## How it showed
+
+When standard error was a pipe whose reader had stalled, the node stopped answering and signing once 64 KiB were waiting. A stranger could cause those lines.
+
+## Cause
+
+Every thread wrote its own log lines, and blocked in the write.
+
+## Fix
+
+One thread writes the log, from a queue of 4,096 lines. While the queue is full, lines are dropped, and the log later says how many. The reason why a node cannot run goes the same way, so a stalled reader delays its exit by five seconds at most.
+
+## Cost
+
+A node that is killed can lose the lines of its last moment.
+
+## Tests
+
+`a_node_goes_on_when_nobody_reads_its_log` in `crates/larkspur/tests/node/starved.rs` starts a node on a pipe that is already full.
