@@ -120,7 +120,9 @@ def main():
 
     control(do="pause")
     depth = rpc("gettxout", payment.txid().hex(), 1)["result"]["confirmations"]
-    control(do="mine", blocks=RECLAIM_AFTER - 1 - depth)
+    # Each block is synced to disk, so one call for them all could outlast its timeout on a busy machine.
+    for _ in range(RECLAIM_AFTER - 1 - depth):
+        control(do="mine", blocks=1)
     assert not is_accepted(), "it was reclaimed a block early"
     assert reaches(1, "not_forwarded")["problem"]["cause"] == "too_old"
     control(do="mine", blocks=1)
