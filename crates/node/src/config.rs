@@ -119,6 +119,8 @@ pub struct Api {
 pub struct Operator {
     /// Where to serve it.
     pub listen: SocketAddr,
+    /// The names by which it may be called, besides IP addresses and `localhost`.
+    pub hosts: Vec<String>,
 }
 
 /// A Basalt server that this node's operator trusts.
@@ -250,7 +252,7 @@ impl Default for Api {
 
 impl Default for Operator {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 7790).into() }
+        Self { listen: (Ipv4Addr::LOCALHOST, 7790).into(), hosts: Vec::new() }
     }
 }
 

@@ -124,7 +124,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
         p2p,
         api: Api { listen: free_port(), ..Api::default() },
         // This port serves every route, and has no rate limit.
-        operator: Operator { listen: api },
+        operator: Operator { listen: api, ..Operator::default() },
         basalt: Basalt { url: format!("http://{basalt}"), p2p: None },
         faults: Default::default(),
     }

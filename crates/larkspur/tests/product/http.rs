@@ -95,6 +95,23 @@ async fn a_node_that_is_cut_off_says_so_on_every_route_instead_of_answering_from
 }
 
 #[tokio::test]
+async fn a_refusal_says_how_far_the_node_is_as_every_answer_does() {
+    let (network, http) = (lone_node().await, reqwest::Client::builder().no_proxy().build().unwrap());
+    let get = |path| http.get(network.url("device-1") + path);
+    let ahead = get("/v1/status").header(api::SEEN_HEADER, "9999-0").send().await.unwrap();
+    let unreadable = get("/v1/withdrawals/first").send().await.unwrap();
+    let too_many = until("the client is limited", async || {
+        let answers = futures::future::join_all((0..4).map(|_| get("/v1/blocks?limit=1000").send())).await;
+        answers.into_iter().flatten().find(|it| it.status() == 429)
+    });
+
+    for (status, refusal) in [(503, ahead), (400, unreadable), (429, too_many.await)] {
+        assert_eq!(refusal.status(), status);
+        assert!(refusal.headers().contains_key(api::SEEN_HEADER), "{status}");
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_loses_basalt_still_records_requests_but_shows_no_books_and_no_deposit_address() {
     let mut network = Network::running().await;
     let (node, request) = (network.client("device-1"), signer(&network).await(0, recipient(), 1_000));

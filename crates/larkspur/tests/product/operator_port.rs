@@ -52,3 +52,24 @@ async fn the_public_port_has_none_of_the_operators_routes_and_a_real_node_has_no
         assert_eq!(refusal(Method::POST, url + "/test/fault").await, ErrorCode::NoSuchRoute);
     }
 }
+
+#[tokio::test]
+async fn a_web_page_that_points_its_domain_at_the_operators_port_is_refused() {
+    let mut network = lone_node().await;
+    network.kill(NODE);
+    network.configure(NODE, |config| config.operator.hosts.push("signer.internal".into()));
+    network.start(NODE);
+    network.until(NODE, "it is back", |_| true).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+
+    for (host, status) in [
+        ("evil.example:7790", 401),
+        ("localhost.evil.example", 401),
+        ("localhost:7790", 200),
+        ("[::1]:7790", 200),
+        ("Signer.internal", 200),
+    ] {
+        let call = http.get(network.operator_url(NODE) + "/v1/status").header("host", host);
+        assert_eq!(call.send().await.unwrap().status(), status, "{host}");
+    }
+}

@@ -6,6 +6,7 @@ mod cookie;
 mod cors;
 mod deposit_feed;
 mod error;
+mod host;
 mod index;
 mod limits;
 mod listener;
@@ -45,6 +46,7 @@ pub(crate) async fn serve(
     listeners: Listeners,
     node: Handle,
     config: config::Api,
+    operator_hosts: Vec<String>,
     cookie: Cookie,
     store: SharedStore,
 ) {
@@ -56,7 +58,8 @@ pub(crate) async fn serve(
 
     let node = Handle { calls: Handle::call_limit(), ..app.node.clone() };
     let unlimited = Arc::new(ClientRateLimits::new(None));
-    let operator = router(App { port: Port::Operator, node, ..app.clone() }, cookie, unlimited);
+    let operator = router(App { port: Port::Operator, node, ..app.clone() }, cookie, unlimited)
+        .layer(middleware::from_fn_with_state(operator_hosts.into(), host::require));
     tokio::join!(
         listener::accept(listeners.public, public, ConnectionLimiter::new(limits::limits(testing))),
         listener::accept(listeners.operator, operator, ConnectionLimiter::new(limits::OPERATOR_LIMITS)),
@@ -73,5 +76,6 @@ fn router(app: App, cookie: Cookie, rates: Arc<ClientRateLimits>) -> Router {
         .layer(middleware::from_fn(memory::charge))
         .layer(middleware::from_fn_with_state(rates, limits::admit))
         .layer(middleware::map_response(error::into_json_error))
+        .layer(middleware::map_response_with_state(app.node.seen.subscribe(), monotonic_reads::show))
         .with_state(app)
 }

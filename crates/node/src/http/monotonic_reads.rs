@@ -31,7 +31,11 @@ pub(super) async fn enforce(
             ));
         }
     }
-    let response = next.run(request).await;
+    Ok(next.run(request).await)
+}
+
+/// It is the outermost layer, so that a refusal has the header too.
+pub(super) async fn show(State(ours): State<watch::Receiver<Seen>>, response: Response) -> Response {
     let seen = ours.borrow().to_string();
-    Ok(([(SEEN_HEADER, seen)], response).into_response())
+    ([(SEEN_HEADER, seen)], response).into_response()
 }

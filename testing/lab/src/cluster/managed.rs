@@ -110,7 +110,7 @@ impl ManagedNode {
                 index: wiring.index,
                 ..Api::default()
             },
-            operator: Operator { listen: wiring.operator.listen },
+            operator: Operator { listen: wiring.operator.listen, ..Operator::default() },
             basalt: wiring.basalt,
             faults: wiring.faults,
         };
