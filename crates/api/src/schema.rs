@@ -71,6 +71,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_reference_of_null_is_no_reference() {
+        let request =
+            Request::sign(GenesisHash([7; 32]), &SecretKey::from_seed(b"account"), 0, chain::Action::Cancel);
+        let mut json = to_value(&request).unwrap();
+        json["reference"] = serde_json::Value::Null;
+
+        assert_eq!(from_value::<Request>(json).unwrap(), request);
+    }
+
+    #[test]
     fn the_documented_request_is_the_one_that_the_chain_reads() {
         let (network, secret) = (GenesisHash([7; 32]), SecretKey::from_seed(b"account"));
         for request in [

@@ -29,6 +29,11 @@ impl Reference {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+
+    /// Reads JSON's `null` as no reference, which is how many clients write an optional field.
+    pub(super) fn or_null<'de, D: serde::Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        <Option<Self> as Deserialize>::deserialize(json).map(Option::unwrap_or_default)
+    }
 }
 
 impl TryFrom<String> for Reference {

@@ -25,7 +25,7 @@ pub struct Request {
     /// What is asked.
     pub action: Action,
     /// The client's own name for it. It is part of the id.
-    #[serde(default, skip_serializing_if = "Reference::is_empty")]
+    #[serde(default, deserialize_with = "Reference::or_null", skip_serializing_if = "Reference::is_empty")]
     pub reference: Reference,
     /// The account's signature over the network, the request's [`id`](Self::id) and any maximum fee.
     pub signature: Signature,
