@@ -23,6 +23,7 @@ mod role;
 pub mod schema;
 mod search;
 mod seen;
+mod seen_so_far;
 mod signers;
 mod status;
 #[cfg(feature = "tls")]
@@ -49,12 +50,13 @@ pub use money::{
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use recovery::{AcceptLoss, Advance, Awaits, Recovery};
 pub use requests::{
-    Lookup, Outcome, Payment, RequestStatus, State, Submitted, Waiting, WaitingCause, WithdrawalStatus,
+    Lookup, Outcome, Payment, RequestQuery, RequestStatus, State, Submitted, Waiting, WaitingCause,
+    WithdrawalStatus,
 };
 pub use role::{HeldSeat, Role, RoleKind, Version};
 pub use search::{Entry, EntryKind, SearchQuery};
 pub use seen::{SEEN_HEADER, Seen};
-pub use signers::{Candidate, Committee, Election, Layer, Signer, Signers};
+pub use signers::{Candidate, Committee, CommitteesQuery, Election, Layer, Signer, Signers};
 pub use status::{
     Alarm, Bump, BumpCause, CostlyPayout, Counts, Delay, DelayCause, HistoryQuery, Sample, Status,
     StatusQuery, SyncState,

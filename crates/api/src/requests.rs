@@ -1,9 +1,10 @@
 //! Where a request is, and when a withdrawal will arrive.
 
 use bitcoin::{ScriptBuf, Txid};
+use chain::Reference;
 use primitives::{BasaltHeight, Height, Key, RequestId, Sats, Seq};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{Delay, Error};
 
@@ -45,6 +46,18 @@ pub enum Outcome {
 pub struct Lookup {
     /// At most 1,000.
     pub ids: Vec<RequestId>,
+}
+
+/// Names one of an account's requests. Give exactly one of the two.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RequestQuery {
+    /// Finds the account's first request with this reference.
+    #[param(value_type = Option<String>)]
+    pub reference: Option<Reference>,
+    /// Finds the request with this id.
+    #[param(value_type = Option<String>)]
+    pub id: Option<RequestId>,
 }
 
 /// Where a request is.

@@ -3,9 +3,18 @@
 use bitcoin::ScriptBuf;
 use primitives::{BasaltHeight, Epoch, Height, Key, Weight};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{ElectionRates, VoidElection};
+
+/// Which list of committees will do.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CommitteesQuery {
+    /// Lists those that the node knows although it is not ready, so the newest may be missing. Use it to find your old deposit
+    /// addresses, and never to choose one to pay.
+    pub even_if_behind: Option<bool>,
+}
 
 /// A committee that took office in a seal. It is final.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -24,6 +24,34 @@ fn script(hex: &str) -> ScriptBuf {
 }
 
 #[test]
+fn a_reference_finds_the_accounts_first_request_with_it_in_the_mempool_and_through_reorgs() {
+    let net = Network::default();
+    let (mut chain, rent) = (net.chain(), "rent".parse::<chain::Reference>().unwrap());
+    let named = |nonce, sats| {
+        let action = Action::Withdraw { script: recipient(0), amount: Sats(sats), max_fee: Sats::MAX };
+        Request::sign_with_reference(net.id(), &account(0), nonce, action, rent.clone())
+    };
+    let (origin, first, key) = (chain.tip_header(), named(0, 9_000), account(0).key());
+    let found = |chain: &Chain| [chain.request_named(key, &rent), chain.request_of(key, first.id())];
+    let both = [Some(first.clone()), Some(first.clone())];
+    chain.submit(first.clone()).unwrap();
+    assert_eq!(found(&chain), both);
+
+    net.grow(&mut chain, [0]);
+    let parent = chain.tip_header();
+    chain.submit(named(1, 8_000)).unwrap();
+    net.grow(&mut chain, [0]);
+    assert_eq!(found(&chain), both);
+    assert_eq!(chain.request_named(account(1).key(), &rent), None);
+    net.feed(&mut chain, &net.branch(&parent, run(1, 2)));
+    assert_eq!(found(&chain), both, "only the second was undone");
+
+    let rivals = net.block(&origin, 2, body([0, 1].map(|nonce| net.withdrawal(0, nonce, Sats(7_000)))));
+    net.feed(&mut chain, [&rivals].into_iter().chain(&net.branch(&rivals.header, run(2, 4))));
+    assert_eq!(found(&chain), [None, None]);
+}
+
+#[test]
 fn a_withdrawal_goes_from_pending_to_recorded_to_sealed() {
     let net = Network::default();
     let mut chain = net.chain();

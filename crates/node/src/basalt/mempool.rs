@@ -90,6 +90,11 @@ pub(super) async fn snapshot(
     Ok(MempoolSnapshot { urgent_rate: rate(&urgent)?, patient_rate: rate(&patient)?, payout, sweeps })
 }
 
+pub(super) async fn urgent_rate(rpc: &Rpc) -> Result<FeeRate, Error> {
+    let [estimate] = rpc.calls([("estimatesmartfee", [Param::Target(URGENT_TARGET)])]).await?;
+    rate(&estimate)
+}
+
 /// For each of `coins`, the transaction in the mempool that spends it.
 pub(super) async fn spenders(rpc: &Rpc, coins: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
     let [spends] = rpc.calls([spenders_of(coins)]).await?;

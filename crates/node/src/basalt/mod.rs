@@ -85,6 +85,11 @@ impl Client {
         deserialize_hex(&block.parse::<String>()?).map_err(Error::unexpected)
     }
 
+    /// The server's estimate of the fee rate that gets a transaction mined soon.
+    pub async fn market_rate(&self) -> Result<primitives::FeeRate, Error> {
+        mempool::urgent_rate(&self.rpc).await
+    }
+
     async fn snapshot(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<MempoolSnapshot, Error> {
         let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
         let known = pending().clone();

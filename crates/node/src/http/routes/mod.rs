@@ -43,6 +43,7 @@ fn v1(port: Port) -> (Router<App>, serde_json::Value) {
     let permits = Arc::new(Semaphore::new(LONG_ANSWERS_AT_ONCE));
     let long_answers = OpenApiRouter::new()
         .routes(routes!(requests::lookup))
+        .routes(routes!(requests::signed_request))
         .routes(routes!(requests::withdrawals))
         .routes(routes!(search::search))
         .routes(routes!(search::account_history))

@@ -1,15 +1,25 @@
 //! The index's results as the API shows them, newest first.
 
-use api::{Entry, EntryKind, Page, PageQuery, RequestStatus};
+use api::{Entry, EntryKind, ErrorCode, Page, PageQuery, RequestQuery, RequestStatus};
 use bitcoin::Txid;
-use chain::Action;
-use primitives::{Bech32Key, Height, Seq};
+use chain::{Action, Request};
+use primitives::{Bech32Key, Height, Key, Seq};
 
 use super::View;
 use super::queue::Queue;
+use crate::http::error::{HttpError, Result};
 use crate::http::index::{self, Index, Item, Term};
 
 impl View<'_> {
+    /// It reads the chain's own tables, so it needs no index.
+    pub(in crate::http) fn signed_request(&self, key: Key, query: RequestQuery) -> Result<Option<Request>> {
+        match (query.reference, query.id) {
+            (Some(reference), None) => Ok(self.chain.request_named(key, &reference)),
+            (None, Some(id)) => Ok(self.chain.request_of(key, id)),
+            _ => Err(HttpError::new(ErrorCode::Malformed, "give exactly one of `reference` and `id`")),
+        }
+    }
+
     /// Whether the index is complete, after one more step.
     pub(in crate::http) fn complete(&self, index: &Index) -> bool {
         index.step(self.chain, self.custody)
