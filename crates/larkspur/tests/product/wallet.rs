@@ -183,12 +183,13 @@ async fn a_waiting_withdrawal_that_is_repeated_with_a_higher_maximum_fee_is_repr
     answer(async || node.submit(&enough).await).await.unwrap();
     network.until("device-1", "it is recorded", |status| status.withdrawals.recorded == 2).await;
     assert_eq!(withdraw(&["--max-fee", "90000sat"]).await["id"], second["id"]);
+    wallet(&["status", second["id"].as_str().unwrap(), "--wait"]).await;
 
-    // `reprice` keeps the reference, and once it has seen a withdrawal through, the command means a new one.
+    // `reprice` keeps the reference, which still names that withdrawal after it is paid.
     let third = withdraw(&["--max-fee", "1sat", "--reference", "rent"]).await;
     let paid = wallet(&["reprice", third["id"].as_str().unwrap(), "--wait"]).await;
     assert_eq!((&paid["id"], &paid["withdrawal"]["reference"]), (&third["id"], &json!("rent")));
-    assert_eq!(withdraw(&["--reference", "rent", "--wait"]).await["withdrawal"]["seq"], 3);
+    assert_eq!(withdraw(&["--reference", "rent", "--wait"]).await["id"], third["id"]);
 }
 
 #[tokio::test]
@@ -244,6 +245,8 @@ async fn in_an_emergency_a_withdrawal_is_shown_as_pending_though_it_is_not_saved
     let status = network.until("device-1", "it is accepted", |status| status.withdrawals.accepted == 1).await;
     assert_eq!((status.withdrawals.saved, status.alarms[0].name.as_str()), (0, "emergency"));
     assert_eq!(network.run(&["wallet", "status", "0"]).await.unwrap()["state"], "pending");
+    let (_, said) = network.output(network.command(&["wallet", "status", "0"])).await;
+    assert!(said.contains("not saved"), "{said}");
 }
 
 #[tokio::test]

@@ -114,6 +114,15 @@ impl Wallet {
 
     async fn with_memo(&self, account: Key, amount: Amount) -> anyhow::Result<Instructions> {
         let to = with_retries(async || self.node.deposit_memo(account, amount.0).await).await?;
+        let sets = with_retries(async || self.node.committees().await).await?;
+        let is_genuine = (to.account, to.amount) == (account, amount.0)
+            && to.memo == chain::deposit_memo(&[(account, amount.0)])
+            && sets.iter().any(|it| (it.epoch, &it.script) == (to.epoch, &to.script))
+            && api::address_of(&to.script).as_ref() == Some(&to.address);
+        if !is_genuine {
+            let message = "the node's memo does not name your account and this amount, or its address is not the vault's";
+            return Err(advise(message, "Do not use this node. Name another with --node.").into());
+        }
         if amount.0 <= to.fee {
             return Err(advise(format!("the deposit fee is {}", to.fee), "Deposit more than that.").into());
         }

@@ -51,7 +51,12 @@ impl Wallet {
         if !is_done(&status) {
             rows.push(("follow it", format!("larkspur wallet status {} --wait", status.id)));
         }
-        self.output.show(&status, &rows).map(|()| status)
+        self.output.show(&status, &rows)?;
+        if status.is_saved() && self.key_file.exists() {
+            // If this fails, the worst that follows is that a second payment like it is refused.
+            _ = self.outbox().await?.close(status.id);
+        }
+        Ok(status)
     }
 
     async fn look(&self, name: Name, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
@@ -65,8 +70,7 @@ impl Wallet {
         }
         // The chain never saw a cancelled request, but the wallet knows its nonce.
         if let Name::Id(id) = name
-            && let Ok(Some(Request { account, nonce, .. })) =
-                super::outbox::Outbox::new(&self.key_file).find(id)
+            && let Ok(Some(Request { account, nonce, .. })) = self.outbox().await?.find(id)
             && self
                 .node
                 .request(chain::Action::Cancel.id(account, nonce))
@@ -111,12 +115,15 @@ fn unknown() -> api::Error {
 }
 
 fn is_done(status: &RequestStatus) -> bool {
-    status.state == if status.withdrawal.is_some() { State::Paid } else { State::Saved }
+    status.is_saved() && status.state == if status.withdrawal.is_some() { State::Paid } else { State::Saved }
 }
 
 fn state(status: &RequestStatus) -> String {
     let payment = status.withdrawal.as_ref().and_then(|withdrawal| withdrawal.payment);
-    match (status.state, payment.and_then(|payment| Some((payment.basalt_height?, payment.confirmations)))) {
+    let state = match (
+        status.state,
+        payment.and_then(|payment| Some((payment.basalt_height?, payment.confirmations))),
+    ) {
         (State::Submitted, _) => match &status.waiting {
             Some(waiting) => format!("submitted, but waiting: {}", waiting.message),
             None => "submitted, waiting for a block".into(),
@@ -130,7 +137,8 @@ fn state(status: &RequestStatus) -> String {
         (State::Paid, Some((height, 1))) => format!("paid at {height}, with 1 confirmation"),
         (State::Paid, Some((height, depth))) => format!("paid at {height}, with {depth} confirmations"),
         (State::Paid, None) => "paid".into(),
-    }
+    };
+    if status.provisional { format!("{state}, but not saved, so a reorg can still undo it") } else { state }
 }
 
 fn outlook(status: &RequestStatus) -> Option<(&'static str, String)> {

@@ -1,0 +1,102 @@
+//! Someone whose node lags or lies.
+
+use std::sync::mpsc;
+
+use api::{Event, RequestStatus};
+use primitives::{Sats, SecretKey};
+use serde_json::{from_value, json};
+
+use crate::deposits::{address, pay, with_basalt_paused};
+use crate::http::{answer, recipient, signer};
+use crate::network::{Network, Process, RECIPIENT, until};
+use crate::proxy;
+
+/// `node/lagging.rs` shows that a node which is behind the header gives no answer.
+#[tokio::test]
+async fn a_wallet_that_was_told_saved_hears_nothing_older_from_a_node_that_has_just_been_cut_off() {
+    let network = Network::running().await;
+    answer(async || network.client("device-1").vault().await).await.unwrap();
+    network.basalt().pause().await.unwrap();
+    let mut withdraw = network.command(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]);
+    let first_run = Process::start(&mut withdraw, &network.path("wallet.log"));
+    until("it says so", async || network.read("wallet.log").contains("pending on Basalt").then_some(()))
+        .await;
+    drop(first_run);
+
+    let (sender, headers) = mpsc::channel();
+    let note = move |path: &str, seen, _: &mut _| {
+        if path.starts_with("/v1/withdrawals") {
+            sender.send(seen).unwrap();
+        }
+    };
+    let there = proxy::start(network.operator_url("device-1"), note).await;
+    let status = network.run(&["wallet", "status", "0", "--node", &there]).await.unwrap();
+
+    let height = from_value::<RequestStatus>(status).unwrap().height.unwrap();
+    assert!(headers.try_recv().unwrap().sealed >= height, "it would take an answer from before {height}");
+}
+
+#[tokio::test]
+async fn nor_does_a_client_that_was_told_saved_by_its_event_stream() {
+    let network = Network::running().await;
+    let (node, request) = (network.client("device-1"), signer(&network).await(0, recipient(), 50_000));
+    let reader = node.clone().with_monotonic_reads();
+    let mut stream = answer(async || reader.events(None).await).await.unwrap();
+    answer(async || node.submit(&request).await).await.unwrap();
+    let height = loop {
+        if let Event::Saved(status) = stream.next().await.unwrap().unwrap() {
+            break status.height.unwrap();
+        }
+    };
+
+    let (sender, headers) = mpsc::channel();
+    let note = move |_: &str, seen, _: &mut _| sender.send(seen).unwrap();
+    reader.at(&proxy::start(network.operator_url("device-1"), note).await).status().await.unwrap();
+
+    assert!(headers.try_recv().unwrap().sealed >= height, "it would take an answer from before {height}");
+}
+
+#[tokio::test]
+async fn a_node_cannot_burn_a_reclaim_by_overstating_the_market_fee_rate() {
+    let network = with_basalt_paused().await;
+    let node = network.client("device-1");
+    let to = address(&node, network.key("wallet"), Some(Sats(256))).await;
+    let txid = pay(&network, &[(&to.script, Sats(1_000_000))]).await;
+    network.basalt().mine(1_008).await.unwrap();
+    let is_ripe = |all: &Vec<api::Deposit>| all[0].confirmations >= 1_008;
+    until("it is ripe", async || node.deposits(txid).await.ok().filter(is_ripe)).await;
+    let overstate = |path: &str, _, answer: &mut serde_json::Value| {
+        if path == "/v1/vault" {
+            answer["market_rate"] = json!(5_000_000);
+        }
+    };
+    let liar = proxy::start(network.operator_url("device-1"), overstate).await;
+
+    let outcomes = network.run(&["wallet", "reclaim", RECIPIENT, "--node", &liar]).await.unwrap();
+
+    assert!(outcomes[0]["fee"].as_u64().unwrap() < 10_000, "{outcomes}");
+}
+
+#[tokio::test]
+async fn the_wallet_refuses_a_memo_for_another_account_or_amount_and_an_address_that_is_not_the_vaults() {
+    let network = Network::running().await;
+    let memo = |account, sats| json!(chain::deposit_memo(&[(account, Sats(sats))]));
+    for (field, forged) in [
+        ("memo", memo(SecretKey::from_seed(b"thief").key(), 100_000_000)),
+        ("memo", memo(network.key("wallet"), 1_000_000)),
+        ("amount", json!(200_000_000)),
+        ("address", json!(RECIPIENT)),
+        ("script", json!(recipient())),
+    ] {
+        let forge = move |path: &str, _, answer: &mut serde_json::Value| {
+            if path.contains("deposit-memo") {
+                answer[field] = forged.clone();
+            }
+        };
+        let liar = proxy::start(network.operator_url("device-1"), forge).await;
+
+        let shown = network.run(&["wallet", "deposit", "--memo", "1btc", "--node", &liar]).await;
+
+        assert!(shown.expect_err(field).what_to_do.contains("Do not use this node"));
+    }
+}

@@ -1,0 +1,266 @@
+//! Someone who runs a wallet command again: later, on another machine, with another key or on another network.
+
+use std::fs;
+
+use api::{Client, ErrorCode, RequestStatus, State, WaitingCause};
+use primitives::Sats;
+use serde_json::{Value, from_value, json};
+
+use crate::backup::restore;
+use crate::http::{answer, recipient};
+use crate::network::{Network, Process, RECIPIENT, until};
+
+const COIN: Sats = Sats(100_000_000);
+const MINERS: [&str; 3] = ["producer-1", "producer-2", "producer-3"];
+
+fn id_of(status: &Value) -> &str {
+    status["id"].as_str().unwrap()
+}
+
+async fn request(node: &Client, id: &Value) -> Option<RequestStatus> {
+    node.request(from_value(id.clone()).unwrap()).await.ok()?
+}
+
+/// Makes `restored.key` from the words of `wallet.key`, with none of its other files.
+async fn restore_elsewhere(network: &Network) {
+    let words = network.run(&["wallet", "backup"]).await.unwrap();
+    assert!(restore(network, "restored.key", words["words"].as_str().unwrap()).await.0);
+}
+
+async fn requests_made(network: &Network) -> u64 {
+    network.run(&["wallet", "balance"]).await.unwrap()["next_nonce"].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_came_to_wait_and_is_run_again_with_a_higher_maximum_fee_is_paid_once() {
+    let mut network = Network::running().await;
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    let withdraw = async |network: &Network, max_fee: Sats| {
+        let max_fee = format!("{}sat", max_fee.0);
+        network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", &max_fee]).await.unwrap()
+    };
+
+    // A payout posts a higher price, which the next Larkspur block brings in.
+    network.run(&["wallet", "withdraw", "0.1btc", RECIPIENT, "--wait"]).await.unwrap();
+    basalt.pause().await.unwrap();
+    basalt.set_market_rate(basalt::Rate::from_sat_per_vb(50)).await.unwrap();
+    until("it sees the market", async || {
+        node.vault().await.ok().filter(|it| it.market_rate.sat_per_kvb() > 40_000)
+    })
+    .await;
+    network.run(&["wallet", "withdraw", "0.2btc", RECIPIENT]).await.unwrap();
+    network.until("device-1", "it is pending", |status| status.withdrawals.accepted == 2).await;
+    MINERS.into_iter().for_each(|miner| network.kill(miner));
+    basalt.mine(chain::BURIED_DEPTH).await.unwrap();
+    let quoted = answer(async || node.status().await).await.unwrap().prices.withdrawal_fee;
+    let first = withdraw(&network, quoted.saturating_mul(2)).await;
+    assert_eq!((&first["state"], &first["waiting"]), (&json!("submitted"), &Value::Null));
+    MINERS.into_iter().for_each(|miner| network.start(miner));
+    let is_too_low =
+        |it: &RequestStatus| it.waiting.as_ref().is_some_and(|it| it.cause == WaitingCause::FeeTooLow);
+    until("its owner sees that it waits", async || request(&node, &first["id"]).await.filter(is_too_low))
+        .await;
+
+    // The price falls again before its owner acts on that.
+    basalt.set_market_rate(basalt::Rate::from_sat_per_vb(1)).await.unwrap();
+    basalt.resume().await.unwrap();
+    until("it is recorded", async || {
+        request(&node, &first["id"]).await.filter(|it| it.state > State::Submitted)
+    })
+    .await;
+    let again = withdraw(&network, Sats(90_000)).await;
+
+    assert_eq!(again["id"], first["id"], "raising --max-fee made a second withdrawal");
+}
+
+#[tokio::test]
+async fn withdrawing_all_is_one_withdrawal_although_it_is_interrupted_and_a_deposit_arrives() {
+    let network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--wait"];
+    answer(async || network.client("device-1").vault().await).await.unwrap();
+    network.basalt().pause().await.unwrap();
+    let first_run = Process::start(&mut network.command(&withdraw), &network.path("first-run.log"));
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+    drop(first_run);
+    network.basalt().resume().await.unwrap();
+    network.run(&["wallet", "deposit", "--faucet", "1btc"]).await.unwrap();
+
+    let again = network.run(&withdraw).await.unwrap();
+
+    assert_eq!(again["withdrawal"]["seq"], 0, "the interrupted command made a second withdrawal");
+}
+
+#[tokio::test]
+async fn a_waiting_withdrawal_that_is_run_again_by_a_restored_wallet_is_paid_once() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    let withdraw = async |key, max_fee| {
+        let how = ["--reference", "rent", "--max-fee", max_fee, "--key", key];
+        network.run(&[&["wallet", "withdraw", "1btc", RECIPIENT][..], &how].concat()).await.unwrap()
+    };
+    let words = network.run(&["wallet", "backup"]).await.unwrap();
+    let first = withdraw("wallet.key", "1sat").await;
+    let status = answer(async || node.request(from_value(first["id"].clone()).unwrap()).await).await;
+    assert_eq!(status.unwrap().unwrap().waiting.unwrap().cause, WaitingCause::FeeTooLow);
+
+    assert!(restore(&network, "restored.key", words["words"].as_str().unwrap()).await.0);
+    let again = withdraw("restored.key", "90000sat").await;
+
+    assert_eq!(again["id"], first["id"], "it signed the waiting withdrawal a second time, under a new nonce");
+}
+
+#[tokio::test]
+async fn a_withdrawal_whose_end_the_wallet_has_not_shown_is_not_made_again_on_any_machine() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    let withdraw = async |key| network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--key", key]).await;
+    restore_elsewhere(&network).await;
+    let first = withdraw("wallet.key").await.unwrap();
+    let was_shown_saved = from_value::<RequestStatus>(first.clone()).unwrap().is_saved();
+    until("it is saved", async || request(&node, &first["id"]).await.filter(RequestStatus::is_saved)).await;
+
+    for key in ["restored.key", "restored.key"].into_iter().chain((!was_shown_saved).then_some("wallet.key"))
+    {
+        let refusal = withdraw(key).await.expect_err("it made a second withdrawal");
+        assert!(refusal.message.contains(id_of(&first)), "{refusal:?}");
+    }
+    assert_eq!(requests_made(&network).await, 1);
+
+    network.run(&["wallet", "status", id_of(&first)]).await.unwrap();
+    assert_ne!(withdraw("wallet.key").await.unwrap()["id"], first["id"]);
+}
+
+#[tokio::test]
+async fn a_reference_is_paid_once_on_any_machine_and_at_a_node_without_the_index() {
+    let network = Network::running().await;
+    let withdraw = async |key, amount| {
+        let how = ["--reference", "rent", "--wait", "--key", key];
+        network.run(&[&["wallet", "withdraw", amount, RECIPIENT][..], &how].concat()).await
+    };
+    restore_elsewhere(&network).await;
+    let first = withdraw("wallet.key", "1btc").await.unwrap();
+
+    for key in ["restored.key", "wallet.key"] {
+        for amount in ["1btc", "all"] {
+            assert_eq!(
+                withdraw(key, amount).await.unwrap()["id"],
+                first["id"],
+                "it paid the reference again"
+            );
+        }
+        assert!(withdraw(key, "2btc").await.unwrap_err().message.contains("already names"));
+    }
+    assert_eq!(requests_made(&network).await, 1);
+}
+
+/// Another machine may have signed the same reference under that earlier nonce, and its request may still win.
+#[tokio::test]
+async fn a_reference_is_not_signed_while_an_earlier_nonce_could_still_go_to_it() {
+    let network = Network::running().await;
+    let waiting = network.run(&["wallet", "withdraw", "2btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent"];
+    let refusal = network.run(&withdraw).await.expect_err("it signed behind an open nonce");
+    assert!(refusal.message.contains("not saved yet"), "{refusal:?}");
+
+    restore_elsewhere(&network).await;
+    network.run(&["wallet", "cancel", id_of(&waiting), "--key", "restored.key"]).await.unwrap();
+    let paid = network.run(&[&withdraw[..], &["--wait"]].concat()).await.unwrap();
+    assert_eq!(paid["withdrawal"]["seq"], 0);
+}
+
+#[tokio::test]
+async fn a_restored_wallet_reprices_a_waiting_withdrawal() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let waiting = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+
+    let paid = network.run(&["wallet", "reprice", id_of(&waiting), "--wait", "--key", "restored.key"]).await;
+
+    assert_eq!(paid.unwrap()["id"], waiting["id"]);
+}
+
+/// A withdrawal of the first key waits for its fee. Its owner then moves that key aside, and puts a second, funded one in its place.
+async fn waiting_withdrawal_of_a_key_that_was_moved(network: &Network) -> Value {
+    network.run(&["wallet", "new", "--key", "second.key"]).await.unwrap();
+    network.run(&["wallet", "deposit", "--faucet", "2btc", "--key", "second.key"]).await.unwrap();
+    let waiting = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    fs::copy(network.path("wallet.key"), network.path("first.key")).unwrap();
+    fs::rename(network.path("second.key"), network.path("wallet.key")).unwrap();
+    waiting
+}
+
+/// Has the first key's waiting withdrawal recorded, as it is by itself when the price falls.
+async fn let_it_through(network: &Network) {
+    let (node, secret) = (network.client("device-1"), node::keys::read_one(&network.path("first.key")));
+    let genesis = node.status().await.unwrap().genesis;
+    let same = chain::Request::withdraw(genesis, &secret.unwrap(), 0, recipient(), COIN);
+    answer(async || node.submit(&same).await).await.unwrap();
+    until("it is paid", async || node.request(same.id()).await.ok()?.filter(|it| it.state == State::Paid))
+        .await;
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_the_wallet_calls_cancelled_is_never_paid_although_the_key_file_was_replaced() {
+    let network = Network::running().await;
+    let waiting = waiting_withdrawal_of_a_key_that_was_moved(&network).await;
+
+    let (_, said) = network.output(network.command(&["wallet", "cancel", id_of(&waiting), "--wait"])).await;
+    let_it_through(&network).await;
+
+    assert!(!said.contains("will never be recorded or paid"), "it was paid after the wallet said:\n{said}");
+}
+
+#[tokio::test]
+async fn repricing_does_not_pay_a_second_time_from_the_key_that_has_replaced_the_first() {
+    let network = Network::running().await;
+    let waiting = waiting_withdrawal_of_a_key_that_was_moved(&network).await;
+
+    _ = network.run(&["wallet", "reprice", id_of(&waiting), "--wait"]).await;
+    let_it_through(&network).await;
+
+    let status = network.client("device-1").status().await.unwrap();
+    assert_eq!(status.withdrawals.paid, 1, "one withdrawal was repriced, and its recipient was paid twice");
+}
+
+#[tokio::test]
+async fn a_wallet_that_was_used_on_another_network_can_withdraw_on_this_one() {
+    let (old, new) = (Network::running().await, Network::running().await);
+    let key = old.path("wallet.key");
+    let on_new = async |arguments: &[&str]| {
+        new.run(&[&["wallet", "--key", key.to_str().unwrap()], arguments].concat()).await
+    };
+    let there =
+        old.run(&["wallet", "withdraw", "0.05btc", RECIPIENT, "--max-fee", "90000sat"]).await.unwrap();
+    on_new(&["deposit", "--faucet", "1btc"]).await.unwrap();
+
+    let refusal = on_new(&["withdraw", "0.05btc", RECIPIENT]).await.err();
+
+    assert_eq!(refusal.map(|it| it.code), None, "it sent the other network's signature");
+    let only_there =
+        old.run(&["wallet", "withdraw", "0.07btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    let repriced = on_new(&["reprice", id_of(&only_there)]).await;
+    assert_eq!(repriced.map_err(|it| it.code), Err(ErrorCode::Other), "it signed it for this network");
+    assert_eq!(old.run(&["wallet", "resend", id_of(&there)]).await.unwrap()["id"], there["id"]);
+}
+
+async fn run_python(network: &Network, case: &str) {
+    let mut python = network.program(crate::network::repository(".venv/bin/python"));
+    python.arg("-B").arg(crate::network::repository("crates/larkspur/tests/product/retries.py")).arg(case);
+    let (succeeded, printed) = network.output(python).await;
+    assert!(succeeded, "{printed}");
+}
+
+#[tokio::test]
+async fn the_python_example_yields_a_saved_deposit_once_across_broken_connections() {
+    run_python(&Network::running().await, "events").await;
+}
+
+#[tokio::test]
+async fn the_python_example_pays_a_reference_once_although_its_retry_names_another_recipient() {
+    run_python(&Network::running().await, "reference").await;
+}
+
+#[tokio::test]
+async fn the_python_example_announces_a_payment_to_an_address_that_is_not_watched() {
+    run_python(&Network::running().await, "unwatched").await;
+}
