@@ -7,12 +7,12 @@ use bitcoin::opcodes::all::OP_DROP;
 use bitcoin::script::{Builder, PushBytesBuf};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use chain::testing::account;
-use chain::{Action, Request};
+use chain::{Action, Request, RequestStatus, SAVED_DEPTH};
 use primitives::{GenesisHash, Key, Sats};
 use vault::Vault;
 
 use crate::topology::{ACCOUNTS, OPENING_BALANCE};
-use crate::{Cluster, Depositors, HostId};
+use crate::{Checker, Cluster, Depositors, HostId};
 
 /// A pin or a filler is this many tenths of the largest transaction, and so fills most of its cluster.
 const LARGE_TENTHS: u64 = 8;
@@ -44,6 +44,8 @@ pub struct Users {
 pub(crate) struct Withdrawal {
     pub(crate) request: Request,
     pub(crate) payment: TxOut,
+    /// The host at which its user saw it 12 deep, and the number of that host's disk.
+    seen_deep: Option<(HostId, u32)>,
 }
 
 /// Each is for an account of its own.
@@ -85,9 +87,32 @@ impl Users {
         let first = Request::sign(self.network, &account(from), *nonce, action);
         *nonce += 1;
         let payment = TxOut { value: Amount::from_sat(amount.0), script_pubkey: script };
-        self.withdrawals.push(Withdrawal { request: request.clone(), payment });
+        self.withdrawals.push(Withdrawal { request: request.clone(), payment, seen_deep: None });
         cluster.call(at, |replica, _| replica.submit(first));
         Some(request)
+    }
+
+    /// Users look for their unsaved withdrawals on the chain of a host that has just answered, and so has synced its disk.
+    pub(crate) fn look_at(&mut self, cluster: &Cluster, checker: &Checker, host: HostId) {
+        let answers = cluster.is_ready(host) && !cluster.is_hostile(host);
+        let Some(replica) = cluster.replica(host).filter(|_| answers) else { return };
+        for it in self.withdrawals.iter_mut().filter(|it| it.seen_deep.is_none()) {
+            let id = it.request.id();
+            let status = (!checker.is_saved(id)).then(|| replica.chain().request_status(id)).flatten();
+            if matches!(status, Some(RequestStatus::Recorded { depth: SAVED_DEPTH.., .. })) {
+                it.seen_deep = Some((host, cluster.disk_number(host)));
+            }
+        }
+    }
+
+    /// Sends `host` the unsaved withdrawals again. A user who has seen one 12 deep leaves it to the network, unless the disk on
+    /// which it was seen is gone: that may have held the only copy.
+    pub(crate) fn resend(&self, cluster: &mut Cluster, checker: &Checker, host: HostId) {
+        for it in self.withdrawals.iter().filter(|it| !checker.is_saved(it.request.id())) {
+            if it.seen_deep.is_none_or(|(witness, disk)| cluster.disk_number(witness) != disk) {
+                cluster.call(host, |replica, _| _ = replica.submit(it.request.clone()));
+            }
+        }
     }
 
     /// Pays `vault` on Basalt, for a new account.

@@ -1,0 +1,34 @@
+# Bug 8: a withdrawal that was 12 deep on a losing fork could vanish
+
+## How it showed
+
+A withdrawal was buried on the smaller side of a split, and its client stopped sending it. After the split healed, no node knew it. Four ordinary things did that:
+a restart just after the reorg, a split of over a day in which the account was funded, a day of prices above its maximum fee, and a full mempool.
+The simulation missed it, because its users sent every withdrawal again until it was saved.
+
+## Cause
+
+A reorg returned the lost block's requests to the mempool, and the next seal deleted the block. The mempool lives in memory, evicts, and drops what has been stuck for 2,880 blocks.
+
+## Fix
+
+When a block that has been 12 deep leaves the best chain, the node stores its requests in the table `chain/kept`. A request stays there until a sealed block has used its nonce,
+with no time limit. At the start, and whenever the tip moves, the node reads the next 1,024 of them and offers the mempool those that it lacks. They are then rebroadcast like any other.
+
+We first shielded such requests inside the mempool. That needed an exception in each of its limits, and a cap on their number, which a miner's junk could use up. The table needs no shared cap.
+The blocks of one ticket may leave at most four blocks' worth of requests, so a miner's twins cannot displace what any other ticket's block held.
+
+The simulation's users now stop sending a withdrawal once they have seen it 12 deep, unless that host then loses its disk.
+
+No node can make the sealed chain record a withdrawal whose owner signed a rival, whose account is not funded there, or whose maximum fee stays too low, and none can keep a request through the loss of
+every disk that held it. A request that only a miner's own block held is left to the mempool alone if that miner has first used up the ticket's room. None of these is ever reported at depth 12: see
+[bug 9](bug-09-depth-12-on-both-sides.md).
+
+## Cost
+
+The store has a new table, and so version 2. A request that can never be recorded stays on disk for good, and each new block costs a read of up to 1,024 such rows.
+A withdrawal that was thought lost can be paid much later, once its account is funded or the price falls. Its owner ends that by using or cancelling the nonce.
+
+## Tests
+
+`losing_forks::` in `crates/chain/tests/chain/` has the four cases, a second reorg, and two floods by a miner. `losing_forks::` in `testing/sim/tests/network/` plays the restart and the long split on whole networks.
