@@ -72,7 +72,8 @@ pub struct RequestStatus {
     pub provisional: bool,
     /// The block that records it.
     pub height: Option<Height>,
-    /// That block and those above it; 0 while it is only submitted.
+    /// Its confirmation depth, which is 12 or more exactly when it is saved. It counts that block and those above it, but stays
+    /// at 11 until the block is final. It is 0 while the request is only submitted.
     pub depth: u64,
     /// Why the next block will not record it, if it is only submitted and something stands in its way.
     pub waiting: Option<Waiting>,

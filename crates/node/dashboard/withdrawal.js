@@ -12,7 +12,7 @@ export async function withdrawal({ get, status }, id) {
   const back = h("a.back", { href: "#/" }, "← Overview");
   try {
     const request = await get(/^\d{1,15}$/.test(id) ? `withdrawals/${id}` : `requests/${encodeURIComponent(id)}`);
-    // A depth counts the block itself, and is 0 until there is one.
+    // A depth counts the block itself, is 0 until there is one, and reaches 12 only once the request is saved.
     const blockAt = async (depth) =>
       request.depth >= depth && (await get(blockPath(request.height + depth - 1))).items[0];
     const blocks = await Promise.all([blockAt(1), blockAt(SAVED_DEPTH)]);
@@ -78,7 +78,7 @@ function note({ height, depth, withdrawal }, step, reached) {
     recorded: height && reached ? `in block ${count(height)}, now ${count(depth)} deep` : "in a Larkspur block",
     saved: reached
       ? "sealed; it cannot be undone"
-      : depth < SAVED_DEPTH
+      : depth < SAVED_DEPTH - 1
         ? `at depth ${SAVED_DEPTH}, once sealed`
         : "waiting for the seal",
     pending: reached ? "signed by both layers" : "both layers sign",

@@ -214,8 +214,12 @@ async fn a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_
     let id = from_value(network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap()["id"].take())
         .unwrap();
 
-    let late = until("it is deep", async || node.request(id).await.ok()?.filter(|it| it.depth > 24)).await;
-    assert_eq!(late.state, State::Recorded);
+    let late = until("it is deep", async || {
+        let tip = node.status().await.ok()?.tip.height;
+        node.request(id).await.ok()?.filter(|it| it.height.is_some_and(|at| tip >= at.plus(24)))
+    })
+    .await;
+    assert_eq!((late.state, late.depth), (State::Recorded, 11), "only what is saved is at depth 12");
     let withdrawal = late.withdrawal.unwrap();
     assert_eq!(withdrawal.delay.unwrap().message, "the federation has 2 of its 4 devices online and needs 3");
     assert_eq!(withdrawal.expected_seconds, None);
@@ -224,7 +228,9 @@ async fn a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_
     network.until("producer-1", "that seals have stopped", awaits_seal).await;
 
     network.start("device-3");
-    assert_eq!(network.run(&["wallet", "status", &id.to_string(), "--wait"]).await.unwrap()["state"], "paid");
+    let paid = network.run(&["wallet", "status", &id.to_string(), "--wait"]).await.unwrap();
+    assert_eq!(paid["state"], "paid");
+    assert!(paid["depth"].as_u64() >= Some(12), "{paid}");
     network
         .until("device-1", "all is well", |status| {
             status.sync_state == SyncState::Ready && status.delay.is_none()
@@ -244,9 +250,10 @@ async fn in_an_emergency_a_withdrawal_is_shown_as_pending_though_it_is_not_saved
 
     let status = network.until("device-1", "it is accepted", |status| status.withdrawals.accepted == 1).await;
     assert_eq!((status.withdrawals.saved, status.alarms[0].name.as_str()), (0, "emergency"));
-    assert_eq!(network.run(&["wallet", "status", "0"]).await.unwrap()["state"], "pending");
     let (_, said) = network.output(network.command(&["wallet", "status", "0"])).await;
     assert!(said.contains("not saved"), "{said}");
+    let pending = network.run(&["wallet", "status", "0"]).await.unwrap();
+    assert_eq!((&pending["state"], &pending["depth"]), (&json!("pending"), &json!(11)));
 }
 
 #[tokio::test]

@@ -128,10 +128,12 @@ fn state(status: &RequestStatus) -> String {
             Some(waiting) => format!("submitted, but waiting: {}", waiting.message),
             None => "submitted, waiting for a block".into(),
         },
-        (State::Recorded, _) if status.depth < SAVED_DEPTH => {
+        (State::Recorded, _) if status.depth < SAVED_DEPTH - 1 => {
             format!("recorded, at depth {} of {SAVED_DEPTH}", status.depth)
         }
-        (State::Recorded, _) => format!("recorded, at depth {} and waiting for the seal", status.depth),
+        (State::Recorded, _) => {
+            format!("recorded, at depth {} of {SAVED_DEPTH} and waiting for the seal", SAVED_DEPTH - 1)
+        }
         (State::Saved, _) => "saved, and can no longer be undone".into(),
         (State::Pending, _) => "pending on Basalt, waiting for a block".into(),
         (State::Paid, Some((height, 1))) => format!("paid at {height}, with 1 confirmation"),

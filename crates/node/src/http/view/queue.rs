@@ -86,7 +86,8 @@ impl Queue<'_> {
             }),
             chain::RequestStatus::Recorded { seq: Some(seq), .. } => self.withdrawals(seq, 1).pop(),
             chain::RequestStatus::Recorded { block, depth, sealed, .. } => {
-                Some(plain(if sealed { State::Saved } else { State::Recorded }, Some(block.height), depth))
+                let state = if sealed { State::Saved } else { State::Recorded };
+                Some(plain(state, Some(block.height), confirmation_depth(depth, sealed)))
             }
         }
     }
@@ -117,13 +118,14 @@ impl Queue<'_> {
                 .map(|ahead| self.view.expected_seconds(depth, ahead)),
             delay,
         };
-        let provisional = state > State::Saved && seq.0 >= self.counts.saved;
+        let is_saved = seq.0 < self.counts.saved;
+        let provisional = state > State::Saved && !is_saved;
         RequestStatus {
             id: request,
             state,
             provisional,
             height: Some(height),
-            depth,
+            depth: confirmation_depth(depth, is_saved),
             waiting: None,
             withdrawal: Some(withdrawal),
         }
@@ -144,6 +146,14 @@ impl Queue<'_> {
         let confirmations = payout.mined_at.map_or(0, |height| tip.plus(1).0.saturating_sub(height.0));
         Some(Payment { txid: output.txid, vout: output.vout, basalt_height: payout.mined_at, confirmations })
     }
+}
+
+/// The depth that clients are told, of a block that is `blocks` deep. The seal is its twelfth confirmation.
+///
+/// Clients lose money if anything unsaved shows 12, since they act on that figure, and each side of a split can bury its own
+/// spend of one balance.
+fn confirmation_depth(blocks: u64, is_saved: bool) -> u64 {
+    if is_saved { blocks.max(SAVED_DEPTH) } else { blocks.min(SAVED_DEPTH - 1) }
 }
 
 fn waiting(obstacle: Obstacle) -> Waiting {
