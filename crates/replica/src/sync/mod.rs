@@ -5,6 +5,7 @@
 
 mod download;
 mod heartbeat;
+mod protection;
 mod quorum;
 mod serve;
 mod tracker;
