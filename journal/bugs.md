@@ -449,7 +449,6 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 - While some 32 peers flood a node with false announcements, it checks only the best-paying of each honest peer's, whatever their sets. Payments to a set that cannot forward can then keep out another set's.
 - Old keys of both layers can deposit without the fee, and so open accounts for free or delay other credits with thousands of 1 sat each.
 - Dust with a memo can crowd an account's real deposits out of its list in the API. A lookup by transaction id still finds them.
-- A node that is cut off from the honest chain keeps more of a miner's forks the longer that lasts, by about the cube of its tickets beyond 12.
 - A rewind can stay on a node's best chain if Basalt restores its credit at the very next check. The next block credits it again, and no balance changes.
 - While seals are stopped, a miner can make every node process long forks. The filters of Basalt's blocks grow for as long as the baton stays at one address.
 - A miner with 10% can orphan enough of the members' blocks that no node votes by itself to lower the usual rate. Their operators must then force the vote.

@@ -16,6 +16,9 @@ use crate::types::{Header, Ticket};
 /// one more.
 pub(crate) const MAX_BLOCKS_PER_TICKET: usize = 4;
 
+/// How many are kept if the only ones to give up have been deep. A miner can have any number of branches take turns as the best.
+const MAX_WITH_DEEP_BLOCKS: usize = 2 * MAX_BLOCKS_PER_TICKET;
+
 pub(crate) struct TreeNode {
     pub(crate) header: Header,
     /// The newest election closed at this block.
@@ -147,23 +150,20 @@ impl BlockTree {
     /// descendants reach least high. The newest always stays, so any branch can still be fetched block by block, and so do
     /// the branches that lead to a `wanted` block.
     ///
-    /// Funds freeze if a block that was deep is given up. Signers may be locked on it, or have signed an emergency payout
-    /// that relies on it, and a miner that made every node drop it would hold the only copy.
+    /// A block that was deep goes last, since other signers may be bound to it and may have to fetch it from here.
     pub(crate) fn surplus(&self, newest: BlockId, wanted: &[BlockId]) -> Option<BlockId> {
         let ticket = self.get(newest)?.header.ticket();
         let from = (ticket, BlockId { height: Height::ZERO, hash: LEAST_HASH });
         let rivals =
             self.by_ticket.range(from..).take_while(|(other, _)| *other == ticket).map(|&(_, id)| id);
-        if rivals.clone().count() <= MAX_BLOCKS_PER_TICKET {
+        let count = rivals.clone().count();
+        if count <= MAX_BLOCKS_PER_TICKET {
             return None;
         }
-        let needed = |id| {
-            id == newest
-                || self.on_best(id)
-                || self.get(id).is_some_and(|node| node.was_deep)
-                || wanted.iter().any(|&to| self.descends(to, id))
-        };
-        rivals.filter(|&id| !needed(id)).min_by_key(|&id| self.subtree(id).last().map(|top| top.height))
+        let needed = |id| id == newest || self.on_best(id) || wanted.iter().any(|&to| self.descends(to, id));
+        let was_deep = |id| self.get(id).is_some_and(|node| node.was_deep);
+        let spare = rivals.filter(|&id| (count > MAX_WITH_DEEP_BLOCKS || !was_deep(id)) && !needed(id));
+        spare.min_by_key(|&id| (was_deep(id), self.subtree(id).last().map(|top| top.height)))
     }
 
     /// Adds a child of a block in the tree.

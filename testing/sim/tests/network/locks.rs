@@ -11,11 +11,11 @@ const LOCKED: HostId = HostId(0);
 const DYING: HostId = HostId(2);
 const PRODUCER: HostId = HostId(3);
 
-/// Empty blocks by the spare rig on `parent`, up to five above the tip of `host`.
-fn heavier_branch(cluster: &Cluster, host: HostId, mut parent: Header) -> Vec<Block> {
+/// Empty blocks by the spare rig on `parent`, up to `lead` above the tip of `host`.
+fn heavier_branch(cluster: &Cluster, host: HostId, mut parent: Header, lead: u64) -> Vec<Block> {
     let (chain, (rig, owner)) = (chain(cluster, host), cluster.topology().spare_rig());
     let (genesis, lottery) = (chain.genesis(), chain.lottery());
-    let length = chain.tip().height.plus(5).since(parent.height);
+    let length = chain.tip().height.plus(lead).since(parent.height);
     let mine = |_| {
         let ticket = lottery.next_win(rig, Hashrate::MAX, parent.slot.next()..=Slot::MAX).unwrap();
         let block = lottery.mine(&parent, ticket, genesis.advertised[0], &owner);
@@ -33,17 +33,26 @@ fn show(cluster: &mut Cluster, host: HostId, blocks: &[Block]) {
 
 /// The miner of `block` signs four more with its ticket, builds a heavier branch on each, and shows them to every host.
 fn crowd_out(cluster: &mut Cluster, block: BlockId) {
+    show_twins(cluster, block, &[5; 4]);
+}
+
+/// It signs a dozen, and each branch is heavier than the one before, so that each twin is 12 deep in its turn.
+fn outgrow(cluster: &mut Cluster, block: BlockId) {
+    show_twins(cluster, block, &Vec::from_iter(5..17));
+}
+
+fn show_twins(cluster: &mut Cluster, block: BlockId, leads: &[u64]) {
     let chain = chain(cluster, LOCKED);
     let header = chain.header(block).unwrap();
     let (parent, owner) = (chain.header(header.parent_id()).unwrap(), producer(header.rig.0 as usize));
     let mut blocks = Vec::new();
-    for number in 0..4 {
+    for (number, &lead) in (0..).zip(leads) {
         let key = SecretKey::from_seed(&[number]);
         let requests = vec![Request::advertise(chain.network(), &key, 0, None)];
         let body = Body { requests, ..Body::default() };
         let twin = parent.child(header.ticket(), key.key(), parent.basalt_height, &body);
         blocks.push(Block::sign(chain.network(), twin, body, &owner));
-        blocks.extend(heavier_branch(cluster, LOCKED, twin));
+        blocks.extend(heavier_branch(cluster, LOCKED, twin, lead));
     }
     for host in cluster.hosts() {
         show(cluster, host, &blocks);
@@ -84,7 +93,7 @@ fn assert_that_payments_go_on_from(block: BlockId, mut trial: Trial) {
 fn producers_return_to_the_block_that_a_surviving_device_is_locked_on() {
     let (mut trial, block) = with_a_seal_undecided();
     let ours = chain(&trial.cluster, PRODUCER);
-    let fork = heavier_branch(&trial.cluster, PRODUCER, ours.header(ours.sealed()).unwrap());
+    let fork = heavier_branch(&trial.cluster, PRODUCER, ours.header(ours.sealed()).unwrap(), 5);
     show(&mut trial.cluster, PRODUCER, &fork);
     run_until(&mut trial.cluster, |cluster| !chain(cluster, LOCKED).on_best_chain(block));
 
@@ -100,7 +109,27 @@ fn a_miner_cannot_make_a_device_drop_the_block_that_it_is_locked_on() {
 }
 
 #[test]
+fn nor_with_twins_that_are_each_deep_in_turn_just_after_the_device_has_restarted() {
+    let (mut trial, block) = with_a_seal_undecided();
+    trial.cluster.crash(LOCKED);
+    trial.cluster.start(LOCKED);
+    outgrow(&mut trial.cluster, block);
+    assert!(chain(&trial.cluster, LOCKED).knows(block));
+
+    assert_that_payments_go_on_from(block, trial);
+}
+
+#[test]
 fn a_miner_cannot_make_signers_drop_the_block_that_an_emergency_payout_relies_on() {
+    expect_an_emergency_payout_to_outlast(crowd_out);
+}
+
+#[test]
+fn nor_can_twins_that_are_each_deep_in_turn_take_a_payouts_block() {
+    expect_an_emergency_payout_to_outlast(outgrow);
+}
+
+fn expect_an_emergency_payout_to_outlast(attack: fn(&mut Cluster, BlockId)) {
     let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
     let mut trial = busy_network(Topology { federation, emergency_delay_blocks: 10, ..Topology::default() });
     trial.cluster.crash(DYING);
@@ -115,7 +144,7 @@ fn a_miner_cannot_make_signers_drop_the_block_that_an_emergency_payout_relies_on
     }
     let block = pending(&trial.cluster).unwrap();
 
-    crowd_out(&mut trial.cluster, block);
+    attack(&mut trial.cluster, block);
     run_until(&mut trial.cluster, |cluster| {
         cluster.replica(LOCKED).unwrap().custody().preferred() == Some(block)
     });
