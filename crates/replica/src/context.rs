@@ -140,6 +140,8 @@ impl Context {
 
     /// Chooses the best chain again, given what custody has read on Basalt, the preferred polka and the time.
     pub(crate) fn update_best_chain(&mut self, polka: &PreferredPolka, now: Now) {
+        let update = self.chain.park_future(now);
+        self.report_update(update);
         let update = self.chain.retry(now, self.custody.peg());
         self.report_update(update);
         let basalt_height = self.custody.basalt_height().unwrap_or_default();
