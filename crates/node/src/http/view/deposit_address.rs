@@ -3,7 +3,7 @@
 use api::{DepositAddress, DepositAddressQuery, DepositMemo, ErrorCode};
 use bitcoin::TapNodeHash;
 use bitcoin::hashes::Hash;
-use chain::BURIED_DEPTH;
+use chain::{BURIED_DEPTH, Genesis, Hashrate};
 use cosign::{Address, FORWARDING_SETS};
 use primitives::{Epoch, Key, Sats};
 use vault::Vault;
@@ -69,11 +69,8 @@ impl View<'_> {
 
     /// A set forwards until enough newer ones have held the baton. The next of those may take it at any moment.
     fn forwards_for_seconds(&self, epoch: Epoch) -> u64 {
-        let params = &self.genesis.params;
         let newer = self.chain.offices().iter().rev().take_while(|office| office.epoch() > epoch).count();
-        let epochs = (FORWARDING_SETS - 1).saturating_sub(newer) as u64;
-        params.epoch_blocks.saturating_mul(params.block_seconds).saturating_mul(epochs)
-            / u64::from(self.genesis.speed)
+        least_seconds_of(self.genesis, (FORWARDING_SETS - 1).saturating_sub(newer) as u64)
     }
 
     pub(in crate::http) fn deposit_memo(&self, account: Key, amount: Sats) -> Option<DepositMemo> {
@@ -88,5 +85,32 @@ impl View<'_> {
             fee: self.custody.baton()?.prices.deposit_fee,
             confirmations: BURIED_DEPTH,
         })
+    }
+}
+
+/// How long `epochs` last if every rig mines at its ceiling. The difficulty never adjusts, so more hashrate makes them shorter.
+fn least_seconds_of(genesis: &Genesis, epochs: u64) -> u64 {
+    let usual =
+        genesis.params.epoch_blocks.saturating_mul(genesis.params.block_seconds).saturating_mul(epochs);
+    let normal = u128::from(Hashrate::NETWORK.0);
+    let most = genesis.rigs.iter().map(|rig| u128::from(rig.ceiling.0)).sum::<u128>().max(normal);
+    (u128::from(usual) * normal / most) as u64 / u64::from(genesis.speed)
+}
+
+#[cfg(test)]
+mod tests {
+    use chain::testing::Setup;
+
+    use super::*;
+
+    #[test]
+    fn twice_the_hashrate_halves_the_time_for_which_an_address_is_good() {
+        let mut genesis = Setup { weights: vec![1, 1], ..Setup::default() }.genesis();
+        (genesis.params.epoch_blocks, genesis.params.block_seconds, genesis.speed) = (2_880, 30, 1);
+        let mut days_with = |share| {
+            genesis.rigs.iter_mut().for_each(|rig| rig.ceiling = Hashrate::from_share(share));
+            least_seconds_of(&genesis, 6) / 86_400
+        };
+        assert_eq!([0.25, 0.5, 1.0].map(&mut days_with), [6, 6, 3]);
     }
 }
