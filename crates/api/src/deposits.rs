@@ -3,7 +3,7 @@
 use bitcoin::Txid;
 use primitives::{BasaltHeight, Bech32Key, Epoch, Sats};
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
 /// Tells a node of a payment to an account's deposit address.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -21,14 +21,6 @@ pub struct AnnounceDeposit {
     pub epoch: Option<Epoch>,
     /// The address's fee limit. By default the node tries the powers of two from 2^8 to 2^27.
     pub max_fee: Option<Sats>,
-}
-
-/// How many of an account's deposits to list.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct DepositsQuery {
-    /// 100 by default, and never more than 1,000.
-    pub limit: Option<usize>,
 }
 
 /// One account's part of one output of a depositor's transaction.
@@ -54,20 +46,22 @@ pub struct Deposit {
     pub paid: Option<Sats>,
     /// What the account gets, once the deposit is in the vault.
     pub amount: Option<Sats>,
+    /// The part of `amount` that has repaid the account's advance, and so added nothing to its balance. It is 0 until the deposit is saved.
+    pub repaid: Sats,
     /// The block that holds the payment, if this node knows.
     pub basalt_height: Option<BasaltHeight>,
     /// The signer set of its deposit address, if this node watches that.
     pub epoch: Option<Epoch>,
     /// The fee limit of its deposit address, if this node watches that.
     pub max_fee: Option<Sats>,
-    /// The forward or the reclaim, once it is mined.
+    /// The forward, the reclaim or the theft, once it is mined.
     #[schema(value_type = Option<String>)]
     pub spent_by: Option<Txid>,
     /// The first Basalt block that can hold its reclaim, while it is at its deposit address.
     pub reclaim_from: Option<BasaltHeight>,
     /// The mean time until it is credited, unless it is held up.
     pub expected_seconds: Option<u64>,
-    /// Why it is held up, or will not be credited.
+    /// Why it is held up, or does not add its whole amount to the balance.
     pub problem: Option<DepositProblem>,
 }
 
@@ -89,7 +83,7 @@ pub enum DepositState {
     NotForwarded,
     /// The account has taken it back.
     Reclaimed,
-    /// It has gone to the vault's reserve, and nobody is credited.
+    /// It has gone to the vault's reserve, or was stolen, and nobody is credited.
     Lost,
 }
 
@@ -122,4 +116,8 @@ pub enum DepositCause {
     NoMemo,
     /// Its memo names more than it holds.
     MemoTooLarge,
+    /// The signers of its address have spent it, and have not forwarded it.
+    Stolen,
+    /// The account has had an advance, which its deposits repay before they add to its balance.
+    RepaysAdvance,
 }

@@ -3,9 +3,10 @@
 //! A driver serves each [`Request`] with exactly one [`Reply`], failures included, and may serve several
 //! at once. Each can be answered by Bitcoin Core's RPC; the calls are named below.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{OutPoint, Transaction, TxOut, Txid, Witness};
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 
 /// The confirmation target of [`MempoolSnapshot::urgent_rate`], in blocks.
@@ -14,7 +15,7 @@ pub const URGENT_TARGET: u16 = 1;
 /// pay for, so that they do not bid against each other.
 pub const PATIENT_TARGET: u16 = 25;
 
-/// A question for Basalt. At most one `Block`, one `Mempool` and one `Outputs` are outstanding at a time.
+/// A question for Basalt. At most one of each kind but `Broadcast` is outstanding at a time.
 #[derive(Clone, Debug)]
 pub enum Request {
     /// The block at `height` on the best chain. While Basalt's tip is `parent`, wait for it for up to half a
@@ -35,6 +36,8 @@ pub enum Request {
     },
     /// Which of these outputs are mined and unspent, whatever the mempool holds (`gettxout`).
     Outputs(Vec<OutPoint>),
+    /// The witnesses of the block at this height on the best chain (`getblockhash`, `getblock`).
+    Witnesses(BasaltHeight),
     /// Submit a signed transaction (`sendrawtransaction`). One that Basalt already has counts as accepted.
     Broadcast(Arc<Transaction>),
 }
@@ -48,6 +51,8 @@ pub enum Reply {
     Mempool(Option<MempoolSnapshot>),
     /// Those that are. It is empty if Basalt could not be reached.
     Outputs(Vec<Utxo>),
+    /// `None` if Basalt could not be reached, or has no such block.
+    Witnesses(Option<Witnesses>),
     /// Whether the transaction is in the mempool now.
     Broadcast {
         /// The transaction.
@@ -118,6 +123,23 @@ impl From<&Transaction> for BasaltTx {
             inputs: tx.input.iter().map(|input| input.previous_output).collect(),
             outputs: tx.output.clone(),
         }
+    }
+}
+
+/// What a [`BasaltBlock`] leaves out.
+#[derive(Clone, Debug)]
+pub struct Witnesses {
+    /// The block's hash.
+    pub block: bitcoin::BlockHash,
+    /// The witness of each input, by the output that it spends.
+    pub of_inputs: BTreeMap<OutPoint, Witness>,
+}
+
+impl From<&bitcoin::Block> for Witnesses {
+    fn from(block: &bitcoin::Block) -> Self {
+        let inputs = block.txdata.iter().flat_map(|tx| &tx.input);
+        let of_inputs = inputs.map(|input| (input.previous_output, input.witness.clone())).collect();
+        Self { block: block.block_hash(), of_inputs }
     }
 }
 

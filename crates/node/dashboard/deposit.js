@@ -107,7 +107,9 @@ function details({ txid, vout, account, state, paid, amount, max_fee, epoch, bas
     paid !== null && amount !== null && ["Fee", `${count(paid - amount)} sat`],
     amount !== null && ["Credit", sats(amount)],
     epoch !== null && ["Deposit address", `of epoch ${epoch}, with a fee limit of ${count(max_fee)} sat`],
-    spent_by && (state === "reclaimed" ? ["Reclaim", copyable("reclaim", h("code", spent_by))] : ["Forward", copyable("forward", searchLink(spent_by))]),
+    spent_by && state === "reclaimed" && ["Reclaim", copyable("reclaim", h("code", spent_by))],
+    spent_by && state === "lost" && ["Theft", copyable("theft", h("code", spent_by))],
+    spent_by && amount !== null && ["Forward", copyable("forward", searchLink(spent_by))],
     reclaim_from !== null && ["If it is not forwarded", `it can be reclaimed from Basalt block ${count(reclaim_from)}`],
     ["Link to this page", copyable("link", h("a", { href: address }, h("code", address)))],
   ];

@@ -40,7 +40,7 @@ export async function results(context, text, from) {
   ];
   const deposits = isHash && !request && !from && (await find(`deposits/${text}`));
   const ofAccount = account && !from && (await find(`accounts/${encoded}/deposits`));
-  const unsaved = (ofAccount || []).filter(({ state }) => state !== "saved");
+  const unsaved = (ofAccount?.items || []).filter(({ state }) => state !== "saved");
   const cards = unsaved.length ? [depositList("Deposits that are not saved", unsaved)] : [];
   for (const [title, path] of lists.filter(Boolean)) {
     const page = await find(`${path}limit=${PAGE}${from ? `&from=${from}` : ""}`);

@@ -40,15 +40,7 @@ pub struct DepositAddress {
 impl DepositAddress {
     /// Joins the leaf of `account` to the vault with this internal key and Merkle root. `None` if the key is not a point.
     pub fn new(internal_key: Key, vault_root: [u8; 32], account: Key, max_fee: Sats) -> Option<Self> {
-        let reclaim_script = ScriptBuf::builder()
-            .push_slice(max_fee.0.to_le_bytes())
-            .push_opcode(OP_DROP)
-            .push_int(RECLAIM_AFTER_BLOCKS.into())
-            .push_opcode(OP_CSV)
-            .push_opcode(OP_DROP)
-            .push_slice(account.0)
-            .push_opcode(OP_CHECKSIG)
-            .into_script();
+        let reclaim_script = reclaim_script(account, max_fee);
         let root = merkle::branch(&vault_root, &merkle::leaf(reclaim_script.as_bytes()));
         let (point, root) =
             (XOnlyPublicKey::from_slice(&internal_key.0).ok()?, Some(TapNodeHash::from_byte_array(root)));
@@ -105,6 +97,11 @@ impl DepositAddress {
         tx
     }
 
+    /// Whether a valid `witness` for one of `account`'s addresses with this limit spends it by the account's own leaf.
+    pub fn is_reclaim(witness: &Witness, account: Key, max_fee: Sats) -> bool {
+        witness.taproot_leaf_script().is_some_and(|leaf| *leaf.script == *reclaim_script(account, max_fee))
+    }
+
     /// Turns a witness for one of the vault's leaves into the witness for the same leaf here.
     pub fn leaf_witness(&self, in_vault: &Witness) -> Witness {
         let mut items = in_vault.to_vec();
@@ -124,4 +121,16 @@ impl DepositAddress {
     pub(crate) fn tweak(&self) -> [u8; 32] {
         self.tweak
     }
+}
+
+fn reclaim_script(account: Key, max_fee: Sats) -> ScriptBuf {
+    ScriptBuf::builder()
+        .push_slice(max_fee.0.to_le_bytes())
+        .push_opcode(OP_DROP)
+        .push_int(RECLAIM_AFTER_BLOCKS.into())
+        .push_opcode(OP_CSV)
+        .push_opcode(OP_DROP)
+        .push_slice(account.0)
+        .push_opcode(OP_CHECKSIG)
+        .into_script()
 }

@@ -3,10 +3,12 @@
 //! An unsealed block with such a credit is parked, like any other that disagrees with Basalt. A sealed one is final, so the next
 //! blocks [rewind](Rewind) the log past it. Producers do that by themselves. It takes operators to seal it.
 
+use bitcoin::{OutPoint, Txid};
 use primitives::{Height, Key, Sats};
 
 use super::Chain;
-use crate::types::{MAX_UNDONE_CREDITS, Peg, Rewind};
+use crate::state::{UndoneCredit, advances};
+use crate::types::{Credit, MAX_UNDONE_CREDITS, Peg, Rewind};
 
 impl Chain {
     /// Whether Basalt has undone the newest credit at the sealed block or at the tip.
@@ -25,9 +27,29 @@ impl Chain {
         self.tip_state.advance(&key)
     }
 
+    /// The same at the sealed block.
+    pub fn sealed_advance(&self, key: Key) -> Sats {
+        self.sealed_state.advance(&key)
+    }
+
     /// The sum of the advances, which is what Larkspur owes beyond the deposits that Basalt shows.
     pub fn advanced(&self) -> Sats {
         self.tip_state.advances.values().sum()
+    }
+
+    /// The first credit for `account`'s part of `deposit` that a sealed rewind has undone.
+    pub fn undone_credit(&self, deposit: OutPoint, account: Key) -> Option<UndoneCredit> {
+        advances::undone_credit(&*self.store, deposit, account)
+    }
+
+    /// The same for every output and account of one Basalt transaction.
+    pub fn undone_credits(&self, txid: Txid) -> Vec<UndoneCredit> {
+        advances::undone_credits(&*self.store, txid)
+    }
+
+    /// The part of a sealed credit that has repaid an advance, and so added nothing to a balance.
+    pub fn repaid_by(&self, credit: &Credit) -> Sats {
+        advances::repaid_by(&*self.store, credit)
     }
 
     /// A node accepts a rewind only while a sealed credit is undone. It has then raised its alarm, so it attests no such block,

@@ -1,10 +1,12 @@
 //! What a node holds: the state at one block, the tree of unsealed blocks, the seals, and the tables on disk.
 
+pub(crate) mod advances;
 mod seal_log;
 mod snapshot;
 pub(crate) mod tables;
 mod tree;
 
+pub use advances::UndoneCredit;
 pub(crate) use seal_log::SealLog;
 pub use snapshot::{Account, Candidacy};
 pub(crate) use snapshot::{Change, Delta, State};

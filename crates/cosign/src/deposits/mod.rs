@@ -6,6 +6,7 @@
 pub(crate) mod announcement;
 pub(crate) mod pool;
 pub(crate) mod records;
+pub(crate) mod spenders;
 pub(crate) mod tracker;
 mod unchecked;
 pub(crate) mod watchlist;

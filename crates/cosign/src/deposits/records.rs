@@ -1,7 +1,9 @@
 //! What became of each deposit, by the transaction that made it.
 //!
 //! Nothing here is ever undone. Each row names the Basalt block that it was read from, and counts only while that block is on the
-//! best chain. Reading a block twice, as happens after a restart, writes the same rows.
+//! best chain, or if Larkspur has sealed its credit. Reading a block twice, as happens after a restart, writes the same rows.
+
+use std::collections::BTreeMap;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
@@ -17,18 +19,42 @@ use crate::books::ledger::{Books, Entries};
 /// The hash of each block, and the transactions whose deposits it changed.
 const BLOCKS: Table<u64, BlockRow> = Table::new("deposits/blocks");
 const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
-/// By output and account.
-const ARRIVALS: Table<(OutputKey, [u8; 32]), Arrival> = Table::new("deposits/arrivals");
+/// By output, account and the transaction that brought it to the vault. After a reorg, another forward may have done that again.
+const ARRIVALS: Table<ArrivalKey, Arrival> = Table::new("deposits/arrivals");
 /// The number of the credit of each vault output and account.
 const CREDIT_NUMBERS: Table<(OutputKey, [u8; 32]), u64> = Table::new("deposits/credit-numbers");
-/// The outputs that have paid each account, by height. A read returns only the value, so it repeats the key.
+/// The outputs that have paid each account, at the [`position`] of each block that changed them. A read returns only the value, so it repeats the key.
 const BY_ACCOUNT: Table<AccountKey, AccountKey> = Table::new("deposits/by-account");
 
 pub(super) type OutputKey = ([u8; 32], u64);
+type ArrivalKey = (OutputKey, ([u8; 32], [u8; 32]));
 type AccountKey = ([u8; 32], (u64, OutputKey));
 
-/// More outputs than a standard transaction has, and more accounts than its memos can name.
-const MOST_ROWS: usize = 4_096;
+/// Several times the outputs of a standard transaction, and the accounts that its memos can name.
+const MOST_ROWS: usize = 16_384;
+
+/// How many bits of a [`position`] order the outputs of one block. The rest is the height, and the whole fits a JSON number.
+const ORDER_BITS: u32 = 28;
+
+/// A place in an account's list, which is the same at every node. Two outputs of one block seldom share one.
+fn position(height: BasaltHeight, outpoint: OutPoint) -> u64 {
+    let [a, b, c, d, ..] = outpoint.txid.to_byte_array();
+    let order = u32::from_le_bytes([a, b, c, d]).wrapping_add(outpoint.vout) % (1 << ORDER_BITS);
+    u64::from(height.0) << ORDER_BITS | u64::from(order)
+}
+
+/// A row of an account's list.
+#[derive(Clone, Copy)]
+pub(crate) struct Listed {
+    pub(crate) position: u64,
+    pub(crate) outpoint: OutPoint,
+}
+
+impl Listed {
+    pub(crate) fn height(&self) -> BasaltHeight {
+        BasaltHeight((self.position >> ORDER_BITS) as u32)
+    }
+}
 
 pub(super) fn output_key(outpoint: OutPoint) -> OutputKey {
     (outpoint.txid.to_byte_array(), outpoint.vout.into())
@@ -76,6 +102,8 @@ pub(crate) struct Arrival {
     /// What was paid for that account. A forward does not show it.
     pub(crate) paid: Option<Sats>,
     pub(crate) credited: Result<Sats, Uncredited>,
+    /// What the account's earlier payments in the same forward bring to the credit that they share.
+    pub(crate) ahead: Sats,
     pub(crate) mined: Source,
 }
 
@@ -119,6 +147,9 @@ impl Records {
         let deposit = payment.announcement.deposit;
         PAYMENTS.put(&*self.store, &output_key(deposit.outpoint), payment);
         self.add_to_account(deposit.account, payment.mined.height, deposit.outpoint);
+        if let Some(spending) = payment.spent {
+            self.add_to_account(deposit.account, spending.mined.height, deposit.outpoint);
+        }
     }
 
     /// Records what `block` has brought to the vault, and returns the depositors' transactions.
@@ -134,13 +165,10 @@ impl Records {
                 None => paid_directly(coins, tx, mined),
             };
             for arrival in arrivals {
-                let Arrival { deposit, account, .. } = arrival;
-                ARRIVALS.put(
-                    &*self.store,
-                    &(output_key(deposit), account.map_or([0; 32], |it| it.0)),
-                    &arrival,
-                );
-                if let Some(account) = account.filter(|_| self.payment(deposit).is_none()) {
+                let Arrival { deposit, output, account, .. } = arrival;
+                let rest = (account.map_or([0; 32], |it| it.0), output.txid.to_byte_array());
+                ARRIVALS.put(&*self.store, &(output_key(deposit), rest), &arrival);
+                if let Some(account) = account {
                     self.add_to_account(account, mined.height, deposit);
                 }
                 txids.push(deposit.txid);
@@ -149,8 +177,8 @@ impl Records {
         txids
     }
 
-    fn add_to_account(&self, account: Key, height: BasaltHeight, outpoint: OutPoint) {
-        let key = (account.0, (height.0.into(), output_key(outpoint)));
+    pub(crate) fn add_to_account(&self, account: Key, height: BasaltHeight, outpoint: OutPoint) {
+        let key = (account.0, (position(height, outpoint), output_key(outpoint)));
         BY_ACCOUNT.put(&*self.store, &key, &key);
     }
 
@@ -158,15 +186,17 @@ impl Records {
         PAYMENTS.get(&*self.store, &output_key(outpoint))
     }
 
-    pub(crate) fn arrival(&self, outpoint: OutPoint, account: Key) -> Option<Arrival> {
-        ARRIVALS.get(&*self.store, &(output_key(outpoint), account.0))
+    /// On any branch.
+    pub(crate) fn arrivals(&self, outpoint: OutPoint, account: Key) -> Vec<Arrival> {
+        let rows = |limit| ARRIVALS.scan(&*self.store, &(output_key(outpoint), (account.0, [0; 32])), limit);
+        scan_while(rows, |it| it.deposit == outpoint && it.account == Some(account))
     }
 
     /// The rows about the outputs of one transaction, on any branch.
     pub(crate) fn of_transaction(&self, txid: Txid) -> (Vec<Payment>, Vec<Arrival>) {
         let first = output_key(OutPoint::new(txid, 0));
         let payments = |limit| PAYMENTS.scan(&*self.store, &first, limit);
-        let arrivals = |limit| ARRIVALS.scan(&*self.store, &(first, [0; 32]), limit);
+        let arrivals = |limit| ARRIVALS.scan(&*self.store, &(first, Default::default()), limit);
         (
             scan_while(payments, |it| it.announcement.deposit.outpoint.txid == txid),
             scan_while(arrivals, |it| it.deposit.txid == txid),
@@ -184,28 +214,31 @@ impl Records {
         changed.into_iter().flatten().map(Txid::from_byte_array).collect()
     }
 
-    /// The outputs that have paid `account` on any branch, newest first.
-    pub(crate) fn of_account(&self, account: Key) -> impl Iterator<Item = OutPoint> {
+    /// The outputs that have paid `account` on any branch, from the position `from` downwards.
+    pub(crate) fn of_account(&self, account: Key, from: u64) -> impl Iterator<Item = Listed> {
         let at_or_below =
             move |place| BY_ACCOUNT.floor(&*self.store, &(account.0, place)).filter(|row| row.0 == account.0);
         let next = move |&(_, place): &AccountKey| at_or_below(place_before(place)?);
-        let rows = std::iter::successors(at_or_below((u64::MAX, ([u8::MAX; 32], u64::MAX))), next);
-        rows.map(|(_, (_, (txid, vout)))| OutPoint::new(Txid::from_byte_array(txid), vout as u32))
+        let rows = std::iter::successors(at_or_below((from, ([u8::MAX; 32], u64::MAX))), next);
+        rows.map(|(_, (position, (txid, vout)))| Listed {
+            position,
+            outpoint: OutPoint::new(Txid::from_byte_array(txid), vout as u32),
+        })
     }
 }
 
 /// The greatest key below this one.
-fn place_before((height, (mut txid, vout)): (u64, OutputKey)) -> Option<(u64, OutputKey)> {
+fn place_before((position, (mut txid, vout)): (u64, OutputKey)) -> Option<(u64, OutputKey)> {
     if vout > 0 {
-        return Some((height, (txid, vout - 1)));
+        return Some((position, (txid, vout - 1)));
     }
     for byte in txid.iter_mut().rev() {
         *byte = byte.wrapping_sub(1);
         if *byte != u8::MAX {
-            return Some((height, (txid, u64::MAX)));
+            return Some((position, (txid, u64::MAX)));
         }
     }
-    Some((height.checked_sub(1)?, (txid, u64::MAX)))
+    Some((position.checked_sub(1)?, (txid, u64::MAX)))
 }
 
 /// Most transactions have one row, so it reads a few before it reads many.
@@ -217,13 +250,19 @@ fn scan_while<T>(scan: impl Fn(usize) -> Vec<T>, belongs: impl Fn(&T) -> bool) -
 
 /// A forward's memo has one entry for each input after the connector.
 fn forwarded(coin: &Coin, forward: &BasaltTx, mined: Source) -> Vec<Arrival> {
-    let arrival = |(&deposit, (account, amount))| Arrival {
-        deposit,
-        output: coin.outpoint,
-        account: Some(account),
-        paid: None,
-        credited: Ok(amount),
-        mined,
+    let mut totals = BTreeMap::<Key, Sats>::new();
+    let arrival = |(&deposit, (account, amount))| {
+        let total = totals.entry(account).or_default();
+        let ahead = std::mem::replace(total, *total + amount);
+        Arrival {
+            deposit,
+            output: coin.outpoint,
+            account: Some(account),
+            paid: None,
+            credited: Ok(amount),
+            ahead,
+            mined,
+        }
     };
     let entries = chain::memo_entries(&forward.outputs).filter(|_| !coin.claims.is_empty());
     forward.inputs.iter().skip(1).zip(entries).map(arrival).collect()
@@ -242,6 +281,7 @@ fn of_coin(coin: &Coin, backs_memo: bool, tx: Option<&BasaltTx>, mined: Source) 
         account,
         paid,
         credited,
+        ahead: Sats::ZERO,
         mined,
     };
     let Some(tx) = tx else {

@@ -1,8 +1,10 @@
-//! Where a deposit stands, as far as Basalt shows it.
+//! Where a deposit stands, as far as Basalt and the sealed rewinds show it.
+
+use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
-use chain::Credit;
-use primitives::{BasaltHeight, Key, Sats};
+use chain::{Chain, Credit, UndoneCredit};
+use primitives::{BasaltHeight, Epoch, Key, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
 use crate::basalt::BasaltTx;
@@ -10,7 +12,8 @@ use crate::books::follower::Follower;
 use crate::books::ledger::Books;
 use crate::deposits::announcement::Announcement;
 use crate::deposits::pool::FORWARD_UNTIL_BLOCKS;
-use crate::deposits::records::{self, Arrival, Payment, Records, Source, Uncredited};
+use crate::deposits::records::{self, Arrival, Listed, Payment, Source, Uncredited};
+use crate::deposits::tracker::Tracker;
 
 /// One account's part of one output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +26,10 @@ pub struct DepositStatus {
     pub paid: Option<Sats>,
     /// The height at which it was paid, if this node knows.
     pub mined_at: Option<BasaltHeight>,
+    /// The height at which it was paid or, if it has been since, spent.
+    pub changed_at: BasaltHeight,
+    /// The part of its amount that has repaid an advance. It is zero until its credit is sealed.
+    pub repaid: Sats,
     /// What its deposit address was derived from, if this node watches that.
     pub announcement: Option<Announcement>,
     /// Where it is now.
@@ -49,12 +56,28 @@ pub enum DepositState {
         /// The first block that can hold its reclaim.
         reclaim_from: BasaltHeight,
     },
-    /// A transaction other than a forward has spent it.
+    /// Its account has taken it back.
     Reclaimed {
         /// That transaction.
         by: Txid,
         /// Its height.
         height: BasaltHeight,
+    },
+    /// The signers of its address have spent it, in a transaction that credits its account nothing.
+    Stolen {
+        /// That transaction.
+        by: Txid,
+        /// Its height.
+        height: BasaltHeight,
+    },
+    /// A deep reorg has undone its sealed credit. The account keeps the money, whatever has become of the deposit since.
+    Kept {
+        /// The output that had brought it to the vault.
+        output: OutPoint,
+        /// What the account got for it.
+        amount: Sats,
+        /// The height at which it is in the vault now, if it is.
+        height: Option<BasaltHeight>,
     },
     /// It is in the vault.
     Arrived {
@@ -83,6 +106,8 @@ pub(crate) fn unconfirmed(
         account: Some(announcement.deposit.account),
         paid: Some(announcement.deposit.amount),
         mined_at: None,
+        changed_at: books.height(),
+        repaid: Sats::ZERO,
         announcement: Some(announcement),
         state: DepositState::Unconfirmed { uncredited: None, set_retired: !forwards },
     });
@@ -93,56 +118,120 @@ pub(crate) fn unconfirmed(
             account: it.account,
             paid: it.paid,
             mined_at: None,
+            changed_at: books.height(),
+            repaid: Sats::ZERO,
             announcement: None,
             state: DepositState::Unconfirmed { uncredited: it.credited.err(), set_retired: false },
         });
     to_address.chain(to_vault).collect()
 }
 
+/// Bounds the work of one page, however many of its rows reorgs have undone. Signing waits while they are read.
+const MOST_ROWS_FOR_A_PAGE: usize = 4_000;
+
+/// Some of an account's deposits, newest first, and the position at which the next page starts.
+pub type DepositPage = (Vec<DepositStatus>, Option<u64>);
+
 /// Answers from the records, for Basalt's best chain.
 pub(crate) struct Reader<'a> {
-    pub(crate) records: &'a Records,
+    pub(crate) tracker: &'a Tracker,
     pub(crate) follower: &'a Follower,
     pub(crate) books: &'a Books,
-    /// Whether the set of an announcement still forwards.
-    pub(crate) forwards: &'a dyn Fn(&Announcement) -> bool,
+    pub(crate) chain: &'a Chain,
 }
 
 impl Reader<'_> {
     pub(crate) fn of_transaction(&self, txid: Txid) -> Vec<DepositStatus> {
-        let (payments, arrivals) = self.records.of_transaction(txid);
-        self.of_rows(payments, arrivals)
+        let (payments, arrivals) = self.tracker.records.of_transaction(txid);
+        let mut rows = BTreeMap::<_, (Option<Payment>, Vec<Arrival>)>::new();
+        for payment in payments {
+            let deposit = payment.announcement.deposit;
+            rows.entry((deposit.outpoint, Some(deposit.account))).or_default().0 = Some(payment);
+        }
+        for arrival in arrivals {
+            rows.entry((arrival.deposit, arrival.account)).or_default().1.push(arrival);
+        }
+        // A node that never read the blocks that a reorg undid has only Larkspur's word for their deposits.
+        for UndoneCredit { credit, .. } in self.chain.undone_credits(txid) {
+            let Credit { deposit, account, amount, basalt_height, basalt_block, .. } = credit;
+            let (account, mined) = (Some(account), Source { height: basalt_height, block: basalt_block });
+            let (paid, credited, ahead) = (None, Ok(amount), Sats::ZERO);
+            let arrival = Arrival { deposit, output: deposit, account, paid, credited, ahead, mined };
+            rows.entry((deposit, account)).or_insert((None, vec![arrival]));
+        }
+        rows.into_values().filter_map(|(payment, arrivals)| self.of_rows(payment, &arrivals)).collect()
     }
 
     /// It reads nothing about the other accounts that the same transaction pays.
     pub(crate) fn of_output(&self, outpoint: OutPoint, account: Key) -> Option<DepositStatus> {
-        let (payment, arrival) = (self.records.payment(outpoint), self.records.arrival(outpoint, account));
-        self.of_rows(Vec::from_iter(payment), Vec::from_iter(arrival)).pop()
+        let records = &self.tracker.records;
+        let payment = records.payment(outpoint).filter(|it| it.announcement.deposit.account == account);
+        self.of_rows(payment, &records.arrivals(outpoint, account))
     }
 
-    fn of_rows(&self, mut payments: Vec<Payment>, mut arrivals: Vec<Arrival>) -> Vec<DepositStatus> {
-        payments.retain(|it| self.records.is_on_best_chain(self.books, it.mined));
-        arrivals.retain(|it| self.records.is_on_best_chain(self.books, it.mined));
-        let mut statuses: Vec<_> = arrivals.iter().map(|arrival| self.of_arrival(arrival)).collect();
-        for payment in payments {
-            let status = self.of_payment(&payment);
-            match arrivals.binary_search_by_key(&status.outpoint.vout, |it| it.deposit.vout) {
-                Ok(place) => {
-                    statuses[place] = DepositStatus { state: statuses[place].state.clone(), ..status }
-                }
-                Err(_) => statuses.push(status),
+    /// The deposits of `rows`. One has a row at each height that changed it, and `counts` says at which it is listed.
+    ///
+    /// A page ends only between two positions, so that the next one misses and repeats nothing.
+    pub(crate) fn page(
+        &self,
+        account: Key,
+        rows: impl Iterator<Item = Listed>,
+        limit: usize,
+        counts: impl Fn(&DepositStatus, BasaltHeight) -> bool,
+    ) -> DepositPage {
+        let (mut page, mut last) = (Vec::new(), None);
+        for (read, row) in rows.enumerate() {
+            let is_full = page.len() >= limit || read >= MOST_ROWS_FOR_A_PAGE;
+            if last.replace(row.position) != Some(row.position) && is_full {
+                return (page, Some(row.position));
             }
+            page.extend(self.of_output(row.outpoint, account).filter(|it| counts(it, row.height())));
         }
-        statuses.sort_by_key(|status| status.outpoint.vout);
-        statuses
+        (page, None)
     }
 
-    fn of_payment(&self, &Payment { announcement, mined, spent }: &Payment) -> DepositStatus {
+    /// The rows are those of one output and account, on any branch.
+    fn of_rows(&self, payment: Option<Payment>, arrivals: &[Arrival]) -> Option<DepositStatus> {
+        let arrived = arrivals.iter().find(|it| self.is_on_best_chain(it.mined));
+        let kept = self.kept(arrivals, arrived);
+        let payment = payment.filter(|it| kept.is_some() || self.is_on_best_chain(it.mined));
+        match (kept.or_else(|| arrived.map(|it| self.of_arrival(it))), payment.map(|it| self.of_payment(&it)))
+        {
+            (Some(DepositStatus { state, changed_at, repaid, .. }), Some(payment)) => {
+                Some(DepositStatus { state, changed_at, repaid, ..payment })
+            }
+            (arrival, payment) => arrival.or(payment),
+        }
+    }
+
+    /// The deposit as it was first saved, if Basalt has undone that. A second credit for it only makes up for the first.
+    fn kept(&self, arrivals: &[Arrival], arrived: Option<&Arrival>) -> Option<DepositStatus> {
+        let undone =
+            arrivals.iter().filter_map(|it| Some((it, self.chain.undone_credit(it.output, it.account?)?)));
+        let (arrival, undone) = undone.min_by_key(|(_, undone)| undone.undone_at)?;
+        // A deposit with a memo may have been mined again at another fee.
+        let amount =
+            if arrival.deposit == arrival.output { undone.credit.amount } else { arrival.credited.ok()? };
+        Some(DepositStatus {
+            repaid: undone.repaid.saturating_sub(arrival.ahead).min(amount),
+            state: DepositState::Kept {
+                output: arrival.output,
+                amount,
+                height: arrived.map(|it| it.mined.height),
+            },
+            ..self.of_arrival(arrival)
+        })
+    }
+
+    fn of_payment(&self, payment: &Payment) -> DepositStatus {
+        let Payment { announcement, mined, spent } = *payment;
         let reclaim_from = mined.height.plus(RECLAIM_AFTER_BLOCKS.into());
         let is_young = self.books.confirmations(mined.height) <= FORWARD_UNTIL_BLOCKS;
-        let state = match spent.filter(|it| self.records.is_on_best_chain(self.books, it.mined)) {
-            Some(spending) => DepositState::Reclaimed { by: spending.by, height: spending.mined.height },
-            None if is_young && (self.forwards)(&announcement) => {
+        let spent = spent.filter(|it| self.is_on_best_chain(it.mined));
+        let state = match spent.and_then(|it| Some((it, self.tracker.spenders.is_reclaim(payment, it)?))) {
+            Some((it, true)) => DepositState::Reclaimed { by: it.by, height: it.mined.height },
+            Some((it, false)) => DepositState::Stolen { by: it.by, height: it.mined.height },
+            None if is_young && forwards(self.chain, self.books, announcement.epoch) => {
                 DepositState::AwaitingForward { reclaim_from }
             }
             None => DepositState::NotForwarded { reclaim_from },
@@ -153,27 +242,41 @@ impl Reader<'_> {
             account: Some(deposit.account),
             paid: Some(deposit.amount),
             mined_at: Some(mined.height),
+            changed_at: spent.map_or(mined, |it| it.mined).height,
+            repaid: Sats::ZERO,
             announcement: Some(announcement),
             state,
         }
     }
 
-    fn of_arrival(
-        &self,
-        &Arrival { deposit, output, account, paid, credited, mined }: &Arrival,
-    ) -> DepositStatus {
+    fn of_arrival(&self, arrival: &Arrival) -> DepositStatus {
+        let Arrival { deposit, output, account, paid, credited, ahead, mined } = *arrival;
         let credit = account.and_then(|account| {
-            let credit = self.follower.logged(self.records.credit_number(output, account)?)?;
+            let credit = self.follower.logged(self.tracker.records.credit_number(output, account)?)?;
             (credit.deposit == output && credit.account == account).then_some(credit)
         });
+        let repaid = credit.as_ref().map_or(Sats::ZERO, |credit| self.chain.repaid_by(credit));
         let arrived = |amount| DepositState::Arrived { output, height: mined.height, amount, credit };
         DepositStatus {
             outpoint: deposit,
             account,
             paid,
             mined_at: (deposit == output).then_some(mined.height),
+            changed_at: mined.height,
+            repaid: repaid.saturating_sub(ahead).min(credited.unwrap_or_default()),
             announcement: None,
             state: credited.map_or_else(DepositState::Uncredited, arrived),
         }
     }
+
+    fn is_on_best_chain(&self, source: Source) -> bool {
+        self.tracker.records.is_on_best_chain(self.books, source)
+    }
+}
+
+/// Whether the set of `epoch` forwards, or may once the baton reaches it. It needs no derived address.
+pub(crate) fn forwards(chain: &Chain, books: &Books, epoch: Epoch) -> bool {
+    let place = chain.offices().iter().position(|office| office.epoch() == epoch);
+    let address = place.and_then(|place| books.addresses().nth(place));
+    address.is_none_or(|address| books.forwards(address))
 }

@@ -71,6 +71,11 @@ impl Client {
                 let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up deposits"));
                 Reply::Outputs(unspent.into_iter().flatten().map(|(utxo, _)| utxo).collect())
             }
+            Request::Witnesses(height) => {
+                let block = self.whole_block(height).await;
+                let block = block.inspect_err(|error| debug!(%error, "could not read a block's witnesses"));
+                Reply::Witnesses(block.ok().map(|block| (&block).into()))
+            }
             Request::Broadcast(tx) => {
                 let outcome = self.broadcast(&tx).await.map_err(|error| error.to_string());
                 Reply::Broadcast { txid: tx.compute_txid(), outcome }
@@ -78,7 +83,7 @@ impl Client {
         }
     }
 
-    /// A block with its witnesses, which a node does not need.
+    /// A block with its witnesses, which a node needs only to tell a reclaim from a theft.
     pub async fn whole_block(&self, height: BasaltHeight) -> Result<Block, Error> {
         let [hash] = self.rpc.calls([("getblockhash", json!([height]))]).await?;
         let [block] = self.rpc.calls([("getblock", json!([hash.parse::<BlockHash>()?, 0]))]).await?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use api::{
     AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery,
-    DepositState, DepositsQuery, ErrorCode, MAX_PAGE, PageQuery,
+    DepositState, ErrorCode, MAX_PAGE, Page, PageQuery,
 };
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
@@ -54,7 +54,6 @@ pub(super) async fn deposit_memo(
     Query(DepositMemoQuery { amount }): Query<DepositMemoQuery>,
 ) -> Result<Json<DepositMemo>> {
     check_account(account)?;
-    app.mutate(|replica, _| replica.record_all_deposits()).await?;
     app.read(move |view| view.deposit_memo(account, amount))
         .await?
         .map(Json)
@@ -62,17 +61,16 @@ pub(super) async fn deposit_memo(
 }
 
 /// An account's mined deposits, newest first, as far as this node has recorded them.
-#[utoipa::path(get, path = "/accounts/{key}/deposits", tag = "deposits", params(("key" = String, Path), DepositsQuery), responses((status = OK, body = Vec<Deposit>)))]
+#[utoipa::path(get, path = "/accounts/{key}/deposits", tag = "deposits", params(("key" = String, Path), PageQuery), responses((status = OK, body = Page<Deposit>)))]
 pub(super) async fn account_deposits(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Path(Bech32Key(account)): Path<Bech32Key>,
-    Query(DepositsQuery { limit }): Query<DepositsQuery>,
-) -> Result<Json<Vec<Deposit>>> {
-    let limit = PageQuery { from: None, limit }.length();
-    quota.spend_on(limit)?;
-    let deposits = app.read(move |view| view.deposits().map(|it| it.of_account(account, limit))).await??;
-    with_pending_reclaims(&app, &quota, deposits).await.map(Json)
+    Query(query): Query<PageQuery>,
+) -> Result<Json<Page<Deposit>>> {
+    quota.spend_on(query.length())?;
+    let page = app.read(move |view| view.deposits().map(|it| it.of_account(account, query))).await??;
+    Ok(Json(Page { items: with_pending_reclaims(&app, &quota, page.items).await?, next: page.next }))
 }
 
 /// Where the deposits of a Basalt transaction are.

@@ -1,0 +1,73 @@
+//! What sealed blocks have done to advances: which credits they undid, and which credits repaid one.
+//!
+//! No rule reads these rows. They let a node say what became of a deposit that Basalt's best chain no longer explains.
+
+use bitcoin::hashes::Hash;
+use bitcoin::{OutPoint, Txid};
+use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::{Height, Key, Sats};
+use store::{Store, Table};
+
+use super::snapshot::Delta;
+use crate::types::{Block, Credit};
+
+/// By deposit and account. A credit that is undone again keeps its first row.
+const UNDONE: Table<DepositKey, UndoneCredit> = Table::new("chain/undone");
+/// By the digest of the credit.
+const REPAID: Table<[u8; 32], Sats> = Table::new("chain/repaid");
+
+type DepositKey = (([u8; 32], u64), [u8; 32]);
+
+/// More accounts than the memos of a standard transaction can name.
+const MOST_ROWS: usize = 4_096;
+
+/// A credit that a sealed rewind has taken off the log. Its account keeps what it got.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UndoneCredit {
+    /// The credit, as it was recorded.
+    pub credit: Credit,
+    /// The part of it that had repaid an earlier advance.
+    pub repaid: Sats,
+    /// The height of the rewind.
+    pub undone_at: Height,
+}
+
+fn key(deposit: OutPoint, account: Key) -> DepositKey {
+    ((deposit.txid.to_byte_array(), deposit.vout.into()), account.0)
+}
+
+/// Indexes a newly sealed block. Its `delta` changes an advance once for each undone credit, and then for each credit that repays one.
+pub(crate) fn seal(store: &dyn Store, block: &Block, delta: &Delta) {
+    let undone = block.body.rewind.as_ref().map_or(&[][..], |rewind| &rewind.undone);
+    for credit in undone.iter().filter(|it| undone_credit(store, it.deposit, it.account).is_none()) {
+        let row = UndoneCredit {
+            credit: credit.clone(),
+            repaid: repaid_by(store, credit),
+            undone_at: block.header.height,
+        };
+        UNDONE.put(store, &key(credit.deposit, credit.account), &row);
+    }
+    let mut repayments = delta.advances.iter().skip(undone.len()).peekable();
+    for credit in &block.body.credits {
+        if let Some(change) = repayments.next_if(|change| change.key == credit.account) {
+            REPAID.put(store, &credit.digest().0, &change.before.unwrap_or_default().min(credit.amount));
+        }
+    }
+}
+
+pub(crate) fn undone_credit(store: &dyn Store, deposit: OutPoint, account: Key) -> Option<UndoneCredit> {
+    UNDONE.get(store, &key(deposit, account))
+}
+
+pub(crate) fn undone_credits(store: &dyn Store, txid: Txid) -> Vec<UndoneCredit> {
+    let first = key(OutPoint::new(txid, 0), Key([0; 32]));
+    let rows = |limit| {
+        let rows = UNDONE.scan(store, &first, limit).into_iter();
+        Vec::from_iter(rows.take_while(|row| row.credit.deposit.txid == txid))
+    };
+    if rows(1).is_empty() { Vec::new() } else { rows(MOST_ROWS) }
+}
+
+pub(crate) fn repaid_by(store: &dyn Store, credit: &Credit) -> Sats {
+    REPAID.get(store, &credit.digest().0).unwrap_or_default()
+}

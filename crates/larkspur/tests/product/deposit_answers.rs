@@ -1,0 +1,308 @@
+//! What a node has said of a deposit stays so: after a wipe, a recovery, or any number of later payments.
+
+use std::fs;
+
+use api::{Awaits, Client, Deposit, DepositState, Event, EventStream, MAX_PAGE, PageQuery, Recovery};
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
+use bitcoin::{OutPoint, TxOut, Txid};
+use primitives::{Epoch, Sats, SecretKey};
+use serde_json::{Value, from_value, json};
+use vault::Tier;
+use vault::testing::{Keyring, spend};
+
+use crate::deposits::{address, alice, pay, reaches, with_basalt_paused};
+use crate::http::answer;
+use crate::network::{NODES, Network, RECIPIENT, TIMEOUT, until};
+
+const COIN: Sats = Sats(100_000_000);
+
+#[tokio::test]
+async fn a_new_deposit_is_not_called_saved_while_the_rewind_of_an_undone_credit_awaits_its_seal() {
+    let network = Network::running().await;
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    let height = async || basalt.rpc::<u32>("getblockcount", serde_json::json!([])).await.unwrap();
+    let deposit = async |account| {
+        let to = answer(async || node.deposit_memo(account, COIN).await).await.unwrap();
+        pay(&network, &[(&to.script, COIN), (&to.memo, Sats::ZERO)]).await
+    };
+    let fork = height().await;
+    reaches(&node, deposit(alice()).await, DepositState::Saved).await;
+
+    // The market rises, so that what the reorg undoes is not mined again at once.
+    basalt.pause().await.unwrap();
+    basalt.set_market_rate(basalt::Rate::from_sat_per_vb(200)).await.unwrap();
+    basalt.reorg(height().await - fork).await.unwrap();
+    // The devices' operators accept the loss before the members' do.
+    for device in &NODES[..4] {
+        let operator = Client::new(network.operator_url(device)).as_operator(&network.path(device)).unwrap();
+        until("it awaits the seal", async || {
+            let recovery = operator.accept_loss(api::AcceptLoss { most: COIN }).await;
+            recovery.ok().filter(|it| it.awaits == api::Awaits::Seal)
+        })
+        .await;
+    }
+
+    let bob = SecretKey::from_seed(b"bob").key();
+    let txid = deposit(bob).await;
+    basalt.mine(1).await.unwrap();
+    // The node may also decline to answer.
+    for _ in 0..50 {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        let Some(told) = node.deposits(txid).await.ok().and_then(|mut all| all.pop()) else { continue };
+        let balance = answer(async || node.account(bob).await).await.unwrap().latest.balance;
+        assert!(
+            !told.is_final,
+            "it is {:?} and final with {} confirmation, and the account has {balance}",
+            told.state, told.confirmations
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_comes_back_with_an_empty_disk_does_not_take_back_a_saved_deposit() {
+    let mut network = Network::running().await;
+    let (node, account) = (network.client("producer-3").with_monotonic_reads(), network.key("wallet"));
+    let txid = pay(&network, &[(&address(&node, account, None).await.script, COIN)]).await;
+    assert!(reaches(&node, txid, DepositState::Saved).await.is_final);
+
+    network.kill("producer-3");
+    fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+
+    let states = |deposits: Vec<api::Deposit>| Vec::from_iter(deposits.iter().map(|it| it.state));
+    let listed = answer(async || node.account_deposits(account, 10).await).await.map(states);
+    let found = answer(async || node.deposits(txid).await).await.map(states);
+    let saved = Ok(vec![DepositState::Saved]);
+    assert_eq!([listed, found].map(|it| it.map_err(|error| error.code())), [saved.clone(), saved]);
+}
+
+/// Whether the stream comes to say that `txid` is in `state`.
+async fn reports(stream: &mut EventStream, txid: Txid, state: DepositState) -> bool {
+    let reading = async {
+        while !matches!(stream.next().await.unwrap().unwrap(), Event::Deposit(it) if (it.txid, it.state) == (txid, state))
+        {
+        }
+    };
+    tokio::time::timeout(TIMEOUT, reading).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_stream_follows_a_deposit_to_the_end_although_a_thousand_payments_come_after_it() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let to = address(&node, account, None).await;
+    let mut stream = answer(async || node.events_with_deposits(None, account).await).await.unwrap();
+    let txid = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.mine(1).await.unwrap();
+    assert!(reports(&mut stream, txid, DepositState::Received).await);
+
+    pay(&network, &vec![(&to.script, Sats(330)); MAX_PAGE]).await;
+    basalt.mine(1).await.unwrap();
+    basalt.resume().await.unwrap();
+    assert!(reports(&mut stream, txid, DepositState::Saved).await, "the stream never said that it was saved");
+}
+
+#[tokio::test]
+async fn a_stream_reports_an_undone_deposit_of_an_account_that_has_had_a_thousand() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let to = address(&node, account, None).await;
+    pay(&network, &vec![(&to.script, Sats(330)); MAX_PAGE]).await;
+    basalt.mine(1).await.unwrap();
+    let mut stream = answer(async || node.events_with_deposits(None, account).await).await.unwrap();
+    let txid = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.mine(1).await.unwrap();
+    assert!(reports(&mut stream, txid, DepositState::Received).await);
+
+    basalt.reorg(1).await.unwrap();
+
+    assert!(
+        reports(&mut stream, txid, DepositState::Unconfirmed).await,
+        "the stream never said that it was undone"
+    );
+}
+
+#[tokio::test]
+async fn the_wallet_reclaims_a_payment_that_the_node_knows_although_a_thousand_came_after_it() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let to = address(&node, account, Some(Sats(256))).await;
+    let hidden = pay(&network, &[(&to.script, COIN.saturating_mul(100))]).await;
+    basalt.mine(1).await.unwrap();
+    pay(&network, &vec![(&to.script, Sats(330)); MAX_PAGE]).await;
+    basalt.mine(1).await.unwrap();
+    let newest = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.mine(1_008).await.unwrap();
+    for txid in [hidden, newest] {
+        let is_ripe = |all: &Vec<api::Deposit>| all[0].confirmations >= 1_008;
+        until("the node knows that it is ripe", async || node.deposits(txid).await.ok().filter(is_ripe))
+            .await;
+    }
+
+    let outcomes = network.run(&["wallet", "reclaim", RECIPIENT]).await.unwrap();
+
+    let sent = outcomes.as_array().unwrap().iter().filter(|it| it["result"] == "sent");
+    let mut sent = Vec::from_iter(sent.map(|it| it["paid"].as_u64().unwrap()));
+    sent.sort();
+    assert_eq!(sent, [COIN.0, 100 * COIN.0], "it reported success, and left a payment behind");
+}
+
+/// Undoes a saved deposit of 1 BTC with a memo by a deep reorg and a double spend, and recovers as the runbook says.
+async fn recover_from_a_lost_deposit(network: &Network, account: primitives::Key) -> Txid {
+    let (basalt, node) = (network.basalt(), network.client("device-1"));
+    let height = async || basalt.rpc::<u32>("getblockcount", json!([])).await.unwrap();
+    let to = answer(async || node.deposit_memo(account, COIN).await).await.unwrap();
+    basalt.pause().await.unwrap();
+    let fork = height().await;
+    let txid = pay(network, &[(&to.script, COIN), (&to.memo, Sats::ZERO)]).await;
+    let raw: String = basalt.rpc("getrawtransaction", json!([txid])).await.unwrap();
+    basalt.resume().await.unwrap();
+    assert!(reaches(&node, txid, DepositState::Saved).await.is_final);
+
+    basalt.pause().await.unwrap();
+    basalt.reorg(height().await - fork).await.unwrap();
+    let rival = basalt::faucet::double_spend(&deserialize_hex(&raw).unwrap());
+    basalt.rpc::<Value>("sendrawtransaction", json!([serialize_hex(&rival), 0])).await.unwrap();
+    basalt.resume().await.unwrap();
+    let recover = async |node, more: &[&str]| {
+        let command = ["recover", "--node", &network.operator_url(node), "--data-dir", node];
+        from_value::<Recovery>(network.run(&[&command, more].concat()).await.unwrap()).unwrap()
+    };
+    for node in NODES {
+        until("it awaits its operator", async || {
+            (recover(node, &[]).await.awaits == Awaits::Operator).then_some(())
+        })
+        .await;
+    }
+    for node in NODES {
+        recover(node, &["--accept", "1btc"]).await;
+    }
+    until("it has recovered", async || {
+        (recover("device-1", &[]).await.awaits == Awaits::Nothing).then_some(())
+    })
+    .await;
+    txid
+}
+
+async fn saved_balance(node: &Client, account: primitives::Key) -> Sats {
+    answer(async || node.account(account).await).await.unwrap().saved.balance
+}
+
+#[tokio::test]
+async fn a_saved_deposit_stays_saved_after_a_recovery_since_the_account_keeps_the_money() {
+    let mut network = Network::running().await;
+    let (node, alice) =
+        (network.client("device-1").with_monotonic_reads(), SecretKey::from_seed(b"alice").key());
+    let txid = recover_from_a_lost_deposit(&network, alice).await;
+    assert!(saved_balance(&node, alice).await > Sats::ZERO);
+
+    let found = answer(async || node.deposits(txid).await).await;
+
+    let states = found.map(|all| Vec::from_iter(all.iter().map(|it| it.state))).map_err(|it| it.code());
+    assert_eq!(states, Ok(vec![DepositState::Saved]));
+
+    // A node that never read the block which held it says the same.
+    network.kill("producer-3");
+    fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+    let found = answer(async || node.at(&network.url("producer-3")).deposits(txid).await).await.unwrap();
+    let balance = saved_balance(&node, alice).await;
+    assert_eq!(
+        Vec::from_iter(found.iter().map(|it| (it.state, it.amount))),
+        [(DepositState::Saved, Some(balance))]
+    );
+}
+
+#[tokio::test]
+async fn a_saved_deposit_has_added_its_amount_to_the_balance_even_if_the_account_had_an_advance() {
+    let network = Network::running().await;
+    let (node, alice) = (network.client("device-1"), SecretKey::from_seed(b"alice").key());
+    recover_from_a_lost_deposit(&network, alice).await;
+    let before = saved_balance(&node, alice).await;
+
+    let txid = pay(&network, &[(&address(&node, alice, None).await.script, Sats(COIN.0 / 2))]).await;
+    let Deposit { amount, repaid, is_final, problem, .. } = reaches(&node, txid, DepositState::Saved).await;
+
+    let added = saved_balance(&node, alice).await.saturating_sub(before);
+    assert!(
+        amount == Some(added) || problem.is_some(),
+        "it added {added}, and its entry has amount {amount:?}, final {is_final} and no problem"
+    );
+    assert_eq!(amount, Some(added + repaid));
+}
+
+#[tokio::test]
+async fn a_deposit_that_the_keys_of_its_old_set_have_taken_is_not_said_to_be_reclaimed_by_its_owner() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let query = api::DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: Some(Sats(256)) };
+    let to = answer(async || node.deposit_address(account, query).await).await.unwrap();
+    let txid = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.mine(1).await.unwrap();
+
+    let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
+    let own = thieves.vault().deposit_address(account, to.max_fee);
+    let loot = TxOut { value: Sats(COIN.0 - 100_000).into(), script_pubkey: cosign::hostile::loot() };
+    let theft = spend(thieves.vault().leaf(Tier::Normal), [OutPoint::new(txid, 0)], vec![loot]);
+    let mut theft =
+        thieves.sign(Tier::Normal, &theft, &[own.output(COIN)], thieves.signers().seats()).unwrap();
+    theft.input[0].witness = own.leaf_witness(&theft.input[0].witness);
+    basalt.rpc::<Value>("sendrawtransaction", json!([serialize_hex(&theft), 0])).await.unwrap();
+    basalt.mine(chain::BURIED_DEPTH).await.unwrap();
+
+    let is_spent = |it: &Deposit| it.spent_by.is_some() && it.confirmations >= chain::BURIED_DEPTH;
+    let Deposit { state, is_final, problem, .. } =
+        until("it has read the theft", async || node.deposits(txid).await.ok()?.pop().filter(is_spent)).await;
+    assert_eq!(
+        (state, is_final, problem.map(|it| it.cause)),
+        (DepositState::Lost, true, Some(api::DepositCause::Stolen))
+    );
+}
+
+#[tokio::test]
+async fn a_list_and_a_new_stream_reach_a_deposit_that_a_thousand_payments_came_after() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let to = address(&node, account, Some(Sats(256))).await;
+    let oldest = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.mine(1).await.unwrap();
+    let dust = pay(&network, &vec![(&to.script, Sats(330)); MAX_PAGE + 1]).await;
+    basalt.mine(1).await.unwrap();
+    reaches(&node, dust, DepositState::Received).await;
+
+    let (mut listed, mut query) = (Vec::new(), Some(PageQuery { from: None, limit: Some(400) }));
+    while let Some(asked) = query {
+        let page = answer(async || node.deposits_page(account, asked).await).await.unwrap();
+        listed.extend(page.items.iter().map(|it| (it.txid, it.vout)));
+        query = page.next.map(|next| PageQuery { from: Some(next), ..asked });
+    }
+
+    assert_eq!(listed.pop(), Some((oldest, 0)));
+    listed.sort();
+    assert_eq!(listed, Vec::from_iter((0..=MAX_PAGE as u32).map(|vout| (dust, vout))));
+    let mut stream = answer(async || node.events_with_deposits(None, account).await).await.unwrap();
+    assert!(reports(&mut stream, oldest, DepositState::Received).await);
+}
+
+#[tokio::test]
+async fn a_reclaim_that_leaves_a_payment_behind_says_so_and_fails() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let to = address(&node, account, Some(Sats(256))).await;
+    let ripe = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.mine(1).await.unwrap();
+    let young = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.mine(1_007).await.unwrap();
+    let is_ripe = |all: &Vec<Deposit>| all[0].confirmations >= 1_008;
+    until("the node knows that it is ripe", async || node.deposits(ripe).await.ok().filter(is_ripe)).await;
+
+    let error = network.run(&["wallet", "reclaim", RECIPIENT]).await.unwrap_err();
+
+    assert!(error.message.contains(&format!("{ripe}:0 is sent back")), "{error:?}");
+    assert!(error.message.contains(&format!("{young}:0 can be reclaimed only after 1 more")), "{error:?}");
+    assert!(error.what_to_do.contains("left behind"), "{error:?}");
+    basalt.mine(1).await.unwrap();
+    assert_eq!(reaches(&node, ripe, DepositState::Reclaimed).await.problem, None);
+}
