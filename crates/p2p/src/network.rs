@@ -57,7 +57,15 @@ pub fn start(
             cut_off,
             inbox,
             counters.clone(),
-        )?
+        )
+    };
+    let event_loop = match event_loop {
+        Ok(event_loop) => event_loop,
+        Err(error) => {
+            // Dropping a runtime blocks, which panics if the caller is asynchronous.
+            runtime.shutdown_background();
+            return Err(error);
+        }
     };
     // The event loop runs as a task so that it shares the scheduler's queue with its connections, which is cheaper than
     // being woken from outside.

@@ -193,6 +193,15 @@ fn a_port_that_is_taken_is_refused_rather_than_shared() {
     assert_eq!(second.err().unwrap().kind(), io::ErrorKind::AddrInUse);
 }
 
+#[tokio::test]
+async fn a_port_that_is_taken_is_an_error_and_no_panic_for_an_asynchronous_caller_too() {
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = Config { listen: taken.local_addr().unwrap(), ..Config::default() };
+    let started = start(&SecretKey::from_seed(b"second"), &config, BTreeSet::new(), Inbox::default());
+
+    assert_eq!(started.err().unwrap().kind(), io::ErrorKind::AddrInUse);
+}
+
 #[test]
 fn a_stranger_who_opens_connections_and_says_nothing_does_not_keep_others_out() {
     let limiter = ConnectionLimiter::new(LIMITS);
