@@ -280,7 +280,7 @@ has none of them, since it models neither processor time nor a crowd of peers.
 **The strangers' queue could keep members away from a device.** A member that reconnects is a stranger until its proof is read, which took 135 s behind 50 flooding peers. A full device evicted an unproven peer
 at random, so a stranger who kept calling from one address pushed the member out long before that. The evicted peer now comes from the largest network group. A rest also lasted as long as any pause of the process
 in the turn before it, and is now 2 s at most. Found by a second reviewer. Two other floods did not stop a payment: 250 peers with a million live keys, and 200 peers gossiping false announcements. At 200 MB/s
-the second held up seals for over 12 s, and the device used 1.5 GB.
+the second held up seals for over 12 s, and the device used 1.5 GB. That was fixed later as [bug 21](bug-21-strangers-gossip.md), and the member's wait as [bug 22](bug-22-member-kept-out.md).
 
 ## The API, the wallet and the dashboard
 

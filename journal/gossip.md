@@ -55,6 +55,8 @@ accounts, the recycle finished) the peaks were 48, 52 and 65 MiB.
 
 ## Not defended
 
+This was the state at the time. [docs/security.md](../docs/security.md#resource-limits) has the limits that hold now.
+
 Identities are free. Beyond 640 inbound connections, 128 more are kept for addresses that hold fewer than four, so it takes 33 addresses
 to keep a newcomer from being heard. But one address can still take a node's 12 places for inbound gossip, and can make the node hold up
 to 16 MiB of unread messages for each of its connections. It cannot take the place of a signer that has proved its key, or the connections that a node has made

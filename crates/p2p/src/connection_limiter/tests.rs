@@ -78,3 +78,13 @@ fn everything_is_given_back_whether_the_charge_or_the_connection_ends_first() {
     drop((outliving, second));
     assert!(limiter.lock().entries.is_empty());
 }
+
+#[test]
+fn a_newer_dial_to_the_same_address_is_not_mistaken_for_a_peers_connection() {
+    let (limiter, peer) = (limiter(), PeerId::random());
+    let [first, other, _unfinished] = [(); 3].map(|()| call(&limiter, "192.0.2.1"));
+    first.connection().identify(peer);
+    other.connection().identify(PeerId::random());
+
+    assert_eq!(limiter.find(first.0.id.0, &peer).unwrap().id, first.0.id);
+}

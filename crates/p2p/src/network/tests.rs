@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use futures::AsyncReadExt;
 use futures::executor::block_on;
 use libp2p::core::ConnectedPoint;
+use primitives::{Digest, GenesisHash};
 use replica::{Bytes, Event, GossipId, PeerId, Verdict};
 
 use super::*;
 use crate::connection_limiter::ConnectionLimiter;
-use crate::inbox::Input;
+use crate::inbox::{Input, Priority};
 use crate::transport::limits::{LIMITS, LimitedSocket};
-use crate::{PeerAddress, StreamKind, multiaddr};
+use crate::{Expected, PeerAddress, StreamKind, multiaddr};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -200,6 +201,55 @@ async fn a_port_that_is_taken_is_an_error_and_no_panic_for_an_asynchronous_calle
     let started = start(&SecretKey::from_seed(b"second"), &config, BTreeSet::new(), Inbox::default());
 
     assert_eq!(started.err().unwrap().kind(), io::ErrorKind::AddrInUse);
+}
+
+/// The device's replica takes nothing from its inbox, as if a flood never let the strangers' queue move.
+#[test]
+fn a_member_that_restarts_gets_back_to_a_device_that_strangers_keep_calling() {
+    const PRESENCE: u8 = 1;
+    let (device, key) = (Node::start("device", &[]), SecretKey::from_seed(b"a seat"));
+    let network: GenesisHash = borsh::from_slice(&[7; 32]).unwrap();
+    let list_no_signers =
+        || device.command(Command::Signers(BTreeSet::new(), Expected { network, keys: [key.key()].into() }));
+    let call = |name| {
+        let mut caller = Node::start(name, &[&device]);
+        caller.meets(device.id());
+        caller
+    };
+    let send = |from: &Node, kind, bytes: &[u8]| {
+        from.command(Command::Send { to: vec![device.id()], kind, bytes: bytes.into() });
+    };
+    let proof_for = |peer: &Node| {
+        let signature = key.sign(&Digest::of("presence", &(network, peer.id())));
+        borsh::to_vec(&(PRESENCE, vec![(key.key(), signature)])).unwrap()
+    };
+    let until_waiting = |priority, count| {
+        let deadline = Instant::now() + TIMEOUT;
+        while device.inbox.backlog(priority) != count {
+            assert!(Instant::now() < deadline, "{count} messages never came to wait as {priority:?}");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    };
+    device.command(Command::JoinFederation(true));
+    list_no_signers();
+    let mut stranger = call("stranger");
+    (0..20).for_each(|_| send(&stranger, StreamKind::Urgent, b"flood"));
+    until_waiting(Priority::Strangers, 16);
+
+    // Only the messages of a peer that counts as a signer, and so is never evicted, reach the queue for sync data.
+    let member = call("member");
+    send(&member, StreamKind::Bulk, b"a request for blocks");
+    send(&member, StreamKind::Urgent, b"a status");
+    send(&member, StreamKind::Urgent, &proof_for(&member));
+    until_waiting(Priority::Bulk, 1);
+
+    // The replica has yet to read the proof, and a copy of it gets nobody else in.
+    list_no_signers();
+    device.cut_off(&[]);
+    send(&stranger, StreamKind::Urgent, &proof_for(&member));
+    stranger.loses(device.id());
+    send(&member, StreamKind::Bulk, b"another request");
+    until_waiting(Priority::Bulk, 2);
 }
 
 #[test]

@@ -133,9 +133,14 @@ impl PeerManager {
         }
     }
 
-    /// Whether this node signs, and knows `peer` neither from its configuration nor as a signer.
+    /// Whether this node knows `peer` from its configuration or as a signer.
+    pub(crate) fn knows(&self, peer: &Identity) -> bool {
+        !self.needs_slot(peer) || self.signers.contains(peer)
+    }
+
+    /// Whether this node signs, and does not [know](Self::knows) `peer`.
     pub(crate) fn is_stranger(&self, peer: &Identity) -> bool {
-        self.in_federation && self.needs_slot(peer) && !self.signers.contains(peer)
+        self.in_federation && !self.knows(peer)
     }
 
     pub(crate) fn connected(

@@ -1,0 +1,63 @@
+//! The gossip that a peer has yet to read.
+//!
+//! Gossipsub's own queue for a peer counts messages and not bytes, has no bound at all for GRAFT and PRUNE, and cannot be
+//! seen from outside. So its stream never blocks, which keeps that queue empty, and the frames wait here, where they are
+//! bounded and charged for.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use futures::AsyncWrite;
+
+use crate::connection_limiter::Charge;
+
+/// A frame is dropped if this much is waiting already. Gossip may be lost, and the replica makes up for it.
+pub(super) const MAX_BYTES: usize = 4 << 20;
+
+/// What a write takes up besides its bytes.
+const OVERHEAD: usize = 96;
+
+pub(super) struct Backlog {
+    writes: VecDeque<Vec<u8>>,
+    /// How much of the first write is gone.
+    sent: usize,
+    bytes: usize,
+    /// Whether the frame that is being written is kept. Gossipsub flushes after each frame.
+    keeps_frame: Option<bool>,
+    charge: Charge,
+}
+
+impl Backlog {
+    pub(super) fn new(charge: Charge) -> Self {
+        Self { writes: VecDeque::new(), sent: 0, bytes: 0, keeps_frame: None, charge }
+    }
+
+    pub(super) fn write(&mut self, bytes: &[u8]) {
+        if *self.keeps_frame.get_or_insert(self.bytes < MAX_BYTES) {
+            self.bytes += bytes.len() + OVERHEAD;
+            self.writes.push_back(bytes.to_vec());
+        }
+    }
+
+    pub(super) fn end_frame(&mut self) {
+        self.keeps_frame = None;
+    }
+
+    /// Writes as much as the stream takes. If the peer has closed the stream, it gets no more gossip.
+    pub(super) fn send(&mut self, stream: &mut (impl AsyncWrite + Unpin), cx: &mut Context) {
+        while let Some(first) = self.writes.front() {
+            let rest = &first[self.sent..];
+            let Poll::Ready(sent) = Pin::new(&mut *stream).poll_write(cx, rest) else { break };
+            self.sent += sent.unwrap_or(rest.len());
+            if self.sent == first.len() {
+                (self.bytes, self.sent) = (self.bytes - first.len() - OVERHEAD, 0);
+                self.writes.pop_front();
+            }
+        }
+        if self.writes.is_empty() {
+            self.writes.shrink_to(16);
+        }
+        self.charge.set(self.bytes);
+    }
+}

@@ -1,0 +1,32 @@
+# Bug 18: gossip exhausted a node's memory
+
+## How it showed
+
+One peer's 30 MB of gossip took a node from 30 to 1,725 MiB. Nodes also relayed 2 MB of padding that they had never checked.
+
+## Cause
+
+We bounded our own messages and trusted gossipsub with the rest. It remembers every topic that a PRUNE names for up to an hour, makes some 400 bytes of each empty
+message, accepts ids of any length, and passes on a message's unused `key`. Its queue for a peer counts messages and not bytes, and has no bound at all for the PRUNE
+with which it answers a GRAFT. Reading it again, we found that it also keeps a record for ever of each message that it asked for and never got, unless peer scoring is on.
+
+## Fix
+
+- A frame must hold exactly one subscription, message or control message, for our topic, with ids of 32 bytes and a backoff of at most 10 s. Any other gets its
+  sender banned (`protocols/gossip_frame.rs`). Each id counts against the sender's rate limit.
+- The stream on which gossipsub writes never blocks, so its queue stays empty. Frames wait in a backlog of ours, which is charged against the 128 MiB that all peers
+  share and drops new frames beyond 4 MiB (`transport/muxer/backlog.rs`). A peer's gossip is not acted on until it has accepted that stream. Charging more for a
+  GRAFT would only have slowed the growth.
+- An offered id is forgotten after a second (`protocols/gossip_offers.rs`). Turning scoring on would have done that too, but scoring remembers every message for two minutes.
+- Short direct messages that wait for a peer, such as statuses, are now charged for as well.
+
+## Cost
+
+A node offers a peer at most 128 ids in a heartbeat, where it was 5,000. A message on a false topic now gets its sender banned. Gossip to a slow peer is dropped when
+4 MiB are waiting, and no longer when it is stale. The backlog and the forgetting of offers depend on details of gossipsub, and each has a test that should fail if those change.
+
+## Tests
+
+The tests in `larkspur/tests/node/gossip_frames.rs` attack a real node. With the fix, invented topics, empty messages and huge ids each raised its peak by 23 MiB or less.
+Those three tests, `peers_that_keep_grafting_and_read_nothing_stay_within_the_budget` and `a_message_that_was_offered_and_never_came_is_forgotten_and_can_be_asked_for_again` fail with the build before it.
+`a_frame_passes_only_in_the_shape_that_our_gossipsub_gives_it` and `gossip_for_a_peer_that_never_reads_is_charged_and_then_dropped_but_other_streams_wait` test the two rules alone.
