@@ -11,12 +11,15 @@ mod basalt_rpc;
 mod books;
 mod decoders;
 mod files;
+mod gossip;
 mod http;
 mod mempool;
 mod mend;
+mod peer_port;
 mod policy;
 mod replica;
 mod sessions;
+mod transport;
 
 /// One thing to fuzz.
 pub struct Target {
@@ -60,6 +63,8 @@ pub const TARGETS: &[Target] = &[
     target!(basalt_rpc),
     target!(basalt_client),
     target!(basalt_p2p),
+    target!(transport),
+    target!(gossip),
     target!(decoders),
     target!(files),
 ];
