@@ -12,7 +12,8 @@ pub struct ElectionRates {
     pub open: ElectionRate,
     /// The election that closed last, if any has.
     pub closed: Option<ElectionRate>,
-    /// The last election that was not void. Its winners are the voters, and take office if they have not yet.
+    /// The last election that was not void, or the renewal that replaced its winners because they never took the baton. Its members
+    /// are the voters, and take office if they have not yet.
     pub elected: Epoch,
     /// The share of the hashrate that it took to win half the weight in office. It is null for epoch 0, whose
     /// committee was appointed in genesis.
@@ -43,7 +44,7 @@ pub struct ElectionRate {
 pub struct VoidElection {
     /// The first of the elections that have been void in a row.
     pub since: Epoch,
-    /// The winners of the last election that was not void, heaviest first.
+    /// The members of the set that `elected` names, heaviest first.
     pub voters: Vec<Voter>,
     /// The weight of those that have voted to drop an election which still counts.
     pub voted: Weight,

@@ -107,6 +107,12 @@ impl Params {
         100_u64.saturating_sub(luck_percent).min(self.min_rate_percent.into())
     }
 
+    /// After this many Basalt blocks an unpaid withdrawal is *overdue*, and nothing may put the deadline off any further. It is a week
+    /// by default, and always enough for a payout to be mined and buried.
+    pub fn overdue_blocks(&self) -> u32 {
+        (self.emergency_delay_blocks / 4).max(2 * BURIED_DEPTH)
+    }
+
     /// The epoch of the last election that closes at or below `height`. With epochs of L blocks, heights
     /// eL + 1 to (e + 1)L elect epoch e + 1.
     pub fn epoch_closed_by(&self, height: Height) -> Epoch {

@@ -106,7 +106,7 @@ fn a_genesis_that_no_network_could_run_from_says_why() {
         change(&mut genesis);
         genesis.check().unwrap_err()
     };
-    assert_eq!(broken(|g| g.version = 2), GenesisError::Version(2));
+    assert_eq!(broken(|g| g.version = 1), GenesisError::Version(1));
     assert_eq!(broken(|g| g.params.committee_size = 21).to_string(), "`committee_size` must be from 1 to 20");
     assert!(matches!(broken(|g| g.params.epoch_blocks = 0), GenesisError::OutOfRange { .. }));
     assert_eq!(broken(|g| g.speed = 7_777_771).to_string(), "`speed` must be from 1 to 10000");

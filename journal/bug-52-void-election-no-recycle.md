@@ -1,0 +1,40 @@
+# Bug 52: a void election had no recycle, so a healthy network reached its deadline
+
+## How it showed
+
+Every signer was honest and online, and the hashrate merely changed: one busy day raised the usual rate, or rigs rested at night. Elections were then void, and the members' nodes would not vote the
+rate down, because the fall was too steep or too few of their tickets were blocks. The vault stayed at one address for four weeks, and then 8 devices and a third of the weight could spend it.
+
+## Cause
+
+One rule did two jobs. A slow election must not seat its winners, since the devices may have chosen them. But an election was also the only source of a new address and a new deadline.
+
+## Fix
+
+A void election *renews* the members that hold the baton. It yields a signer set with their keys and weights, the newest devices and a new deadline, and that set takes office like any other.
+The usual rate, the votes, the approvals and the 28 days before a third may vote all stay as they were. Three things could go wrong, and each has a rule.
+
+- **Old keys could return.** The chain sees no seals, so its last winners may never have taken office, and an earlier set's keys may have been deleted or sold. Each handover therefore names
+  its epoch, each header repeats that as `holder`, and only the holder is renewed. Headers that are held at an old Basalt height name a holder who is not the last winner, and renew nobody
+  unless that height is past the holder's deadline.
+- **A majority could put the emergency off,** by attesting every renewal and signing nothing. So nobody is renewed while a withdrawal is a week old and unpaid. The first version allowed only one
+  epoch. A header shows a payout only once it is buried, so that would have stopped renewals in any busy network whose epoch is shorter than seven Basalt blocks.
+- **The holders could shut later winners out.** [Bug 53](bug-53-winners-that-leave.md) has that rule.
+
+The winners of a slow election still get no seats, and no rule could safely give them any. The README's known issues have the argument.
+
+## Cost
+
+The chain's formats are at version 2, so this needs a new network. A header and a handover are each four bytes longer. A void election now costs a recycle's fees.
+
+Weight can outlast its hashrate for longer. A majority that pays the queue, and never votes, keeps its seats at the normal thresholds, where it used to keep them at the reduced ones. A member that has
+quit or replaced its key keeps its seat until a valid election, and must keep the old key for that long.
+
+The new tag of the genesis hash gives every test network another lottery. One test needed a lucky draw for its attacker to make over half of the blocks, and now also runs a stronger attack that needs none.
+
+## Tests
+
+`healing.rs` in `crates/chain/tests/chain/` lives through 32 days of each of five patterns of hashrate, and `renewal.rs` attacks the rules above. In the simulation,
+`the_whole_vault_moves_at_every_boundary_while_elections_are_void` and `pools_that_run_their_rigs_half_the_time_do_not_bring_an_emergency` are the cases that showed the bug, and
+`every_promise_holds_while_the_hashrate_swings_and_a_stranger_comes_and_goes` has the oracle recompute every set. `a_void_election_renews_the_committee` runs on real processes.
+`a_slow_election_seats_its_winners` is expected to fail.
