@@ -27,13 +27,15 @@ const DEADLINE: u32 = 30;
 const EPOCH_BLOCKS: u64 = 40;
 
 /// Each scene is the one before, and one more thing has happened.
-const PLOT: [fn(&mut Scene); 9] = [
+const PLOT: [fn(&mut Scene); 10] = [
     |scene| scene.save(&[50_000, COIN, 294]),
     |scene| scene.pay(),
     |scene| scene.save(&[2 * COIN, 70_000]),
     |scene| scene.record(&[80_000, 90_000]),
     |scene| scene.basalt.idle(DEADLINE),
     |scene| scene.save(&[60_000]),
+    // The overdue withdrawals come first, and then the handover.
+    |scene| scene.pay(),
     |scene| scene.pay(),
     |scene| scene.save(&[COIN / 2, 3 * COIN]),
     |scene| scene.basalt.idle(3),
@@ -140,7 +142,7 @@ impl Scene {
 
     /// What a coordinator might ask for. Some of it comes too early.
     pub(crate) fn honest_terms(&self) -> Vec<Terms> {
-        let (to, mut all) = (self.chain.office().epoch(), Vec::new());
+        let mut all = Vec::new();
         let scripts = [Tier::Normal, Tier::Emergency].map(|tier| SpendPath::Script { tier, members: 2 });
         for spend_path in scripts.into_iter().chain([
             SpendPath::KeyPath,
@@ -148,13 +150,9 @@ impl Scene {
             SpendPath::TwoKeys { devices: 0, members: 0 },
         ]) {
             for relies_on in [self.chain.sealed(), self.chain.deep(), self.chain.tip()] {
-                all.push(Terms::Payout(PayoutTerms {
-                    relies_on,
-                    to,
-                    spend_path,
-                    rate: MARKET_RATE,
-                    fee: Sats::ZERO,
-                }));
+                let payout =
+                    |to| PayoutTerms { relies_on, to, spend_path, rate: MARKET_RATE, fee: Sats::ZERO };
+                all.extend(self.chain.offices().iter().map(|office| Terms::Payout(payout(office.epoch()))));
             }
             let deposit = |number: u8| Deposit {
                 outpoint: OutPoint { vout: number.into(), ..OutPoint::null() },
@@ -205,10 +203,10 @@ impl Scene {
 
         let taken: u64 = spent.iter().map(|coin| coin.value.to_sat()).sum();
         let fee = taken - tx.output.iter().map(|output| output.value.to_sat()).sum::<u64>();
-        assert_eq!(
-            tx.output[0].script_pubkey,
-            *vault::testing::derived(&self.chain.office().signers).script_pubkey()
-        );
+        let is_overdue = self.baton.1 < self.sealed && self.basalt.blocks.len() > DEADLINE as usize;
+        let office = vault::testing::derived(&self.chain.office().signers);
+        let to = if is_overdue { &self.coins[&self.baton.0].script_pubkey } else { office.script_pubkey() };
+        assert_eq!(tx.output[0].script_pubkey, *to);
 
         if inputs.contains(&self.baton.0) {
             let blocks_without_payout = (self.basalt.blocks.len() - 1 - self.baton_height) as u64;

@@ -56,6 +56,8 @@ pub enum Refusal {
     FeeTooHigh,
     #[error("the signer built a different transaction from the same terms")]
     DifferentTransaction,
+    #[error("it hands the baton over, and so starts a new timelock, while a withdrawal is overdue")]
+    Overdue,
 }
 
 /// What a refusal means for the one who asked.
@@ -80,7 +82,7 @@ impl Refusal {
             FeeTooLow | FeeTooHigh => Outlook::NotAtThisEstimate,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | UnknownNonces | NothingNew | Delayed(_) | BooksDoNotBalance | Unfunded
-            | NoConnector | OverBudget | DifferentTransaction => Outlook::Never,
+            | NoConnector | OverBudget | DifferentTransaction | Overdue => Outlook::Never,
         }
     }
 }

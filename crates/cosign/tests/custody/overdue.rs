@@ -1,0 +1,165 @@
+//! Signers that go on sealing and refuse to sign hold payments up until a deadline, and no longer.
+
+use std::collections::BTreeSet;
+
+use chain::{BURIED_DEPTH, Params};
+use cosign::{PayoutTerms, Refusal, Terms};
+use primitives::{Epoch, Key, Millis, Seq};
+use vault::Tier;
+
+use crate::bench::{Bench, COIN, devices, members};
+
+const DEADLINE: u32 = 10;
+
+fn short_deadline() -> Params {
+    Params { emergency_delay_blocks: DEADLINE, ..Params::default() }
+}
+
+/// `signers` stay in touch and go on sealing, but refuse every proposal. A refusal takes no work, so it arrives before any signature.
+fn assert_pays_after_the_deadline_although_refused_by(mut bench: Bench, signers: &BTreeSet<Key>) {
+    for signer in signers {
+        bench.nodes.get_mut(signer).unwrap().refuse_coordinators(Vec::from_iter(devices(0..15)));
+    }
+    bench.save(&[50_000]);
+    bench.mine(DEADLINE + BURIED_DEPTH);
+    bench.mine_slowly(10);
+    let by_emergency = bench.proposals.iter().filter(|it| it.terms.spend_path().tier() == Tier::Emergency);
+    let (by_emergency, all) = (by_emergency.count(), bench.proposals.len());
+    assert_eq!(bench.paid().len(), 1, "{by_emergency} of {all} proposals were for the emergency leaf");
+}
+
+#[test]
+fn five_devices_that_refuse_to_sign_stall_payments_only_until_the_deadline() {
+    assert_pays_after_the_deadline_although_refused_by(
+        Bench::with(&[COIN; 5], COIN / 10, short_deadline()),
+        &devices(10..15),
+    );
+}
+
+#[test]
+fn half_of_the_weight_that_refuses_to_sign_stalls_payments_only_until_the_deadline() {
+    let bench = Bench::with_committee(&[9, 8, 7, 6, 5, 5, 5, 5, 5, 5], &[COIN; 5], COIN, short_deadline());
+    assert_pays_after_the_deadline_although_refused_by(bench, &members(4..10));
+}
+
+/// Long enough for several elections.
+const LONG_DEADLINE: u32 = 40;
+
+/// Five devices go on sealing, so that new sets take office, and sign nothing that an honest coordinator proposes.
+fn with_five_that_only_seal() -> Bench {
+    let params = Params { emergency_delay_blocks: LONG_DEADLINE, ..Params::default() };
+    let mut bench = Bench::with(&[COIN; 100], 10 * COIN, params);
+    bench.down = devices(10..15);
+    bench
+}
+
+/// They never sign. The brief's network records 420,000 withdrawals between two deadlines.
+#[test]
+fn the_deadline_frees_more_than_one_payout_although_five_devices_go_on_sealing() {
+    let mut bench = with_five_that_only_seal();
+    bench.save(&[20_000; 7_500]);
+    for _ in 0..2 * LONG_DEADLINE / 10 {
+        bench.elect();
+        bench.mine_slowly(10);
+    }
+    assert_eq!(bench.paid().len(), bench.requested.len(), "at height {}", bench.ledger.height());
+}
+
+/// Just before each deadline they sign two handovers in a row. The first sends the fee outputs, and the second leaves the address that
+/// those were made for, so swept coins never lie beside the baton.
+#[test]
+fn five_devices_that_sign_only_handovers_cannot_put_off_the_deadline_for_ever() {
+    let mut bench = with_five_that_only_seal();
+    let hand_over_twice = |bench: &mut Bench| {
+        for _ in 0..2 {
+            bench.elect();
+            bench.run(Millis(600));
+            let handover = bench.signed_for(Terms::Payout(bench.payout_terms()));
+            handover.into_iter().for_each(|tx| _ = bench.ledger.submit(tx));
+            bench.mine_slowly(1);
+        }
+    };
+    hand_over_twice(&mut bench);
+    bench.save(&[50 * COIN, 50_000]);
+    let mut hands_over_at = 0;
+    while bench.ledger.height() < 10 * LONG_DEADLINE && bench.paid().len() < 2 {
+        let deadline = bench.witness().home().unwrap().signers().deadline().0;
+        if bench.ledger.height() + 3 >= deadline && hands_over_at != deadline {
+            hands_over_at = deadline;
+            hand_over_twice(&mut bench);
+        }
+        bench.mine_slowly(1);
+    }
+    let (height, delay) = (bench.ledger.height(), bench.delay());
+    assert_eq!(bench.paid().len(), 2, "at height {height}, with deadlines of {LONG_DEADLINE}: {delay:?}");
+}
+
+/// The baton's set has been in office since Basalt's start, a withdrawal of `amount` has been saved as long, and nobody has signed.
+fn unpaid_at(height: u32, amount: u64) -> Bench {
+    let mut bench = with_five_that_only_seal();
+    bench.down = devices(0..7).into_iter().chain(devices(8..15)).collect();
+    bench.save(&[amount]);
+    bench.mine(height - bench.ledger.height());
+    bench.elect();
+    bench.run(Millis(600));
+    bench
+}
+
+/// What signers say to a payout that hands the baton over, and to one that keeps it.
+fn verdicts(bench: &Bench) -> [Result<(), Refusal>; 2] {
+    [Epoch(1), Epoch(0)]
+        .map(|to| bench.signed_for(Terms::Payout(PayoutTerms { to, ..bench.payout_terms() })).map(drop))
+}
+
+const HANDS_OVER: [Result<(), Refusal>; 2] = [Ok(()), Err(Refusal::OutOfOffice)];
+const STAYS: [Result<(), Refusal>; 2] = [Err(Refusal::Overdue), Ok(())];
+
+#[test]
+fn the_baton_stays_from_the_block_in_which_a_withdrawal_is_overdue() {
+    let mut bench = unpaid_at(LONG_DEADLINE / 4, 50_000);
+    let overdue_from =
+        bench.chain.header_at(bench.chain.withdrawals(Seq::ZERO, 1)[0].height).unwrap().basalt_height;
+    let overdue_from = overdue_from.plus(bench.chain.genesis().params.overdue_blocks());
+    bench.mine(overdue_from.0 - 1 - bench.ledger.height());
+    assert_eq!(verdicts(&bench), HANDS_OVER);
+
+    bench.mine(1);
+    assert_eq!(verdicts(&bench), STAYS);
+}
+
+/// Its UTXOs may be at an address whose signers are gone, and the rest of the vault must not be left to the reduced thresholds for ever.
+#[test]
+fn a_withdrawal_that_the_baton_lacks_the_funds_for_holds_it_only_for_a_while_after_the_deadline() {
+    let mut bench = unpaid_at(LONG_DEADLINE, 80 * COIN);
+    assert_eq!(verdicts(&bench), STAYS);
+
+    bench.mine(LONG_DEADLINE);
+    assert_eq!(verdicts(&bench), HANDS_OVER);
+}
+
+#[test]
+fn a_reduced_quorum_that_comes_long_after_the_deadline_still_pays_the_whole_queue_and_then_hands_over() {
+    let mut bench = unpaid_at(1, 50_000);
+    bench.save(&[20_000; 4_000]);
+    bench.mine(2 * LONG_DEADLINE);
+    bench.elect();
+
+    bench.down = devices(10..15);
+    bench.mine_slowly(5);
+
+    assert_eq!(bench.paid(), bench.requested);
+    assert_eq!(bench.witness().home().unwrap().epoch(), bench.chain.office().epoch());
+}
+
+/// They would otherwise wait for the next deadline, although the emergency leaf is open.
+#[test]
+fn the_deadline_also_frees_the_withdrawals_that_were_saved_just_before_it() {
+    let mut bench = with_five_that_only_seal();
+    bench.mine(LONG_DEADLINE - 2);
+    bench.save(&[20_000; 4_000]);
+    bench.elect();
+
+    bench.mine_slowly(8);
+
+    assert_eq!(bench.paid(), bench.requested);
+}

@@ -1,0 +1,29 @@
+# Bug 38: each handover started a new timelock
+
+## How it showed
+
+Five devices went on sealing, so that new sets took office, and signed nothing. At the deadline the first payout by the emergency leaf was also a handover, and the rest of the queue waited four more weeks: after
+two deadlines, 4,597 of 7,500 withdrawals were paid. If the five signed just two handovers before each deadline, the emergency leaf never opened, and a withdrawal that needed swept UTXOs was never paid.
+
+## Cause
+
+Every payout had to send the baton to the set in office, whose deadline is always four weeks away while seals go on.
+
+## Fix
+
+The baton stays at its address while the next saved withdrawal is *overdue*: it is a week old, or it was recorded before that address's deadline and the deadline has come. Signers refuse a handover then, and read
+only the two chains to know it. A handover that was signed earlier, and kept back, goes to a set that was elected before the withdrawal was a week old. So the emergency leaf opens within five weeks, and stays open until the
+queue from before the deadline is paid. [Renewals](bug-52-void-election-no-recycle.md) stop after the same week.
+
+The baton cannot stay without limit. If a withdrawal's UTXOs are lost, the whole vault would remain at the reduced thresholds, with members who leave one by one. A first version let the baton go a week after the
+deadline in any case, but a reduced quorum that came later than that paid one payout and started a new timelock. It now goes only if it also lacks the funds for the next withdrawal.
+
+## Cost
+
+A queue that has been stuck for a week, for any reason, now also stops the recycle, and the members that hold the baton must stay online although they are out of office. If the withdrawal can never be paid, the vault spends one week in
+five at the reduced thresholds. After an emergency the handover comes a block later, since the queue goes first. The peer protocol has a new refusal, `Overdue`.
+
+## Tests
+
+`the_deadline_frees_more_than_one_payout_although_five_devices_go_on_sealing` and `five_devices_that_sign_only_handovers_cannot_put_off_the_deadline_for_ever`, in `crates/cosign/tests/custody/overdue.rs`, are the cases
+that showed it. Four more tests there pin each part of the rule. All six fail without the fix.
