@@ -1,0 +1,37 @@
+# Bug 42: slow signers failed at a large forward again and again
+
+## How it showed
+
+4,500 payments to deposit addresses piled up while five devices hung. With all 23 nodes on two cores at 100× speed, 2,965 were still not forwarded when the run gave up, and sweeps waited
+behind them. At 200× none was forwarded. Payouts turned out to have the same flaw: on the test bench, signers that took 3 s over each job never paid a withdrawal.
+
+## Cause
+
+A coordinator gave each round about 2 s, however often that had been too little, and each Basalt block ended whatever was being signed. It then asked for the same work again, while the
+signers were still busy with the last request. Other devices saw no progress, stepped in, and added their own.
+
+## Fix
+
+Only coordinators changed (`coordinator/pace.rs`). The signing policy and the messages did not.
+
+- Each timeout grows by twice the time that a round has been measured to need. One measurement is how long the device's own jobs take. The other is how late a *quorum* answered a round that
+  had been given up, which covers members that are slower than the devices. Late answers from a minority, lost messages and signers that hang stretch nothing, so we did not use a plain backoff.
+- While signers are slow, a round outlasts a Basalt block unless that block spent its baton, fee output or connector. A session builds its transaction again once it has its nonces, so that it
+  is not refused for an old seal.
+- A device that knows the signers to be slow waits longer before it steps in, and asks for no nonces in advance.
+- The extra time shrinks with each success, and lapses when it is no longer measured.
+
+A session still fails if its nonces take over 60 s, since signers forget them. The script has no such limit, and takes over.
+
+## Cost
+
+After one long pause, the next attempt may wait up to 8 s longer for a signer that stalls. A hostile device that keeps the signers' processors busy now also stretches their timeouts.
+Devices that are not asked to sign cannot see that the others are slow, so they still step in once and repeat some work.
+
+## Tests
+
+`cosign/tests/custody/slow_signers.rs` gives every job a fixed time, of up to five rounds' timeouts, with Basalt blocks that come faster than a job.
+
+- `slow_signers_pay_a_withdrawal`, `they_do_so_although_seals_overtake_each_round`, `slow_signers_forward_deposits_and_sweep_an_old_address`,
+  `slow_signers_sweep_although_basalts_blocks_come_faster_than_a_round` and `quick_devices_wait_for_slow_members` show progress.
+- `a_minority_that_answers_late_does_not_stretch_the_timeouts` and `the_usual_timeouts_return_once_the_signers_are_quick_again` bound the cost.
