@@ -14,6 +14,7 @@ A reorg returned the lost block's requests to the mempool, and the next seal del
 
 When a block that has been 12 deep leaves the best chain, the node stores its requests in the table `chain/kept`. A request stays there until a sealed block has used its nonce,
 with no time limit. At the start, and whenever the tip moves, the node reads the next 1,024 of them and offers the mempool those that it lacks. They are then rebroadcast like any other.
+Approvals of a new device are left out, since their operators may have retracted them.
 
 We first shielded such requests inside the mempool. That needed an exception in each of its limits, and a cap on their number, which a miner's junk could use up. The table needs no shared cap.
 The blocks of one ticket may leave at most four blocks' worth of requests, so a miner's twins cannot displace what any other ticket's block held.

@@ -24,4 +24,4 @@ After more than eight deep twins, only the nodes that are bound to a block still
 ## Tests
 
 `a_miners_forks_take_room_in_proportion_to_its_tickets_however_it_combines_them` and `a_held_block_outlasts_any_number_of_twins_that_were_deep_and_no_other_does`, in `crates/chain/tests/chain/forks.rs`.
-In the simulation's `locks.rs`, two tests set a dozen deep twins against a restarted device's lock and against a pending emergency payout.
+In the simulation's `locks.rs`, two tests set a dozen deep twins against a restarted device's lock and against a pending emergency payout. Both fail if nothing is held.

@@ -11,7 +11,7 @@ use primitives::Slot;
 use super::Chain;
 use crate::rules::Admission;
 use crate::state::tables::{KEPT, KeptKey};
-use crate::types::{Block, CheckedRequest, Request, RequestError, Ticket};
+use crate::types::{Action, Block, CheckedRequest, Request, RequestError, Ticket};
 
 /// How many full blocks of requests one ticket can leave behind. Its owner can sign any number of blocks, and requests that are
 /// never recorded cost nothing. Each ticket has its own room, so no flood displaces what another ticket's block held.
@@ -41,7 +41,8 @@ impl Chain {
     pub(super) fn keep_requests(&mut self, block: &Block) {
         let room = BLOCKS_PER_TICKET * self.genesis.params.max_block_requests;
         let used = self.kept.used.entry(block.header.ticket()).or_default();
-        for request in &block.body.requests {
+        // An operator may retract an approval, and no disk may bring that back. One that stands is signed again.
+        for request in block.body.requests.iter().filter(|it| !matches!(it.action, Action::Approve { .. })) {
             let key = key_of(request);
             let is_kept = match KEPT.get(&*self.store, &key) {
                 // Only its owner can sign a second request for a nonce. The higher maximum fee is the likelier to be recorded.
