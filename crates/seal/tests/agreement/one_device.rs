@@ -298,6 +298,18 @@ fn fork_choice_is_offered_the_newest_attested_polka_after_the_deadline_unless_ba
 }
 
 #[test]
+fn a_polka_that_comes_before_its_block_names_that_block_to_be_held() {
+    let harness = Harness::new(14);
+    let candidate = harness.candidate(&harness.rival[1], 0);
+    let lock = Lock { polka: harness.polka(0, &candidate), candidate };
+    let (empty, mut preferred) = (harness.testnet.chain(), PreferredPolka::default());
+
+    assert_eq!(preferred.handle_lock(&lock, &empty), Ok(false));
+
+    assert_eq!(Vec::from_iter(preferred.blocks(&empty)), [harness.rival[1].id()]);
+}
+
+#[test]
 fn a_lock_on_a_branch_that_basalt_has_ruled_out_is_released() {
     let mut harness = Harness::new(14);
     harness.lock_on(&harness.candidate(&harness.main[0], 0));

@@ -36,9 +36,10 @@ fn crowd_out(cluster: &mut Cluster, block: BlockId) {
     show_twins(cluster, block, &[5; 4]);
 }
 
-/// It signs a dozen, and each branch is heavier than the one before, so that each twin is 12 deep in its turn.
+/// It signs a dozen, and each branch is heavier than the one before, so that each twin is 12 deep in its turn. Even the deep
+/// part of each reaches higher than the honest chain.
 fn outgrow(cluster: &mut Cluster, block: BlockId) {
-    show_twins(cluster, block, &Vec::from_iter(5..17));
+    show_twins(cluster, block, &Vec::from_iter(20..32));
 }
 
 fn show_twins(cluster: &mut Cluster, block: BlockId, leads: &[u64]) {
