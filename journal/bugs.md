@@ -458,7 +458,6 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 
 - If the new key is lost during the delay, its seat is dead until the next change.
 - Retired keys count among the old keys that can mislead a node with an empty disk, and such a node may show them which member it is.
-- `larkspur audit` fails if a handover brings two new devices, which honest signers do after some reorgs that are six deep.
 
 **Recovering from a deep reorg.**
 

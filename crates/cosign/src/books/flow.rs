@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::Sats;
 
 use super::baton::SMALLEST_COIN;
-use super::coins::{Address, Claim, Coin};
+use super::coins::{Address, CONNECTOR, Claim, Coin};
 use crate::basalt::BasaltTx;
 
 /// Addresses of the vault, in the order in which they took office.
@@ -87,6 +87,23 @@ fn swept(tx: &BasaltTx, spent: &[Coin], addresses: &Addresses) -> Option<Coin> {
     let carried = carried.map(|it| it.unclaimed().saturating_sub(it.surplus)).sum();
     coin.surplus = coin.unclaimed().saturating_sub(carried);
     Some(coin)
+}
+
+/// What `tx`, which is no payout, has taken from the vault or from its depositors. It is zero for whatever honest signers make.
+///
+/// Their forward spends no coin of the vault but a connector. Their sweep takes its coins to a later address, and burns only fee
+/// outputs. Any other spend counts in full even if the coins stay in the vault, since it can drop a claim or make a false one.
+pub(crate) fn stolen(tx: &BasaltTx, spent: &[Coin], made: &[Coin], addresses: &Addresses) -> Sats {
+    let total = |coins: &[Coin]| coins.iter().map(|coin| coin.amount).sum::<Sats>();
+    let is_earlier = |coin: &Coin, to: &Coin| addresses.place(coin.address) < addresses.place(to.address);
+    match (tx.outputs.len(), spent, made) {
+        (1, _, [to]) if spent.iter().all(|coin| is_earlier(coin, to)) => {
+            let whole = spent.iter().filter(|coin| coin.fee_output.is_none()).map(|coin| coin.amount);
+            whole.sum::<Sats>().saturating_sub(to.amount)
+        }
+        (2.., [connector], _) if connector.amount == CONNECTOR => CONNECTOR.saturating_sub(total(made)),
+        _ => total(spent),
+    }
 }
 
 /// Deposits and plain payments to `addresses`. Outputs too small to be relayed are left out: only a miner can make

@@ -8,7 +8,7 @@
 //! Nobody signs during a rescan, so it must be quick, however late the handover is. It fetches only the blocks whose
 //! [`Filter`] shows a payment to a new address or a spend from one. As a rule there is none.
 
-use bitcoin::BlockHash;
+use bitcoin::{BlockHash, Txid};
 use primitives::{BasaltHeight, Sats};
 
 use super::coins::Coins;
@@ -34,6 +34,8 @@ pub struct Rescan {
     /// The newest block in the books, which is the last to read.
     pub(crate) end: (BasaltHeight, BlockHash),
     pub(crate) last_read: Option<BlockHash>,
+    /// The first spend from one of `addresses`, and what it took. Honest signers spend nothing before the baton has named them.
+    pub(crate) theft: Option<(Txid, Sats)>,
 }
 
 /// Basalt reorganized during a rescan. Drop it, and ask for the books' next block again.
@@ -70,6 +72,8 @@ impl Rescan {
         for tx in &block.transactions {
             let spent = tx.inputs.iter().filter_map(|input| self.coins.remove(input));
             let spent: Vec<_> = spent.collect();
+            let taken: Sats = spent.iter().map(|coin| coin.amount).sum();
+            self.theft = self.theft.or((taken > Sats::ZERO).then_some((tx.txid, taken)));
             for coin in flow::coins_made(tx, &spent, &self.addresses, self.deposit_fee) {
                 self.coins.insert(coin);
             }

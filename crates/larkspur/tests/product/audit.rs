@@ -1,0 +1,160 @@
+//! An outsider who audits thieves, honest signers and a node that hides what it knows.
+
+use api::SyncState;
+use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::{OutPoint, TxOut};
+use primitives::{Epoch, Sats, SecretKey};
+use serde_json::{Value, json};
+use vault::Tier;
+use vault::testing::{Keyring, spend};
+
+use crate::deposits::with_basalt_paused;
+use crate::network::{NODES, Network, until};
+use crate::proxy;
+
+const FAILED: i32 = 3;
+const UNDECIDED: i32 = 4;
+
+/// The exit code of `larkspur audit`, and all that it printed. It is run again until it comes to a verdict.
+async fn audit(network: &Network) -> (i32, String) {
+    let verdict = async || Some(audit_at(network, &network.url("device-1")).await).filter(|it| it.0 != 1);
+    until("the audit has a verdict", verdict).await
+}
+
+async fn audit_at(network: &Network, node: &str) -> (i32, String) {
+    let mut command = network.command(&["audit", "--genesis", "genesis.json", "--node", node]);
+    let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
+    (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[tokio::test]
+async fn an_audit_finds_a_theft_that_is_smaller_than_the_reserve() {
+    let mut network = Network::founded().await;
+    let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
+
+    let (basalt, amount) = (network.basalt(), Sats(900_000_000));
+    let memo = chain::deposit_memo(&[(genesis.accounts[0].0, amount)]);
+    let outputs = [thieves.vault().output(amount), TxOut { value: Sats::ZERO.into(), script_pubkey: memo }];
+    until("Basalt answers", async || basalt.mine(1).await.ok()).await;
+    let deposit = OutPoint::new(basalt.faucet(outputs.to_vec(), None).await.unwrap(), 0);
+    basalt.mine(1).await.unwrap();
+    steal(&network, &thieves, deposit, &outputs[0]).await;
+    NODES.into_iter().for_each(|node| network.start(node));
+
+    let (code, text) = audit(&network).await;
+    assert_eq!(code, FAILED, "9 BTC were stolen, and the audit says:\n{text}");
+}
+
+#[tokio::test]
+async fn an_audit_finds_the_theft_of_a_late_deposit_from_an_old_address() {
+    let mut network = with_basalt_paused().await;
+    let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
+    NODES.into_iter().for_each(|node| network.kill(node));
+
+    let (basalt, amount) = (network.basalt(), Sats(10_000_000_000));
+    let memo = chain::deposit_memo(&[(SecretKey::from_seed(b"alice").key(), amount)]);
+    let outputs = [thieves.vault().output(amount), TxOut { value: Sats::ZERO.into(), script_pubkey: memo }];
+    let deposit = OutPoint::new(basalt.faucet(outputs.to_vec(), None).await.unwrap(), 0);
+    basalt.mine(1).await.unwrap();
+    steal(&network, &thieves, deposit, &outputs[0]).await;
+    NODES.into_iter().for_each(|node| network.start(node));
+
+    let (code, text) = audit(&network).await;
+    assert_eq!(code, FAILED, "100 BTC were stolen, and the audit says:\n{text}");
+}
+
+async fn steal(network: &Network, thieves: &Keyring, coin: OutPoint, output: &TxOut) {
+    let loot = TxOut { value: output.value - Sats(100_000).into(), script_pubkey: cosign::hostile::loot() };
+    let theft = spend(thieves.vault().leaf(Tier::Normal), [coin], vec![loot]);
+    let theft =
+        thieves.sign(Tier::Normal, &theft, std::slice::from_ref(output), thieves.signers().seats()).unwrap();
+    network.basalt().rpc::<Value>("sendrawtransaction", json!([serialize_hex(&theft), 0])).await.unwrap();
+    network.basalt().mine(chain::BURIED_DEPTH).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_withholds_its_seals_cannot_make_an_audit_accuse_honest_signers() {
+    let network = with_basalt_paused().await;
+    let withhold = |path: &str, _, answer: &mut Value| {
+        if path.starts_with("/v1/seals") {
+            *answer = json!({"items": [], "next": null});
+        }
+    };
+    let proxy = proxy::start(network.operator_url("device-1"), withhold).await;
+    assert_eq!(audit(&network).await.0, 0);
+
+    let verdict = async || Some(audit_at(&network, &proxy).await).filter(|it| it.0 != 1);
+    let (code, text) = until("the audit ends", verdict).await;
+
+    assert_eq!(code, UNDECIDED, "the node's word was enough for this verdict: {text}");
+}
+
+/// Proposes `key` for `seat`, and returns the proposal.
+async fn propose(network: &Network, seat: &str, key: &str) -> String {
+    let propose =
+        ["device", "propose", "--seat", seat, "--key", key, "--node", &network.operator_url("device-1")];
+    network.run(&propose).await.unwrap()["proposal"].as_str().unwrap().to_owned()
+}
+
+async fn operate(network: &Network, node: &str, command: &[&str]) {
+    let at = ["--node", &network.operator_url(node), "--data-dir", node];
+    network.until(node, "it is ready", |status| status.sync_state == SyncState::Ready).await;
+    network.run(&[&["device"], command, &at].concat()).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_audit_passes_two_honest_changes_of_device_whose_handovers_a_deep_reorg_has_undone() {
+    let mut network = Network::founded().await;
+    for (node, key) in [("device-3", "new-3.key"), ("device-4", "new-4.key")] {
+        network.run(&["keygen", key]).await.unwrap();
+        network.configure(node, |config| config.keys.signing.push(key.into()));
+    }
+    let (node, basalt) = (network.client("device-1"), network.basalt());
+    until("Basalt answers", async || basalt.pause().await.ok()).await;
+    basalt.mine(1).await.unwrap();
+    NODES.into_iter().for_each(|node| network.start(node));
+    let height = async || basalt.rpc::<u32>("getblockcount", json!([])).await.unwrap();
+    let fork = height().await;
+    let hand_over_to = async |epoch: Epoch| {
+        let is_there = async || {
+            let vault = node.vault().await.ok()?;
+            if vault.pending_payouts > 0 {
+                basalt.mine(1).await.unwrap();
+            }
+            vault
+                .addresses
+                .iter()
+                .any(|it| it.role == api::AddressRole::Current && it.epoch >= epoch)
+                .then_some(())
+        };
+        until("the baton has moved", is_there).await;
+    };
+
+    let mut last = Epoch(0);
+    for (seat, key) in [("2", "new-3.key"), ("3", "new-4.key")] {
+        let proposal = propose(&network, seat, key).await;
+        for node in NODES {
+            operate(&network, node, &["approve", &proposal]).await;
+        }
+        let inspect = ["device", "inspect", &proposal, "--node", &network.operator_url("device-1")];
+        let in_office = async || network.run(&inspect).await.ok()?["approved"]["in_office"].as_u64();
+        last = Epoch(until("the new device is in office", in_office).await as u32);
+        hand_over_to(last).await;
+        basalt.mine(chain::BURIED_DEPTH).await.unwrap();
+    }
+    assert_eq!(audit(&network).await.0, 0);
+
+    basalt.reorg(height().await - fork).await.unwrap();
+    let tip = height().await;
+    network.until("device-1", "it has the reorg", |it| it.basalt_height.is_some_and(|it| it.0 == tip)).await;
+    hand_over_to(last).await;
+
+    let (code, text) = audit(&network).await;
+    // Basalt mines both handovers again in one block, unless the signers replace them first by one that the audit cannot judge.
+    let expected = if text.contains("more than one new device") { UNDECIDED } else { 0 };
+    assert_eq!(code, expected, "every signer was honest, and the audit says: {text}");
+}
