@@ -467,8 +467,8 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 
 ## Still open
 
-**Two runs of the lab failed at 3fa6d1a through its own clients** ([long-runs.md](long-runs.md#the-check-at-3fa6d1a)). In `credit-recovered` its operators top up without waiting as the runbook says, and a handover can overtake the payment.
-In `random-29011` its depositors bid too little after Basalt had been paused. Neither is fixed.
+**A run of the lab failed at 3fa6d1a through its own clients** ([long-runs.md](long-runs.md#the-check-at-3fa6d1a)).
+In `random-29011` its depositors bid too little after Basalt had been paused. That is not fixed.
 
 **`random-faults` lacks some events.** It never replaces a device, changes the hashrate, votes or reorganizes Basalt six deep, and the campaign gives it no separate estimates. The simulation does all of those.
 

@@ -4,13 +4,14 @@
 //! That seal then ends the alarm on every node, including one whose operator did nothing and one that syncs years later.
 //!
 //! No money rests on this file, and nothing in it is stored. Whatever an operator has accepted, the signing policy counts the advances
-//! as owed, and approves no payout while the vault is short.
+//! as owed, and approves no payment while the vault is short.
 
 use chain::{Chain, Peg};
 use primitives::Sats;
 
 use crate::books::alarm::Alarm;
 use crate::books::follower::Follower;
+use crate::tx::top_ups;
 
 /// Where a node stands after Basalt has undone a credit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,16 +54,18 @@ impl Recovery {
             }
         };
         let (books, loss) = (follower.books(), follower.loss(chain));
+        // They count here, since only signing can fetch them. Withdrawals still wait until it has.
+        let overtaken = books.map_or(Sats::ZERO, |books| top_ups::total(chain.genesis(), books));
         let awaits = if !follower.backs(chain) {
             Awaits::Rewind
-        } else if books.is_none_or(|books| books.spendable_reserve(loss) == Sats::ZERO) {
+        } else if books.is_none_or(|books| books.spendable_reserve_with(overtaken, loss) == Sats::ZERO) {
             Awaits::TopUp
         } else if accepted < Some(loss) {
             Awaits::Operator
         } else {
             Awaits::Seal
         };
-        let deficit = books.map_or(Sats::ZERO, |books| books.deficit(loss));
+        let deficit = books.map_or(Sats::ZERO, |books| books.deficit(loss).saturating_sub(overtaken));
         Some(Self { awaits, accepted, deficit, alarm })
     }
 

@@ -11,3 +11,4 @@ pub(crate) mod refusal;
 pub(crate) mod settings;
 pub(crate) mod spend;
 pub(crate) mod sweep;
+pub(crate) mod top_ups;

@@ -1,0 +1,67 @@
+//! Top-ups that a handover has overtaken.
+//!
+//! Operators pay the baton's address, and a handover can be mined first. Their payment joins the reserve only once it is swept, and
+//! the reserve may be unable to pay for that. So a top-up goes first in its address's sweeps, and gets a fee output even below the floor.
+//! A vault that is short without it may spend a little of it on that, and on nothing else.
+
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
+use chain::Genesis;
+use primitives::Sats;
+
+use super::budget::{FeeBudget, half};
+use super::fee_outputs::{Planned, Planner, unfunded};
+use crate::books::coins::Address;
+use crate::books::ledger::Books;
+use crate::view::chains::View;
+
+/// A top-up is worth at least this many times what a payout may spend on its fee output, or on its own fee.
+const COST_DIVISOR: u64 = 20;
+
+/// The top-ups at `address`, largest first, each with what it will add to the reserve.
+pub(crate) fn at(genesis: &Genesis, books: &Books, address: Address) -> Vec<(OutPoint, Sats)> {
+    books.buried_gifts(address, Planner::as_posted(genesis, books).by_script(1).saturating_mul(COST_DIVISOR))
+}
+
+/// What all of them will add to the reserve.
+pub(crate) fn total(genesis: &Genesis, books: &Books) -> Sats {
+    books.holdings().flat_map(|(address, _)| at(genesis, books, address)).map(|(_, gift)| gift).sum()
+}
+
+/// The coins at `address` in the order in which sweeps take them: the top-ups, and then the others by size.
+pub(crate) fn first(genesis: &Genesis, books: &Books, address: Address) -> Vec<(OutPoint, Sats)> {
+    let top_ups = BTreeSet::from_iter(at(genesis, books, address).into_iter().map(|(coin, _)| coin));
+    let mut coins = Vec::from_iter(books.at(address).largest_first());
+    coins.sort_by_key(|(coin, _)| !top_ups.contains(coin));
+    coins
+}
+
+/// What a vault that is short may spend on fetching them. There is nothing unless they make it whole.
+pub(crate) fn budget(view: &View) -> Option<FeeBudget> {
+    let (total, limit) = (total(view.genesis, view.books), view.books.limit());
+    let most = half(view.books.spendable_reserve_with(total, view.loss)).min(Sats(total.0 / COST_DIVISOR));
+    (most > Sats::ZERO).then(|| FeeBudget {
+        fee: most.min(limit.left_for_payouts()),
+        sweeps: Sats::ZERO,
+        urgent_sweeps: most.min(limit.left_for_sweeps()),
+        cushion: Sats::ZERO,
+    })
+}
+
+/// One fee output for each address that has a top-up and lacks the means to sweep it by the script, until `budget` is used up.
+pub(crate) fn plan(planner: &Planner, mut budget: Sats) -> Vec<Planned> {
+    let mut planned = Vec::new();
+    for (address, holding) in unfunded(planner.books, planner.to) {
+        let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
+        let amount = planner.by_script(1).max(held.saturating_mul(2));
+        if held < planner.by_script(1)
+            && amount <= budget
+            && let Some(&(_, moves)) = at(planner.genesis, planner.books, address).first()
+        {
+            budget = budget.saturating_sub(amount);
+            planned.push(Planned { address, coins_before: 0, moves, amount });
+        }
+    }
+    planned
+}

@@ -1,0 +1,39 @@
+# Bug 43: a top-up that a handover overtook did not count
+
+## How it showed
+
+`scripts/faults --seed 2901 credit-recovered` never resumed. Its operators paid the address that the halted nodes showed, and Basalt mined their payment together with a handover that the reorg had undone.
+We blamed the lab at first, but no wait is long enough: a handover that pays under the market can be mined at any time. The same race left a recycle at the reserve's floor after a top-up.
+
+## Cause
+
+A payment to an old address joins the reserve only once it is swept, because the signers there may be gone. A sweep needs a fee output, and a fee output needs a reserve above the floor.
+
+## Fix
+
+The top-up pays for an ordinary fee output ([the rule](../docs/signing-policy.md#an-overtaken-top-up), in `crates/cosign/src/tx/top_ups.rs`). It goes first in its address's sweeps, and its fee output may take the reserve below the floor.
+A recovery counts it, so that the operators can accept the loss. While the vault is short without it, the only payout that signers sign makes that fee output and pays nobody.
+
+We rejected two other rules.
+
+- **Let the top-up pay for its own sweep.** Two versions of this were built. Such a sweep burns money outside the daily limit, and if it is kept back it can pay a set that has since become safe to forget.
+- **Count the top-up as reserve where it lies.** Withdrawals would be paid and fees spent against money that may never arrive.
+
+With a fee output, sweeps, the daily limit and "safe to forget" work as before, and no check of the oracle or the checker changed.
+
+## Cost
+
+Withdrawals wait for the sweep to be buried, about eight Basalt blocks. If that address's signers are gone, a vault that was already short has also lost one small payout's fee and one fee output,
+which doubles if the price rises. A stranger can take as much from below the floor, by giving the vault twenty times that.
+
+A vault that is not short never spends against a top-up. So if its reserve cannot pay for even that one fee output, about 30,000 sat at 5 sat/vB, someone must pay that much to the new address. No format changed.
+
+## Tests
+
+These are in `crates/cosign/tests/custody/`. The first three fail without the fix.
+
+- `a_top_up_to_the_address_that_a_halted_node_shows_is_enough_although_a_handover_overtakes_it`
+- `so_does_one_to_the_current_address_that_the_next_handover_overtakes`
+- `even_if_it_is_the_smallest_coin_there`
+- `an_overtaken_top_up_that_never_arrives_pays_nobody_and_costs_one_fee_output`
+- `gifts_at_an_old_address_do_not_let_devices_pass_the_daily_limit` and `a_set_is_not_safe_to_forget_while_a_top_ups_sweep_that_was_kept_back_could_pay_it`, which broke the first of the rejected rules.
