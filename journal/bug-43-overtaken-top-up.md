@@ -30,7 +30,9 @@ A vault that is not short never spends against a top-up. So if its reserve canno
 
 ## Tests
 
-These are in `crates/cosign/tests/custody/`. The first three fail without the fix.
+`credit-recovered` with seed 2901 passed as it stands, in a build of the development profile.
+
+These tests are in `crates/cosign/tests/custody/`. The first three fail without the fix.
 
 - `a_top_up_to_the_address_that_a_halted_node_shows_is_enough_although_a_handover_overtakes_it`
 - `so_does_one_to_the_current_address_that_the_next_handover_overtakes`

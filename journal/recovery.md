@@ -60,7 +60,7 @@ device, a recovery by the emergency path, a reorg during an emergency, signed tr
 
 One halt remains. If a reorg parks a block that a device is locked on, and a normal quorum never returns, that device refuses every emergency payout, since its block may have been sealed and no
 producer builds on it. A simulation with three devices stopped paying in this way, and paid without the reorg. A cure would let a prevoted block override a node's view of Basalt in fork choice, as a
-seal does. That gives the devices more say over the best chain, so we left it as a stated limit.
+seal does. That gives the devices more say over the best chain, so we left it as a stated limit. It has [since been built](bug-40-deep-reorg-in-an-emergency.md).
 
 ## What we did not build
 

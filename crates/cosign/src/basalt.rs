@@ -81,7 +81,7 @@ pub enum Fetched {
     Unreachable,
 }
 
-/// A Basalt block without the witnesses, which are most of its bytes and tell custody nothing.
+/// A Basalt block without most of the witnesses, which are most of its bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BasaltBlock {
     /// Its hash.
@@ -109,6 +109,8 @@ pub struct BasaltTx {
     pub txid: Txid,
     /// Whether it has a lock time. Of our own transactions, only those on the emergency leaf do.
     pub time_locked: bool,
+    /// The witness of its first input if it has a lock time, which a [`Settlement`](crate::Settlement) needs. Otherwise it is empty.
+    pub first_witness: Witness,
     /// The coins that it spends.
     pub inputs: Vec<OutPoint>,
     /// The coins that it makes.
@@ -117,9 +119,12 @@ pub struct BasaltTx {
 
 impl From<&Transaction> for BasaltTx {
     fn from(tx: &Transaction) -> Self {
+        let time_locked = tx.lock_time != bitcoin::absolute::LockTime::ZERO;
+        let first_input = tx.input.first().filter(|_| time_locked);
         Self {
             txid: tx.compute_txid(),
-            time_locked: tx.lock_time != bitcoin::absolute::LockTime::ZERO,
+            time_locked,
+            first_witness: first_input.map(|input| input.witness.clone()).unwrap_or_default(),
             inputs: tx.input.iter().map(|input| input.previous_output).collect(),
             outputs: tx.output.clone(),
         }

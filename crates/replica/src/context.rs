@@ -146,6 +146,10 @@ impl Context {
         self.report_update(update);
         let basalt_height = self.custody.basalt_height().unwrap_or_default();
         let preferred = polka.block_to_prefer(self.custody.preferred(), basalt_height, &self.chain);
+        // Devices may be locked on a polka's block, and can then pay from no other, even if a deep reorg has parked it.
+        if let Some(block) = preferred.filter(|_| preferred != self.custody.preferred()) {
+            self.endorse(block, now);
+        }
         let update = self.chain.prefer(preferred);
         self.report_update(update);
         // A settled block that is unknown gets downloaded, and one that conflicts raises custody's alarm.
@@ -154,6 +158,12 @@ impl Context {
         {
             self.report_update(update);
         }
+    }
+
+    /// See [`Chain::endorse`].
+    pub(crate) fn endorse(&mut self, block: BlockId, now: Now) {
+        let update = self.chain.endorse(block, now);
+        self.report_update(update);
     }
 
     /// The accounts and nonces of the requests that have lost their block since the last call.

@@ -4,16 +4,16 @@
 //! blocks [rewind](Rewind) the log past it. Producers do that by themselves. It takes operators to seal it.
 
 use bitcoin::{OutPoint, Txid};
-use primitives::{Height, Key, Sats};
+use primitives::{BlockId, Height, Key, Sats};
 
 use super::Chain;
 use crate::state::{UndoneCredit, advances};
 use crate::types::{Credit, MAX_UNDONE_CREDITS, Peg, Rewind};
 
 impl Chain {
-    /// Whether Basalt has undone the newest credit at the sealed block or at the tip.
+    /// Whether Basalt has undone the newest credit at the sealed block, at an endorsed one or at the tip.
     pub(super) fn has_undone_credit(&self, peg: &dyn Peg) -> bool {
-        let newest = [&self.sealed_state.last_credit, &self.tip_state.last_credit];
+        let newest = [self.last_sealed_credit(), self.last_firm_credit(), self.last_credit()];
         newest.into_iter().flatten().any(|credit| peg.has_undone(credit))
     }
 
@@ -52,10 +52,10 @@ impl Chain {
         advances::repaid_by(&*self.store, credit)
     }
 
-    /// A node accepts a rewind only while a sealed credit is undone. It has then raised its alarm, so it attests no such block,
+    /// A node accepts a rewind only while a sealed or [endorsed](Self::endorse) credit is undone. It has then raised its alarm, so it attests no such block,
     /// and votes for none, until its operator says so.
-    pub(super) fn vouches_for_rewind(&self, rewind: &Rewind, peg: &dyn Peg) -> bool {
-        self.sealed_state.last_credit.as_ref().is_some_and(|credit| peg.has_undone(credit))
+    pub(super) fn vouches_for_rewind(&self, rewind: &Rewind, parent: BlockId, peg: &dyn Peg) -> bool {
+        self.firm_credit_at(parent).is_some_and(|credit| peg.has_undone(credit))
             && rewind.undone.iter().all(|credit| peg.has_undone(credit))
     }
 
@@ -75,6 +75,6 @@ impl Chain {
             });
             rewind.undone.push(credit);
         }
-        self.vouches_for_rewind(&rewind, peg).then_some(rewind)
+        self.vouches_for_rewind(&rewind, self.tip(), peg).then_some(rewind)
     }
 }

@@ -11,3 +11,4 @@ pub(crate) mod ledger;
 pub(crate) mod limit;
 pub(crate) mod records;
 pub(crate) mod rescan;
+pub(crate) mod settlement;

@@ -41,13 +41,13 @@ pub enum Awaits {
 impl Recovery {
     /// The recovery that is under way now, given the one that was.
     pub(super) fn update(earlier: Option<Self>, chain: &Chain, follower: &Follower) -> Option<Self> {
-        let sealed = chain.last_sealed_credit();
+        let firm = chain.last_firm_credit();
         let (alarm, accepted) = match earlier {
             // Only Basalt's word ends it. A node that is reading a second reorg cannot say yet what is undone.
-            Some(_) if follower.holds(sealed) && follower.backs(chain) => return None,
+            Some(_) if follower.holds(firm) && follower.backs(chain) => return None,
             Some(earlier) => (earlier.alarm, earlier.accepted),
             None => {
-                let deposit = sealed.filter(|credit| follower.has_undone(credit))?.deposit;
+                let deposit = firm.filter(|credit| follower.has_undone(credit))?.deposit;
                 let alarm = Alarm::CreditUndone { deposit };
                 tracing::error!(%alarm, "signing has stopped");
                 (alarm, None)

@@ -10,18 +10,21 @@ mod polkas;
 mod requests;
 mod route;
 mod seals;
+mod settlements;
 
 pub(crate) use blocks::BlockRelay;
 pub(crate) use polkas::PolkaRelay;
 pub(crate) use requests::RequestRelay;
 pub(crate) use route::Route;
 pub(crate) use seals::SealRelay;
+pub(crate) use settlements::SettlementRelay;
 
-/// One relay for each kind of gossip message.
+/// One relay for each kind of message.
 #[derive(Default)]
 pub(crate) struct Relay {
     pub(crate) blocks: BlockRelay,
     pub(crate) seals: SealRelay,
     pub(crate) polkas: PolkaRelay,
+    pub(crate) settlements: SettlementRelay,
     pub(crate) requests: RequestRelay,
 }

@@ -154,10 +154,10 @@ fn expect_an_emergency_payout_to_outlast(attack: fn(&mut Cluster, BlockId)) {
 }
 
 /// Two rounds of one seal are cut short, with a fork between them, and the only device that saw the second polka dies for good.
-#[test]
-fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
+/// Two others come back. `None` if two devices lock in one millisecond, so that no crash can come between them.
+fn with_a_dead_devices_polka(seed: u64) -> Option<Trial> {
     let topology = Topology { epoch_blocks: 10_000, emergency_delay_blocks: 60, ..Topology::default() };
-    let mut trial = Trial::new(topology, 0);
+    let mut trial = Trial::new(topology, seed);
     trial.takes_deposits = false;
     trial.work_for(seconds(10)).unwrap();
     trial.finish().unwrap();
@@ -173,9 +173,9 @@ fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
     // The power fails as the first device locks.
     let cut_round_short = |cluster: &mut Cluster| {
         run_until(cluster, |cluster| !locked(cluster).is_empty());
-        let &[first] = &locked(cluster)[..] else { panic!("two devices locked in one millisecond") };
+        let &[first] = &locked(cluster)[..] else { return None };
         devices.iter().filter(|&&host| host != first).for_each(|&host| cluster.crash(host));
-        (first, lock(cluster, first).unwrap())
+        Some((first, lock(cluster, first)?))
     };
 
     cluster.set_conditions(LinkConditions { delay: Millis(40), ..LinkConditions::FAIR });
@@ -185,7 +185,7 @@ fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
     cluster.run_for(seconds(8));
     devices.iter().for_each(|&host| cluster.resume(host));
     run_until(cluster, |cluster| locked(cluster).is_empty());
-    let (survivor, first_block) = cut_round_short(cluster);
+    let (survivor, first_block) = cut_round_short(cluster)?;
     cluster.crash(survivor);
 
     let members: Vec<_> = cluster.producers().filter(|&host| host != loner).collect();
@@ -196,7 +196,7 @@ fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
         members.iter().all(|&host| !chain(cluster, host).on_best_chain(first_block))
     });
     devices.iter().filter(|&&host| host != survivor).for_each(|&host| cluster.start(host));
-    let (dead, _) = cut_round_short(cluster);
+    let (dead, _) = cut_round_short(cluster)?;
     cluster.run_for(seconds(5));
     cluster.crash(dead);
 
@@ -206,6 +206,13 @@ fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
     while cluster.ledger().height() < deadline {
         cluster.run_for(seconds(1));
     }
-    trial.users.withdraw(cluster, loner, 0, Sats(50_000)).unwrap();
+    Some(trial)
+}
+
+#[test]
+fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
+    let mut trial = (0..20).find_map(with_a_dead_devices_polka).unwrap();
+    let producer = trial.cluster.producers().last().unwrap();
+    trial.users.withdraw(&mut trial.cluster, producer, 0, Sats(50_000)).unwrap();
     trial.finish().unwrap();
 }

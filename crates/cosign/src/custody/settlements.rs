@@ -1,0 +1,31 @@
+//! Showing and checking the payouts that settled a block before a deep reorg undid them.
+
+use chain::Chain;
+use vault::{SpendPath, Tier};
+
+use super::Custody;
+use crate::books::settlement::Settlement;
+use crate::tx::spend::Spend;
+
+impl Custody {
+    /// The payout that made the sealed block of `chain` final, if neither a seal nor Basalt can show that any longer.
+    pub fn undone_settlement(&self, chain: &Chain) -> Option<Settlement> {
+        let shown = chain.last_seal().map(chain::Seal::block).into_iter().chain(self.settled());
+        let is_shown = shown.map(|block| block.height).max() >= Some(chain.sealed().height);
+        self.follower.settlement(chain.sealed()).filter(|_| !is_shown)
+    }
+
+    /// Whether both layers have signed `settlement`, at an address whose deadline has passed and that the baton has not left.
+    ///
+    /// Funds are lost if any other address counts. Its keys may have been sold, or its reduced quorum may not be one yet.
+    pub fn is_signed(&self, settlement: &Settlement) -> bool {
+        let (Some(books), Some(home)) = (self.follower.books(), self.home()) else { return false };
+        let vault = self.vaults.at(settlement.from).filter(|vault| vault.epoch() >= home.epoch());
+        vault.filter(|vault| books.height() >= vault.signers().deadline()).is_some_and(|vault| {
+            let coins = Vec::from_iter(settlement.inputs.iter().map(|it| (it.outpoint, it.amount)));
+            let spend_path = SpendPath::Script { tier: Tier::Emergency, members: 0 };
+            let spend = Spend::new(vault, spend_path, &coins, settlement.outputs.clone());
+            spend.sighashes().first().is_some_and(|it| spend.leaf().is_satisfied_by(&settlement.witness, it))
+        })
+    }
+}

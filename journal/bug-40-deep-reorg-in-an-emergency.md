@@ -1,0 +1,39 @@
+# Bug 40: a deep reorg closed the emergency path
+
+## How it showed
+
+Two simulations stopped paying for good after the deadline, although an emergency quorum was honest and connected.
+
+1. A device was locked on a block, the device that the seal needed died, and a deep reorg undid a credit in that block. The locked device said that it was ready, and refused every payout.
+2. Emergency payouts had settled some blocks. A deep reorg undid those payouts, and a device that was needed lost its disk. It never caught up.
+
+## Cause
+
+A node parks a block whose prices or credits its own Basalt does not show. Only a seal, or a buried payout, could overrule that. In both cases the block had to win, because it may have been sealed or had been
+settled. But no seal could come, and no payout could be signed until the block had won.
+
+## Fix
+
+Two other statements of both layers now [endorse](../docs/formats.md#endorsed-blocks) a block: a polka with its attestations after the deadline, and a signed emergency payout. A node accepts an endorsed block and its
+ancestors. If Basalt has undone a credit in them, the node raises the usual alarm, producers rewind the credit, and operators accept the loss, just as for a sealed credit. Nothing is paid while the vault is short.
+
+A node stores each emergency payout with the witness of its first input. If Basalt no longer shows the one that settled its newest final block, it sends that payout to every peer that is on another branch.
+
+Endorsing makes nothing final, since a polka may never be committed and a signed payout may never be mined. It gives nobody new power either. Those who can make a polka could make a seal, and those who can sign the payout can spend the vault.
+
+We rejected a cheaper rule, by which a wiped device would follow seven other devices. Seven hostile ones could then have had it accept invented credits.
+
+## Cost
+
+A credit that was never sealed can now become an advance, and need the operators, if a device was locked on its block at the deadline. Peers have one more message and the store one more table. While a settlement is undone, a node sends
+up to 100 kB every three seconds to each peer that does not build on it.
+
+## Tests
+
+These are in `testing/sim/tests/network/recovery.rs`, and each fails if nothing is endorsed. The first two are the cases above, and now demand that the whole queue is paid.
+
+- `nor_does_it_close_the_emergency_path_if_the_third_device_never_returns`
+- `a_needed_device_that_loses_its_disk_after_a_deep_reorg_in_an_emergency_catches_up`
+- `so_does_one_whose_settled_blocks_hold_credits_that_were_undone`
+
+`an_undone_payout_proves_its_block_to_others_only_as_it_was_signed_and_only_after_the_deadline`, in `crates/cosign/tests/custody/emergency.rs`, checks the proof.
