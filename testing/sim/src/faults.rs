@@ -157,6 +157,15 @@ impl Faults {
         self.kinds.push((Kind::DoubleSpend, 12));
     }
 
+    /// As many devices as the emergency leaf can do without refuse to sign, for good. Those that are hostile throughout are among them.
+    pub(crate) fn add_refusers(&mut self, cluster: &mut Cluster) {
+        let FederationSize { devices, emergency_threshold, .. } = cluster.topology().federation;
+        let hostile = &self.permanent.adversaries;
+        let honest = cluster.devices().filter(|host| !hostile.contains(host));
+        let others = honest.choose_multiple(&mut self.rng, devices - emergency_threshold - hostile.len());
+        others.iter().chain(hostile).for_each(|&host| cluster.refuse_to_sign(host));
+    }
+
     /// Causes and ends the faults that are due.
     pub(crate) fn act(&mut self, cluster: &mut Cluster, users: &mut Users) {
         let now = cluster.now();
