@@ -66,7 +66,9 @@ async fn a_miner_that_wins_while_the_pools_are_silenced_is_not_seated() {
     assert!(theirs * 2 > all, "the accomplice made only {theirs} of {all} blocks");
 
     let is_over = |status: &api::Status| status.tip.height.0 >= 2 * u64::from(EPOCH_BLOCKS);
-    let status = stage.until_at(NodeId::Producer(0), "the next election closes", is_over).await;
-    assert_ne!(status.office, Epoch(1));
+    stage.until_at(NodeId::Producer(0), "the next election closes", is_over).await;
+    // That election may renew the founders, with the weights that they had.
+    let seated = stage.ask(async || stage.api(NodeId::Producer(0)).known_committees().await).await;
+    assert!(seated.iter().all(|it| it.epoch != Epoch(1) || it.members == seated[0].members));
     assert_eq!(thefts(&stage), []);
 }
