@@ -20,4 +20,6 @@ After a deadline, a round that fails is followed by one more, and a spend that i
 ## Tests
 
 `five_devices_that_refuse_to_sign_stall_payments_only_until_the_deadline` and `half_of_the_weight_that_refuses_to_sign_stalls_payments_only_until_the_deadline`, in `crates/cosign/tests/custody/overdue.rs`, are
-the cases that showed it. Both fail without the fix.
+the cases that showed it. Both fail without the fix. A third test there has devices that never answer.
+
+The simulation gained `refuse_to_sign`, in which only as many devices sign as the emergency leaf needs, among all its usual faults, while elections take office. Seeds 0 to 199 of it passed, and one seed in twenty now plays it.

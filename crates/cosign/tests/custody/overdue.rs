@@ -42,6 +42,16 @@ fn half_of_the_weight_that_refuses_to_sign_stalls_payments_only_until_the_deadli
     assert_pays_after_the_deadline_although_refused_by(bench, &members(4..10));
 }
 
+#[test]
+fn nor_do_seven_devices_that_seem_to_be_there_and_never_answer_stall_them_any_longer() {
+    let mut bench = Bench::with(&[COIN; 5], COIN / 10, short_deadline());
+    bench.hung = devices(8..15);
+    bench.save(&[50_000]);
+    bench.mine(DEADLINE + BURIED_DEPTH);
+    bench.mine_slowly(10);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
 /// Long enough for several elections.
 const LONG_DEADLINE: u32 = 40;
 
