@@ -49,6 +49,9 @@ pub struct DepositAddress {
     pub good_for_seconds: u64,
     /// Whether this node looks for payments to it. If not, announce each one with `POST /deposits`.
     pub watched: bool,
+    /// Whether another node looks for them too. If not, announce each payment after this node has lost its disk.
+    #[serde(default)]
+    pub copied: bool,
     /// The Taproot internal key, both of this address and of the set's own.
     pub internal_key: Key,
     /// The root of the set's own script tree. With the key, it lets you check the address and reclaim a payment.

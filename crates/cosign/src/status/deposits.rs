@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
-use chain::{Chain, Credit, UndoneCredit};
+use chain::{Chain, Credit, Office, UndoneCredit};
 use primitives::{BasaltHeight, Epoch, Key, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
@@ -276,7 +276,6 @@ impl Reader<'_> {
 
 /// Whether the set of `epoch` forwards, or may once the baton reaches it. It needs no derived address.
 pub(crate) fn forwards(chain: &Chain, books: &Books, epoch: Epoch) -> bool {
-    let place = chain.offices().iter().position(|office| office.epoch() == epoch);
-    let address = place.and_then(|place| books.addresses().nth(place));
-    address.is_none_or(|address| books.forwards(address))
+    let place = chain.offices().binary_search_by_key(&epoch, Office::epoch).ok();
+    place.is_none_or(|place| books.may_forward_at(place))
 }

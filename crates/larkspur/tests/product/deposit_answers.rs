@@ -306,3 +306,24 @@ async fn a_reclaim_that_leaves_a_payment_behind_says_so_and_fails() {
     basalt.mine(1).await.unwrap();
     assert_eq!(reaches(&node, ripe, DepositState::Reclaimed).await.problem, None);
 }
+
+#[tokio::test]
+async fn a_payment_to_an_address_that_is_still_good_is_forwarded_after_its_node_has_moved_to_a_new_machine() {
+    let mut network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("producer-3"), network.basalt(), network.key("wallet"));
+    let to = address(&node, account, None).await;
+    assert!(to.watched && to.copied);
+    network.kill("producer-3");
+    fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+    let before = saved_balance(&node, account).await;
+    let vault = answer(async || node.vault().await).await.unwrap();
+
+    let txid = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.mine(1).await.unwrap();
+
+    assert!(vault.forwarding.contains(&to.epoch));
+    basalt.resume().await.unwrap();
+    until("it is credited", async || (saved_balance(&node, account).await > before).then_some(())).await;
+    reaches(&node, txid, DepositState::Saved).await;
+}

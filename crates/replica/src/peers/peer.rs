@@ -6,6 +6,7 @@ use primitives::{BlockId, Epoch, Height, Key, Millis, SealNumber};
 use vault::Federation;
 
 use super::rate_limit::RateLimit;
+use crate::relay::PeerAddresses;
 use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE};
 use crate::wire::{Status, Timestamp};
 use crate::{PeerId, SyncState};
@@ -54,6 +55,7 @@ pub(crate) struct Peer {
     /// The newest seal that it has, as far as we can tell.
     pub(crate) seal: SealNumber,
     pub(crate) download: PeerDownload,
+    pub(crate) addresses: PeerAddresses,
 }
 
 /// The state of our downloads from one peer.

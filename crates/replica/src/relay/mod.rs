@@ -5,6 +5,7 @@
 //! producer sends its block to all its peers, and the devices send blocks and seals on to the members. Neighbours
 //! send each other every block too, so that no crowd of other peers can keep one out of an election.
 
+mod addresses;
 mod blocks;
 mod polkas;
 mod requests;
@@ -12,6 +13,8 @@ mod route;
 mod seals;
 mod settlements;
 
+pub use addresses::Copies;
+pub(crate) use addresses::{AddressRelay, PeerAddresses};
 pub(crate) use blocks::BlockRelay;
 pub(crate) use polkas::PolkaRelay;
 pub(crate) use requests::RequestRelay;
@@ -27,4 +30,5 @@ pub(crate) struct Relay {
     pub(crate) polkas: PolkaRelay,
     pub(crate) settlements: SettlementRelay,
     pub(crate) requests: RequestRelay,
+    pub(crate) addresses: AddressRelay,
 }

@@ -3,7 +3,7 @@
 use cosign::Refusal;
 use cosign::hostile::Attack;
 use primitives::Sats;
-use sim::{HostId, Topology, Trial};
+use sim::{Cluster, HostId, Topology, Trial};
 use store::MemoryStore;
 
 use crate::{run_until, seconds};
@@ -24,6 +24,32 @@ fn a_payment_whose_node_was_wiped_is_credited_once_it_is_announced_to_another() 
 
     assert_eq!(trial.finish().unwrap().forwarded, 1);
     assert_eq!(trial.users.depositors.announced, 1);
+}
+
+/// Each node gets it back from the others.
+#[test]
+fn an_address_outlasts_the_loss_of_every_disk_in_turn() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 2_000, ..Topology::default() }, 0);
+    let cluster = &mut trial.cluster;
+    let (shop, owner, max_fee) =
+        (cluster.followers().next().unwrap(), chain::testing::account(1).key(), Sats(50_000));
+    let vault = cluster.genesis().first_vault().unwrap();
+    let address = cosign::Address::of(vault.deposit_address(owner, max_fee).script_pubkey()).unwrap();
+    let watches = |cluster: &Cluster, host| {
+        cluster.is_ready(host) && cluster.replica(host).unwrap().custody().watched(address).is_some()
+    };
+    run_until(cluster, |cluster| cluster.is_ready(shop));
+    assert_eq!(
+        cluster.call(shop, |replica, _| replica.watch_deposit_address(&vault, owner, max_fee)),
+        Some(true)
+    );
+    run_until(cluster, |cluster| cluster.hosts().all(|host| watches(cluster, host)));
+
+    for host in Vec::from_iter(cluster.hosts()) {
+        cluster.swap_disk(host, &MemoryStore::default());
+        cluster.start(host);
+        run_until(cluster, |cluster| watches(cluster, host));
+    }
 }
 
 #[test]

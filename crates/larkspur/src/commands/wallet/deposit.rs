@@ -108,6 +108,8 @@ impl Wallet {
         let unwatched =
             "This node cannot watch the address. After each payment, run `larkspur wallet announce TXID`.";
         rows.extend((!to.watched).then(|| ("", unwatched.into())));
+        let alone = "Only this node watches the address. If a payment does not show, run `larkspur wallet announce TXID`.";
+        rows.extend((to.watched && !to.copied).then(|| ("", alone.into())));
         let outputs = amount.map(|amount| output(amount.0, &to.script)).into_iter().collect();
         Ok(Instructions { outputs, json: serde_json::to_value(&to)?, rows })
     }
@@ -194,6 +196,7 @@ mod tests {
             minimum: max_fee,
             good_for_seconds: 0,
             watched: true,
+            copied: true,
             internal_key,
             merkle_root: TapNodeHash::from_byte_array([7; 32]),
         }

@@ -1,6 +1,7 @@
 //! Giving out deposit addresses, and following what is paid to them.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use api::{
     AnnounceDeposit, Deposit, DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery,
@@ -11,6 +12,7 @@ use axum::{Extension, Json};
 use bitcoin::{OutPoint, TxOut, Txid};
 use cosign::Announcement;
 use primitives::{Bech32Key, Key};
+use replica::Copies;
 use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 
 use crate::http::App;
@@ -28,7 +30,7 @@ const TRACK_ATTEMPTS: usize = 10;
 
 /// Get an account's own deposit address, and have this node watch it.
 ///
-/// The node has stored the address by the time that it answers. Calling again is harmless.
+/// By the time that it answers, the node has stored the address and so has one of its peers. Calling again is harmless.
 #[utoipa::path(post, path = "/accounts/{key}/deposit-address", tag = "deposits", params(("key" = String, Path)), request_body = DepositAddressQuery, responses((status = OK, body = DepositAddress)))]
 pub(super) async fn deposit_address(
     State(app): State<App>,
@@ -41,9 +43,31 @@ pub(super) async fn deposit_address(
     let (vault, max_fee) = app.read(move |view| view.choose_address(query)).await??;
     let address = app.mutate(move |replica, now| {
         replica.watch_deposit_address(&vault, account, max_fee);
-        View::new(replica, now).deposit_address(&vault, account, max_fee)
+        let address = View::new(replica, now).deposit_address(&vault, account, max_fee)?;
+        let number = replica.copy_deposit_address(cosign::Address::of(&address.script)?);
+        Some((address, number))
     });
-    address.await?.map(Json).ok_or_else(HttpError::no_address)
+    let (mut address, number) = address.await?.ok_or_else(HttpError::no_address)?;
+    if let Some(number) = number {
+        address.copied = await_copy(&app, number).await?;
+    }
+    Ok(Json(address))
+}
+
+/// Returns false if the peers have no room. That is no error, or a stranger who filled their lists could stop all deposits.
+async fn await_copy(app: &App, number: u64) -> Result<bool> {
+    let give_up_at = Instant::now() + timeouts::ADDRESS_COPY;
+    loop {
+        let copies = app.node.read_unsynced(move |replica, _| replica.copies(number)).await?;
+        match (copies, Instant::now() >= give_up_at) {
+            (Copies::Stored, _) => return Ok(true),
+            (Copies::Refused, true) => return Ok(false),
+            (Copies::Awaited, true) => {
+                return Err(HttpError::new(ErrorCode::NotReady, "no other node has stored the address yet"));
+            }
+            (_, false) => tokio::time::sleep(timeouts::ADDRESS_COPY_POLL_INTERVAL).await,
+        }
+    }
 }
 
 /// How to pay the vault directly, for a wallet that can add a memo.
@@ -93,7 +117,7 @@ pub(super) async fn deposits(
 
 /// Announce a payment to a deposit address, so that this node has it forwarded.
 ///
-/// It is needed only if the node that gave out the address is gone. The payment may be mined or in the mempool.
+/// It is needed only if no node watches the address. The payment may be mined or in the mempool.
 #[utoipa::path(post, path = "/deposits", tag = "deposits", request_body = AnnounceDeposit, responses((status = OK, body = Vec<Deposit>)))]
 pub(super) async fn announce(
     State(app): State<App>,

@@ -61,6 +61,7 @@ impl View<'_> {
             minimum: Sats(max_fee.0.saturating_add(1)),
             good_for_seconds: self.forwards_for_seconds(vault.epoch()),
             watched: self.custody.watched(Address::of(&script)?).is_some(),
+            copied: false,
             script,
             internal_key: vault.internal_key(),
             merkle_root: TapNodeHash::from_byte_array(vault.merkle_root()),

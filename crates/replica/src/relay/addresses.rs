@@ -1,0 +1,119 @@
+//! Copying the watched deposit addresses from node to node.
+//!
+//! An address looks like any other until it is spent, so neither chain can give it back to a node that has lost its disk. Every node
+//! therefore watches all that its peers do. It goes through its lists for each peer, one acknowledged batch at a time, and starts over with
+//! each connection. An address that a client is waiting for goes ahead of those, and is synced before it is acknowledged.
+
+use std::collections::VecDeque;
+
+use cosign::{Address, Copied, WatchCursor};
+use primitives::{Millis, Now};
+
+use crate::PeerId;
+use crate::context::Context;
+use crate::timeouts::{ADDRESS_BATCH_INTERVAL, ADDRESS_BATCH_TIMEOUT};
+use crate::wire::{Addresses, Direct, MAX_ADDRESSES};
+
+/// How many of the addresses that clients have asked for are followed. The oldest give way.
+const MAX_AWAITED: usize = 1_024;
+/// What a peer is charged for a sync, in signature checks.
+const SYNC_COST: usize = 20;
+
+/// What this node's peers have said to an address that a client is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Copies {
+    /// None has answered.
+    Awaited,
+    /// Those that have answered have no room.
+    Refused,
+    /// One has it on its disk.
+    Stored,
+}
+
+/// How far one peer has been sent our addresses.
+#[derive(Debug, Default)]
+pub(crate) struct PeerAddresses {
+    acknowledged: WatchCursor,
+    /// The number of the batch that is out, and the cursor after it.
+    sent: Option<(u64, WatchCursor)>,
+    next_batch_at: Millis,
+}
+
+#[derive(Default)]
+pub(crate) struct AddressRelay {
+    /// Numbers the batches.
+    batches: u64,
+    /// By the number of their batch, oldest first.
+    awaited: VecDeque<(u64, Copies)>,
+}
+
+impl AddressRelay {
+    /// Asks every peer to store a watched address now, and returns the number by which to ask for its [`copies`](Self::copies).
+    pub(crate) fn copy(&mut self, cx: &mut Context, address: Address) -> Option<u64> {
+        let addresses = vec![(address, cx.custody.watched(address)?)];
+        self.batches += 1;
+        if self.awaited.len() >= MAX_AWAITED {
+            self.awaited.pop_front();
+        }
+        self.awaited.push_back((self.batches, Copies::Awaited));
+        let batch = Addresses::Watch { number: self.batches, is_awaited: true, addresses };
+        cx.outbox.send(cx.peers.keys().copied(), &Direct::Addresses(batch));
+        Some(self.batches)
+    }
+
+    pub(crate) fn copies(&self, number: u64) -> Copies {
+        self.awaited.iter().find(|it| it.0 == number).map_or(Copies::Awaited, |it| it.1)
+    }
+
+    pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, message: Addresses, now: Now) {
+        let Some(peer) = cx.peers.get_mut(&from) else { return };
+        match message {
+            // Addresses must never use up a peer's room for votes. Only one that a client awaits goes ahead of requests.
+            Addresses::Watch { .. } if !peer.rate_limit.has_room_for_download(now.steady) => {}
+            Addresses::Watch { is_awaited: false, .. }
+                if !peer.rate_limit.has_room_for_requests(now.steady) => {}
+            Addresses::Watch { number, is_awaited, addresses } => {
+                peer.rate_limit.charge(addresses.len() + usize::from(is_awaited) * SYNC_COST, now.steady);
+                let outcome = cx.custody.watch_copies(&cx.chain, &addresses);
+                if outcome != Copied::NotYet {
+                    if is_awaited {
+                        cx.outbox.hold_for_sync();
+                    }
+                    let answer = Addresses::Answer { number, is_stored: outcome == Copied::All };
+                    cx.outbox.send([from], &Direct::Addresses(answer));
+                }
+            }
+            Addresses::Answer { number, is_stored } => {
+                if let Some((_, copies)) = self.awaited.iter_mut().find(|it| it.0 == number) {
+                    *copies = (*copies).max(if is_stored { Copies::Stored } else { Copies::Refused });
+                }
+                // A batch that was refused is sent again after its timeout, since room may have come free.
+                if let Some((_, after)) = peer.addresses.sent.take_if(|it| it.0 == number && is_stored) {
+                    peer.addresses.acknowledged = after;
+                    peer.addresses.next_batch_at = now.steady + ADDRESS_BATCH_INTERVAL;
+                }
+            }
+        }
+    }
+
+    /// Sends the next batch to each peer that is due for one.
+    pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
+        let Context { peers, custody, chain, outbox, .. } = cx;
+        for (&id, peer) in peers.iter_mut().filter(|(_, peer)| now.steady >= peer.addresses.next_batch_at) {
+            let (addresses, after) = custody.watched_after(chain, peer.addresses.acknowledged, MAX_ADDRESSES);
+            peer.addresses = if addresses.is_empty() {
+                PeerAddresses {
+                    acknowledged: after,
+                    sent: None,
+                    next_batch_at: now.steady + ADDRESS_BATCH_INTERVAL,
+                }
+            } else {
+                self.batches += 1;
+                let batch = Addresses::Watch { number: self.batches, is_awaited: false, addresses };
+                outbox.send([id], &Direct::Addresses(batch));
+                let (sent, next_batch_at) = (Some((self.batches, after)), now.steady + ADDRESS_BATCH_TIMEOUT);
+                PeerAddresses { sent, next_batch_at, ..peer.addresses }
+            };
+        }
+    }
+}

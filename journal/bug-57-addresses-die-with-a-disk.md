@@ -1,0 +1,29 @@
+# Bug 57: the addresses that a node watched died with its disk
+
+## How it showed
+
+A node gave out an address and came back with an empty disk, as the runbook allows. A payment to the address was still unspent after 21 blocks, and the node said `not_found`.
+
+## Cause
+
+A deposit address looks like any other Taproot output, so neither chain can give the list back. It lay on one disk only.
+
+## Fix
+
+Every node watches what its peers watch. A node answers a client only once a peer has synced the address, and says `not_ready` if none has answered in two seconds. In the background it sends its whole list to each peer after
+each connection, so the address spreads, and a wiped node gets it back. A receiver derives each address again, since a wrong account for it would keep its payments from being forwarded.
+
+Addresses cost nothing to make, so the copies have their own list of 500,000. A stranger can fill it, but cannot take the room of a node's own clients, or push out an address that is still good. While every peer's list is full, an answer has
+`"copied": false`. Refusing to answer would have let the stranger stop all deposits.
+
+Recording addresses on Larkspur was the alternative. It would have needed a fee from users who have no balance yet, and six minutes for the seal.
+
+## Cost
+
+A deposit address takes a round trip and a sync at a peer. Each node may store 100 MB more, looks up every Basalt output in its list, and sends each peer up to 512 addresses a second after a connection. The peer protocol and the store changed.
+
+## Tests
+
+`a_payment_to_an_address_that_is_still_good_is_forwarded_after_its_node_has_moved_to_a_new_machine` in `crates/larkspur/tests/product/deposit_answers.rs` failed before the fix.
+`an_address_outlasts_the_loss_of_every_disk_in_turn` runs in the simulation, and `a_peer_cannot_make_a_node_watch_an_address_under_the_wrong_account` in `cosign`.
+Tests that needed a payment that no node knows now derive its address themselves.
