@@ -150,8 +150,14 @@ impl Scene {
             SpendPath::TwoKeys { devices: 0, members: 0 },
         ]) {
             for relies_on in [self.chain.sealed(), self.chain.deep(), self.chain.tip()] {
-                let payout =
-                    |to| PayoutTerms { relies_on, to, spend_path, rate: MARKET_RATE, fee: Sats::ZERO };
+                let payout = |to| PayoutTerms {
+                    relies_on,
+                    to,
+                    spend_path,
+                    rate: MARKET_RATE,
+                    fee: Sats::ZERO,
+                    connector_for: None,
+                };
                 all.extend(self.chain.offices().iter().map(|office| Terms::Payout(payout(office.epoch()))));
             }
             let deposit = |number: u8| Deposit {

@@ -136,6 +136,7 @@ impl Rules {
             },
             rate: MARKET_RATE,
             fee: Sats::ZERO,
+            connector_for: None,
         };
         (payout, terms)
     }

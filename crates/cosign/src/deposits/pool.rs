@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use primitives::Epoch;
-use vault::RECLAIM_AFTER_BLOCKS;
+use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 
 use super::announcement::{Announcement, MAX_POOLED, Sender, by_priority};
 use super::unchecked::Unchecked;
@@ -93,6 +93,13 @@ impl Pool {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.checked.is_empty()
+    }
+
+    /// A set that the baton has skipped, and whose deposits wait for a connector.
+    pub(crate) fn awaiting_connector(&self, view: &View) -> Option<Epoch> {
+        let lacking =
+            view.retired().filter(|&it| view.forwards(it) && view.books.at(it.into()).connector.is_none());
+        lacking.map(Vault::epoch).find(|&epoch| self.checked.values().any(|(it, _)| it.epoch == epoch))
     }
 
     /// The deposits of each set, oldest first.

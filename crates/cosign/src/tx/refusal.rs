@@ -44,7 +44,9 @@ pub enum Refusal {
     BooksDoNotBalance,
     #[error("it sweeps a batch that has no fee output, or one too small for that spend path")]
     Unfunded,
-    #[error("it forwards deposits for a set that has no connector")]
+    #[error(
+        "it forwards deposits for a set that has no connector, or makes one for a set that may have none"
+    )]
     NoConnector,
     #[error(
         "its fee is more than the reserve, the daily limit, its fee outputs or one of its deposits allow"

@@ -3,7 +3,7 @@
 //! Coordinators plan by it and the status shows it. A signer takes nothing from it but the estimate.
 
 use bitcoin::OutPoint;
-use primitives::{BasaltHeight, FeeRate};
+use primitives::{BasaltHeight, Epoch, FeeRate};
 
 use crate::basalt::{MempoolSnapshot, PendingPayout};
 use crate::books::baton::Baton;
@@ -65,6 +65,8 @@ pub(crate) struct MempoolView<'a> {
     pub(crate) missed: u32,
     /// Whether deposits wait for a forward. Only a coordinator sets it.
     pub(crate) has_deposits: bool,
+    /// A skipped set among theirs that has no connector. Only a coordinator sets it.
+    pub(crate) awaiting_connector: Option<Epoch>,
 }
 
 impl<'a> MempoolView<'a> {
@@ -95,6 +97,7 @@ impl Mempool {
             newest_baton: baton,
             missed: 0,
             has_deposits: false,
+            awaiting_connector: None,
         };
         let snapshot = empty.with(books, snapshot.payout.as_ref());
         let since = self.spends.as_ref().filter(|_| snapshot.pending.is_some()).map(|it| it.first_entered);

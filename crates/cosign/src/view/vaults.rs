@@ -1,7 +1,7 @@
 //! The vaults that this node has derived from the signer sets in its chain.
 //!
 //! Deriving one takes up to a second, so it is a background job, and the result is stored. A node derives only what it
-//! needs: the baton's address, those of later offices, retired addresses that have coins at risk, and the oldest whose
+//! needs: the baton's address, those of later offices, retired addresses that have coins at risk or forward, and the oldest whose
 //! depositors may have yet to reclaim. Until a vault is here, whatever needs it answers "not yet".
 //!
 //! Every vault here was derived by this node. An address that was taken on trust could send deposits to a thief.
@@ -250,7 +250,7 @@ fn current_offices<'a>(chain: &'a Chain, books: &Books) -> &'a [Office] {
     chain.offices().get(books.place_of(books.baton())..).unwrap_or_default()
 }
 
-/// The offices before those, if they have coins at risk. Newest first.
+/// The offices before those, if they have coins at risk or still forward. Newest first.
 ///
 /// The oldest that must guard its keys is among them, since only its address shows that the chain has the right set in that place.
 fn retired_offices<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a Office> {

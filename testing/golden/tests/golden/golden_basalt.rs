@@ -31,7 +31,14 @@ fn addresses_memos_and_commitments() {
     let mut custody = Custody::open(net.genesis.clone(), MemoryStore::shared(), vec![]);
     basalt.show(&mut custody, &chain);
     let (relies_on, spend_path) = (chain.deep(), SpendPath::KeyPath);
-    let terms = PayoutTerms { relies_on, to: Epoch(0), spend_path, rate: MARKET_RATE, fee: Sats(2_000) };
+    let terms = PayoutTerms {
+        relies_on,
+        to: Epoch(0),
+        spend_path,
+        rate: MARKET_RATE,
+        fee: Sats(2_000),
+        connector_for: None,
+    };
     let payout = draft(&custody, &chain, Terms::Payout(terms)).unwrap().tx;
     samples.bytes("unsigned payout", &serialize(&payout));
 

@@ -1,0 +1,28 @@
+# Bug 56: a deposit was never forwarded if a reorg made the baton skip its set
+
+## How it showed
+
+A node gave out an address of the set that had just got the baton. A reorg of one block undid that handover, the next set took office, and the new handover skipped the first. The payment stayed `not_forwarded`.
+
+## Cause
+
+A forward spends its set's connector, and only an address that had held the baton got one.
+
+## Fix
+
+The seven newest named addresses all forward, skipped or not. When a deposit waits at a set that has no connector, the coordinator names that set in the terms of the next payout, which makes one. Signers allow it only for those seven.
+Such a set is never safe to forget, because an older one still has its connector or has yet to wait out its reclaims. Our first version still counted it as out of use
+while it had no coin, which seed 48 of the simulation caught. It is now listed among the sets at risk.
+
+We weighed two other ways. Giving out only addresses whose handover is buried would have sent an hour's deposits each day through a sweep, and would still have failed in a deep reorg. Giving every skipped set a connector would have let one
+late handover end the forwarding of every address that had really been given out.
+
+## Cost
+
+A node keeps the addresses of up to six skipped sets, and one that starts with an empty disk derives them. Such a deposit waits one more block, for the connector. A hostile device can have a connector made for each skipped set, which ends the
+forwarding of an older set no sooner than `good_for_seconds` said. The terms of a payout have one more field.
+
+## Tests
+
+`an_address_that_a_node_gave_out_is_forwarded_although_a_reorg_makes_the_baton_skip_its_set` in `crates/cosign/tests/custody/forwarding.rs` failed before the fix, and the test after it covers the limit.
+The simulation's depositors choose among the sets that forward, so they now pay skipped ones too.
