@@ -1,0 +1,40 @@
+"""The faults. Each act leaves the network broken, and `Stage.calm` then mends it and demands that payments go on."""
+
+from .attackers import fee_spike, flood, hostile_devices, hostile_minority
+from .basalt import basalt_behind, basalt_down, deep_reorg, reclaim
+from .disks import amnesia, empty_disks, mass_amnesia, old_disks
+from .elections import hashrate_quits, replace_device, void_election
+from .ends import begin, drop_index, end
+from .links import boundary_fork, even_split, silent_cuts, uneven_split
+from .processes import blackout, churn, outage, power_cut
+from .quorums import emergency, no_quorum, refusing_signers
+
+SHUFFLED = [
+    *(churn, blackout, power_cut, no_quorum),
+    *(boundary_fork, even_split, uneven_split, silent_cuts),
+    *(amnesia, mass_amnesia, empty_disks, old_disks),
+    *(basalt_down, basalt_behind, deep_reorg),
+    *(flood, hostile_minority),
+]
+OTHERS = [
+    outage,
+    replace_device,
+    drop_index,
+    void_election,
+    hashrate_quits,
+    fee_spike,
+    reclaim,
+    emergency,
+    refusing_signers,
+    hostile_devices,
+]
+BY_NAME = {act.__name__: act for act in SHUFFLED + OTHERS}
+
+__all__ = ["BY_NAME", "begin", "end", "programme"]
+
+
+def programme(rng, seed):
+    """The acts of a whole run. Those that leap ahead on Basalt come last."""
+    middle = [*SHUFFLED, void_election if seed % 2 else hashrate_quits]
+    rng.shuffle(middle)
+    return [outage, replace_device, *middle[:2], drop_index, *middle[2:], fee_spike, reclaim, emergency, refusing_signers, hostile_devices]

@@ -1,0 +1,66 @@
+"""Acts in which a layer falls below its quorum."""
+
+import time
+
+from cluster import EPOCH_BLOCKS
+from stage import stops_payments
+
+
+@stops_payments
+def no_quorum(stage):
+    """Five devices die, and later most of the weight."""
+    cluster = stage.cluster
+    for layer in ("devices", "members"):
+        cluster.fault("kill", stage.devices(5) if layer == "devices" else stage.members(0.6, 0.75))
+        time.sleep(2)
+        before = stage.count("saved")
+        time.sleep(6)
+        saved = stage.count("saved") - before
+        cluster.note("no_quorum", saved == 0, f"{saved} withdrawals were saved without a quorum of {layer}")
+        stage.calm("no " + layer)
+
+
+@stops_payments
+def emergency(stage):
+    """One layer is left with its reduced quorum only, and Basalt passes the deadline. An odd seed takes devices, and an even one members."""
+    cluster = stage.cluster
+    stage.drain_deposits()
+    stage.at(EPOCH_BLOCKS // 2)
+    deadline = stage.office()["deadline"]
+    lost = stage.devices(stage.rng.randint(5, 7)) if cluster.seed % 2 else stage.members(0.52, 0.62)
+    cluster.control("pause")
+    cluster.fault("kill", lost)
+    pass_deadline(stage, deadline)
+    cluster.note("emergency_pays", stage.pays(60), f"payments after the deadline, without {[node.name for node in lost]}")
+    stage.mine_to(deadline + 10)
+    time.sleep(2)
+
+
+@stops_payments
+def refusing_signers(stage):
+    """Six devices go on sealing, and refuse every payout. The deadline must free all that has waited for it."""
+    cluster, refusers = stage.cluster, stage.devices(6)
+    stage.drain_deposits()
+    for node in refusers:
+        node.refuses = True
+        cluster.restart([node])
+        stage.unready([node], 20)
+    stage.mine(2, pause=3)
+    epoch = stage.baton_epoch()
+    deadline = next(each["deadline"] for each in stage.sets() if each["epoch"] == epoch)
+    time.sleep(10)
+    waiting = stage.count("saved")
+    cluster.control("pause")
+    pass_deadline(stage, deadline)
+    paid = stage.mine_until(90, lambda: stage.count("paid") >= waiting, pause=3)
+    progress = f"{stage.count('paid')} of {waiting} withdrawals are paid after the deadline of epoch {epoch}"
+    cluster.note("emergency_pays", paid, f"{progress}, while six devices refuse: {stage.explain(cluster.followers)}")
+
+
+def pass_deadline(stage, deadline):
+    """Lingers just before the deadline, where the emergency leaf must not be used yet."""
+    time.sleep(2)
+    stage.mine_to(deadline - 2)
+    time.sleep(5)
+    stage.mine_to(deadline)
+    stage.cluster.control("resume")

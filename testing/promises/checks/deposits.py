@@ -1,0 +1,99 @@
+"""Deposits, from their addresses to their credits."""
+
+import bisect
+import math
+from collections import Counter
+
+from basalt_format import branch, leaf_hash, reclaim_leaf, taproot
+from encoding import key_of, unhex
+from stage import STRANGER
+
+
+def _credits_due(record):
+    vault, due = record.vault, Counter()
+    payout_heights = [payout.height for payout in vault.payouts]
+    for tx in (tx for tx in vault.txs.values() if tx.memo):
+        backing, script = max((out for out in tx.outs if out[1] in record.epoch_of), default=(0, ""))
+        earlier = bisect.bisect_left(payout_heights, max(tx.height, vault.named.get(script, 0)))
+        posted = vault.payouts[earlier - 1].deposit_fee if earlier else record.params.opening_deposit_fee
+        fee, amounts = 0 if tx.from_vault else posted, Counter()
+        for account, amount in tx.memo:
+            amounts[account] += amount
+        if amounts.total() <= backing:
+            due.update((tx.txid, account, amount - fee) for account, amount in amounts.items() if amount > fee)
+    return due
+
+
+def credits_exact(record):
+    credits, txs = record.ledger.credits, record.vault.txs
+    due, given = _credits_due(record), Counter((credit.txid, credit.account, credit.amount) for credit in credits if credit.amount)
+    for entry in due | given:
+        yield due[entry] == given[entry], f"{entry} was due {due[entry]} times, and credited {given[entry]} times"
+    for credit in credits:
+        yield (
+            credit.txid in txs and txs[credit.txid].height <= credit.block.basalt_height,
+            f"credit {credit.number} is above its block's Basalt height",
+        )
+    first_reached = {entry.height: entry.ms / 1000 for entry in reversed(record.basalt_log) if entry.event == "connected"}
+    for block in record.blocks:
+        if block.credits:  # A producer may be a second late with its slot.
+            yield (
+                first_reached.get(block.basalt_height + 5, math.inf) <= record.time_of(block) + 1,
+                f"block {block.height} credits before six confirmations",
+            )
+
+
+def forwarded(record):
+    forwards = {outpoint for tx in record.vault.forwards for outpoint in tx.ins}
+    for deposit in record.lines["deposit"]:
+        if deposit.via == "address" and deposit.good and deposit.txid in record.vault.txs:
+            payment = f"{deposit.amount} sat in {deposit.txid}, to the address of epoch {deposit.epoch} from {deposit.node}"
+            yield (deposit.txid, 0) in forwards, f"{payment}, paid {record.when(deposit.t)}, were never forwarded"
+
+
+def forward_fees(record):
+    for tx in record.vault.forwards:
+        yield (
+            len(tx.memo) == len(tx.ins) - 1 and tx.outs[0][0] >= sum(amount for _, amount in tx.memo),
+            f"forward {tx.txid} names more than it brings",
+        )
+        for (value, script), (account, amount) in zip(tx.coins[1:], tx.memo):
+            offer = record.offers[script]
+            yield (
+                account == key_of(offer.account) and value - amount <= offer.max_fee,
+                f"forward {tx.txid} overcharges or misnames a payment of {value} sat",
+            )
+
+
+def deposit_address(record):
+    for (path, script), offer in {(call.path, call.reply["script"]): call.reply for call in record.replies(".*/deposit-address")}.items():
+        account, key, root = key_of(path.split("/")[2]), offer["internal_key"], unhex(offer["merkle_root"])
+        own_root = branch(root, leaf_hash(reclaim_leaf(account, offer["max_fee"])))
+        yield (
+            taproot(key, root) == record.scripts.get(offer["epoch"]) and taproot(key, own_root) == script,
+            f"{script} is not the account's own",
+        )
+
+
+def deposit_answers(record):
+    credits = record.ledger.undone + record.ledger.credits
+    newest = {(credit.txid, credit.account): credit.amount for credit in credits}
+    ever = {(credit.txid, credit.account, credit.amount) for credit in credits}
+    for call in record.replies("/deposits.*"):
+        for entry in (entry for entry in call.reply if entry["final"]):
+            key = (entry.get("spent_by", entry["txid"]), key_of(entry["account"]) if "account" in entry else None)
+            amount = entry.get("amount", 0)
+            # A forward adds up an account's payments in one credit.
+            credited = (*key, amount) in ever or ("spent_by" in entry and 0 < amount <= newest.get(key, 0))
+            yield credited if entry["state"] == "saved" else key not in newest, f"{call.node} said {entry} {record.when(call.t)}"
+
+
+def reclaims(record):
+    for attempt, leap in zip(record.lines["reclaim"], record.lines["leap"]):
+        for deposit in record.lines["deposit"]:
+            if deposit.account == attempt.account and deposit.t < leap.t and deposit.txid in record.vault.txs:
+                tx = record.vault.spender.get((deposit.txid, 0))
+                yield (
+                    tx and (tx.from_vault or tx.outs[0][1] == STRANGER),
+                    f"{deposit.amount} sat in {deposit.txid} were not reclaimed: {attempt.said}",
+                )

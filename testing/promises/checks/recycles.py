@@ -1,0 +1,125 @@
+"""Elections, and the moving of the vault after them."""
+
+from basalt_format import CONNECTOR_SATS
+
+SEAL_DEPTH = 12
+# How long a set may take to derive its address and sign its handover, once it is in office and nothing stops it.
+HANDOVER_SECONDS = 8
+
+
+def one_committee(record):
+    for call in record.replies("/committees.*"):
+        for told in call.reply["items"]:
+            due = record.elections.sets.get(told["epoch"])
+            members = [(member["key"], member["weight"]) for member in told["members"]]
+            ok = due and (told["devices"], members, told["deadline"], told["script"]) == (
+                due.devices,
+                due.members,
+                due.deadline,
+                record.scripts[due.epoch],
+            )
+            yield ok, ok or f"{call.node} has another set or address for epoch {told['epoch']}"
+
+
+def _outages(record):
+    """The times in which the harness kept a quorum or Basalt away, each until all nodes were ready again. A reorg counts too."""
+    acts = record.lines["act"]
+    for act, following in zip(acts, acts[1:]):
+        if getattr(act, "stops_payments", False):
+            yield act.t, max((ready.t for ready in record.lines["ready"] if ready.t < following.t), default=following.t)
+    for fault in record.faults("reorg"):
+        yield fault.t, fault.t
+
+
+def _chances(record, epoch):
+    """The Basalt blocks that came while that epoch's set was in office, and had had undisturbed time to sign its handover."""
+    heights = (min(each * record.params.epoch_blocks + SEAL_DEPTH, len(record.blocks)) for each in (epoch, epoch + 1))
+    start, end = (record.time_of(record.blocks[height - 1]) for height in heights)
+    mined = {entry.height: entry.ms / 1000 for entry in record.basalt_log if entry.event == "connected"}
+    outages = list(_outages(record))
+    return [
+        height
+        for height, time in mined.items()
+        if start + HANDOVER_SECONDS < time < end and not any(since <= time and time - HANDOVER_SECONDS <= till for since, till in outages)
+    ]
+
+
+def every_boundary(record):
+    """The baton may skip a set only if no Basalt block could have held its handover, and the next handover names it.
+
+    An epoch may have no set at all only if its election was void and an outage had kept the handover before it from being buried.
+    """
+    for epoch in range(1, max(record.scripts)):
+        script, kind = record.scripts.get(epoch), "void" if epoch in record.elections.void else "valid"
+        if script in record.vault.held:
+            yield True, ""
+        elif script:
+            chances = _chances(record, epoch)
+            yield (
+                script in record.vault.named and not chances,
+                f"the baton skipped epoch {epoch}, whose election was {kind}, though Basalt mined {chances} undisturbed",
+            )
+        else:
+            start, end = (
+                record.time_of(record.blocks[index])
+                for index in ((epoch - 1) * record.params.epoch_blocks, epoch * record.params.epoch_blocks - 1)
+            )
+            delayed = any(since <= end and start <= till for since, till in _outages(record) if since < till)
+            renews = record.genesis["version"] >= 2
+            excused = renews and delayed and epoch not in record.elections.sets
+            yield excused, f"no set took office for epoch {epoch}, whose election was {kind} and closed {record.when(end)}"
+
+
+def void_elections(record):
+    """Whoever is in office after a void election was in office before it, with the same weight."""
+    told = {each["epoch"]: each["members"] for each in record.told_sets()}
+    elections = record.elections
+    for epoch in elections.void:
+        seats_nobody = epoch not in told or told[epoch] in [members for earlier, members in told.items() if earlier < epoch]
+        valid_later = [later for later in range(epoch + 1, len(elections.closers)) if later not in elections.void]
+        yield (
+            seats_nobody and (not valid_later or valid_later[0] in told),
+            f"the void election {epoch} seated its winners, or the next valid one did not",
+        )
+
+
+def device_replaced(record):
+    holder = record.epoch_of[record.vault.payouts[-1].outs[0][1]]
+    for fault in record.faults("replace_device"):
+        yield fault.key in record.elections.sets[holder].devices, "the approved device does not hold the baton"
+
+
+def nothing_stranded(record):
+    vault = record.vault
+    handovers = [height for height in vault.held.values() if 0 < height <= len(record.basalt) - 5]
+    for _ in vault.sweeps:
+        yield True, ""
+    for (txid, vout), (value, script) in vault.utxos.items():
+        tx = vault.txs[txid]
+        is_connector = value == CONNECTOR_SATS and tx.from_vault and script in vault.connected
+        due = vault.stopped_forwarding_at(script) if is_connector else vault.left_at(script)
+        waited = sum(height > max(due, tx.height) for height in handovers)
+        yield (
+            waited < 2,
+            f"{value} sat at {txid}:{vout}, mined at {tx.height}, are still at epoch {record.epoch_of[script]}'s address after {waited} more handovers",
+        )
+
+
+def sweeps_whole(record):
+    for tx in record.vault.sweeps:
+        whole = sum(value for outpoint, (value, _) in zip(tx.ins, tx.coins) if outpoint not in record.vault.fee_outputs)
+        (value, script), source = tx.outs[0], record.epoch_of[tx.coins[0][1]]
+        yield (
+            len(tx.outs) == 1 and value >= whole and record.epoch_of.get(script, 0) > source,
+            f"sweep {tx.txid} delivers {tx.outs} of {whole} sat",
+        )
+
+
+def safe_to_forget(record):
+    vault = record.vault
+    stopped = {record.epoch_of[script]: vault.stopped_forwarding_at(script) for script in {*vault.held, *vault.connected}}
+    for call in record.replies("/vault"):
+        told = call.reply["safe_to_forget"]
+        safe = set(range(told["before"])) - {exception["epoch"] for exception in told["except"]}
+        for epoch in safe & set(stopped):
+            yield stopped[epoch] + 2016 <= call.seen[1], f"{call.node} called epoch {epoch} safe at height {call.seen[1]}"

@@ -1,0 +1,384 @@
+"""Founds a network, runs each node as its own process, inflicts faults by process id, and records every call that a client makes."""
+
+import gzip
+import http.client
+import json
+import random
+import re
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import threading
+import time
+
+import wire
+from basalt_format import EMERGENCY_THRESHOLD, SEATS, THRESHOLD
+from encoding import Key
+
+# An epoch of 80 blocks lasts 24 s at this speed, and Basalt mines a block every 6 s.
+EPOCH_BLOCKS, DEADLINE_BLOCKS, SPEED = 80, 200, 100
+SHARES = [0.17, 0.14, 0.11, 0.09, 0.08, 0.07, 0.06, 0.05, 0.04, 0.03, 0.03] + [0.02] * 3 + [0.01] * 6 + [0.005] * 2
+MARKET_RATE = 5
+CREDENTIAL = "check"
+PROSE = {"message", "what_to_do", "expected_seconds", "delay", "ahead", "address", "uri", "role", "prices", "version", "costly_payouts"}
+
+
+def lean(value):
+    """An answer without its prose and its nulls, to keep the record small."""
+    if isinstance(value, dict):
+        return {name: lean(each) for name, each in value.items() if each is not None and name not in PROSE}
+    return [lean(each) for each in value] if isinstance(value, list) else value
+
+
+def connect(port, timeout):
+    link = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
+    link.connect()
+    # Closing with a reset leaves no socket in TIME_WAIT, of which there would be too many.
+    link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    return link
+
+
+def fetch(port, path, body=None, headers=None, timeout=1.0):
+    """The status, the answer and its Larkspur-Seen. The status is 0 if no answer came."""
+    link = None
+    try:
+        link = connect(port, timeout)
+        method, text = ("GET", None) if body is None else ("POST", json.dumps(body))
+        link.request(method, path, text, {"Content-Type": "application/json", **(headers or {})})
+        answer = link.getresponse()
+        seen = [int(height) for height in answer.getheader("Larkspur-Seen", "0-0").split("-")]
+        return answer.status, json.loads(answer.read() or "null"), seen
+    except (OSError, ValueError, http.client.HTTPException):
+        return 0, None, [0, 0]
+    finally:
+        if link:
+            link.close()
+
+
+def bearer(token):
+    return {"Authorization": "Bearer " + token}
+
+
+def free_ports(count):
+    for first in random.SystemRandom().sample(range(20000, 32000, 200), 60):
+        try:
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return iter(range(first, first + count))
+        except OSError:
+            continue
+    raise SystemExit("no free ports")
+
+
+class Process:
+    """A Basalt server, or what a node has in common with one. Each of its faults is a method."""
+
+    arguments = ["basalt", "--config", "basalt.toml"]
+
+    def __init__(self, name, folder, ports):
+        self.name, self.dir, self.api, self.p2p = name, folder, next(ports), next(ports)
+        self.process, self.paused, self.hostile = None, False, False
+        # When it last started, and when a fault last hit it.
+        self.born = self.touched = 0
+        folder.mkdir(exist_ok=True)
+
+    def start(self, binary):
+        self.born, self.hostile = time.time(), False
+        with open(self.dir / "log", "a") as log:
+            command = [binary, *self.arguments]
+            self.process = subprocess.Popen(command, cwd=self.dir, stdin=subprocess.PIPE, stdout=log, stderr=log, group=wire.group_of(self))
+
+    def kill(self):
+        process, self.process, self.paused = self.process, None, False
+        process.kill()
+        process.wait()
+        process.stdin.close()
+
+    def pause(self):
+        self.paused = True
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.paused = False
+        self.process.send_signal(signal.SIGCONT)
+
+    def copy(self, source, target):
+        """Copies a folder as a power cut would leave it."""
+        shutil.rmtree(target, ignore_errors=True)
+        self.pause()
+        time.sleep(0.01)
+        shutil.copytree(source, target)
+        self.resume()
+
+
+class Node(Process):
+    arguments = ["node", "--config", "node.toml", "--exit-with-stdin"]
+
+    def __init__(self, name, out, ports, seed):
+        super().__init__(name, out / name, ports)
+        self.operator, self.data = next(ports), self.dir / "data"
+        self.url, self.operator_url = f"http://127.0.0.1:{self.api}", f"http://127.0.0.1:{self.operator}"
+        self.key, self.rig = Key(f"{seed} {name}"), Key(f"{seed} {name} rig")
+        self.key.save(self.dir / "signing.key")
+        self.rig.save(self.dir / "rig.key")
+        Key(f"{seed} {name} identity").save(self.dir / "identity.key")
+        # What its settings say at its next start.
+        self.blocked, self.refuses, self.own_basalt = [], False, None
+        # When a call to it last failed, and when it last lost its disk.
+        self.failed = self.disk_lost = 0
+
+    def cookie(self):
+        try:
+            return (self.data / "cookie").read_text().strip()
+        except FileNotFoundError:
+            return ""
+
+    def operate(self, path, body=None):
+        """The answer of the operator's port, or an empty one."""
+        return fetch(self.operator, path, body, bearer(self.cookie()), timeout=5)[1] or {}
+
+    def memory(self):
+        with open(f"/proc/{self.process.pid}/status") as status:
+            found = re.search(r"RssAnon:\s*(\d+) kB", status.read())
+        return int(found[1]) * 1024 if found else 0
+
+    def snapshot(self):
+        self.copy(self.data, self.dir / "snapshot")
+
+    def wipe(self):
+        self.disk_lost = time.time()
+        shutil.rmtree(self.data, ignore_errors=True)
+
+    def old_disk(self):
+        self.wipe()
+        shutil.copytree(self.dir / "snapshot", self.data)
+
+    def corrupt(self):
+        self.disk_lost = time.time()
+        for file in (self.data / "store").rglob("*"):
+            if file.is_file() and file.name != "version":
+                data = bytearray(file.read_bytes())
+                data[500::1024] = bytes(byte ^ 4 for byte in data[500::1024])
+                file.write_bytes(data)
+
+    def compromise(self):
+        self.hostile = True
+        self.operate("/test/fault", {"do": "compromise"})
+
+
+class Cluster:
+    """Fifteen devices and a spare one, 22 producers, two followers and Basalt."""
+
+    def __init__(self, binary, out, seed, balances):
+        self.binary, self.out, self.seed = binary, out, seed
+        self.lock, self.record = threading.Lock(), gzip.open(out / "record.jsonl.gz", "wt", 1)
+        ports = free_ports(3 * (SEATS + 1 + len(SHARES) + 2) + 4)
+        self.devices, self.producers, self.followers = (
+            [Node(f"{role}-{i}", out, ports, seed) for i in range(count)]
+            for role, count in (("device", SEATS + 1), ("producer", len(SHARES)), ("follower", 2))
+        )
+        self.nodes = self.devices + self.producers + self.followers
+        self.by_key = {node.key.hex: node for node in self.nodes}
+        for node in self.nodes:
+            node.identity = self.cli("pubkey", node.dir / "identity.key")[1]["identity"]
+        self.basalt, self.stalled_basalt = Process("basalt", out, ports), Process("stalled-basalt", out / "stalled-basalt", ports)
+        self.keeps_index = True
+        self.found(balances)
+        self.configure_basalt(self.basalt, market_rate=float(MARKET_RATE), seed=seed, estimate_spread=0.05, mempool_lag_ms=50)
+        (out / "addresses").mkdir()
+        if wire.can_cut():
+            wire.mark_connections(self.nodes)
+
+    def found(self, balances):
+        devices = [node.key.text for node in self.devices[:SEATS]]
+        plan = f"""name = "promises"
+            start_ms = {int(time.time() * 1000) + 5000}
+            speed = {SPEED}
+            reserve = "1btc"
+            federation = {{ threshold = {THRESHOLD}, emergency_threshold = {EMERGENCY_THRESHOLD}, devices = {devices} }}
+            params = {{ epoch_blocks = {EPOCH_BLOCKS}, emergency_delay_blocks = {DEADLINE_BLOCKS}, device_change_delay_seconds = 3000 }}
+        """
+        for rank, (node, share) in enumerate(zip(self.producers, SHARES)):
+            plan += f'[[producers]]\nkey = "{node.key.text}"\n'
+            if rank < 20:
+                plan += f"weight = {round(share * 100)}\n"
+            plan += f'[[rigs]]\nowner = "{node.rig.text}"\nshare = {share}\n'
+        for key, sats in balances:
+            plan += f'[[accounts]]\nkey = "{key.text}"\nbalance = "{sats}sat"\n'
+        (self.out / "network.toml").write_text(plan)
+        self.genesis = self.cli("genesis", self.out / "network.toml", "--out", self.out)[1]["genesis"]
+        self.version = json.loads((self.out / "genesis.json").read_text())["version"]
+        self.basalt_settings = (self.out / "basalt.toml").read_text()
+
+    def configure_basalt(self, server, **settings):
+        settings.update(listen=f"127.0.0.1:{server.api}", p2p_listen=f"127.0.0.1:{server.p2p}", credential=CREDENTIAL)
+        text = self.basalt_settings
+        for name, value in settings.items():
+            text, found = re.subn(f"(?m)^{name} = .*", f"{name} = {json.dumps(value)}", text)
+            if not found:
+                text = f"{name} = {json.dumps(value)}\n" + text
+        (server.dir / "basalt.toml").write_text('acceptance_log = "acceptance.jsonl"\n' + text)
+
+    def settings(self, node):
+        def addresses(peers):
+            return [f"{peer.identity}@127.0.0.1:{peer.p2p}" for peer in peers]
+
+        place, rigs, basalt = self.nodes.index(node), "", node.own_basalt or self.basalt
+        links = [self.devices[(place + step) % SEATS] for step in (1, 5, 9)]
+        if node in self.producers:
+            rig = self.producers.index(node)
+            links += [self.producers[(rig + step) % len(SHARES)] for step in (-2, -1, 1, 2)]
+            rigs = f'{{ index = {rig}, target = "{node.key.text}" }}'
+        names = ", ".join(f'{device.key.text} = "{device.name}"' for device in self.devices)
+        return f"""genesis = "../genesis.json"
+            data_dir = "data"
+            testing = true
+            rigs = [{rigs}]
+            refuse_coordinators = {[device.key.text for device in self.devices if node.refuses]}
+            device_names = {{ {names} }}
+            keys = {{ identity = "identity.key", signing = {[] if node in self.followers else ["signing.key"]}, rig_owners = {["rig.key"] if rigs else []} }}
+            p2p = {{ listen = "127.0.0.1:{node.p2p}", bootstrap = {addresses(links)}, federation = {addresses(self.devices)} }}
+            api = {{ listen = "127.0.0.1:{node.api}", calls_per_second = 1000000, index = {json.dumps(self.keeps_index and node in self.followers)} }}
+            operator = {{ listen = "127.0.0.1:{node.operator}" }}
+            basalt = {{ url = "http://127.0.0.1:{basalt.api}/?client={place}", p2p = "127.0.0.1:{basalt.p2p}" }}
+            faults = {{ cut_off = {node.blocked}, share_derivations_in = "{self.out / "addresses"}" }}
+        """
+
+    # The record
+
+    def log(self, kind, **fields):
+        line = json.dumps({"k": kind, "t": time.time(), **fields}, separators=(",", ":"))
+        with self.lock:
+            if not self.record.closed:
+                self.record.write(line + "\n")
+
+    def note(self, check, ok, text):
+        """Records the outcome of something that had to be observed live, such as a wait."""
+        self.log("note", check=check, ok=bool(ok), text=text)
+        if not ok:
+            print(f"    {check} FAILED: {text}", flush=True)
+        return ok
+
+    def close(self):
+        for each in [*self.nodes, self.basalt, self.stalled_basalt]:
+            self.kill(each)
+        secrets = [text for node in self.nodes for key in (node.key, node.rig) for text in (key.secret.hex(), key.secret_text)]
+        for each in [*self.nodes, self.basalt]:
+            log = (each.dir / "log").read_text(errors="replace") if each.born else ""
+            self.note("no_crash", "panicked" not in log, f"{each.name}'s log has a panic")
+            self.note("no_secrets", not any(secret in log for secret in secrets), f"{each.name}'s log has a secret key")
+        with self.lock:
+            self.record.close()
+        for pattern in ("*/data", "*/snapshot", "basalt-data", "stalled-basalt", "addresses"):
+            for folder in self.out.glob(pattern):
+                shutil.rmtree(folder, ignore_errors=True)
+
+    # Calls
+
+    def cli(self, *args, timeout=60):
+        """A command's exit code and all that it printed, even if it had to be killed."""
+        command = [self.binary, *map(str, args), "--json"]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, cwd=self.out)
+        try:
+            out, errors = process.communicate(timeout=timeout)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            out, errors = process.communicate()
+        try:
+            return process.returncode, json.loads(out)
+        except ValueError:
+            return process.returncode, out + errors
+
+    def call(self, node, path, body=None, client=None, timeout=1.0):
+        """One recorded call. A client that has a `seen` sends it, and keeps it up to date."""
+        sent, born, start = client and client.seen, node.born, time.time()
+        headers = {"Larkspur-Seen": "%d-%d" % tuple(sent)} if sent else {}
+        status, reply, seen = fetch(node.api, "/v1" + path, body, headers, timeout)
+        if node.hostile:  # Nothing is promised of its answers.
+            return 0, None
+        who = dict(node=node.name, born=born, client=client and client.name)
+        self.log("call", t0=start, **who, path=path, body=body, sent=sent, status=status, reply=lean(reply), seen=seen)
+        if sent:
+            client.seen = [max(pair) for pair in zip(sent, seen)]
+        if status in (0, 503):
+            node.failed = time.time()
+        return status, reply
+
+    def get(self, node, path, body=None, client=None, timeout=1.0):
+        """The answer of a recorded call if it succeeded, and otherwise None."""
+        status, reply = self.call(node, path, body, client, timeout)
+        return reply if status == 200 else None
+
+    def rpc(self, method, *params):
+        reply = fetch(self.basalt.api, "/", {"id": 1, "method": method, "params": params}, timeout=5)[1]
+        return (reply or {}).get("result")
+
+    def basalt_blocks(self):
+        return [self.rpc("getblock", self.rpc("getblockhash", height), 0) for height in range(self.rpc("getblockcount") + 1)]
+
+    def control(self, do, **fields):
+        """One of Basalt's test controls."""
+        if do not in ("faucet", "mine"):
+            self.log("fault", do=do, nodes=["basalt"], **fields)
+        status, reply, _ = fetch(self.basalt.api, "/control", {"do": do, **fields}, bearer(CREDENTIAL), 2 if do == "faucet" else 60)
+        return reply if status == 200 else None
+
+    def pay(self, *outs, rate=70):
+        return self.control("faucet", outputs=[{"value": value, "script_pubkey": script} for value, script in outs], sat_per_vb=rate)
+
+    # Faults
+
+    def fault(self, do, nodes):
+        """Starts or kills each node, or applies one of its own methods to it, and records that."""
+        for node in nodes:
+            if do == "start":
+                self.start(node)
+            elif do == "kill":
+                self.kill(node)
+            else:
+                getattr(node, do)()
+            node.touched = time.time()
+        if nodes:
+            self.log("fault", do=do, nodes=[node.name for node in nodes])
+
+    def start(self, node):
+        if node in self.nodes:
+            (node.dir / "node.toml").write_text(self.settings(node))
+        node.start(self.binary)
+
+    def kill(self, node):
+        if node.process:
+            code = node.process.poll()
+            self.note("no_crash", code is None, f"{node.name} had exited by itself with {code}")
+            node.kill()
+
+    def restart(self, nodes):
+        self.fault("kill", nodes)
+        self.fault("start", nodes)
+
+    def split(self, side, silent=False):
+        """Cuts `side` off from the other nodes. Basalt and the clients still reach everyone. An empty side heals the network."""
+        silent = silent and wire.can_cut()
+        if wire.can_cut():
+            wire.cut(side if silent else [], [node for node in self.nodes if node not in side])
+        for node in self.nodes:
+            blocked = [] if silent else [peer.identity for peer in self.nodes if (peer in side) != (node in side)]
+            if blocked != node.blocked and node.process and not node.paused:
+                node.operate("/test/fault", {"do": "partition", "blocked": blocked})
+            node.blocked = blocked
+        for node in side:
+            node.touched = time.time()
+        self.log("fault", do="heal" if not side else "silent_cut" if silent else "partition", nodes=[node.name for node in side])
+
+    def stall_basalt(self):
+        """Starts a second Basalt server, which has the chain as it is now and never hears of another block."""
+        self.basalt.copy(self.out / "basalt-data", self.stalled_basalt.dir / "basalt-data")
+        self.configure_basalt(self.stalled_basalt, data_dir="basalt-data", start_paused=True)
+        self.fault("start", [self.stalled_basalt])
+
+    def set_hashrate(self, share):
+        for rig, node in enumerate(self.producers):
+            node.operate("/test/fault", {"do": "steer", "rig": rig, "hashrate": int(SHARES[rig] * share * 10**9), "target": None})
+        self.log("fault", do="hashrate", nodes=[], share=share)

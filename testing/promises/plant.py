@@ -1,0 +1,217 @@
+#!/usr/bin/env python3
+"""Shows that the judge can fail: `plant.py DIR` plants one fault at a time in a real run's record, and expects more complaints from the checks named."""
+
+import copy
+import os
+import sys
+import traceback
+from pathlib import Path
+from types import SimpleNamespace
+
+from basalt_format import SEATS, policy_leaf
+from checks import outcome
+from record import Record
+
+PLANTS = {}
+
+
+def caught_by(*checks):
+    def register(plant):
+        PLANTS[plant] = checks
+
+    return register
+
+
+def a_payout(record):
+    payouts = record.vault.payouts
+    return next(tx for tx in payouts[len(payouts) // 3 :] if len(tx.payments) > 3)
+
+
+def add_to(tx, vout, sats):
+    tx.outs[vout] = (tx.outs[vout][0] + sats, tx.outs[vout][1])
+
+
+def a_saved_answer(record, wanted):
+    return next(
+        (call, id, status) for call, id, status, saved in reversed(record.told) if saved and "withdrawal" in status and wanted(call, id)
+    )
+
+
+def deny(record, wanted):
+    call, id, _ = a_saved_answer(record, wanted)
+    call.reply[call.body["ids"].index(id)] = None
+
+
+@caught_by("never_twice", "only_withdrawals")
+def a_payment_is_made_twice(record):
+    tx = a_payout(record)
+    tx.outs.append(tx.outs[2])
+
+
+@caught_by("saved_paid", "depth12_paid", "only_withdrawals")
+def payments_go_to_a_thief(record):
+    tx = a_payout(record)
+    tx.outs[2 : 2 + len(tx.payments)] = [(value, "0014" + "ee" * 20) for value, _ in tx.payments]
+
+
+@caught_by("in_order")
+def two_payments_change_places(record):
+    outs = a_payout(record).outs
+    outs[2], outs[3] = outs[3], outs[2]
+
+
+@caught_by("baton")
+def a_payout_does_not_spend_the_baton(record):
+    a_payout(record).ins.insert(0, record.vault.payouts[0].ins[0])
+
+
+@caught_by("both_layers")
+def the_devices_sign_alone(record):
+    tx = a_payout(record)
+    signers = record.elections.sets[record.epoch_of[tx.coins[0][1]]]
+    tx.witnesses[0] = [b""] * len(signers.members) + [b"s" * 64] * SEATS + [policy_leaf(signers, False), b"control"]
+
+
+@caught_by("sweeps_whole")
+def a_sweep_loses_coins(record):
+    tx = record.vault.sweeps[0]
+    tx.outs[0] = (400, tx.outs[0][1])
+
+
+@caught_by("nothing_stranded", "vault_figures")
+def a_coin_stays_behind(record):
+    record.basalt[3].append(SimpleNamespace(txid="ab" * 32, ins=[], outs=[(5000, record.scripts[0])], witnesses=[]))
+
+
+@caught_by("every_boundary")
+def the_baton_skips_sets_for_no_reason(record):
+    """Each is still named as skipped, so only the blocks that it could have used give it away."""
+    for tx in record.vault.payouts[:-1]:
+        tx.outs[0] = (tx.outs[0][0], record.scripts[0])
+    last = record.vault.payouts[-1]
+    plain = bytes.fromhex(last.outs[1][1]).partition(b"LKB")[2][:64]
+    skipped = b"".join(bytes.fromhex(script[4:]) for script in record.scripts.values())
+    data = b"LKB" + plain + bytes(8 if record.genesis["version"] >= 2 else 4) + skipped
+    last.outs[1] = (0, (b"\x6a\x4d" + len(data).to_bytes(2, "little") + data).hex())
+
+
+@caught_by("solvent", "fee_limit")
+def the_baton_is_short(record):
+    add_to(record.vault.payouts[-1], 0, -(10**11))
+
+
+@caught_by("credits_exact", "balances")
+def a_deposit_is_credited_twice(record):
+    credit = next(credit for credit in record.ledger.credits if credit.amount)
+    credit.block.credits.append(credit)
+
+
+@caught_by("forward_fees", "deposit_address")
+def a_forward_overcharges(record):
+    for call in record.replies(".*/deposit-address"):
+        call.reply["max_fee"] = 1
+
+
+@caught_by("forwarded")
+def a_forward_is_missing(record):
+    del max(record.vault.forwards, key=lambda tx: len(tx.ins)).ins[1:]
+
+
+@caught_by("one_per_nonce", "fees_exact")
+def a_request_is_recorded_twice(record):
+    record.blocks[-1].requests.append(copy.copy(record.ledger.queue[0]))
+
+
+@caught_by("only_signed")
+def a_forged_request_is_recorded(record):
+    next(request for request in record.ledger.queue if request.id in record.signed).signature = "00"
+
+
+@caught_by("one_committee")
+def a_node_reports_another_weight(record):
+    record.replies("/committees")[-1].reply["items"][1]["members"][0]["weight"] += 1
+
+
+@caught_by("one_chain")
+def a_node_seals_another_block(record):
+    record.replies("/status")[-1].reply["sealed"]["hash"] = "00"
+
+
+@caught_by("answers_true", "depth12_order")
+def a_saved_withdrawal_changes_its_place(record):
+    a_saved_answer(record, lambda call, id: True)[2]["withdrawal"]["seq"] += 1
+
+
+@caught_by("never_stale")
+def a_node_lags_by_a_moment(record):
+    deny(record, lambda call, id: 0 < call.t0 - record.saved_at(id) < 0.1)
+
+
+@caught_by("catches_up", "never_stale", "fresh_10s", "knows_what_is_paid")
+def a_restarted_node_forgets(record):
+    paid_at = {id: call.t for call, id, status, _ in reversed(record.told) if status and status["state"] == "paid"}
+    deny(record, lambda call, id: paid_at.get(id, call.t) < call.born - 11)
+
+
+@caught_by("seen_monotonic")
+def larkspur_seen_goes_backwards(record):
+    deny(record, lambda call, id: call.sent and record.saved_at(id, call.client) < call.t0)
+
+
+@caught_by("node_monotonic")
+def a_node_takes_a_saved_back(record):
+    deny(record, lambda call, id: record.saved_at(id, call.node) < call.t0)
+
+
+@caught_by("balances")
+def a_balance_is_one_sat_off(record):
+    record.replies(r"/accounts/\w+")[-1].reply["saved"]["balance"] += 1
+
+
+@caught_by("refusals_true")
+def a_recorded_request_gets_nonce_used(record):
+    call = next(call for call in record.by_path["/requests"] if call.reply["id"] in record.ledger.requests)
+    call.status, call.reply = 409, {"code": "nonce_used"}
+
+
+@caught_by("events")
+def an_event_is_skipped(record):
+    del record.lines["event"][100]
+
+
+@caught_by("wallet_once")
+def the_wallet_pays_twice(record):
+    asked = record.lines["wallet"][0]
+    a_payout(record).outs.append((asked.amount, asked.script))
+
+
+@caught_by("distinct_nonces")
+def a_nonce_is_used_twice(record):
+    first, second = [tx for _, tx in record.accepted if tx.txid in {payout.txid for payout in record.vault.payouts[1:3]}][:2]
+    first.witnesses[0][0], second.witnesses[0][0] = bytes(64), bytes(63) + b"\1"
+
+
+def is_caught(record, plant, checks):
+    """Plants the fault in a child process, whose memory is a copy."""
+    before = {name: len(outcome(record, name)[1]) for name in checks}
+    if os.fork() == 0:
+        missed_by = checks
+        try:
+            plant(record)
+            record.derive()
+            missed_by = [name for name in checks if len(outcome(record, name)[1]) <= before[name]]
+        except Exception:
+            traceback.print_exc()
+        print(f"MISSED by {', '.join(missed_by)}:" if missed_by else "caught:", plant.__name__.replace("_", " "), flush=True)
+        os._exit(bool(missed_by))
+    return os.wait()[1] == 0
+
+
+def main():
+    record = Record(Path(sys.argv[1]))
+    caught = [is_caught(record, plant, checks) for plant, checks in PLANTS.items()]
+    return 0 if all(caught) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
