@@ -42,6 +42,8 @@ pub(crate) struct Context<'a> {
     pub(crate) chain: &'a Chain,
     pub(crate) lock: Option<BlockId>,
     pub(crate) live: &'a BTreeSet<Key>,
+    /// The devices whose proposals this node's operator refuses.
+    pub(crate) refused: &'a [Key],
     pub(crate) poller: &'a mut Poller,
     pub(crate) actions: Vec<Action>,
 }
