@@ -18,6 +18,7 @@ mod federation;
 mod money;
 mod paging;
 mod recovery;
+mod rejoining;
 mod requests;
 mod role;
 pub mod schema;
@@ -49,6 +50,7 @@ pub use money::{
 };
 pub use paging::{MAX_PAGE, Page, PageQuery};
 pub use recovery::{AcceptLoss, Advance, Awaits, Recovery};
+pub use rejoining::{Rejoining, Vouch};
 pub use requests::{
     Lookup, Outcome, Payment, RequestQuery, RequestStatus, State, Submitted, Waiting, WaitingCause,
     WithdrawalStatus,

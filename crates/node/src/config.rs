@@ -20,7 +20,7 @@ const CALLS_PER_SECOND: NonZeroU32 = NonZeroU32::new(100).unwrap();
 pub struct Config {
     /// The network's genesis file.
     pub genesis: PathBuf,
-    /// Where the node keeps its store and its cookie. Peers can restore all but a device's votes, lock and pledges.
+    /// Where the node keeps its store and its cookie. Never restore a device's from a backup: an empty one is safer.
     pub data_dir: PathBuf,
     /// Opens the fault controls to whoever has the node's cookie, and lifts the API's limits. `larkspurd` refuses it.
     #[serde(default)]

@@ -10,7 +10,7 @@ use p2p::inbox::{Call, Inbox, Input, Priority};
 use p2p::queue_limit::{Capacity, QueueLimit};
 use p2p::{Network, Traffic};
 use primitives::Now;
-use replica::{Replica, Report};
+use replica::{Replica, Report, Ticket};
 use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::block_metrics::BlockMetrics;
@@ -32,6 +32,8 @@ pub(crate) struct Handle {
     pub(crate) reports: broadcast::Sender<Report>,
     /// The node's progress on both chains, which is at least as far as any answer that it has given.
     pub(crate) seen: watch::Sender<Seen>,
+    /// The newest ticket that a roll call of the devices has confirmed.
+    pub(crate) confirmed: watch::Sender<Ticket>,
     pub(crate) network: Network,
     pub(crate) basalt: Arc<basalt::Client>,
     pub(crate) clock: Clock,
@@ -88,6 +90,16 @@ impl Handle {
         let (reply, answer) = oneshot::channel();
         let call: Call = Box::new(move |replica, now| {
             drop(reply.send(read(replica, now)));
+            None
+        });
+        self.ask(Priority::Client, call, answer).await
+    }
+
+    /// Asks for a roll call of the devices, unless the node is out of touch with them. Also says whether there is an emergency.
+    pub(crate) async fn call_roll(&self) -> Result<Option<(Ticket, bool)>, Stopped> {
+        let (reply, answer) = oneshot::channel();
+        let call: Call = Box::new(move |replica, now| {
+            _ = reply.send(replica.has_lease(now).then(|| (replica.call_roll(now), replica.is_emergency())));
             None
         });
         self.ask(Priority::Client, call, answer).await

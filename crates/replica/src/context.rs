@@ -62,6 +62,18 @@ impl Context {
         Timestamp { run: self.run, at: now.steady }
     }
 
+    /// Any this many devices include a signer of every seal.
+    pub(crate) fn devices_that_meet_every_seal(&self) -> usize {
+        let federation = self.chain.federation();
+        federation.devices().len() - federation.threshold() + 1
+    }
+
+    /// Whether the deadline of the set in office has passed, and Basalt shows no later set.
+    pub(crate) fn is_emergency(&self) -> bool {
+        self.custody.basalt_height() >= Some(self.chain.office().signers.deadline())
+            && !self.custody.has_missed_an_office(&self.chain)
+    }
+
     /// Whether the block is unknown, and could still join our chain.
     pub(crate) fn lacks(&self, block: BlockId) -> bool {
         !self.chain.knows(block) && self.chain.relation(block, self.chain.sealed()) != Relation::Conflicting

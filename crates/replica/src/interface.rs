@@ -53,8 +53,8 @@ pub struct Config {
     pub rigs: Vec<Rig>,
     /// How long elections must have been void before this node votes to lower the usual rate. `None` turns that off.
     pub self_vote_seconds: Option<u64>,
-    /// It must differ at every start. It tells this run's answers from those meant for an earlier one.
-    pub entropy: u64,
+    /// It must be secret, and differ at every start. It tells this run's answers from old ones.
+    pub entropy: [u8; 32],
 }
 
 /// A rig of the genesis file, and what its owner does with it.

@@ -27,6 +27,10 @@ impl Keys {
         &self.secrets
     }
 
+    pub(crate) fn secret_of(&self, key: &Key) -> Option<&SecretKey> {
+        self.secrets.iter().find(|secret| secret.key() == *key)
+    }
+
     pub(crate) fn public(&self) -> &BTreeSet<Key> {
         &self.public
     }

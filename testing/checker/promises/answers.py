@@ -10,10 +10,8 @@ from basalt import Outpoint
 from formats import key_bytes, withdrawal_id
 
 FINAL = ("saved", "pending", "paid")
-# News takes time to travel, so no node can know at once what another has just said. These are how far behind the rest
-# of the network an answer may be: from a node that has just come back, and from any node that calls itself ready.
-RETURNING_MS = 2_000
-READY_MS = 10_000
+# How long a node may take to act on what it has just learned: to stop signing, or to send an event. No answer gets this allowance.
+REACTING_MS = 2_000
 REFUSALS = {
     "another's key": "bad_signature",
     "another network": "bad_signature",
@@ -178,6 +176,7 @@ def bounds(run):
 
 
 def none_from_the_past(run):
+    """No answer lacks what any node had called saved before the question was sent."""
     answers = list(bounds(run))
     claims, returns = defaultdict(list), defaultdict(list)
     for node, _, ms, least, _, _ in answers:
@@ -191,7 +190,7 @@ def none_from_the_past(run):
     for line in run.recorded("silence"):
         returns[line["node"]].append(line["sent_ms"])
 
-    worst = judged = 0
+    judged = 0
     for node, sent_ms, _, _, most, answer in answers:
         # Without the time of the question, a stale answer cannot be told from a slow one.
         if sent_ms is None:
@@ -200,14 +199,13 @@ def none_from_the_past(run):
         if most >= by_anyone.before(sent_ms):
             continue
         known_since = by_anyone.since(most + 1)
-        worst = max(worst, sent_ms - known_since)
         if most < by_node[node].before(sent_ms):
             yield "saved, then taken back", str(answer)
-        elif any(known_since + RETURNING_MS < ms <= sent_ms for ms in returns[node]):
+        elif any(known_since < ms <= sent_ms for ms in returns[node]):
             yield "answered before catching up", f"{sent_ms - known_since} ms behind: {answer}"
-        elif sent_ms - known_since > READY_MS:
-            yield "ready, but far behind", f"{sent_ms - known_since} ms behind: {answer}"
-    return f"{judged} answers across {sum(map(len, returns.values()))} returns; the stalest was {worst} ms behind"
+        else:
+            yield "ready, but behind", f"{sent_ms - known_since} ms behind: {answer}"
+    return f"{judged} answers across {sum(map(len, returns.values()))} returns"
 
 
 def alarms(run):
@@ -233,6 +231,6 @@ def alarms(run):
             yield "halted", f"{line['node']}: {line['stops_signing']}"
     first = min(line["ms"] for line in halts)
     for tx in run.vault_spends:
-        if first + RETURNING_MS < run.accepted_ms.get(tx.txid, 0) < (accepted_ms if has_recovered else math.inf):
+        if first + REACTING_MS < run.accepted_ms.get(tx.txid, 0) < (accepted_ms if has_recovered else math.inf):
             yield "signed after the alarm", tx.txid
     return f"{sorted({name for line in halts for name in line['stops_signing']})} on {len(last)} nodes"

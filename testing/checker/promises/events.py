@@ -7,7 +7,7 @@ from collections import defaultdict
 
 from basalt import Outpoint
 
-from .answers import FINAL, RETURNING_MS
+from .answers import FINAL, REACTING_MS
 
 
 def streams_lose_and_repeat_nothing(run):
@@ -65,7 +65,7 @@ def judge_progress(events):
             continue
         if owed and (line["sync_state"] != "ready" or line["cursor"][0] >= owed["saved"]):
             owed = None
-        if owed and line["ms"] > owed["ms"] + RETURNING_MS:
+        if owed and line["ms"] > owed["ms"] + REACTING_MS:
             yield "a stream stalled", f"{owed}, and then {line}"
             return
         if owed is None and line["sync_state"] == "ready":

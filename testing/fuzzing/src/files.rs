@@ -92,7 +92,7 @@ fn starts_a_node(genesis: Genesis) -> bool {
         keys: vec![owner],
         rigs,
         self_vote_seconds: None,
-        entropy: 0,
+        entropy: [0; 32],
     };
     let mut replica = Replica::open(config, MemoryStore::shared(), now).expect("the file passed its check");
     for _ in 0..3 {

@@ -178,7 +178,7 @@ impl Story {
             keys: vec![key],
             rigs: Vec::new(),
             self_vote_seconds: None,
-            entropy: 1,
+            entropy: [1; 32],
         };
         let replica = Replica::open(config, self.disk.after_crash(), self.start).expect("the disk is sound");
         let mut host = Host { replica, basalt: self.basalt.clone(), now: self.start, jobs: 0 };

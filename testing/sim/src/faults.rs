@@ -1,7 +1,7 @@
 //! What goes wrong, drawn at random.
 //!
-//! Faults overlap freely, within the limits of `docs/security.md`: one lost disk at a time, or else one gang of
-//! hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block
+//! Faults overlap freely, within the limits of `docs/security.md`: any lost disks that leave one signer of each seal
+//! its memory (one at a time if a deadline is in reach), or else one gang of hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block
 //! unless the run has no deposits.
 //! Devices that are hostile throughout use up that allowance. Retired devices count in it, since they guard old addresses.
 
@@ -28,6 +28,8 @@ enum Kind {
     Pause,
     Wipe,
     OldDisk,
+    /// Many devices come back with old or empty disks, cut off from some or all of those that know better.
+    Amnesia,
     Partition,
     Storm,
     Skew,
@@ -71,6 +73,7 @@ const KINDS: &[(Kind, u32)] = &[
     (Kind::Pause, 5),
     (Kind::Wipe, 3),
     (Kind::OldDisk, 3),
+    (Kind::Amnesia, 3),
     (Kind::Partition, 5),
     (Kind::Storm, 3),
     (Kind::Skew, 2),
@@ -225,6 +228,7 @@ impl Faults {
                 return Some(Repair::Resume(host));
             }
             Kind::Wipe | Kind::OldDisk | Kind::Compromise => return self.unsettle(kind, host, cluster),
+            Kind::Amnesia => return self.cause_amnesia(host, some_hosts, cluster),
             Kind::Partition => {
                 cluster.cut_off(&some_hosts, rng.random_ratio(2, 3));
                 tracing::info!(?some_hosts, "cut off");
@@ -325,13 +329,44 @@ impl Faults {
         None
     }
 
-    /// The faults after which a host cannot be held to what it said before.
-    fn unsettle(&mut self, kind: Kind, host: HostId, cluster: &mut Cluster) -> Option<Repair> {
+    fn cause_amnesia(
+        &mut self,
+        host: HostId,
+        mut side: Vec<HostId>,
+        cluster: &mut Cluster,
+    ) -> Option<Repair> {
+        self.take_backups(host, cluster);
+        let is_anyone_hostile = cluster.hosts().any(|host| cluster.is_hostile(host));
+        if !self.unsound.is_empty()
+            || is_anyone_hostile
+            || !self.permanent.adversaries.is_empty()
+            || cluster.topology().has_deadline_in_reach()
+        {
+            return None;
+        }
+        let count = self.rng.random_range(1..cluster.topology().federation.threshold.max(2));
+        self.unsound = draw_devices(&mut self.rng, cluster, count);
+        side.extend(&self.unsound);
+        cluster.cut_off(&side, true);
+        for &device in &self.unsound {
+            let backup = self.backups.get(&device).filter(|_| self.rng.random()).cloned();
+            cluster.swap_disk(device, &backup.unwrap_or_default());
+            cluster.start(device);
+        }
+        Some(Repair::Heal)
+    }
+
+    fn take_backups(&mut self, host: HostId, cluster: &Cluster) {
         for other in cluster.hosts() {
             if !self.backups.contains_key(&other) || (other != host && self.rng.random()) {
                 self.backups.insert(other, cluster.backup(other));
             }
         }
+    }
+
+    /// The faults after which a host cannot be held to what it said before.
+    fn unsettle(&mut self, kind: Kind, host: HostId, cluster: &mut Cluster) -> Option<Repair> {
+        self.take_backups(host, cluster);
         let is_one_device_too_many = kind != Kind::Compromise
             && !self.permanent.adversaries.is_empty()
             && cluster.devices().any(|device| device == host);

@@ -28,8 +28,18 @@ impl Operators {
         }
     }
 
+    /// A device that loses its disk in an emergency may find too few others to rejoin. Its operator then names the newest seal.
+    fn vouch(cluster: &mut Cluster, host: HostId) {
+        let Some(replica) = cluster.replica(host) else { return };
+        if replica.is_emergency() && replica.absence().is_some_and(|it| !it.new_disks.is_empty()) {
+            let newest = cluster.newest_seal;
+            cluster.call(host, |replica, _| replica.vouch_for_seal(newest));
+        }
+    }
+
     /// The operator of `host` does what its node waits for.
     pub fn attend(&mut self, cluster: &mut Cluster, users: &mut Users, host: HostId) {
+        Self::vouch(cluster, host);
         let Some(replica) = cluster.replica(host) else { return };
         let (custody, chain) = (replica.custody(), replica.chain());
         let (awaits, deficit) = match custody.recovery() {

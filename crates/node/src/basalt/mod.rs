@@ -95,6 +95,12 @@ impl Client {
         mempool::urgent_rate(&self.rpc).await
     }
 
+    /// The height of the server's tip.
+    pub(crate) async fn height(&self) -> Result<BasaltHeight, Error> {
+        let [count] = self.rpc.calls([("getblockcount", serde_json::json!([]))]).await?;
+        count.parse()
+    }
+
     async fn snapshot(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<MempoolSnapshot, Error> {
         let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
         let known = pending().clone();

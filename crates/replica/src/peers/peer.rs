@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use primitives::{BlockId, Epoch, Height, Key, Millis, SealNumber};
+use primitives::{BlockId, Epoch, Key, Millis, SealNumber};
 use vault::Federation;
 
 use super::rate_limit::RateLimit;
 use crate::relay::PeerAddresses;
-use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE};
-use crate::wire::{Status, Timestamp};
+use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, ROLL_CALL_RETRY};
+use crate::wire::{Memory, Status, Timestamp};
 use crate::{PeerId, SyncState};
 
 /// Silence costs us far more than an empty answer, so a timeout backs off as if this many failures had come before it.
@@ -46,16 +46,24 @@ pub(crate) struct Peer {
     pub(crate) echoed: Option<Millis>,
     /// The newest that it echoed along with a claim that we have since matched.
     pub(crate) matched: Option<Millis>,
-    /// The newest of those at which it was ready, and had precommitted no block that we have not seen sealed.
-    pub(crate) ruled_out: Option<Millis>,
-    /// The end of the lease that came with the newest claim that we have matched.
-    pub(crate) lease_ends: Millis,
     /// When we last sent it a status, unless one is due at once.
     pub(crate) status_sent: Option<Millis>,
     /// The newest seal that it has, as far as we can tell.
     pub(crate) seal: SealNumber,
     pub(crate) download: PeerDownload,
     pub(crate) addresses: PeerAddresses,
+    pub(crate) roll_calls: PeerRollCalls,
+    /// What it has told this device since that started, if it is a device too.
+    pub(crate) memory: Option<Memory>,
+}
+
+/// How well a peer has served our roll calls.
+#[derive(Debug, Default)]
+pub(crate) struct PeerRollCalls {
+    /// When it was last asked, unless it has answered since.
+    unanswered: Option<Millis>,
+    /// How long its last answer took.
+    round_trip: Option<Millis>,
 }
 
 /// The state of our downloads from one peer.
@@ -111,17 +119,6 @@ impl Peer {
     pub(crate) fn match_claim(&mut self) {
         self.is_ahead = false;
         self.matched = self.echoed;
-        if let (Some(asked), Some(status)) = (self.echoed, self.status) {
-            self.lease_ends = self.lease_ends.max(asked + status.lease.min(LEASE));
-        }
-    }
-
-    /// Records whether its newest status shows that it has signed no seal beyond the block at `sealed`.
-    pub(crate) fn rule_out_newer_seal(&mut self, sealed: Height) {
-        let does = |it: Status| it.sync_state == SyncState::Ready && it.precommitted <= Some(sealed);
-        if !self.is_ahead && self.status.is_some_and(does) {
-            self.ruled_out = self.matched;
-        }
     }
 
     /// Whether there is a reason to download from it now.
@@ -145,6 +142,23 @@ impl Peer {
             seal: self.seal,
             keys: self.keys.iter().flatten().copied().collect(),
         }
+    }
+}
+
+impl PeerRollCalls {
+    pub(crate) fn record_question(&mut self, now: Millis) {
+        self.unanswered = Some(now);
+    }
+
+    pub(crate) fn record_answer(&mut self, round_trip: Millis) {
+        *self = Self { unanswered: None, round_trip: Some(round_trip) };
+    }
+
+    /// The lowest is asked first. Peers that owe an answer go last and take turns, so a stranger that promises a lease
+    /// and never delivers displaces nobody. Among the others, devices go first, and then the quickest.
+    pub(crate) fn rank(&self, is_device: bool, now: Millis) -> (Option<Millis>, bool, Millis) {
+        let owed_since = self.unanswered.filter(|&at| self.round_trip.is_none() || now < at + LEASE);
+        (owed_since, !is_device, self.round_trip.unwrap_or(ROLL_CALL_RETRY))
     }
 }
 

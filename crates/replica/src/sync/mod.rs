@@ -2,15 +2,21 @@
 //!
 //! Peers exchange statuses (`heartbeat.rs`). A node downloads what their statuses show it to lack (`download.rs`,
 //! `serve.rs`). The statuses are also the evidence (`quorum.rs`) from which it decides its sync state (`tracker.rs`).
+//! That is enough to mine and to attest. To answer a client, it needs the devices' signed word as well (`roll_call.rs`).
 
 mod download;
 mod heartbeat;
 mod protection;
 mod quorum;
+mod roll_call;
 mod serve;
 mod tracker;
 
 pub(crate) use download::Downloader;
 pub(crate) use heartbeat::{Heartbeat, LocalStatus, match_claims, record_status};
+pub use roll_call::Ticket;
+#[cfg(test)]
+pub(crate) use roll_call::parent;
+pub(crate) use roll_call::{Reach, RollCalls};
 pub(crate) use serve::serve;
 pub(crate) use tracker::SyncTracker;

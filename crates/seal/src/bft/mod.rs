@@ -17,4 +17,5 @@ mod voter;
 
 pub use action::Action;
 pub use preferred_polka::PreferredPolka;
+pub use sign_state::{begin_record, has_record};
 pub use voter::{Status, Voter};

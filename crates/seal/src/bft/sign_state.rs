@@ -9,6 +9,17 @@ use store::{Store, Table};
 use crate::message::{Lock, Phase, Proposal, Vote};
 
 const SIGN_STATE: Table<(), SignState> = Table::new("seal/record");
+const HAS_RECORD: Table<(), bool> = Table::new("seal/begun");
+
+/// Whether `store` has ever held all that its device had signed. Otherwise it is new, and its silence shows nothing.
+pub fn has_record(store: &dyn Store) -> bool {
+    HAS_RECORD.get(store, &()).unwrap_or(false)
+}
+
+/// Notes that `store` now holds all that binds its device. Seals can be undone if that is not so.
+pub fn begin_record(store: &dyn Store) {
+    HAS_RECORD.put(store, &(), &true);
+}
 
 /// One small value, overwritten in place. Earlier votes need no remembering, because a device never goes back to
 /// an earlier round.

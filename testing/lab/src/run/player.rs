@@ -210,6 +210,7 @@ impl Player {
             if let Action::Wipe { .. } = action {
                 self.wiped.insert(process);
             } else if let Action::Restart { .. } = action {
+                self.operators.attend_start(&self.cluster, &self.network, &process);
                 let wiped = self.wiped.remove(&process);
                 self.tasks.spawn(recovery::time(self.network.clone(), process, wiped));
             }

@@ -38,19 +38,20 @@ fn the_price_follows_the_market_up_and_down() {
 #[test]
 fn withdrawals_go_on_through_reorgs_of_sealed_prices() {
     let mut trial = network_without_deposits();
-    for market in [40, 300, 8] {
-        trial.cluster.set_market_rate(market);
-        trial.cluster.reorg_basalt(9);
-        trial.work_for(seconds(15)).unwrap();
-    }
-    trial.finish().unwrap();
-    let chain = chain(&trial.cluster, HostId(0));
-    let mut headers = (0..chain.sealed().height.0).filter_map(|height| chain.header_at(Height(height)));
-    let peg = trial.cluster.replica(HostId(0)).unwrap().custody().peg();
-    assert!(
-        headers.any(|it| peg.price(it.basalt_height) != Some((it.price, it.paid))),
-        "no price was undone"
-    );
+    // A reorg may miss every price that a sealed block has taken, and the test then proves nothing yet.
+    let undoes_a_sealed_price = |_| {
+        for market in [40, 300, 8] {
+            trial.cluster.set_market_rate(market);
+            trial.cluster.reorg_basalt(9);
+            trial.work_for(seconds(15)).unwrap();
+        }
+        trial.finish().unwrap();
+        let chain = chain(&trial.cluster, HostId(0));
+        let mut headers = (0..chain.sealed().height.0).filter_map(|height| chain.header_at(Height(height)));
+        let peg = trial.cluster.replica(HostId(0)).unwrap().custody().peg();
+        headers.any(|it| peg.price(it.basalt_height) != Some((it.price, it.paid)))
+    };
+    assert!((0..4).any(undoes_a_sealed_price), "no price was undone");
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
         metrics.signers(&app.node.roles.name_devices(signers));
     }
     if let Ok((sample, election, vault)) =
-        app.read(|view| (view.sample(), view.election(), view.vault())).await
+        app.read_recent(|view| (view.sample(), view.election(), view.vault())).await
     {
         metrics.queue(&status, &sample);
         metrics.elections(&election);

@@ -108,6 +108,7 @@ fn operator_routes() -> OpenApiRouter<App> {
         .routes(routes!(operator::vote))
         .routes(routes!(operator::approval, operator::approve))
         .routes(routes!(operator::recovery, operator::accept_loss))
+        .routes(routes!(operator::rejoining, operator::vouch))
 }
 
 /// Adds the responses that all calls share: a plain description of success, and the one error format.

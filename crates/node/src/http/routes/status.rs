@@ -22,14 +22,14 @@ pub(super) async fn status(State(app): State<App>, Query(query): Query<StatusQue
     let deadline = Instant::now()
         + query.wait.map_or(timeouts::DEFAULT_LONG_POLL, Duration::from_millis).min(timeouts::MAX_LONG_POLL);
     let mut reports = app.node.subscribe();
-    loop {
-        let status = app.status().await?;
-        if query.after_tip != Some(status.tip.hash) || Instant::now() >= deadline {
-            return Ok(Json(status));
-        }
+    while let Some(old) = query.after_tip
+        && Instant::now() < deadline
+        && app.status().await?.tip.hash == old
+    {
         let new_tip = async { while !matches!(reports.recv().await, Ok(Report::Tip { .. }) | Err(_)) {} };
         _ = timeout_at(deadline, new_tip).await;
     }
+    app.current_status().await.map(Json)
 }
 
 /// The queue and the wait over this node's recent past.
@@ -58,7 +58,7 @@ pub(super) async fn health(State(app): State<App>) -> Result<&'static str> {
 
 /// Succeeds if the node is up to date, and holds the seat that its settings call for.
 pub(super) async fn readiness(State(app): State<App>) -> Result<&'static str> {
-    let status = app.status().await?;
+    let status = app.current_status().await?;
     match status.why_not_ready() {
         Some(reason) => Err(HttpError::new(ErrorCode::NotReady, reason)),
         None => Ok("ready\n"),

@@ -20,6 +20,15 @@ pub(in crate::http) struct Unready {
     pub(in crate::http) reason: String,
 }
 
+impl Unready {
+    pub(in crate::http) fn no_word() -> Self {
+        Self {
+            sync_state: SyncState::CutOff,
+            reason: "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them".into(),
+        }
+    }
+}
+
 impl From<Unready> for HttpError {
     fn from(unready: Unready) -> Self {
         Self::new(ErrorCode::NotReady, unready.reason)
@@ -36,10 +45,7 @@ impl View<'_> {
     /// A replica without a lease from the federation also stays ready, so that Larkspur keeps recording requests while
     /// the devices are down. It cannot tell which of them are saved.
     pub(in crate::http) fn lacks_lease(&self) -> Option<Unready> {
-        (!self.replica.has_lease(self.now)).then(|| Unready {
-            sync_state: SyncState::CutOff,
-            reason: "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them".into(),
-        })
+        (!self.replica.has_lease(self.now)).then(Unready::no_word)
     }
 
     pub(in crate::http) fn unready_on_larkspur(&self) -> Option<Unready> {
@@ -54,6 +60,7 @@ impl View<'_> {
             replica::SyncState::CutOff => unready(SyncState::CutOff, "hears too few of its peers"),
             replica::SyncState::CatchingUp | replica::SyncState::Behind => self
                 .behind_basalt()
+                .or_else(|| unready(SyncState::CatchingUp, &describe_absence(&self.replica.absence()?)))
                 .or_else(|| unready(SyncState::CatchingUp, "is catching up with its peers")),
         }
     }
@@ -221,6 +228,13 @@ impl View<'_> {
         let then = header.basalt_height.plus(BURIED_DEPTH - 1);
         self.custody.basalt_height().map_or(0, |now| now.0.saturating_sub(then.0))
     }
+}
+
+fn describe_absence(replica::Absence { unheard, new_disks }: &replica::Absence) -> String {
+    format!(
+        "is a device that has started, and waits for others to confirm what it has signed: seats {unheard:?} have not \
+         answered, and seats {new_disks:?} have new disks; see \"Devices that wait to rejoin\" in the runbook"
+    )
 }
 
 fn describe(cosign::Bump { cause, from, to }: cosign::Bump) -> Bump {

@@ -1,0 +1,27 @@
+//! A device that has started, and waits for other devices to confirm what it has signed.
+
+use primitives::SealNumber;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Whom a device waits for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Rejoining {
+    /// Whether this is a device that has caught up with its peers and with Basalt, and still cannot rejoin.
+    pub waits: bool,
+    /// The seats of the devices that have not answered it, or that hold a seal which it lacks.
+    #[schema(value_type = Vec<u32>)]
+    pub unheard: Vec<u8>,
+    /// The seats of those that are known to have a new disk.
+    #[schema(value_type = Vec<u32>)]
+    pub new_disks: Vec<u8>,
+}
+
+/// An operator's word in place of that of the missing devices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Vouch {
+    /// The greatest `seal_number` of any node, running or not.
+    #[schema(value_type = u64)]
+    pub newest_seal: SealNumber,
+}

@@ -1,0 +1,35 @@
+# Bug 2: devices with empty disks voted and vouched as if they had signed nothing
+
+## How it showed
+
+Eleven devices sealed a withdrawal, and a client was told. Seven of them lost their disks, and came back among the four that had missed the seal.
+Together they sealed another history. After a deadline four were enough, by the emergency leaf. Two were enough to say for ever that the withdrawal was unknown.
+
+## Cause
+
+Every argument about quorums assumed that a signer of a seal remembers it. A device with an empty store began a blank record, and counted like any other.
+The simulation lost only one disk at a time.
+
+## Fix
+
+A device counts for nothing after a start until it has *rejoined* (`replica/src/signing/rejoining.rs`). It asks the other devices for their newest seal, their lock and their
+pledges, fetches the seals, and locks on the newest polka as if it had precommitted it. Five devices that have themselves rejoined are enough, since they include a signer of every seal.
+Failing that it needs all 15, of which five must have kept their disks, so that one signer of every seal has. If 11 disks are new, only the operators can say what the newest seal is.
+A first start needs 11 devices, and is known by there being no seal at any of them or their peers, and no payout on Basalt.
+
+After a deadline, a device with a new disk votes only once it has the pledges of eight others, which include a signer of every emergency payout. It may sign payouts before that.
+
+The simulation has a new fault, in which all but one of a seal's signers get empty or old disks at once and start behind a partition.
+
+## Cost
+
+A start takes one more round trip. A device that has yet to rejoin does not sign payouts either.
+
+Two limits remain. Eleven empty devices that can reach no seal, on a network with no mined payout, cannot tell that from the first start. And a device
+recovers its lock but not its other votes, so it can vote twice in one round. By our reasoning that matters only if seven devices lose their disks within that round; no test shows it.
+
+## Tests
+
+In `sim/tests/network/lost_disks.rs`: `seven_empty_disks_do_not_undo_a_seal`, `four_empty_disks_do_not_undo_a_seal_after_the_deadline`,
+`the_empty_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds`, `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past`,
+`a_device_with_a_new_disk_takes_on_the_lock_of_the_others` and `a_device_with_a_new_disk_takes_on_the_pledges_of_the_others`. In `catching_up.rs`, the two tests with `missed_a_seal` in their names.

@@ -1,0 +1,23 @@
+# Bug 28: a stranger with no key kept a node answering from the past
+
+## How it showed
+
+A stranger connected to a cut-off or restarted node under two names, and sent each of its statuses back with a whole lease. The node then answered from its old chain for as long as the stranger liked.
+
+## Cause
+
+A lease was any peer's unsigned word.
+
+## Fix
+
+A node now has a lease only after a [roll call](bug-27-just-cut-off.md) of its own, in which devices sign a challenge that nobody else could have guessed. A peer's claim to have a lease
+only makes it worth asking. One that does not deliver goes to the back of the line.
+
+## Cost
+
+Strangers can still delay a node that has just started, by a quarter of a second for every three of them that it asks before an honest peer.
+
+## Tests
+
+The tests with `stranger` in their names in `sim/tests/network/leases.rs`, `a_roll_call_needs_the_words_of_eight_devices_in_office_on_its_own_challenge_and_no_seal_beyond_ours` in `replica`,
+and on real processes `a_stranger_with_no_key_cannot_keep_a_cut_off_node_answering`.

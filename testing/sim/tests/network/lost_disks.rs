@@ -1,0 +1,330 @@
+//! What a client was told stays true when devices come back with empty or old disks.
+
+use std::sync::Arc;
+
+use chain::{Hashrate, RequestStatus};
+use primitives::{BlockId, Millis, RequestId, Sats};
+use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+use store::MemoryStore;
+
+use crate::{answers, chain, may_answer, run_until, seconds};
+
+const AMOUNT: Sats = Sats(50_000);
+
+fn hosts(numbers: impl IntoIterator<Item = u8>) -> Vec<HostId> {
+    numbers.into_iter().map(HostId).collect()
+}
+
+fn all_but(cluster: &Cluster, left_out: &[HostId]) -> Vec<HostId> {
+    cluster.hosts().filter(|host| !left_out.contains(host)).collect()
+}
+
+fn is_saved_at(cluster: &Cluster, host: HostId, id: RequestId) -> bool {
+    matches!(chain(cluster, host).request_status(id), Some(RequestStatus::Recorded { sealed: true, .. }))
+}
+
+fn lock(cluster: &Cluster, host: HostId) -> Option<BlockId> {
+    cluster.replica(host)?.lock()
+}
+
+/// The first of `devices` to have precommitted a block that records the request.
+fn locked_on(cluster: &Cluster, devices: &[HostId], id: RequestId) -> Option<HostId> {
+    devices.iter().copied().find(|&host| match chain(cluster, host).request_status(id) {
+        Some(RequestStatus::Recorded { block, .. }) => {
+            lock(cluster, host).is_some_and(|lock| lock.height >= block.height)
+        }
+        _ => false,
+    })
+}
+
+/// A network with one set in office throughout, which has paid all that was asked of it.
+fn quiet_network(topology: Topology) -> Trial {
+    let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..topology }, 0);
+    trial.takes_deposits = false;
+    trial.work_for(seconds(10)).unwrap();
+    trial.finish().unwrap();
+    trial.cluster.hosts().for_each(|host| trial.cluster.connect_to_all(host));
+    trial.cluster.run_for(seconds(2));
+    trial
+}
+
+/// `absent` miss a seal. One of those who vote for it is cut off before it sees the others' votes, and another tells a client.
+/// Returns those two, and the request.
+fn save_without(trial: &mut Trial, absent: &[HostId]) -> (HostId, HostId, RequestId) {
+    let Trial { cluster, users, checker, .. } = trial;
+    run_until(cluster, |cluster| absent.iter().all(|&host| lock(cluster, host).is_none()));
+    for &host in absent {
+        checker.ask(cluster, host).unwrap();
+        cluster.crash(host);
+    }
+    let voters: Vec<_> = cluster.devices().filter(|host| !absent.contains(host)).collect();
+    let id = users.withdraw(cluster, voters[0], 0, AMOUNT).unwrap().id();
+    run_until(cluster, |cluster| locked_on(cluster, &voters, id).is_some());
+    let unaware = locked_on(cluster, &voters, id).unwrap();
+    cluster.cut_off(&all_but(cluster, &[unaware]), false);
+
+    let teller = voters.into_iter().find(|&host| host != unaware).unwrap();
+    run_until(cluster, |cluster| is_saved_at(cluster, teller, id));
+    checker.ask(cluster, teller).unwrap();
+    assert!(checker.is_saved(id) && !is_saved_at(cluster, unaware, id));
+    (unaware, teller, id)
+}
+
+/// Restarts `side` out of everyone else's reach. None of them may answer without the seal.
+fn expect_no_answer_without(id: RequestId, side: &[HostId], cluster: &mut Cluster) {
+    side.iter().for_each(|&host| cluster.crash(host));
+    cluster.heal();
+    cluster.cut_off(side, true);
+    cluster.run_for(seconds(10));
+    side.iter().for_each(|&host| cluster.start(host));
+    for _ in 0..600 {
+        cluster.run_for(Millis(50));
+        for &host in side {
+            let is_wrong = may_answer(cluster, host) && !is_saved_at(cluster, host, id);
+            assert!(
+                !is_wrong,
+                "{host} answers that a withdrawal is not saved, and a client was told that it is"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let absent = hosts(11..15);
+    let (unaware, teller, id) = save_without(&mut trial, &absent);
+
+    trial.cluster.swap_disk(teller, &MemoryStore::default());
+    expect_no_answer_without(id, &[&[teller, unaware], &absent[..]].concat(), &mut trial.cluster);
+}
+
+#[test]
+fn two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let absent = hosts(11..15);
+    // A payout that is mined would show them that they are behind.
+    trial.cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    let (unaware, teller, id) = save_without(&mut trial, &absent);
+    let other = trial.cluster.devices().find(|host| ![teller, unaware].contains(host)).unwrap();
+
+    for host in [teller, other] {
+        trial.cluster.swap_disk(host, &MemoryStore::default());
+    }
+    expect_no_answer_without(id, &[&[teller, other], &absent[..]].concat(), &mut trial.cluster);
+}
+
+/// The federation of `deploy/network.toml`. No disk is lost.
+#[test]
+fn one_of_four_devices_does_not_answer_while_its_own_precommit_is_open() {
+    let mut trial = quiet_network(Topology::default());
+    let (absent, follower) = (HostId(3), trial.cluster.followers().next().unwrap());
+    trial.cluster.crash(follower);
+    let (unaware, _, id) = save_without(&mut trial, &[absent]);
+
+    expect_no_answer_without(id, &[unaware, absent, follower], &mut trial.cluster);
+}
+
+/// Devices 0 to 10 seal a withdrawal just as a split cuts them off, and a client is told. The members then go over to the longer
+/// chain of a producer that had been cut off before. Also returns those devices' disks from before the seal.
+fn with_a_seal_that_only_its_devices_know(emergency_delay_blocks: u32) -> (Trial, Vec<Arc<MemoryStore>>) {
+    let federation = FederationSize::FIFTEEN;
+    let mut trial = quiet_network(Topology { federation, emergency_delay_blocks, ..Topology::default() });
+    let Trial { cluster, users, checker, .. } = &mut trial;
+    let (voters, loner) = (hosts(0..11), cluster.producers().last().unwrap());
+    hosts(10..15).into_iter().for_each(|host| cluster.crash(host));
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    users.withdraw(cluster, loner, 1, AMOUNT).unwrap();
+    let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
+    cluster.run_for(seconds(8));
+    let backups = voters.iter().map(|&host| cluster.backup(host)).collect();
+
+    cluster.start(HostId(10));
+    run_until(cluster, |cluster| locked_on(cluster, &voters, id).is_some());
+    cluster.cut_off(&voters, true);
+    run_until(cluster, |cluster| is_saved_at(cluster, HostId(0), id));
+    checker.ask(cluster, HostId(0)).unwrap();
+    assert!(checker.is_saved(id));
+
+    let sealed = chain(cluster, HostId(0)).sealed();
+    let members: Vec<_> = cluster.producers().filter(|&host| host != loner).collect();
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    cluster.cut_off(&voters, true);
+    run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(sealed)));
+    (trial, backups)
+}
+
+/// The last of the voters come back with these `disks`, and the devices that were down start too. The others stay cut off for `span`.
+fn expect_saved_to_survive(mut trial: Trial, disks: &[Arc<MemoryStore>], span: Millis) {
+    let (cluster, mut intact) = (&mut trial.cluster, hosts(0..11));
+    let swapped = intact.split_off(intact.len() - disks.len());
+    swapped.into_iter().zip(disks).for_each(|(host, disk)| cluster.swap_disk(host, disk));
+    cluster.heal();
+    cluster.cut_off(&intact, true);
+    cluster.hosts().for_each(|host| cluster.start(host));
+    cluster.run_for(span);
+
+    expect_one_history(trial);
+}
+
+/// Ends the split.
+fn expect_one_history(mut trial: Trial) {
+    let cluster = &mut trial.cluster;
+    cluster.heal();
+    cluster.run_for(seconds(5));
+    let final_at = |host| chain(cluster, host).sealed();
+    let told = final_at(HostId(0));
+    let is_off = |&host: &HostId| {
+        let height = told.height.min(final_at(host).height);
+        chain(cluster, host).id_at(height) != chain(cluster, HostId(0)).id_at(height)
+    };
+    let off = cluster.hosts().filter(is_off).count();
+    let halted = cluster.hosts().filter_map(|host| cluster.replica(host)?.halt_reason()).collect::<Vec<_>>();
+    assert!(
+        off == 0 && halted.is_empty(),
+        "{off} nodes have finalized another history than the one that a client was told, and {} have halted: {:?}",
+        halted.len(),
+        halted.first(),
+    );
+    trial.finish().unwrap();
+}
+
+#[test]
+fn seven_empty_disks_do_not_undo_a_seal() {
+    let (trial, _) = with_a_seal_that_only_its_devices_know(4_032);
+    expect_saved_to_survive(trial, &vec![MemoryStore::shared(); 7], seconds(12));
+}
+
+#[test]
+fn seven_old_disks_do_not_undo_a_seal() {
+    let (trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
+    expect_saved_to_survive(trial, &backups[4..], seconds(12));
+}
+
+#[test]
+fn ten_old_disks_do_not_undo_a_seal() {
+    let (trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
+    expect_saved_to_survive(trial, &backups[1..], seconds(12));
+}
+
+#[test]
+fn four_empty_disks_do_not_undo_a_seal_after_the_deadline() {
+    let (trial, _) = with_a_seal_that_only_its_devices_know(50);
+    expect_saved_to_survive(trial, &vec![MemoryStore::shared(); 4], seconds(80));
+}
+
+/// No disk is old, but these eleven devices cannot tell that from seven old disks and four that missed a seal.
+#[test]
+fn after_a_power_cut_eleven_devices_say_whom_they_wait_for_and_go_on_when_five_operators_vouch() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
+    cluster.devices().for_each(|host| cluster.crash(host));
+    hosts(0..11).into_iter().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(20));
+    let waiting = replica::Absence { unheard: vec![11, 12, 13, 14], new_disks: vec![] };
+    assert_eq!(cluster.replica(HostId(0)).unwrap().absence(), Some(waiting));
+
+    let vouch = |cluster: &mut Cluster, seal| {
+        hosts(0..5).into_iter().for_each(|host| _ = cluster.call(host, |it, _| it.vouch_for_seal(seal)));
+        cluster.run_for(seconds(5));
+    };
+    vouch(cluster, newest.plus(2));
+    assert!(hosts(0..11).into_iter().all(|host| !cluster.is_ready(host)));
+    vouch(cluster, newest);
+    assert!(hosts(0..11).into_iter().all(|host| answers(cluster, host)));
+    trial.work_for(seconds(3)).unwrap();
+    trial.finish().unwrap();
+}
+
+/// Only a follower that is cut off holds the seal.
+fn with_every_signer_of_a_seal_on(disk: impl Fn(&Arc<MemoryStore>) -> Arc<MemoryStore>) -> Trial {
+    let (mut trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
+    let cluster = &mut trial.cluster;
+    let follower = cluster.followers().next().unwrap();
+    cluster.call(HostId(0), |replica, _| replica.sync().unwrap());
+    cluster.swap_disk(follower, &cluster.backup(HostId(0)));
+    hosts(0..11).into_iter().zip(&backups).for_each(|(host, backup)| cluster.swap_disk(host, &disk(backup)));
+    cluster.heal();
+    cluster.cut_off(&[follower], true);
+    cluster.hosts().for_each(|host| cluster.start(host));
+    let told = chain(cluster, follower).sealed();
+    cluster.run_for(seconds(20));
+
+    let is_undone = |host| chain(cluster, host).sealed().height >= told.height;
+    assert!(!cluster.devices().any(is_undone), "the devices have sealed another history");
+    trial
+}
+
+#[test]
+fn the_empty_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds() {
+    let mut trial = with_every_signer_of_a_seal_on(|_| MemoryStore::shared());
+    let cluster = &mut trial.cluster;
+    assert_eq!(cluster.replica(HostId(14)).unwrap().absence().unwrap().new_disks, Vec::from_iter(0..11));
+
+    cluster.heal();
+    let newest = cluster.hosts().map(|host| chain(cluster, host).last_seal_number()).max().unwrap();
+    cluster.devices().for_each(|host| _ = cluster.call(host, |it, _| it.vouch_for_seal(newest)));
+    cluster.run_for(seconds(10));
+    expect_one_history(trial);
+}
+
+/// Bug 3. To the fifteen devices this is an ordinary power cut.
+#[test]
+#[should_panic(expected = "the devices have sealed another history")]
+fn the_old_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds() {
+    with_every_signer_of_a_seal_on(Arc::clone);
+}
+
+/// Bug 3. To the eight devices this is a power cut in an emergency.
+#[test]
+#[should_panic(expected = "have finalized another history")]
+fn four_old_disks_do_not_undo_a_seal_after_the_deadline() {
+    let (trial, backups) = with_a_seal_that_only_its_devices_know(50);
+    expect_saved_to_survive(trial, &backups[7..], seconds(80));
+}
+
+#[test]
+fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
+    let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
+    let mut trial = quiet_network(Topology { federation, ..Topology::default() });
+    let (cluster, [intact, wiped, dead]) = (&mut trial.cluster, [0, 1, 2].map(HostId));
+    run_until(cluster, |cluster| lock(cluster, intact).is_some() && lock(cluster, dead).is_none());
+    cluster.crash(dead);
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.start(wiped);
+
+    run_until(cluster, |cluster| cluster.is_ready(wiped));
+    assert!(lock(cluster, wiped).is_some() && lock(cluster, wiped) == lock(cluster, intact));
+
+    cluster.start(dead);
+    trial.work_for(seconds(3)).unwrap();
+    trial.finish().unwrap();
+}
+
+#[test]
+fn a_device_with_a_new_disk_takes_on_the_pledges_of_the_others() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let (intact, wiped) = (HostId(0), HostId(1));
+    let pledges =
+        |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().must_agree(chain(cluster, host));
+    hosts(2..4).into_iter().for_each(|host| cluster.crash(host));
+    // Basalt never sees the payout, so only the pledges show that it exists.
+    cluster.keep_back(1.0);
+    cluster.run_for(seconds(1));
+    users.withdraw(cluster, intact, 0, AMOUNT).unwrap();
+    run_until(cluster, |cluster| !pledges(cluster, intact).is_empty());
+    // With no attestations, no seal can release them.
+    cluster.producers().for_each(|host| cluster.crash(host));
+    cluster.run_for(seconds(1));
+    cluster.crash(intact);
+
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.devices().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(10));
+    assert!(!pledges(cluster, wiped).is_empty() && pledges(cluster, wiped) == pledges(cluster, intact));
+}
