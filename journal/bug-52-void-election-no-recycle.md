@@ -38,3 +38,5 @@ The new tag of the genesis hash gives every test network another lottery. One te
 `the_whole_vault_moves_at_every_boundary_while_elections_are_void` and `pools_that_run_their_rigs_half_the_time_do_not_bring_an_emergency` are the cases that showed the bug, and
 `every_promise_holds_while_the_hashrate_swings_and_a_stranger_comes_and_goes` has the oracle recompute every set. `a_void_election_renews_the_committee` runs on real processes.
 `a_slow_election_seats_its_winners` is expected to fail.
+
+With renewals switched off, six of the seven tests in `healing.rs` fail. The seventh is a fall that votes already healed. The scenario `slow-elections` had one renewal, and passed both the lab's checks and the Python checker's.
