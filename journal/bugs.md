@@ -428,6 +428,7 @@ lost blocks and shrinking the miner made it no better (6 failures in 25 runs). T
 
 All other work still has 80 blocks. If dust or such a forward outlasts them, replays pause, the operators vote as the runbook says, and a handover must come. Everything must be done 80 blocks after that.
 This gives those two kinds of work more time than they had, and exempts nothing. A dust budget between handovers would have been one more signing rule, and a way for strangers to spend the reserve in every block.
+That was a mistake, which hid [bug 54](bug-54-dust-waits-for-a-handover.md). Dust has since got a budget between handovers, and the calm no longer waits for one.
 
 ## Known and left alone
 

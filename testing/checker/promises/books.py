@@ -5,9 +5,11 @@ from functools import cache, partial
 from itertools import pairwise
 
 from basalt import Outpoint
+from evidence import CONNECTOR, FORWARDING_SETS
 from fees import fees_by_block
 from formats import Commitment
 
+from .costs import dust_period, is_handover
 from .deposits import CONFIRMATIONS, follow_deposits
 
 READING_MS = 2_000
@@ -27,6 +29,25 @@ def basalt_is_valid(run):
     return f"{len(run.basalt)} blocks, {len(run.mined_at)} transactions"
 
 
+def has_outstayed(run, outpoint):
+    """Whether the dust budget has come twice since this was dust at an old address: with two buried handovers, or in four periods."""
+    tip, epoch = len(run.basalt) - 1, run.owner(outpoint).epoch
+    moves = (payout.tx for payout in run.mined_payouts if is_handover(run, payout.tx))
+    handovers = [run.mined_at[tx.txid] for tx in moves if (to := run.owner(Outpoint(tx.txid, 0))) and to.epoch > epoch]
+    is_connector = run.coin(outpoint).sats == CONNECTOR and (outpoint.txid in run.payouts or outpoint.txid in run.forwards)
+    retired = handovers[FORWARDING_SETS - 1 if is_connector else 0 :]
+    if not retired:
+        return False
+    since = max(run.mined_at[outpoint.txid], retired[0])
+    return sum(since < at <= tip - CONFIRMATIONS for at in handovers) >= 2 or tip > since + 4 * dust_period(run)
+
+
+def is_dust_within_budget(run, is_small):
+    """Whether one dust budget moves all the small coins that the run ever had, by the key path at 7/5 of its highest price."""
+    coins = sum(is_small(coin) for coin in run.vault_coins if coin not in run.fee_outputs)
+    return coins * 58 * 7 / 5 * max(each.price for each in run.commitments) / 1000 <= run.genesis["params"]["dust_budget"]
+
+
 def nothing_stranded(run):
     if run.halted:
         return "nothing, since signing has stopped"
@@ -34,12 +55,16 @@ def nothing_stranded(run):
     home = run.owner(run.baton)
     # The most that the policy lets a sweep bid.
     rate = run.logged("market_rate")[-1]["sat_per_vb"] * 1.25 + 1
-    dust = 0
+
+    def is_small(outpoint):
+        return run.coin(outpoint).sats <= rate * run.owner(outpoint).largest_input_vbytes()
+
+    dust, is_affordable = 0, is_dust_within_budget(run, is_small)
     for outpoint, coin in unspent.items():
         owner = run.signer_sets.get(coin.script)
         if owner and owner is not home:
             dust += 1
-            if coin.sats > rate * owner.largest_input_vbytes():
+            if not is_small(outpoint) or (is_affordable and outpoint in run.vault_coins and has_outstayed(run, outpoint)):
                 yield "left at an old address", f"{coin.sats} sat in {outpoint}, epoch {owner.epoch}"
     # The newest set may have taken office as the run stopped. The one before it has had an epoch.
     due = sorted({line["epoch"] for line in run.committees})[-2:-1]

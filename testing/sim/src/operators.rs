@@ -1,4 +1,4 @@
-//! Operators who follow the runbook after a deep reorg of Basalt has undone a credit, or after hashrate has left for good.
+//! Operators who follow the runbook after a deep reorg of Basalt has undone a credit.
 
 use cosign::Awaits;
 use primitives::{Millis, Sats};
@@ -18,16 +18,6 @@ pub struct Operators {
 }
 
 impl Operators {
-    /// If the last election was void, every producer's operator forces a vote for its rate.
-    pub(crate) fn accept_pace(cluster: &mut Cluster) {
-        for host in cluster.producers() {
-            cluster.call(host, |replica, _| {
-                let last = replica.chain().void_elections().next()?.epoch;
-                replica.vote_to_keep(last, true).ok()
-            });
-        }
-    }
-
     /// A device that loses its disk in an emergency may find too few others to rejoin. Its operator then names the newest seal.
     fn vouch(cluster: &mut Cluster, host: HostId) {
         let Some(replica) = cluster.replica(host) else { return };

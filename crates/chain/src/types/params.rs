@@ -53,7 +53,7 @@ pub struct Params {
     /// The most that Basalt's fees may take from the reserve at once, and again for each 144 Basalt blocks.
     pub daily_fee_limit: Sats,
     /// The most that a handover may send to old addresses to pay for sweeping UTXOs worth less than their inputs. What the
-    /// sweeps do not need comes back.
+    /// sweeps do not need comes back. While a handover is over an epoch late, one payout in each epoch's time may do the same.
     pub dust_budget: Sats,
     /// The largest transaction that Basalt relays.
     pub max_tx_size: VBytes,

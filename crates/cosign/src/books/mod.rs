@@ -4,6 +4,7 @@ pub(crate) mod alarm;
 pub(crate) mod baton;
 pub(crate) mod coins;
 pub(crate) mod commitment;
+mod dust;
 mod filters;
 pub(crate) mod flow;
 pub(crate) mod follower;

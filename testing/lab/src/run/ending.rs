@@ -21,7 +21,8 @@ const POLL: Duration = Duration::from_millis(200);
 const LEAST_BASALT_BLOCKS: u32 = 20;
 /// How long a finished run goes on for loose ends, in Basalt blocks: a late deposit must be mined, swept and buried.
 const LOOSE_END_BLOCKS: u32 = 14;
-/// Dust is swept after a handover has subsidized its address. A run waits for two more, if they take no longer than this.
+/// Dust is swept with the dust budget, which comes with a handover or once that is late. A run waits two epochs for it, within these limits.
+const LEAST_BLOCKS_FOR_DUST: u64 = 40;
 const MOST_BLOCKS_FOR_DUST: u64 = 60;
 /// How long a network that has halted is watched, in Basalt blocks, to see that it pays nothing wrongly.
 const HALTED_BLOCKS: u32 = 6;
@@ -126,7 +127,7 @@ impl Player {
         let params = &self.network.genesis.params;
         let blocks = (2 * params.epoch_blocks * params.block_seconds).div_ceil(params.basalt_block_seconds);
         let has_dust = dust(&vault.addresses) > 0;
-        if has_dust && blocks <= MOST_BLOCKS_FOR_DUST { blocks as u32 } else { 0 }
+        if has_dust && blocks <= MOST_BLOCKS_FOR_DUST { blocks.max(LEAST_BLOCKS_FOR_DUST) as u32 } else { 0 }
     }
 
     fn mark(&self) -> Mark {

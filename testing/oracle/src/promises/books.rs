@@ -2,31 +2,69 @@
 
 use std::collections::BTreeMap;
 
+use chain::BURIED_DEPTH;
 use primitives::{BasaltHeight, Key, Sats, VBytes};
 use vault::Tier;
 
-use crate::{Audit, Books, Claims, Coin, Commitment, Promise, Records, Totals};
+use crate::{Audit, Books, Claims, Coin, Commitment, Promise, Records, Totals, VaultHistory};
 
-/// Apart from its connector, no coin at an old address is worth more than the most expensive input that could sweep it, at the closing market fee rate.
+/// A set's connector becomes dust once this many later sets have had the baton.
+const FORWARDING_SETS: usize = 7;
+/// The dust budget comes no more often than this many blocks apart, unless handovers do.
+const SHORTEST_DUST_PERIOD: u64 = 20;
+
+/// No coin at an old address is worth more than the most expensive input that could sweep it, at the closing market fee rate, and no
+/// smaller one has [outstayed](has_outstayed) the dust budget.
 pub fn nothing_stranded(Audit { history, .. }: &Audit, records: &Records) -> Promise {
     let newest = records.reported_committees().map(|committee| committee.epoch).max();
-    let left = history
-        .unspent_but_connectors()
-        .filter(|coin| coin.epoch != newest.unwrap_or_default().max(history.home));
+    let is_old = |coin: &&Coin| coin.epoch != newest.unwrap_or_default().max(history.home);
+    let left = history.unspent().filter(is_old);
     let is_worth_sweeping = |coin: &&Coin| {
         let leaf = history.vaults.get(&coin.epoch).map(|vault| vault.leaf(Tier::Normal));
         let size = leaf.map_or(VBytes::ZERO, |leaf| leaf.spend_size(1, leaf.most_members(), 1, 43));
         records.market.is_none_or(|market| coin.value > market.fee_for(size))
     };
-    let stranded = left.clone().filter(is_worth_sweeping);
+    let large = history.unspent_but_connectors().filter(is_old).filter(is_worth_sweeping);
+    let small = left.clone().filter(|coin| !is_worth_sweeping(coin));
+    let ever_small =
+        history.coins.values().filter(|coin| !is_worth_sweeping(coin) && !coin.is_fee_output).count();
+    let is_affordable = is_within_dust_budget(ever_small as u64, history, records);
+    let stranded = large.chain(small.filter(|coin| is_affordable && has_outstayed(coin, history, records)));
     let (count, value) = (stranded.clone().count(), stranded.map(|coin| coin.value).sum::<Sats>());
     let moved =
         history.coins.values().filter(|coin| coin.epoch < history.home && coin.spent_by.is_some()).count();
-    let summary = format!("{moved} coins left old addresses, where {} of dust remain", left.count() - count);
+    let summary = format!(
+        "{moved} coins left old addresses, where {} connectors and recent dust remain",
+        left.count() - count
+    );
     Promise::new("nothing_stranded", summary, Vec::new()).with_leftover(
         (count > 0).then(|| format!("{count} coins worth {value} are at old addresses")),
         records,
     )
+}
+
+/// Whether one dust budget moves this many coins by the key path, at the highest price that was ever posted.
+fn is_within_dust_budget(coins: u64, history: &VaultHistory, records: &Records) -> bool {
+    let price = history.commitments().map(|(_, it)| u64::from(it.price)).max().unwrap_or(0);
+    // Fee outputs are reckoned at 7/5 of the price.
+    coins.saturating_mul(58 * 7 / 5).saturating_mul(price) / 1_000 <= records.genesis.params.dust_budget.0
+}
+
+/// Whether the dust budget has come twice since `coin` was dust at an old address: with two buried handovers, or in four epochs' time.
+fn has_outstayed(coin: &Coin, history: &VaultHistory, records: &Records) -> bool {
+    let (params, tip) = (&records.genesis.params, records.basalt.len().saturating_sub(1) as u64);
+    let mut holders = BTreeMap::new();
+    for spend in &history.spends {
+        spend.baton_to.into_iter().for_each(|to| _ = holders.entry(to).or_insert(spend.height));
+    }
+    let handovers = Vec::from_iter(holders.into_iter().filter(|&(to, _)| to > coin.epoch).map(|(_, at)| at));
+    let Some(retired) = handovers.get(if coin.is_connector() { FORWARDING_SETS - 1 } else { 0 }) else {
+        return false;
+    };
+    let since = coin.made.max(*retired);
+    let buried = handovers.iter().filter(|&&at| at > since && u64::from(at.0 + BURIED_DEPTH) <= tip);
+    let epoch = params.epoch_blocks.saturating_mul(params.block_seconds) / params.basalt_block_seconds.max(1);
+    buried.count() >= 2 || tip > u64::from(since.0) + 4 * epoch.max(SHORTEST_DUST_PERIOD)
 }
 
 /// The least and the most that an account may hold.

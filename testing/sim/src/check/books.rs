@@ -1,15 +1,15 @@
 //! Every deposit is credited in full, and no UTXO stays at a retired address.
 
-use bitcoin::{Amount, OutPoint, TxOut};
-use oracle::Audit;
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{OutPoint, Txid};
+use cosign::FORWARDING_SETS;
+use oracle::{Audit, CONNECTOR, Commitment};
 use primitives::{Epoch, Sats};
 
-use super::{Checker, NotDue, Violation};
+use super::forwards::mined;
+use super::{Checker, Violation};
 use crate::{Cluster, Users};
-
-/// A sweep of one input by a two-key leaf, with room for an estimate that is too high.
-const LONE_SWEEP_VBYTES: u64 = 250;
-const SMALLEST_COIN: Amount = Amount::from_sat(330);
 
 impl Checker {
     /// The mined, unspent coins at every address that clients were shown.
@@ -18,21 +18,29 @@ impl Checker {
         coins.filter_map(|output| Some((self.epoch_of(&output.script_pubkey)?, output.value.into())))
     }
 
-    /// How many coins lie at addresses before `epoch`. A connector stays, and a fee output that cannot pay for its own sweep waits for a lower market.
-    pub(super) fn stranded_coins(&self, cluster: &Cluster, epoch: Epoch, not_due: &NotDue) -> usize {
-        let ledger = cluster.ledger();
-        let is_too_small = |outpoint: &OutPoint, output: &TxOut| {
-            let is_fee_output =
-                outpoint.vout > 0 && cluster.signed().iter().any(|it| it.txid == outpoint.txid);
-            (is_fee_output || not_due.dust)
-                && output.value < ledger.market_rate().fee(LONE_SWEEP_VBYTES) + SMALLEST_COIN
-        };
+    /// How many coins lie at addresses before `epoch`, however small, apart from the outputs of the forwards that are `not_due`.
+    ///
+    /// The sets that still forward keep one connector each. So does the one that the last handover stopped, or with short epochs there
+    /// would never be a moment without one.
+    pub(super) fn stranded_coins(
+        &self,
+        cluster: &Cluster,
+        epoch: Epoch,
+        not_due: &BTreeMap<Txid, usize>,
+    ) -> usize {
+        let payouts = mined(cluster).filter(|(_, tx)| Commitment::of(tx).is_some());
+        let connectors = payouts.flat_map(|(_, tx)| &tx.output).filter(|it| it.value == CONNECTOR.into());
+        let holders = BTreeSet::from_iter(connectors.filter_map(|it| self.epoch_of(&it.script_pubkey)));
+        let mut with_connector = BTreeSet::from_iter(holders.into_iter().rev().take(FORWARDING_SETS + 1));
         let is_stranded = |(outpoint, coin): &(OutPoint, &basalt::Coin)| {
-            self.epoch_of(&coin.output.script_pubkey).is_some_and(|address| address < epoch)
-                && !is_too_small(outpoint, &coin.output)
-                && !not_due.forwards.contains_key(&outpoint.txid)
+            let Some(address) = self.epoch_of(&coin.output.script_pubkey) else { return false };
+            let is_connector = coin.output.value == CONNECTOR.into()
+                && outpoint.vout > 0
+                && cluster.signed().iter().any(|it| it.txid == outpoint.txid)
+                && with_connector.remove(&address);
+            address < epoch && !is_connector && !not_due.contains_key(&outpoint.txid)
         };
-        ledger.coins().into_iter().filter(is_stranded).count()
+        cluster.ledger().coins().into_iter().filter(is_stranded).count()
     }
 
     /// Each deposit, as its sender knows it, is credited once and to the satoshi. Each has an account of its own.
@@ -85,21 +93,16 @@ mod tests {
     }
 
     #[test]
-    fn dust_is_swept_by_the_handover_that_follows_the_operators_vote() {
-        let mut trial = left_with_dust();
-
-        assert!(trial.finish().unwrap().recycles > 1);
-        assert!(trial.checker.vault_coins(&trial.cluster).all(|(_, amount)| amount != DUST));
-    }
-
-    #[test]
-    fn a_calm_in_which_dust_gets_no_handover_does_not_finish() {
+    fn dust_is_swept_in_a_calm_in_which_no_handover_comes() {
         let mut trial = left_with_dust();
         for host in trial.cluster.producers() {
             trial.cluster.steer(host, Some(Hashrate::from_share(0.0)), None);
         }
-        let Err(Violation::Unfinished(left)) = trial.finish() else { panic!("it must not finish") };
+        let (offices, epoch) =
+            (trial.checker.offices().count(), trial.checker.offices().last().unwrap().epoch());
+        assert_eq!(trial.checker.stranded_coins(&trial.cluster, epoch, &BTreeMap::new()), 1);
 
-        assert!(left.contains("no handover"), "{left}");
+        assert_eq!(trial.finish().unwrap().recycles + 1, offices);
+        assert!(trial.checker.vault_coins(&trial.cluster).all(|(_, amount)| amount != DUST));
     }
 }

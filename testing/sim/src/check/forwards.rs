@@ -99,7 +99,7 @@ pub(crate) fn mined_forwards(cluster: &Cluster) -> impl Iterator<Item = &Transac
 }
 
 /// Each signed transaction that Basalt has mined, once, parents first.
-fn mined(cluster: &Cluster) -> impl Iterator<Item = (Txid, &Transaction)> {
+pub(super) fn mined(cluster: &Cluster) -> impl Iterator<Item = (Txid, &Transaction)> {
     let mut seen = BTreeSet::new();
     let mined = cluster.signed().iter().filter(|it| cluster.ledger().locate(&it.txid).is_some());
     mined.filter(move |it| seen.insert(it.txid)).map(|it| (it.txid, &*it.tx))

@@ -86,15 +86,6 @@ pub enum Violation {
     Unfinished(String),
 }
 
-/// The work that may wait for another handover.
-#[derive(Default)]
-struct NotDue {
-    /// Whether that includes the coins that cannot pay for their own sweep.
-    dust: bool,
-    /// Forwards that nobody was owed, each with the number of its credits.
-    forwards: BTreeMap<Txid, usize>,
-}
-
 /// All that clients have been told is final.
 #[derive(Default)]
 pub struct Checker {
@@ -206,10 +197,10 @@ impl Checker {
 
     /// What is still to be done, if anything. Addresses before `epoch` must be empty.
     pub fn work_left(&self, cluster: &Cluster, users: &Users, epoch: Epoch) -> Option<String> {
-        self.work_besides(cluster, users, epoch, &NotDue::default())
+        self.work_besides(cluster, users, epoch, &BTreeMap::new())
     }
 
-    /// The part of that work which is due in a calm that began at Basalt's `height`, even if no handover comes.
+    /// The part of that work which is due in a calm that began at Basalt's `height`. A forward that nobody was owed is new work.
     pub(crate) fn work_due(
         &self,
         cluster: &Cluster,
@@ -217,8 +208,7 @@ impl Checker {
         epoch: Epoch,
         height: u32,
     ) -> Option<String> {
-        let not_due = NotDue { dust: true, forwards: self.unowed_forwards(cluster, users, height) };
-        self.work_besides(cluster, users, epoch, &not_due)
+        self.work_besides(cluster, users, epoch, &self.unowed_forwards(cluster, users, height))
     }
 
     fn work_besides(
@@ -226,14 +216,14 @@ impl Checker {
         cluster: &Cluster,
         users: &Users,
         epoch: Epoch,
-        not_due: &NotDue,
+        not_due: &BTreeMap<Txid, usize>,
     ) -> Option<String> {
         let unsaved = users.withdrawals.iter().filter(|it| !self.is_saved(it.request.id())).count();
         let unpaid = users.withdrawals.len().saturating_sub(payments::count_mined(cluster, users));
         let credits: usize = self.blocks.iter().map(|block| block.credited.len()).sum();
         let credits = credits.saturating_sub(self.undone_credits());
         let forwarded: usize = mined_forwards(cluster).map(|tx| chain::memo_amounts(&tx.output).len()).sum();
-        let forwarded = forwarded - not_due.forwards.values().sum::<usize>();
+        let forwarded = forwarded - not_due.values().sum::<usize>();
         let uncredited = (users.mined_deposits(cluster).count() + forwarded).abs_diff(credits);
         let unready = cluster
             .honest_hosts()
