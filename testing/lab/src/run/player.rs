@@ -52,6 +52,7 @@ pub(super) struct Player {
     shares: Vec<f64>,
     market: f64,
     closing_market: f64,
+    lowest_market: f64,
     next_heartbeat: Instant,
     next_roll_call: Instant,
 }
@@ -70,10 +71,12 @@ impl Player {
         crate::users::eager::spawn(&network, &scenario, seed, &mut tasks);
         let clients = Clients::spawn(&network, scenario.funding().max_fee, &mut tasks);
         tasks.spawn(queue::follow(network.clone(), clients.clone()));
-        let last_rate = scenario.events.iter().rev().find_map(|event| match event.action {
+        let rates = scenario.events.iter().filter_map(|event| match event.action {
             Action::Feerate { sat_per_vb } => Some(sat_per_vb),
             _ => None,
         });
+        let closing_market = rates.clone().next_back().unwrap_or(OPENING_MARKET_RATE);
+        let lowest_market = rates.fold(OPENING_MARKET_RATE, f64::min);
         let now = Instant::now();
         Self {
             background: Tasks::spawn(&network, &scenario, seed, &mut tasks),
@@ -86,7 +89,8 @@ impl Player {
             wiped: BTreeSet::new(),
             shares: scenario.producers.clone(),
             market: OPENING_MARKET_RATE,
-            closing_market: last_rate.unwrap_or(OPENING_MARKET_RATE),
+            closing_market,
+            lowest_market,
             next_heartbeat: now,
             next_roll_call: now,
             cluster,
@@ -199,9 +203,11 @@ impl Player {
         }
     }
 
-    /// Depositors never bump a fee, so one who would be left behind for good by the market outbids it now.
+    /// Depositors never bump a fee, so one who could be left behind for good by the market outbids it now. An outage can put its
+    /// payment off until any later dip, so it does not leave the rate to the faucet if there is one.
     fn deposit(&self, event: usize, account: Option<Key>, sats: Sats, epoch_lag: u32, via: Via) {
-        let rate = Rate::try_from(self.closing_market).ok().filter(|_| self.closing_market > self.market);
+        let bid = self.closing_market.max(self.market + 0.1);
+        let rate = Rate::try_from(bid).ok().filter(|_| self.lowest_market < self.closing_market);
         self.background.deposit(Deposit { event, account, sats, epoch_lag, via, rate });
     }
 
