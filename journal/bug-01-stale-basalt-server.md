@@ -16,11 +16,17 @@ The books are current only if nothing shows the server to be behind. A node neit
 1. The server says so. `getblockchaininfo` reports `initialblockdownload`, or headers more than one block beyond its tip.
 2. The sealed block names a buried Basalt height that the server has not buried.
 
+That leaves a server that has stalled a few blocks back, and an emergency, in which the sealed block can be weeks old. So each device also states its Basalt height in the
+[roll call](bug-27-just-cut-off.md) that comes before an answer, and its word counts only once the node has read as far. Lying devices cannot silence a node by that, since any eight words will do.
+
+Signing needs no roll call. A signer signs only for a coordinator at its own Basalt tip, so stalled signers can make a transaction only if a whole quorum has stalled at one block.
+Nobody can tell that from a Basalt that has stopped, and what they sign is what they could have signed when that block was new.
+
 ## Cost
 
-A node whose server lags says `not_ready` until the server has caught up.
+A node whose server lags says `not_ready` until the server has caught up. A call that arrives just after a Basalt block waits until the node has read that block. Each word in a roll call is four bytes longer.
 
 ## Tests
 
-`basalt_behind.rs` in `crates/larkspur/tests/node` rebuilds a machine on real processes. `stale_basalt.rs` in `testing/sim/tests/network` holds a simulated server back.
+`basalt_behind.rs` in `crates/larkspur/tests/node` rebuilds a machine on real processes. `stale_basalt.rs` in `testing/sim/tests/network` holds a simulated server back, at a device and at a follower, with seals and in an emergency.
 `a_server_that_says_it_is_still_syncing_confirms_no_tip` covers the server's own word.

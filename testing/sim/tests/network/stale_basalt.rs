@@ -4,7 +4,7 @@ use primitives::Millis;
 use sim::{Cluster, HostId, Topology};
 use store::MemoryStore;
 
-use crate::{busy_network, chain, seconds};
+use crate::{answers, busy_network, chain, run_until, seconds};
 
 /// Whether the node takes its books to be current, so that it may answer from them and sign on them.
 fn trusts_its_books(cluster: &mut Cluster, host: HostId) -> bool {
@@ -40,4 +40,46 @@ fn a_wiped_node_whose_basalt_server_is_still_syncing_gives_out_no_address_that_i
 
     trial.cluster.hold_server_at(host, None);
     trial.finish().unwrap();
+}
+
+/// The host's server stops where it is. It must answer nothing from two blocks later on, and answer again when the server goes on.
+fn expect_silence_while_stalled(cluster: &mut Cluster, host: HostId) {
+    assert!(answers(cluster, host));
+    let stalled_at = cluster.ledger().height();
+    cluster.hold_server_at(host, Some(stalled_at));
+    for blocks in 2..5 {
+        run_until(cluster, |cluster| cluster.ledger().height() >= stalled_at + blocks);
+        cluster.run_for(seconds(1));
+        assert!(!answers(cluster, host), "{host} answers at {stalled_at} of {}", cluster.ledger().height());
+    }
+
+    cluster.hold_server_at(host, None);
+    cluster.run_for(seconds(10));
+    assert!(answers(cluster, host));
+}
+
+#[test]
+fn a_node_whose_basalt_server_has_stalled_answers_nothing_be_it_a_device_or_not() {
+    let mut trial = busy_network(Topology::default());
+    for host in [trial.cluster.followers().next().unwrap(), HostId(0)] {
+        expect_silence_while_stalled(&mut trial.cluster, host);
+    }
+    trial.finish().unwrap();
+}
+
+#[test]
+fn nor_does_it_in_an_emergency_when_the_last_seal_is_old() {
+    let topology = Topology { emergency_delay_blocks: 20, epoch_blocks: 10_000, ..Topology::default() };
+    let mut trial = busy_network(topology);
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| {
+        cluster.devices().all(|host| cluster.replica(host).unwrap().lock().is_none())
+    });
+    cluster.devices().skip(2).for_each(|host| cluster.crash(host));
+    while cluster.ledger().height() < 30 {
+        cluster.run_for(seconds(1));
+    }
+
+    let host = cluster.followers().next().unwrap();
+    expect_silence_while_stalled(cluster, host);
 }
