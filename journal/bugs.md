@@ -463,7 +463,7 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 **Recovering from a deep reorg.**
 
 - An advance is repaid from its account's next deposit, even if a stranger made the one that was lost.
-- If a reorg undoes a forward or a handover, the deposits that depended on it count as lost until signing resumes. A top-up must cover them, and what comes back ends in the reserve.
+- If a reorg undoes a handover for good, the payments to the new set's deposit addresses count as lost until signing resumes. A top-up must cover them, and what comes back ends in the reserve.
 - Basalt keeps no trace of a lost branch, so a later node or auditor takes the seal's word that an undone credit was once real. Old keys of both layers can therefore add advances, up to the reserve, to a false history.
 
 ## Still open

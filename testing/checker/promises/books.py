@@ -109,9 +109,13 @@ def loss_at(run, credits, tip):
     """What accounts had been given by the last rewind, less what their deposits with six confirmations come to.
 
     A deposit does not count while it waits at an address without a connector, or while a reorg could put it back there.
+    One that waits for the baton at a later address does.
     """
     buried, (_, left) = tip - CONFIRMATIONS + 1, run.credited_by(run.rewound_at)
     guarded = run.with_connectors(buried) & run.with_connectors(tip)
+    batons = (Outpoint(payout.tx.txid, 0) for payout in run.mined_payouts if run.mined_at[payout.tx.txid] <= buried)
+    reached = max((owner.epoch for owner in map(run.owner, batons) if owner), default=0)
+    guarded |= {script for script, signers in run.signer_sets.items() if signers.epoch > reached}
     for credit in credits:
         stays = pairwise([*credit.stops, (credit.height, None)])
         waits_at = {script for (since, script), (until, _) in stays if since <= tip and since < credit.height and until > buried}

@@ -1,5 +1,6 @@
 //! The vault's books, which follow from genesis and Basalt's blocks and from nothing else. Start with [`baton`], and then [`ledger`].
 
+mod ahead;
 pub(crate) mod alarm;
 pub(crate) mod baton;
 pub(crate) mod coins;

@@ -95,6 +95,10 @@ impl Spend {
         Self { size, deposits: deposits.into(), ..Self::new(vault, spend_path, &coins, outputs) }
     }
 
+    pub(crate) fn is_forward(&self) -> bool {
+        !self.deposits.is_empty()
+    }
+
     pub(crate) fn leaf(&self) -> &Leaf {
         self.vault.leaf(self.spend_path.tier())
     }
