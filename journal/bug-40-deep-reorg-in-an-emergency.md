@@ -37,3 +37,4 @@ These are in `testing/sim/tests/network/recovery.rs`, and each fails if nothing 
 - `so_does_one_whose_settled_blocks_hold_credits_that_were_undone`
 
 `an_undone_payout_proves_its_block_to_others_only_as_it_was_signed_and_only_after_the_deadline`, in `crates/cosign/tests/custody/emergency.rs`, checks the proof.
+`the_emergency_path_outlasts_deep_reorgs_and_a_lost_disk` draws the dead devices, the reorgs and the lost disk from a seed.

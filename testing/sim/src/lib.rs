@@ -36,7 +36,7 @@ pub use cluster::{Cluster, HostId, LinkConditions};
 pub use depositors::Depositors;
 pub use operators::Operators;
 pub use rigging::{Rigging, Tactic};
-pub use run::{Failure, Summary, Trial, lose_deposits, refuse_to_sign, run};
+pub use run::{Failure, Summary, Trial, lose_deposits, refuse_to_sign, reorganize_in_an_emergency, run};
 pub use topology::{FederationSize, Topology};
 pub use users::Users;
 

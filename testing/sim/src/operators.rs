@@ -1,20 +1,21 @@
 //! Operators who follow the runbook after a deep reorg of Basalt has undone a credit.
 
+use chain::BURIED_DEPTH;
 use cosign::Awaits;
-use primitives::{Millis, Sats};
+use primitives::Sats;
 
 use crate::{Cluster, HostId, Users};
 
 /// What they pay beyond the deficit, to have a reserve again.
 const NEW_RESERVE: Sats = Sats(1_000_000_000);
 
-/// They give a top-up, and the deposits that are mined again, about 12 Basalt blocks to be buried.
-const TOP_UP_EVERY: Millis = Millis(18_000);
-
 /// All the hosts' operators.
 #[derive(Default)]
 pub struct Operators {
-    topped_up_at: Option<Millis>,
+    /// How many buried blocks reorgs had undone when they last looked, and Basalt's height when that last changed.
+    undone: (usize, u32),
+    /// They pay once for each deep reorg, as the runbook says. A recovery that needs more never ends.
+    has_topped_up: bool,
 }
 
 impl Operators {
@@ -30,6 +31,10 @@ impl Operators {
     /// The operator of `host` does what its node waits for.
     pub fn attend(&mut self, cluster: &mut Cluster, users: &mut Users, host: HostId) {
         Self::vouch(cluster, host);
+        let (undone, height) = (cluster.unburied().len(), cluster.ledger().height());
+        if undone != self.undone.0 {
+            (self.undone, self.has_topped_up) = ((undone, height), false);
+        }
         let Some(replica) = cluster.replica(host) else { return };
         let (custody, chain) = (replica.custody(), replica.chain());
         let (awaits, deficit) = match custody.recovery() {
@@ -40,12 +45,15 @@ impl Operators {
             }
             None => return,
         };
-        let may_top_up = self.topped_up_at.is_none_or(|at| cluster.now() >= at + TOP_UP_EVERY);
+        // They wait for the deposits that are mined again, and read the figures at a node that is at Basalt's tip.
+        let may_top_up = !self.has_topped_up
+            && height >= self.undone.1 + BURIED_DEPTH
+            && custody.basalt_block() == Some(cluster.ledger().tip());
         match (awaits, custody.home()) {
             (Awaits::TopUp, Some(home)) if may_top_up => {
                 let (home, amount) = (home.clone(), deficit + NEW_RESERVE);
                 users.top_up(cluster, &home, amount);
-                self.topped_up_at = Some(cluster.now());
+                self.has_topped_up = true;
             }
             (Awaits::Operator, _) => {
                 cluster.call(host, |replica, _| replica.accept_loss(replica.custody().loss(replica.chain())));
