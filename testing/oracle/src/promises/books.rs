@@ -14,7 +14,7 @@ const FORWARDING_SETS: usize = 7;
 const SHORTEST_DUST_PERIOD: u64 = 20;
 
 /// No coin at an old address is worth more than the most expensive input that could sweep it, at the closing market fee rate, and no
-/// smaller one has [outstayed](has_outstayed) the dust budget.
+/// smaller one has outstayed the dust budget.
 pub fn nothing_stranded(Audit { history, .. }: &Audit, records: &Records) -> Promise {
     let newest = records.reported_committees().map(|committee| committee.epoch).max();
     let is_old = |coin: &&Coin| coin.epoch != newest.unwrap_or_default().max(history.home);
