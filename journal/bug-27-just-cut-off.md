@@ -20,12 +20,15 @@ Basalt can then save withdrawals too, so the node also asks its Basalt server fo
 
 ## Cost
 
-A call takes one more round trip at a device, two at a node that is connected to one, and one more for each further hop. A node's roll calls are at least 10 ms apart, and it has one under way at a time.
+A call takes one more round trip at a device, two at a node that is connected to one, and one more for each further hop. A node's roll calls are at least 10 ms apart, and 40 ms while one is under way.
 Each costs every device a signature, and every node on the way eight checks. An idle node holds one every 4 s.
+
+In the simulation, with links of up to 5 ms and four of 15 devices dead, the median call took 7 ms at a device and 13 ms at a member. With links of up to 50 ms, 48 nodes that all asked at once
+had their answers within 0.9 s, ten hops out. We have not measured it with 1,000 nodes.
 
 Before a deadline, answers need eight devices where six used to do. A node that has just been cut off takes 3 s to say `not_ready`. The peer protocol is version 2.
 
 ## Tests
 
-`a_node_that_has_just_been_cut_off_does_not_deny_what_another_has_called_saved` and `every_node_answers_within_a_few_round_trips_while_four_devices_are_dead_and_strangers_promise_leases`, in
-`sim/tests/network/leases.rs`. On real processes, `nodes_that_have_just_been_cut_off_together_do_not_deny_a_saved_withdrawal`.
+`a_node_that_has_just_been_cut_off_does_not_deny_what_another_has_called_saved`, `every_node_answers_within_a_few_round_trips_while_four_devices_are_dead_and_strangers_promise_leases` and
+`nodes_that_are_many_slow_hops_from_the_devices_all_answer_at_once`, all in `sim/tests/network/leases.rs`. On real processes, `nodes_that_have_just_been_cut_off_together_do_not_deny_a_saved_withdrawal`.

@@ -60,8 +60,8 @@ pub(crate) struct Peer {
 /// How well a peer has served our roll calls.
 #[derive(Debug, Default)]
 pub(crate) struct PeerRollCalls {
-    /// When it was last asked, unless it has answered since.
-    unanswered: Option<Millis>,
+    /// When it was first and last asked, since its last answer.
+    unanswered: Option<(Millis, Millis)>,
     /// How long its last answer took.
     round_trip: Option<Millis>,
 }
@@ -147,18 +147,29 @@ impl Peer {
 
 impl PeerRollCalls {
     pub(crate) fn record_question(&mut self, now: Millis) {
-        self.unanswered = Some(now);
+        self.unanswered = Some((self.unanswered.map_or(now, |(first, _)| first), now));
     }
 
     pub(crate) fn record_answer(&mut self, round_trip: Millis) {
         *self = Self { unanswered: None, round_trip: Some(round_trip) };
     }
 
-    /// The lowest is asked first. Peers that owe an answer go last and take turns, so a stranger that promises a lease
-    /// and never delivers displaces nobody. Among the others, devices go first, and then the quickest.
+    /// When it was last asked, if its answer is overdue. One that used to answer is forgiven after a while.
+    fn overdue(&self, now: Millis) -> Option<Millis> {
+        let (first, last) = self.unanswered?;
+        let is_late = now >= first + ROLL_CALL_RETRY + self.round_trip.unwrap_or_default().times(2);
+        (is_late && (self.round_trip.is_none() || now < last + LEASE)).then_some(last)
+    }
+
+    /// Whether it has answered before, and is not late now.
+    pub(crate) fn is_reliable(&self, now: Millis) -> bool {
+        self.round_trip.is_some() && self.overdue(now).is_none()
+    }
+
+    /// The lowest is asked first. Peers that are late go last and take turns, so a stranger that promises a lease and
+    /// never delivers displaces nobody. Among the others, devices go first, and then the quickest.
     pub(crate) fn rank(&self, is_device: bool, now: Millis) -> (Option<Millis>, bool, Millis) {
-        let owed_since = self.unanswered.filter(|&at| self.round_trip.is_none() || now < at + LEASE);
-        (owed_since, !is_device, self.round_trip.unwrap_or(ROLL_CALL_RETRY))
+        (self.overdue(now), !is_device, self.round_trip.unwrap_or(Millis::MAX))
     }
 }
 
