@@ -29,10 +29,13 @@ A payout that has been mined exposes both, since it names its block. One that is
 
 ## Cost
 
-Availability. If fewer than five devices keep running and one of the 15 is dead, nothing is saved or paid until five operators act. Eleven devices used to go on by themselves.
+Availability. If fewer than five devices keep running and one of the 15 is dead, nothing is saved or paid until five operators act. Eleven devices used to go on by themselves, and
+`after_a_power_cut_three_of_four_devices_go_on_by_themselves` is expected to fail.
 
 ## Tests
 
 In `sim/tests/network/lost_disks.rs`: `seven_old_disks_do_not_undo_a_seal`, `ten_old_disks_do_not_undo_a_seal` and
 `after_a_power_cut_eleven_devices_say_whom_they_wait_for_and_go_on_when_five_operators_vouch`. Two are expected to fail:
 `the_old_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds` and `four_old_disks_do_not_undo_a_seal_after_the_deadline`.
+
+On real processes, the acts `amnesia`, `empty_disks` and `old_disks` of `scripts/promises` (seed 11) gave no wrong answer after the fix. We did not run `mass_amnesia`, which is the first case above.

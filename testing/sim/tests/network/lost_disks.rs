@@ -328,3 +328,14 @@ fn a_device_with_a_new_disk_takes_on_the_pledges_of_the_others() {
     cluster.run_for(seconds(10));
     assert!(!pledges(cluster, wiped).is_empty() && pledges(cluster, wiped) == pledges(cluster, intact));
 }
+
+/// The price of the fix of bug 3. A rule that passed this would fail `seven_old_disks_do_not_undo_a_seal`.
+#[test]
+#[should_panic(expected = "they wait for their operators")]
+fn after_a_power_cut_three_of_four_devices_go_on_by_themselves() {
+    let cluster = &mut quiet_network(Topology::default()).cluster;
+    cluster.devices().for_each(|host| cluster.crash(host));
+    hosts(0..3).into_iter().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(20));
+    assert!(cluster.is_ready(HostId(0)), "they wait for their operators");
+}
