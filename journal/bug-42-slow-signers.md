@@ -25,7 +25,7 @@ A session still fails if its nonces take over 60 s, since signers forget them. T
 
 ## Cost
 
-After one long pause, the next attempt may wait up to 8 s longer for a signer that stalls. A hostile device that keeps the signers' processors busy now also stretches their timeouts.
+After one long pause, the next attempt waits longer for a signer that stalls, by up to four times the pause. A hostile device that keeps the signers' processors busy now also stretches their timeouts.
 Devices that are not asked to sign cannot see that the others are slow, so they still step in once and repeat some work.
 
 ## Tests
@@ -35,3 +35,6 @@ Devices that are not asked to sign cannot see that the others are slow, so they 
 - `slow_signers_pay_a_withdrawal`, `they_do_so_although_seals_overtake_each_round`, `slow_signers_forward_deposits_and_sweep_an_old_address`,
   `slow_signers_sweep_although_basalts_blocks_come_faster_than_a_round` and `quick_devices_wait_for_slow_members` show progress.
 - `a_minority_that_answers_late_does_not_stretch_the_timeouts` and `the_usual_timeouts_return_once_the_signers_are_quick_again` bound the cost.
+
+We reran the backlog on two cores of a busy machine at 100×. All 4,500 deposits were forwarded in 13 forwards, the old addresses were swept, and every promise held. It took nine minutes, and
+a fifth of the inputs were signed by the script. We did not rerun it at 200×.
