@@ -102,7 +102,7 @@ impl Rules {
     pub(crate) fn sign(&self, view: View, ask: SignRequest) -> Option<(Disk, Payout)> {
         self.signatures.ask((view, ask), |(view, ask)| {
             let mut node = self.rebuild(view);
-            let (payout, terms) = self.terms(view, ask);
+            let (payout, terms) = self.terms(&node, view, ask);
             let draft = testing::draft(&node.custody, &node.chain, Terms::Payout(terms)).ok()?;
             let lock =
                 ask.lock.filter(|_| self.without != Some(Rule::Lock)).map(|lock| self.fixture.id(lock));
@@ -122,10 +122,13 @@ impl Rules {
     }
 
     /// Of the two leaves it picks the one that needs fewer devices, whenever that is open.
-    fn terms(&self, view: &View, ask: &SignRequest) -> (Payout, PayoutTerms) {
+    fn terms(&self, node: &Node, view: &View, ask: &SignRequest) -> (Payout, PayoutTerms) {
         let from = view.basalt.mined.last().map_or(Set::First, |parent| parent.to);
         let by_emergency = view.basalt.clock >= if from == Set::First { Clock::Late } else { Clock::Later };
-        let payout = Payout { relies_on: ask.relies_on, to: view.disk.office(), by_emergency };
+        // The baton stays where it is while a withdrawal is overdue.
+        let stays = testing::destination(&node.custody, &node.chain) == Some(epoch(Set::First));
+        let to = if stays { Set::First } else { view.disk.office() };
+        let payout = Payout { relies_on: ask.relies_on, to, by_emergency };
         let tier = if by_emergency { Tier::Emergency } else { Tier::Normal };
         let terms = PayoutTerms {
             relies_on: self.fixture.id(ask.relies_on),
