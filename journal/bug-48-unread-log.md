@@ -14,7 +14,7 @@ One thread writes the log, from a queue of 4,096 lines. While the queue is full,
 
 ## Cost
 
-A node that is killed can lose the lines of its last moment.
+A node that is killed can lose the lines of its last moment, unless its log is a plain file. A file has no reader to wait for, so it is still written directly.
 
 ## Tests
 
