@@ -30,8 +30,8 @@ pub fn check_settings(genesis: &Genesis) -> Result<(), SettingTooLow> {
         (
             "fee_cap",
             params.fee_cap.sat_per_kvb(),
-            FeeRate::from_sat_per_vb(1).sat_per_kvb(),
-            "Basalt would mine no payout",
+            params.opening_price.max(FeeRate::from_sat_per_vb(1)).sat_per_kvb(),
+            "no payout could be mined at `opening_price`; it is in satoshis per 1,000 vB",
         ),
         ("max_tx_size", params.max_tx_size.0, small_payout.0, "a payout may not fit"),
         (

@@ -41,6 +41,8 @@ async fn founders_and_nodes_refuse_a_network_that_could_fork_or_freeze() {
         ("params", "daily_fee_limit", 5),
         ("params", "emergency_delay_blocks", 1),
         ("params", "fee_cap", 0),
+        // It is in satoshis for 1,000 vB, and the documents speak of a cap of 1,000 sat/vB.
+        ("params", "fee_cap", 1_000),
         ("params", "max_tx_size", 300),
         ("params", "max_cluster_size", 300),
     ] {
