@@ -44,3 +44,11 @@ In `product/reruns.rs`, these failed before the fix: `a_withdrawal_that_came_to_
 The chain's `a_reference_finds_the_accounts_first_request_…` follows the new table through reorgs.
 
 One older test expected a paid reference to be paid again. It now expects the first payment.
+
+## Checked independently
+
+The rule for references was read against lost requests, forks, `--nonce`, `withdraw all`, cancellations and two commands at once, and no way to a second payment was found. The older test that expected a paid
+reference to be paid again asked for the very thing that must not happen, so its change is right.
+
+Without a reference, the last of the costs above was reproduced: a restored wallet repeats `withdraw all` after a deposit. It is now an expected failure and a known issue. A wallet that has no files cannot tell that run from a
+second, intended one, since the two give the same command to the same chain.

@@ -17,8 +17,14 @@ too, and other terms raise an error. `withdraw()` also asks the node for the ref
 
 ## Cost
 
-Each withdrawal makes one more call. Workers must still share one database: two that do not can sign a reference under two nonces before the node has seen either.
+Each withdrawal makes one more call. By default an account makes one new payment for each twelve blocks. An exchange whose workers share a database that never loses a row can turn that wait off.
 
 ## Tests
 
-The three tests `the_python_example_…` in `product/reruns.rs` failed before the fix. They run `product/retries.py`.
+The four tests `the_python_example_…` in `product/reruns.rs` failed before the fix. They run `product/retries.py`.
+
+## Checked independently
+
+The first fix **broke**. A machine signed a reference under nonce 0 and was cut off, and a second one, with another database, signed it under nonce 1. Both were paid. A database from a backup
+could do the same. The example now follows the wallet's rule, and signs a new reference only when every lower nonce is saved. The test is
+`the_python_example_pays_a_reference_once_although_another_machine_has_signed_it`. The handling of events was read, and no fault was found.

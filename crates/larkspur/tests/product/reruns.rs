@@ -90,6 +90,22 @@ async fn withdrawing_all_is_one_withdrawal_although_it_is_interrupted_and_a_depo
     assert_eq!(again["withdrawal"]["seq"], 0, "the interrupted command made a second withdrawal");
 }
 
+/// Only a reference can tell a wallet without its files that this is another try.
+#[tokio::test]
+#[should_panic(expected = "made a second withdrawal")]
+async fn withdrawing_all_is_one_withdrawal_although_a_deposit_arrives_and_a_restored_wallet_runs_it_again() {
+    let network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat"];
+    restore_elsewhere(&network).await;
+    network.run(&withdraw).await.unwrap();
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+    network.run(&["wallet", "deposit", "--faucet", "1btc"]).await.unwrap();
+
+    _ = network.run(&[&withdraw[..], &["--key", "restored.key"]].concat()).await;
+
+    assert_eq!(requests_made(&network).await, 1, "the restored wallet made a second withdrawal");
+}
+
 #[tokio::test]
 async fn a_waiting_withdrawal_that_is_run_again_by_a_restored_wallet_is_paid_once() {
     let network = Network::running().await;
@@ -258,6 +274,11 @@ async fn the_python_example_yields_a_saved_deposit_once_across_broken_connection
 #[tokio::test]
 async fn the_python_example_pays_a_reference_once_although_its_retry_names_another_recipient() {
     run_python(&Network::running().await, "reference").await;
+}
+
+#[tokio::test]
+async fn the_python_example_pays_a_reference_once_although_another_machine_has_signed_it() {
+    run_python(&Network::running().await, "two_databases").await;
 }
 
 #[tokio::test]
