@@ -27,3 +27,7 @@ that is taken without the connector, since such an address does not show whose i
 
 `an_audit_finds_a_theft_that_is_smaller_than_the_reserve` and `an_audit_finds_the_theft_of_a_late_deposit_…` in `product/audit.rs`, and `a_handover_to_strangers_is_found_…` in the `audit` crate, failed before the fix.
 `a_spend_that_is_no_whole_sweep_is_a_theft_…` there covers the disguises. With a temporary trace in the books, seeds 0 to 59 of the simulation listed no honest spend as a theft.
+
+## Checked independently
+
+The rules were read against extra outputs of a payout, disguised sweeps and forwards, and spends ahead of the baton. No theft that passes was found, beyond the two limits above.

@@ -25,6 +25,7 @@ mod depositors;
 mod faults;
 mod forgery;
 mod operators;
+mod outsider;
 mod permanent_faults;
 mod rigging;
 mod run;

@@ -93,6 +93,31 @@ async fn a_node_that_withholds_its_seals_cannot_make_an_audit_accuse_honest_sign
     assert_eq!(code, UNDECIDED, "the node's word was enough for this verdict: {text}");
 }
 
+/// Before the first payout, nothing on Basalt names genesis. The verdict is true of the network that the node has made up.
+#[tokio::test]
+async fn an_audit_that_fails_names_the_genesis_that_it_took_from_the_node() {
+    let mut network = Network::founded().await;
+    let basalt = network.basalt();
+    until("Basalt answers", async || basalt.pause().await.ok()).await;
+    basalt.mine(1).await.unwrap();
+    NODES.into_iter().for_each(|node| network.start(node));
+    assert_eq!(audit(&network).await.0, 0);
+    let mut forged: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    forged.accounts[0].1 += Sats(100_000_000_000);
+    let hash = forged.hash().to_string();
+    let forge = move |path: &str, _, answer: &mut Value| match path {
+        "/v1/genesis" => *answer = json!(forged),
+        _ if path.starts_with("/v1/seals") => *answer = json!({"items": [], "next": null}),
+        _ => {}
+    };
+    let liar = proxy::start(network.operator_url("device-1"), forge).await;
+
+    let audit = async || Some(network.output(network.command(&["audit", "--node", &liar])).await.1);
+    let text = until("the audit fails", async || audit().await.filter(|it| it.contains("FAILED"))).await;
+
+    assert!(text.contains(&hash), "nothing shows that this is about another network: {text}");
+}
+
 /// Proposes `key` for `seat`, and returns the proposal.
 async fn propose(network: &Network, seat: &str, key: &str) -> String {
     let propose =

@@ -1,0 +1,50 @@
+//! Someone who runs `larkspur audit` against the simulated network.
+
+use audit::{Finding, Replay, Report, VaultHistory};
+use chain::Seal;
+use cosign::basalt::BasaltBlock;
+use primitives::{Height, Millis, SealNumber};
+
+use crate::{Cluster, HostId};
+
+/// Late enough that no block is from the future.
+const LONG_AFTER: Millis = Millis(1 << 42);
+
+impl Cluster {
+    /// Audits Basalt's best chain against the blocks and seals of `host`, which withholds its newest `withheld` seals. It is `None` if
+    /// that host is down, or lacks the blocks.
+    pub fn audit_at(&self, host: HostId, withheld: usize) -> Option<Result<Report, Finding>> {
+        let chain = self.replica(host)?.chain();
+        let history = match self.vault_history() {
+            Ok(history) => history,
+            Err(finding) => return Some(Err(finding)),
+        };
+        let numbers = chain.offices().iter().map(|office| office.seal).chain([chain.last_seal_number()]);
+        let mut numbers = Vec::from_iter(numbers.filter(|&number| number > SealNumber::ZERO));
+        numbers.dedup();
+        numbers.truncate(numbers.len().saturating_sub(withheld));
+        let seals = Vec::from_iter(numbers.into_iter().filter_map(|number| chain.seal(number)));
+
+        let end = seals.iter().map(Seal::block).fold(history.relies_on(), Ord::max).height;
+        let blocks: Vec<_> =
+            (1..=end.0).map(|height| chain.block_at(Height(height))).collect::<Option<_>>()?;
+        let mut replay = Replay::new(self.genesis().clone(), seals).expect("genesis is sound");
+        let replayed = blocks.into_iter().try_for_each(|it| replay.connect_block(it, &history, LONG_AFTER));
+        let verdict = replayed.and_then(|()| replay.reconcile(&history));
+        Some(verdict.map_err(|finding| history.theft().unwrap_or(finding)))
+    }
+
+    fn vault_history(&self) -> Result<VaultHistory, Finding> {
+        let blocks = (0..).map_while(|height| self.ledger().block_at(height));
+        let blocks = Vec::from_iter(blocks.map(|block| BasaltBlock::from(&**block)));
+        let mut history = VaultHistory::open(self.genesis().clone(), &blocks[0])?;
+        for block in &blocks[1..] {
+            let mut rescan = history.rescan_for(block);
+            while let Some(height) = rescan.wanted() {
+                rescan.read(&blocks[height.0 as usize]).map_err(|_| Finding::BasaltMoved)?;
+            }
+            history.connect_block(block, &rescan)?;
+        }
+        Ok(history)
+    }
+}

@@ -1,0 +1,40 @@
+//! `larkspur audit` passes whatever honest signers do, and a node that withholds seals cannot make it accuse them.
+
+use chain::Hashrate;
+use primitives::Sats;
+use sim::{Topology, Trial};
+
+use crate::{chain, forwarding_network, seconds};
+
+#[track_caller]
+fn assert_nobody_is_accused(trial: &Trial) {
+    let host = trial.cluster.followers().next().unwrap();
+    trial.cluster.audit_at(host, 0).unwrap().unwrap();
+    for withheld in 1..=trial.checker.offices().count() {
+        let finding = trial.cluster.audit_at(host, withheld).unwrap().err();
+        assert_eq!(finding.filter(|it| it.is_conclusive()), None, "with {withheld} seals withheld");
+    }
+}
+
+#[test]
+fn an_audit_passes_forwards_renewals_and_the_sweeps_of_late_deposits_and_dust() {
+    let mut trial = forwarding_network(Topology { epoch_blocks: 100, ..Topology::default() });
+    trial.work_for(seconds(30)).unwrap();
+    for host in trial.cluster.producers() {
+        trial.cluster.steer(host, Some(Hashrate::from_share(0.08)), None);
+    }
+    let first = trial.checker.offices().next().unwrap().clone();
+    trial.users.top_up(&mut trial.cluster, &first, Sats(370));
+    trial.users.deposit(&mut trial.cluster, &first, Sats(50_000_000));
+    let observer = trial.cluster.followers().next().unwrap();
+    let limit = trial.cluster.now() + seconds(600);
+    while chain(&trial.cluster, observer).void_elections().next().is_none() {
+        assert!(trial.cluster.now() < limit, "no election was void");
+        trial.watch_for(seconds(1)).unwrap();
+    }
+    trial.watch_for(seconds(20)).unwrap();
+
+    let summary = trial.finish().unwrap();
+    assert!(summary.recycles > 1 && summary.forwarded > 0, "{summary:?}");
+    assert_nobody_is_accused(&trial);
+}
