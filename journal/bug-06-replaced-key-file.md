@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `a_withdrawal_that_the_wallet_calls_cancelled_…` and `repricing_does_not_pay_a_second_time_…` in `product/reruns.rs` failed before the fix.
+
+## Checked independently
+
+The code was read for other ways to sign with another account's nonce, and none was found. `resend` signs nothing, and the names of a command's files cover the account.

@@ -20,3 +20,7 @@ so that its sender learns that it is lost. With `--wait` it succeeds only if eac
 ## Tests
 
 `the_wallet_does_not_show_a_deposit_to_another_account_as_its_own` in `product/deposits.rs` failed before the fix.
+
+## Checked independently
+
+The code was read for another account's deposit in `deposits`, `announce` and `deposit --memo`, with and without `--wait`. All of them pass through the one filter, and no fault was found.

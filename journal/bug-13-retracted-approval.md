@@ -19,3 +19,7 @@ An operator has to approve again after a restart, if the change is not complete 
 ## Tests
 
 `an_old_disk_does_not_bring_back_an_approval_that_was_retracted` in `testing/sim/tests/network/replacing.rs`.
+
+## Checked independently
+
+The code was read for other ways back. A signed approval names its election, so one in an old block lapses as any other does, and the lab's operators approve again after a restart. No fault was found.

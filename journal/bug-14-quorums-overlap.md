@@ -21,3 +21,9 @@ Federations such as 2 of 3 and 3 of 5 can no longer be founded, because they hav
 
 Three tests in `testing/sim/tests/network/founding.rs` split such networks, and forked before the fix. A fourth shows that 11 and 8 of 15 keep one history.
 `founders_and_nodes_refuse_a_network_that_could_fork_or_freeze` runs the command.
+
+## Checked independently
+
+The shipped thresholds, 3 and 2 of 4, kept one history through an even split beyond the deadline. Their quorums share only one device, and a change of device takes that one away until its handover is buried. We tried to fork
+such a network by splitting it at 20 moments around the seal that seats the new device, in six seeds, and after that seal in three. It did not fork, but we did not hit the moment at which one side has that seal and the other only a lock.
+[The threat model](../docs/security.md#what-is-assumed) counts a new device as faulty, and `deploy/network.toml` now says that its thresholds allow for none after a deadline.

@@ -19,3 +19,7 @@ None, for a network that keeps to its own setting.
 ## Tests
 
 `a_first_committee_that_is_larger_than_later_ones_is_refused_or_has_its_address_swept` in `testing/sim/tests/network/founding.rs`.
+
+## Checked independently
+
+The check was read, and no fault was found. A network with a `committee_size` of 1 paid all its withdrawals in the simulation.

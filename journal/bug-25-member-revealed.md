@@ -20,3 +20,7 @@ A member's operator reads those fields at the operator's port.
 ## Tests
 
 `a_members_public_port_does_not_give_away_which_member_it_is` in `crates/larkspur/tests/product/roles.rs`. The cluster test of a void election compares the two ports.
+
+## Checked independently
+
+The status, the signers, the election and the vault were read for other fields that depend on a member's keys, and none was found.

@@ -24,3 +24,7 @@ A dishonest node can overstate the heights, and the file must then be deleted.
 
 `a_wallet_that_was_told_saved_…` and `nor_does_a_client_that_was_told_saved_by_its_event_stream` in `product/bad_node.rs` failed before the fix. They check the header that the next node
 receives, which needs no race with a partition. `node/lagging.rs` shows what a node does with that header.
+
+## Checked independently
+
+The code was read, and no fault was found. The two tests check the header that the next node receives, and `node/lagging.rs` checks that a node which is behind it does not answer. Together they are as strict as a partition, and depend on no race.

@@ -20,3 +20,7 @@ The outbox is version 2. A request that version 1 kept is fetched from the node 
 ## Tests
 
 `a_wallet_that_was_used_on_another_network_can_withdraw_on_this_one` in `product/reruns.rs` failed before the fix.
+
+## Checked independently
+
+The code was read, and no fault was found. Every file that holds a request or a height is named for its network, and a request that comes from a node must carry this network's signature.

@@ -19,3 +19,7 @@ A node no longer starts under a hard limit below 4,096.
 ## Tests
 
 `the_operators_port_has_room_under_the_usual_limit_on_file_descriptors` and `a_node_that_cannot_have_enough_file_descriptors_says_so_and_does_not_start`, in `crates/larkspur/tests/node/starved.rs`.
+
+## Checked independently
+
+The ports' limits and the systemd unit's limit of 8,192 were read against the 4,096, and no fault was found.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `a_node_that_says_it_can_produce_for_a_key_can_however_often_that_key_was_replaced` in `crates/chain/tests/chain/elections.rs`.
+
+## Checked independently
+
+Both callers of `can_produce_for` were read, and no fault was found. A node that holds no usable key at all still makes no block.

@@ -20,3 +20,7 @@ The API has one more optional parameter. Some node that has the chain must still
 ## Tests
 
 `the_words_and_a_producers_node_are_enough_to_reclaim_…` in `product/deposits.rs` failed before the fix. It restarts the producer's node after the devices have gone.
+
+## Checked independently
+
+The code was read, and no fault was found. A node that is behind or lies can only hide addresses, since the wallet derives each one and asks Basalt for the payment.

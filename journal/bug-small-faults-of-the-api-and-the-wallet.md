@@ -37,3 +37,7 @@ Monitoring that calls the operator's port by name needs that name in `operator.h
 4. `a_web_page_that_points_its_domain_…` in `product/operator_port.rs`.
 5. `a_reference_of_null_is_no_reference` in `api/src/schema.rs`.
 6. `a_refusal_says_how_far_the_node_is_…` in `product/http.rs`.
+
+## Checked independently
+
+The checks of the memo, the reclaim's fee rate and `Host` were read, and no fault was found.
