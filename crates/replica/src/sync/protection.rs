@@ -2,8 +2,9 @@
 //!
 //! A miner can send a twin between any two batches. If that evicted the first, a node could never leave a fork that is longer than
 //! a batch. But each protected branch can cost one more block for every ticket, and peer identities are free. So the signers in office
-//! have one branch each, and all other peers queue for a few places. A peer keeps its place only while each batch extends the last,
-//! which none can do for ever, and newcomers join at the back. An honest peer therefore gets a place, and has it until it is done.
+//! have one branch each, and all other peers queue for a few places. A peer keeps its place only while each batch is full of unsealed
+//! blocks that follow the last, which none can do for ever, and newcomers join at the back. An honest peer therefore gets a place, and
+//! has it until it is done.
 
 use std::collections::VecDeque;
 
@@ -23,7 +24,7 @@ pub(super) struct Protection {
 }
 
 impl Protection {
-    /// Records a batch. It `goes_on` if it is full and extends that peer's last, or could not because the last was evicted.
+    /// Records a batch. A peer gets in line with one that `goes_on`, and loses a protected place with one that does not.
     pub(super) fn record_batch(&mut self, from: PeerId, goes_on: bool, now: Millis) {
         match self.queue.iter().position(|&(peer, _)| peer == from) {
             Some(place) if goes_on || place >= PLACES => self.queue[place].1 = now,
@@ -32,10 +33,14 @@ impl Protection {
         }
     }
 
-    /// The ends of the protected branches. Peers that have left or fallen silent lose their places first.
+    pub(super) fn remove(&mut self, peer: PeerId) {
+        self.queue.retain(|&(other, _)| other != peer);
+    }
+
+    /// The ends of the protected branches. Peers that have fallen silent lose their places first.
     pub(super) fn cursors(&mut self, cx: &Context, now: Millis) -> Vec<BlockId> {
         let timeout = DOWNLOAD_PLACE_TIMEOUT + DOWNLOAD_TURN.times(cx.peers.len() as u64);
-        self.queue.retain(|(peer, at)| cx.peers.contains_key(peer) && now.since(*at) <= timeout);
+        self.queue.retain(|(_, at)| now.since(*at) <= timeout);
         let placed =
             self.queue.iter().take(PLACES).filter_map(|(peer, _)| cx.peers.get(peer)?.download.cursor);
 
