@@ -21,7 +21,7 @@ The blocks of one ticket may leave at most four blocks' worth of requests, so a 
 
 The simulation's users now stop sending a withdrawal once they have seen it 12 deep, unless that host then loses its disk.
 
-No node can make the sealed chain record a withdrawal whose owner signed a rival, whose account is not funded there, or whose maximum fee stays too low, and none can keep a request through the loss of
+No node can make the sealed chain record a withdrawal whose owner signed a rival, whose account is not funded there, whose nonce follows that of a vote or an approval that has lapsed, or whose maximum fee stays too low, and none can keep a request through the loss of
 every disk that held it. A request that only a miner's own block held is left to the mempool alone if that miner has first used up the ticket's room. None of these is ever reported at depth 12: see
 [bug 9](bug-09-depth-12-on-both-sides.md).
 
@@ -33,3 +33,11 @@ A withdrawal that was thought lost can be paid much later, once its account is f
 ## Tests
 
 `losing_forks::` in `crates/chain/tests/chain/` has the four cases, a second reorg, and two floods by a miner. `losing_forks::` in `testing/sim/tests/network/` plays the restart and the long split on whole networks.
+
+## Checked independently
+
+We read the paging, the room of each ticket, and how a kept request meets a cancellation, a higher fee and a wallet's second run with the same reference, and found no way to lose or repeat a withdrawal there.
+
+**The miner's route is real, and is still open.** `it_survives_a_restart_although_its_block_was_a_miners_fifth_twin` shows it, and is expected to fail. A miner can sign any number of twins, each with other valid withdrawals, and a node cannot tell a stranger's
+from the miner's own. So a node that stored them all would have [bug 24](bug-24-forks-fill-the-disk.md) again, and one that dropped the oldest would lose a withdrawal in the first twin instead. A node could refuse to follow a fifth twin, but then the miner
+could show nodes different twins, and keep them from agreeing on a block to seal. We built none of these.
