@@ -24,3 +24,8 @@ that most need the new meaning are those that already read it.
 In `crates/larkspur/tests/product/wallet.rs`, `a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_returns` requires depth 11 under 24 blocks without a seal, and
 `in_an_emergency_a_withdrawal_is_shown_as_pending_though_it_is_not_saved` requires it of a provisional payment. Both fail without the fix.
 We also played the even split again on 41 processes, and each of the 2,138 withdrawals that was reported at depth 12 was paid under the number that it then had.
+
+## Checked independently
+
+We searched the node and its API types for another route or event that gives a request's depth, and found none that bypasses the one function. The first test above used to wait for a `depth` over 24, which was the bug.
+It now waits for the same number of blocks, and both tests assert all that they did before.

@@ -25,3 +25,8 @@ After more than eight deep twins, only the nodes that are bound to a block still
 
 `a_miners_forks_take_room_in_proportion_to_its_tickets_however_it_combines_them` and `a_held_block_outlasts_any_number_of_twins_that_were_deep_and_no_other_does`, in `crates/chain/tests/chain/forks.rs`.
 In the simulation's `locks.rs`, two tests set a dozen deep twins against a restarted device's lock and against a pending emergency payout. Both fail if nothing is held.
+
+## Checked independently
+
+We read the eviction rule against every route by which a peer's block enters the chain, and against restarts, and found no way past the bound and no block of a lock, a pledge or a payout that a twin can evict. We wrote no new test.
+A block that is only [endorsed](../crates/chain/src/chain/endorsed.rs), by a replaced polka or by another node's undone payout, is not held. No signer on this node is bound to it, and the nodes that settled it go on offering it.

@@ -22,9 +22,14 @@ within seconds. We did not build that.
 
 ## Cost
 
-A running node whose clock is corrected forwards by over 10 s lags the tip for about twelve blocks, unless it is restarted. If every clock is corrected at once, blocks come twice as fast until the nodes have caught up.
+A running node whose clock is corrected forwards by over 10 s lags the tip for about twelve blocks, unless it is restarted. If nothing can be sealed without it, it lags for as long as seals had been stopped, so restart it. If every clock is corrected at once, blocks come twice as fast until the nodes have caught up.
 A node whose clock is wrongly put far back shows its unsealed requests as `submitted` until the clock is right.
 
 ## Tests
 
 `clocks::` in `testing/sim/tests/network/`. The open case is `the_chain_goes_on_after_every_signer_was_started_with_its_clock_ahead`, which is expected to fail.
+
+## Checked independently
+
+The fault scenario `skewed-clocks` passed on real processes, in its one run. We added `seals_resume_after_the_slow_clocks_of_half_the_devices_are_put_right`, in which no newer seal can vouch for the corrected time, and it passed as the code stood.
+`Chain::endorse` goes by the wall clock and not by the believed time. We left that: it needs a polka or a payout, which signers who doubt their clocks never make for a block from the future.
