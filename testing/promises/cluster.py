@@ -269,6 +269,8 @@ class Cluster:
             log = (each.dir / "log").read_text(errors="replace") if each.born else ""
             self.note("no_crash", "panicked" not in log, f"{each.name}'s log has a panic")
             self.note("no_secrets", not any(secret in log for secret in secrets), f"{each.name}'s log has a secret key")
+            for epoch, millis in re.findall(r"derived an address epoch=(\d+) .*took_ms=(\d+)", log):
+                self.log("derived", epoch=int(epoch), seconds=int(millis) / 1000)
         with self.lock:
             self.record.close()
         for pattern in ("*/data", "*/snapshot", "basalt-data", "stalled-basalt", "addresses"):

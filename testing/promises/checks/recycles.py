@@ -50,24 +50,30 @@ def every_boundary(record):
     An epoch may have no set at all only if its election was void and an outage had kept the handover before it from being buried.
     """
     for epoch in range(1, max(record.scripts)):
-        script, kind = record.scripts.get(epoch), "void" if epoch in record.elections.void else "valid"
+        script = record.scripts.get(epoch)
         if script in record.vault.held:
             yield True, ""
         elif script:
             chances = _chances(record, epoch)
-            yield (
-                script in record.vault.named and not chances,
-                f"the baton skipped epoch {epoch}, whose election was {kind}, though Basalt mined {chances} undisturbed",
-            )
+            skipped = f"the baton skipped {_describe(record, epoch)}; Basalt mined {chances} undisturbed"
+            yield script in record.vault.named and not chances, skipped
         else:
-            start, end = (
-                record.time_of(record.blocks[index])
-                for index in ((epoch - 1) * record.params.epoch_blocks, epoch * record.params.epoch_blocks - 1)
-            )
-            delayed = any(since <= end and start <= till for since, till in _outages(record) if since < till)
-            renews = record.genesis["version"] >= 2
-            excused = renews and delayed and epoch not in record.elections.sets
-            yield excused, f"no set took office for epoch {epoch}, whose election was {kind} and closed {record.when(end)}"
+            renews_nobody = record.genesis["version"] >= 2 and epoch not in record.elections.sets
+            yield renews_nobody and _had_outage(record, epoch), f"no set took office for {_describe(record, epoch)}"
+
+
+def _had_outage(record, epoch):
+    length = record.params.epoch_blocks
+    start, end = (record.time_of(record.blocks[index]) for index in ((epoch - 1) * length, epoch * length - 1))
+    return any(since <= end and start <= till for since, till in _outages(record) if since < till)
+
+
+def _describe(record, epoch):
+    """The time for deriving excuses nothing. It lets the reader see when the machine was too slow for epochs so short."""
+    kind = "void" if epoch in record.elections.void else "valid"
+    closed = record.when(record.time_of(record.elections.closers[epoch - 1]))
+    seconds = max((each.seconds for each in record.lines["derived"] if each.epoch == epoch), default=0)
+    return f"epoch {epoch}, whose {kind} election closed {closed}, and whose address took up to {seconds:.0f} s to derive"
 
 
 def void_elections(record):
