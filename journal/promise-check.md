@@ -9,6 +9,23 @@
 |---|---|---|---|---|
 | c5b4744 | 11 | All 15 of the first version | 72,984 | 1, 7, 10, 15, 16, 18, 31, 33, 34, 40 and 58. Of the others 48 held, and 7 were not exercised. |
 | 02ccfeb | 3701 | All 15 of the first version | 34,873 | 15, 16, 31, 33 and 34 by bug 3, 7 by bug 52, and 58 by bug 43, none of which was fixed yet. Of the others 52 held, and 7 were not exercised. |
+| 02ccfeb | 3702 | None. The harness failed at its start, on a mistake in its firewall rule. | | |
+| 02ccfeb | 3702 | `flood`, `basalt_behind`, `silent_cuts`, `power_cut`, `hostile_minority`, `fee_spike` | 23,810 | 15 by bug 27, which was not fixed yet, and 7 by a starved machine. |
+| 1a2e675 | 3704 | It was stopped in its fourth act, to make room for a newer commit, and was not judged. | | |
+| 9c6e183 | 3705 | `amnesia`, `empty_disks`, `old_disks`, `power_cut`, `silent_cuts`, `basalt_behind`, `mass_amnesia`, `blackout`, `churn`, `emergency` | 35,650 | 60. Of the others 51 held, 2 held in part, and 12 were not exercised. |
+| c883dc4 | 3706 | `deep_reorg`, `void_election`, `even_split`, `hostile_minority`, `refusing_signers`, `reclaim`, `emergency`, `hashrate_quits` | 37,968 | 7, by a wait in the recovery. Of the others 52 held, 3 held in part, and 10 were not exercised. |
+
+With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
+
+## What broke
+
+**Promise 60, in `power_cut`.** After every device was killed, 11 came back with their disks, and waited for the other four. They went on, and paid, once five operators had followed the runbook. That wait is the price of the fixes for bugs 2 and 3,
+and is among the [known issues](../README.md#known-issues). The frozen promise says that 11 devices are enough, so every run with that act reports it as broken.
+
+**Promise 7, with seed 3702.** The set of epoch 1 never took office. The machine had a load of over 140, and that set's address took 24 s to derive, which is a whole epoch here. The judge does not excuse that, but its complaint now gives that time.
+
+**Promise 7, with seed 3706.** The baton skipped epoch 2. A handover had overtaken the operators' top-up, so payouts waited until its sweep had six confirmations, as the runbook says. Basalt happened to need 58 s for those blocks, which is over two epochs here, and would be
+an hour of a day's epoch at full length. The judge is unchanged, and `deep_reorg` now mines those blocks at once.
 
 ## Changes to the judge
 

@@ -79,6 +79,8 @@ def deep_reorg(stage):
     cluster.log("halted")
     bury(stage)
     recover(stage)
+    # If a handover overtook the top-up, payouts wait until its sweep is buried. That must not take a whole epoch, as it never would at full length.
+    bury(stage)
 
 
 def bury(stage):
