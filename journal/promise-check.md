@@ -14,8 +14,10 @@
 | 1a2e675 | 3704 | It was stopped in its fourth act, to make room for a newer commit, and was not judged. | | |
 | 9c6e183 | 3705 | `amnesia`, `empty_disks`, `old_disks`, `power_cut`, `silent_cuts`, `basalt_behind`, `mass_amnesia`, `blackout`, `churn`, `emergency` | 35,650 | 60. Of the others 51 held, 2 held in part, and 12 were not exercised. |
 | c883dc4 | 3706 | `deep_reorg`, `void_election`, `even_split`, `hostile_minority`, `refusing_signers`, `reclaim`, `emergency`, `hashrate_quits` | 37,968 | 7, by a wait in the recovery. Of the others 52 held, 3 held in part, and 10 were not exercised. |
+| a100d79 | 3707 | `outage`, `replace_device`, `churn`, `empty_disks`, `amnesia`, `uneven_split`, `no_quorum`, `deep_reorg`, `flood`, `emergency`, `hostile_devices` | 31,716 | 7, by the same wait. Of the others 54 held, 2 held in part, and 9 were not exercised. |
+| a100d79 | 3707 | `deep_reorg` alone, after the change to it that is described below | 4,261 | None. 48 held, 2 held in part, and 16 were not exercised. |
 
-With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
+None of these runs exercised promise 50, which needs a whole run with an even seed. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
 
 ## What broke
 
@@ -24,7 +26,7 @@ and is among the [known issues](../README.md#known-issues). The frozen promise s
 
 **Promise 7, with seed 3702.** The set of epoch 1 never took office. The machine had a load of over 140, and that set's address took 24 s to derive, which is a whole epoch here. The judge does not excuse that, but its complaint now gives that time.
 
-**Promise 7, with seed 3706.** The baton skipped epoch 2. A handover had overtaken the operators' top-up, so payouts waited until its sweep had six confirmations, as the runbook says. Basalt happened to need 58 s for those blocks, which is over two epochs here, and would be
+**Promise 7, with seeds 3706 and 3707.** The baton skipped one set. A handover had overtaken the operators' top-up, so payouts waited until its sweep had six confirmations, as the runbook says. With seed 3706 Basalt needed 58 s for those blocks, which is over two epochs here, and would be
 an hour of a day's epoch at full length. The judge is unchanged, and `deep_reorg` now mines those blocks at once.
 
 ## Changes to the judge
