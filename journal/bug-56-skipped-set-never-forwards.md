@@ -26,3 +26,11 @@ forwarding of an older set no sooner than `good_for_seconds` said. The terms of 
 
 `an_address_that_a_node_gave_out_is_forwarded_although_a_reorg_makes_the_baton_skip_its_set` in `crates/cosign/tests/custody/forwarding.rs` failed before the fix, and the test after it covers the limit.
 The simulation's depositors choose among the sets that forward, so they now pay skipped ones too.
+
+## Checked independently
+
+The books took a skipped set's connector for a fee output, and charged it to the daily limit, against which no signer had checked it. They now treat it like any other connector.
+`a_skipped_sets_connector_is_not_taken_for_a_fee_output` failed before that.
+
+By reading, `connector_for` cannot revive a set that is safe to forget. A set loses its connector only to seven newer ones, and is then no longer among the newest seven. While a skipped set is among them,
+an older set still has its connector, and no later set is safe to forget. The audit, the oracle and the Python checker know a connector by its amount and its payout, and none asks that its set held the baton.
