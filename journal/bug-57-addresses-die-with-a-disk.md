@@ -27,3 +27,11 @@ A deposit address takes a round trip and a sync at a peer. Each node may store 1
 `a_payment_to_an_address_that_is_still_good_is_forwarded_after_its_node_has_moved_to_a_new_machine` in `crates/larkspur/tests/product/deposit_answers.rs` failed before the fix.
 `an_address_outlasts_the_loss_of_every_disk_in_turn` runs in the simulation, and `a_peer_cannot_make_a_node_watch_an_address_under_the_wrong_account` in `cosign`.
 Tests that needed a payment that no node knows now derive its address themselves.
+
+## Checked independently
+
+Any stranger could answer that it had stored an address. After filling the honest peers' lists, it could have a client told `"copied": true` of an address on one disk. A node that has a device or a listed
+neighbour among its peers now takes only their word. `a_strangers_word_that_it_has_stored_an_address_does_not_count_where_a_device_can_be_asked` in `replica` failed before that.
+
+By reading, messages, memory and disk are bounded, and each derivation and sync is charged to its sender. But the rate limit lets one peer fill a list in about two minutes, and the list then spreads. That stays open,
+as `a_node_copies_an_address_although_a_stranger_has_sent_it_500_000` shows. A share for each peer would not help, because peer ids are free, and an exchange's node has no key that sets it apart from a stranger's.

@@ -11,6 +11,7 @@ use primitives::{Millis, Now};
 
 use crate::PeerId;
 use crate::context::Context;
+use crate::peers::Peer;
 use crate::timeouts::{ADDRESS_BATCH_INTERVAL, ADDRESS_BATCH_TIMEOUT};
 use crate::wire::{Addresses, Direct, MAX_ADDRESSES};
 
@@ -24,7 +25,7 @@ const SYNC_COST: usize = 20;
 pub enum Copies {
     /// None has answered.
     Awaited,
-    /// Those that have answered have no room.
+    /// Those that have answered have no room, or are strangers while others could answer.
     Refused,
     /// One has it on its disk.
     Stored,
@@ -66,6 +67,7 @@ impl AddressRelay {
     }
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, message: Addresses, now: Now) {
+        let knows_a_peer = cx.peers.values().any(is_known);
         let Some(peer) = cx.peers.get_mut(&from) else { return };
         match message {
             // Addresses must never use up a peer's room for votes. Only one that a client awaits goes ahead of requests.
@@ -85,7 +87,8 @@ impl AddressRelay {
             }
             Addresses::Answer { number, is_stored } => {
                 if let Some((_, copies)) = self.awaited.iter_mut().find(|it| it.0 == number) {
-                    *copies = (*copies).max(if is_stored { Copies::Stored } else { Copies::Refused });
+                    let counts = is_stored && (is_known(peer) || !knows_a_peer);
+                    *copies = (*copies).max(if counts { Copies::Stored } else { Copies::Refused });
                 }
                 // A batch that was refused is sent again after its timeout, since room may have come free.
                 if let Some((_, after)) = peer.addresses.sent.take_if(|it| it.0 == number && is_stored) {
@@ -116,4 +119,9 @@ impl AddressRelay {
             };
         }
     }
+}
+
+/// Anyone can connect and say that it has stored an address. A node takes a stranger's word only if it has no better.
+fn is_known(peer: &Peer) -> bool {
+    peer.device.is_some() || peer.is_neighbour
 }
