@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Transaction, TxOut, Txid, Witness};
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
+use vault::DepositAddress;
 
 /// The confirmation target of [`MempoolSnapshot::urgent_rate`], in blocks.
 pub const URGENT_TARGET: u16 = 1;
@@ -38,6 +39,8 @@ pub enum Request {
     Outputs(Vec<OutPoint>),
     /// The witnesses of the block at this height on the best chain (`getblockhash`, `getblock`).
     Witnesses(BasaltHeight),
+    /// A block that a reorg has undone (`getblock`).
+    StaleBlock(bitcoin::BlockHash),
     /// Submit a signed transaction (`sendrawtransaction`). One that Basalt already has counts as accepted.
     Broadcast(Arc<Transaction>),
 }
@@ -53,6 +56,8 @@ pub enum Reply {
     Outputs(Vec<Utxo>),
     /// `None` if Basalt could not be reached, or has no such block.
     Witnesses(Option<Witnesses>),
+    /// The same.
+    StaleBlock(Option<Arc<BasaltBlock>>),
     /// Whether the transaction is in the mempool now.
     Broadcast {
         /// The transaction.
@@ -111,6 +116,8 @@ pub struct BasaltTx {
     pub time_locked: bool,
     /// The witness of its first input if it has a lock time, which a [`Settlement`](crate::Settlement) needs. Otherwise it is empty.
     pub first_witness: Witness,
+    /// Whether some input has waited as long as a reclaim must. Only its [witness](Witnesses) can show that it is one.
+    pub may_reclaim: bool,
     /// The coins that it spends.
     pub inputs: Vec<OutPoint>,
     /// The coins that it makes.
@@ -125,6 +132,7 @@ impl From<&Transaction> for BasaltTx {
             txid: tx.compute_txid(),
             time_locked,
             first_witness: first_input.map(|input| input.witness.clone()).unwrap_or_default(),
+            may_reclaim: tx.input.iter().any(DepositAddress::may_reclaim),
             inputs: tx.input.iter().map(|input| input.previous_output).collect(),
             outputs: tx.output.clone(),
         }
@@ -136,14 +144,18 @@ impl From<&Transaction> for BasaltTx {
 pub struct Witnesses {
     /// The block's hash.
     pub block: bitcoin::BlockHash,
-    /// The witness of each input, by the output that it spends.
-    pub of_inputs: BTreeMap<OutPoint, Witness>,
+    /// The transaction and the witness of each input that may be a reclaim, by the output that it spends.
+    pub of_inputs: BTreeMap<OutPoint, (Txid, Witness)>,
 }
 
 impl From<&bitcoin::Block> for Witnesses {
     fn from(block: &bitcoin::Block) -> Self {
-        let inputs = block.txdata.iter().flat_map(|tx| &tx.input);
-        let of_inputs = inputs.map(|input| (input.previous_output, input.witness.clone())).collect();
+        let mut of_inputs = BTreeMap::new();
+        for tx in &block.txdata {
+            let txid = tx.compute_txid();
+            let inputs = tx.input.iter().filter(|input| DepositAddress::may_reclaim(input));
+            of_inputs.extend(inputs.map(|input| (input.previous_output, (txid, input.witness.clone()))));
+        }
         Self { block: block.block_hash(), of_inputs }
     }
 }

@@ -12,7 +12,8 @@
 use bitcoin::hashes::Hash;
 use bitcoin::key::{TapTweak, XOnlyPublicKey};
 use bitcoin::opcodes::all::{OP_CHECKSIG, OP_CSV, OP_DROP};
-use bitcoin::taproot::TAPROOT_LEAF_TAPSCRIPT;
+use bitcoin::relative::LockTime;
+use bitcoin::taproot::{TAPROOT_LEAF_MASK, TAPROOT_LEAF_TAPSCRIPT};
 use bitcoin::transaction::Version;
 use bitcoin::{
     OutPoint, Script, ScriptBuf, Sequence, TapNodeHash, TapTweakHash, Transaction, TxIn, TxOut, Witness,
@@ -97,9 +98,27 @@ impl DepositAddress {
         tx
     }
 
-    /// Whether a valid `witness` for one of `account`'s addresses with this limit spends it by the account's own leaf.
-    pub fn is_reclaim(witness: &Witness, account: Key, max_fee: Sats) -> bool {
-        witness.taproot_leaf_script().is_some_and(|leaf| *leaf.script == *reclaim_script(account, max_fee))
+    /// Whether `input` has the relative lock time that a reclaim needs. It reads no witness.
+    pub fn may_reclaim(input: &TxIn) -> bool {
+        let lock = input.sequence.to_relative_lock_time();
+        lock.is_some_and(|lock| LockTime::from_height(RECLAIM_AFTER_BLOCKS).is_implied_by(lock))
+    }
+
+    /// If a valid `witness` is a reclaim's, the account that made it and the script of the vault to which its address belongs.
+    pub fn reclaimed_by(witness: &Witness) -> Option<(Key, ScriptBuf)> {
+        let script = witness.taproot_leaf_script()?.script;
+        let max_fee = Sats(u64::from_le_bytes(*script.as_bytes().get(1..)?.first_chunk()?));
+        let account = Key(*script.as_bytes().split_last()?.1.last_chunk()?);
+        let (control_byte, path) = witness.taproot_control_block()?.split_first()?;
+        let (internal_key, vault_root) = path.split_at_checked(32)?;
+        if *script != *reclaim_script(account, max_fee)
+            || control_byte & TAPROOT_LEAF_MASK != TAPROOT_LEAF_TAPSCRIPT
+        {
+            return None;
+        }
+        let (point, root) =
+            (XOnlyPublicKey::from_slice(internal_key).ok()?, TapNodeHash::from_slice(vault_root).ok()?);
+        Some((account, ScriptBuf::new_p2tr(&SECP, point, Some(root))))
     }
 
     /// Turns a witness for one of the vault's leaves into the witness for the same leaf here.

@@ -47,6 +47,11 @@ impl Chain {
         advances::undone_credits(&*self.store, txid)
     }
 
+    /// The same for every transaction.
+    pub fn all_undone_credits(&self) -> impl Iterator<Item = Credit> {
+        advances::all_undone_credits(&*self.store).into_iter().map(|it| it.credit)
+    }
+
     /// The part of a sealed credit that has repaid an advance, and so added nothing to a balance.
     pub fn repaid_by(&self, credit: &Credit) -> Sats {
         advances::repaid_by(&*self.store, credit)

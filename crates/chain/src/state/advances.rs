@@ -68,6 +68,10 @@ pub(crate) fn undone_credits(store: &dyn Store, txid: Txid) -> Vec<UndoneCredit>
     if rows(1).is_empty() { Vec::new() } else { rows(MOST_ROWS) }
 }
 
+pub(crate) fn all_undone_credits(store: &dyn Store) -> Vec<UndoneCredit> {
+    UNDONE.scan(store, &Default::default(), usize::MAX)
+}
+
 pub(crate) fn repaid_by(store: &dyn Store, credit: &Credit) -> Sats {
     REPAID.get(store, &credit.digest().0).unwrap_or_default()
 }

@@ -9,4 +9,5 @@ pub(crate) mod records;
 pub(crate) mod spenders;
 pub(crate) mod tracker;
 mod unchecked;
+pub(crate) mod undone;
 pub(crate) mod watchlist;

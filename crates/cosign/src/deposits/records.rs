@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Credit;
 use primitives::{BasaltHeight, Key, Sats, codec};
 use store::{SharedStore, Table};
 
@@ -107,6 +108,13 @@ pub(crate) struct Arrival {
     pub(crate) mined: Source,
 }
 
+impl Arrival {
+    fn key(&self) -> ArrivalKey {
+        let account = self.account.map_or([0; 32], |it| it.0);
+        (output_key(self.deposit), (account, self.output.txid.to_byte_array()))
+    }
+}
+
 /// Why a payment to the vault credits nobody, and joins the reserve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Uncredited {
@@ -154,27 +162,55 @@ impl Records {
 
     /// Records what `block` has brought to the vault, and returns the depositors' transactions.
     pub(super) fn add_arrivals(&self, mined: Source, block: &BasaltBlock, entries: &Entries) -> Vec<Txid> {
-        for credit in &entries.credits {
-            CREDIT_NUMBERS.put(&*self.store, &(output_key(credit.deposit), credit.account.0), &credit.number);
-        }
+        entries.credits.iter().for_each(|credit| self.add_credit_number(credit));
         let mut txids = Vec::new();
         for coins in entries.deposits.chunk_by(|a, b| a.outpoint.txid == b.outpoint.txid) {
             let tx = block.transactions.iter().find(|tx| tx.txid == coins[0].outpoint.txid);
             let arrivals = match tx.filter(|tx| entries.forwards.contains(&tx.txid)) {
-                Some(forward) => coins.iter().flat_map(|coin| forwarded(coin, forward, mined)).collect(),
+                Some(forward) => {
+                    let credited = coins.iter().filter(|coin| !coin.claims.is_empty());
+                    credited.flat_map(|coin| forwarded(coin.outpoint, forward, mined)).collect()
+                }
                 None => paid_directly(coins, tx, mined),
             };
             for arrival in arrivals {
-                let Arrival { deposit, output, account, .. } = arrival;
-                let rest = (account.map_or([0; 32], |it| it.0), output.txid.to_byte_array());
-                ARRIVALS.put(&*self.store, &(output_key(deposit), rest), &arrival);
-                if let Some(account) = account {
-                    self.add_to_account(account, mined.height, deposit);
-                }
-                txids.push(deposit.txid);
+                self.add_arrival(&arrival);
+                txids.push(arrival.deposit.txid);
             }
         }
         txids
+    }
+
+    /// Records the deposits of an undone `credit` from its transaction, which was `mined` in a stale block.
+    pub(super) fn add_undone(&self, credit: &Credit, tx: &BasaltTx, mined: Source) {
+        let (output, account) = (credit.deposit, Some(credit.account));
+        let paid = chain::memo_amounts(&tx.outputs).get(&credit.account).copied();
+        // Only a forward is credited all that its memo names. A depositor's own transaction pays the deposit fee.
+        let arrivals = if paid == Some(credit.amount) {
+            forwarded(output, tx, mined)
+        } else {
+            let (credited, ahead) = (Ok(credit.amount), Sats::ZERO);
+            vec![Arrival { deposit: output, output, account, paid, credited, ahead, mined }]
+        };
+        // A row that is here already is from a block that has held the same transaction since.
+        let is_new = |it: &&Arrival| it.account == account && ARRIVALS.get(&*self.store, &it.key()).is_none();
+        arrivals.iter().filter(is_new).for_each(|arrival| self.add_arrival(arrival));
+    }
+
+    fn add_arrival(&self, arrival: &Arrival) {
+        ARRIVALS.put(&*self.store, &arrival.key(), arrival);
+        if let Some(account) = arrival.account {
+            self.add_to_account(account, arrival.mined.height, arrival.deposit);
+        }
+    }
+
+    pub(super) fn add_credit_number(&self, credit: &Credit) {
+        CREDIT_NUMBERS.put(&*self.store, &(output_key(credit.deposit), credit.account.0), &credit.number);
+    }
+
+    /// Whether the deposits of `credit` are recorded, on any branch.
+    pub(super) fn has_read(&self, credit: &Credit) -> bool {
+        self.credit_number(credit.deposit, credit.account).is_some()
     }
 
     pub(crate) fn add_to_account(&self, account: Key, height: BasaltHeight, outpoint: OutPoint) {
@@ -249,23 +285,14 @@ fn scan_while<T>(scan: impl Fn(usize) -> Vec<T>, belongs: impl Fn(&T) -> bool) -
 }
 
 /// A forward's memo has one entry for each input after the connector.
-fn forwarded(coin: &Coin, forward: &BasaltTx, mined: Source) -> Vec<Arrival> {
+fn forwarded(output: OutPoint, forward: &BasaltTx, mined: Source) -> Vec<Arrival> {
     let mut totals = BTreeMap::<Key, Sats>::new();
     let arrival = |(&deposit, (account, amount))| {
         let total = totals.entry(account).or_default();
         let ahead = std::mem::replace(total, *total + amount);
-        Arrival {
-            deposit,
-            output: coin.outpoint,
-            account: Some(account),
-            paid: None,
-            credited: Ok(amount),
-            ahead,
-            mined,
-        }
+        Arrival { deposit, output, account: Some(account), paid: None, credited: Ok(amount), ahead, mined }
     };
-    let entries = chain::memo_entries(&forward.outputs).filter(|_| !coin.claims.is_empty());
-    forward.inputs.iter().skip(1).zip(entries).map(arrival).collect()
+    forward.inputs.iter().skip(1).zip(chain::memo_entries(&forward.outputs)).map(arrival).collect()
 }
 
 /// `coins` are all that `tx` pays to the vault. It is absent if it was mined before the baton named their address.

@@ -1,27 +1,43 @@
-//! Who has spent a payment that was not forwarded: its owner, or the signers of its address.
+//! Which payments their owners have taken back. Any other spend that is not a forward is a theft.
 //!
-//! Only the witness shows that, and blocks are read without their witnesses. So a block that may hold a reclaim is fetched again, whole.
+//! Only the witness shows a reclaim, and blocks are read without their witnesses. So a block that may hold one is fetched again, whole.
+//! The witness names the account and the vault, so a node finds every reclaim, even if it never watched the address.
 
 use std::collections::BTreeMap;
 
-use bitcoin::hashes::Hash;
-use primitives::Millis;
+use bitcoin::{OutPoint, Txid};
+use borsh::{BorshDeserialize, BorshSerialize};
+use primitives::{BasaltHeight, Key, Millis, codec};
 use store::{SharedStore, Table};
-use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
+use vault::DepositAddress;
 
-use super::records::{OutputKey, Payment, Source, Spending, output_key};
+use super::records::{OutputKey, Records, Source, Spending, output_key};
 use crate::basalt::{Request, Witnesses};
+use crate::books::coins::Address;
 use crate::timeouts;
 use crate::timer::Timer;
 
-/// The payments whose spender's witness has yet to be read.
-const UNREAD: Table<OutputKey, Payment> = Table::new("deposits/unread-spends");
-/// Whether it was a reclaim, by the payment and the transaction that spent it.
-const RECLAIMS: Table<(OutputKey, [u8; 32]), bool> = Table::new("deposits/reclaims");
+/// The blocks whose witnesses have yet to be read, by height.
+const UNREAD: Table<u64, Source> = Table::new("deposits/unread-spends");
+const RECLAIMS: Table<OutputKey, Reclaim> = Table::new("deposits/reclaims");
+
+/// More than the outputs of a standard transaction.
+const MOST_ROWS: usize = 4_096;
+
+/// A spend by the account's leaf of a deposit address. It counts only while its block is on the best chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reclaim {
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(crate) deposit: OutPoint,
+    pub(crate) account: Key,
+    /// The vault that the address was derived from. It may be another network's.
+    pub(crate) vault: Address,
+    pub(crate) spent: Spending,
+}
 
 pub(crate) struct Spenders {
     store: SharedStore,
-    unread: BTreeMap<OutputKey, Payment>,
+    unread: BTreeMap<BasaltHeight, Source>,
     /// The block that Basalt has been asked for.
     asked: Option<Source>,
     retry: Timer,
@@ -29,59 +45,73 @@ pub(crate) struct Spenders {
 
 impl Spenders {
     pub(super) fn open(store: SharedStore) -> Self {
-        let unread = UNREAD.scan(&*store, &Default::default(), usize::MAX);
-        let unread = unread.into_iter().map(|it| (key_of(&it), it)).collect();
+        let unread = UNREAD.scan(&*store, &0, usize::MAX).into_iter().map(|it| (it.height, it)).collect();
         Self { store, unread, asked: None, retry: Timer::default() }
     }
 
-    /// Whether `spending` is the owner's reclaim. `None` until its witness has been read.
-    pub(crate) fn is_reclaim(&self, payment: &Payment, spending: Spending) -> Option<bool> {
-        if spending.mined.height < payment.mined.height.plus(RECLAIM_AFTER_BLOCKS.into()) {
-            return Some(false);
-        }
-        RECLAIMS.get(&*self.store, &(key_of(payment), spending.by.to_byte_array()))
+    pub(crate) fn reclaim(&self, deposit: OutPoint) -> Option<Reclaim> {
+        RECLAIMS.get(&*self.store, &output_key(deposit))
     }
 
-    /// Takes a payment that a block has just spent.
-    pub(super) fn add(&mut self, payment: Payment) {
-        if payment.spent.is_some_and(|spending| self.is_reclaim(&payment, spending).is_none()) {
-            UNREAD.put(&*self.store, &key_of(&payment), &payment);
-            self.unread.insert(key_of(&payment), payment);
-        }
+    /// The reclaims of one transaction's outputs.
+    pub(crate) fn reclaims(&self, txid: Txid) -> Vec<Reclaim> {
+        let rows = |limit| {
+            let rows = RECLAIMS.scan(&*self.store, &output_key(OutPoint::new(txid, 0)), limit).into_iter();
+            Vec::from_iter(rows.take_while(|row| row.deposit.txid == txid))
+        };
+        if rows(1).is_empty() { Vec::new() } else { rows(MOST_ROWS) }
     }
 
-    /// The next request, unless one is outstanding. A spend that a reorg has undone is dropped, and comes back if it is mined again.
+    /// Whether `spending` is the owner's reclaim. `None` until the witnesses of its block have been read.
+    pub(crate) fn is_reclaim(&self, deposit: OutPoint, spending: Spending) -> Option<bool> {
+        let is_reclaim = self.reclaim(deposit).is_some_and(|it| it.spent.by == spending.by);
+        (is_reclaim || !self.unread.contains_key(&spending.mined.height)).then_some(is_reclaim)
+    }
+
+    pub(crate) fn oldest_unread(&self) -> Option<BasaltHeight> {
+        self.unread.keys().next().copied()
+    }
+
+    /// Takes a block that may hold a reclaim.
+    pub(super) fn add(&mut self, block: Source) {
+        UNREAD.put(&*self.store, &block.height.0.into(), &block);
+        self.unread.insert(block.height, block);
+    }
+
+    /// The next request, unless one is outstanding. A block that a reorg has undone is dropped.
     pub(crate) fn ask(&mut self, now: Millis, is_on_best_chain: impl Fn(Source) -> bool) -> Option<Request> {
         while self.asked.is_none() && !self.retry.is_running(now) {
-            let first = self.unread.first_entry()?;
-            self.asked = first.get().spent.map(|it| it.mined).filter(|&it| is_on_best_chain(it));
-            match self.asked {
-                Some(block) => return Some(Request::Witnesses(block.height)),
-                None => UNREAD.remove(&*self.store, &first.remove_entry().0),
+            let block = *self.unread.values().next()?;
+            if is_on_best_chain(block) {
+                self.asked = Some(block);
+                return Some(Request::Witnesses(block.height));
             }
+            self.remove(block);
         }
         None
     }
 
     /// Takes Basalt's answer.
-    pub(crate) fn handle_witnesses(&mut self, witnesses: Option<Witnesses>, now: Millis) {
-        let asked = self.asked.take();
-        let Some(witnesses) = witnesses.filter(|it| asked.is_some_and(|asked| asked.block == it.block))
+    pub(crate) fn handle_witnesses(&mut self, witnesses: Option<Witnesses>, records: &Records, now: Millis) {
+        let asked = self.asked.take().filter(|asked| self.unread.get(&asked.height) == Some(asked));
+        let Some((mined, witnesses)) = asked.zip(witnesses).filter(|(asked, it)| asked.block == it.block)
         else {
             return self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
         };
-        let is_in_block = |_: &_, payment: &mut Payment| payment.spent.map(|it| it.mined) == asked;
-        for (key, Payment { announcement, spent, .. }) in self.unread.extract_if(.., is_in_block) {
-            let deposit = announcement.deposit;
-            if let Some((witness, spending)) = witnesses.of_inputs.get(&deposit.outpoint).zip(spent) {
-                let is_reclaim = DepositAddress::is_reclaim(witness, deposit.account, deposit.max_fee);
-                RECLAIMS.put(&*self.store, &(key, spending.by.to_byte_array()), &is_reclaim);
+        for (deposit, (by, witness)) in witnesses.of_inputs {
+            if let Some((account, vault)) = DepositAddress::reclaimed_by(&witness)
+                && let Some(vault) = Address::of(&vault)
+            {
+                let reclaim = Reclaim { deposit, account, vault, spent: Spending { by, mined } };
+                RECLAIMS.put(&*self.store, &output_key(deposit), &reclaim);
+                records.add_to_account(account, mined.height, deposit);
             }
-            UNREAD.remove(&*self.store, &key);
         }
+        self.remove(mined);
     }
-}
 
-fn key_of(payment: &Payment) -> OutputKey {
-    output_key(payment.announcement.deposit.outpoint)
+    fn remove(&mut self, block: Source) {
+        UNREAD.remove(&*self.store, &block.height.0.into());
+        self.unread.remove(&block.height);
+    }
 }

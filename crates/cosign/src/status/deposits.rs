@@ -13,6 +13,7 @@ use crate::books::ledger::Books;
 use crate::deposits::announcement::Announcement;
 use crate::deposits::pool::FORWARD_UNTIL_BLOCKS;
 use crate::deposits::records::{self, Arrival, Listed, Payment, Source, Uncredited};
+use crate::deposits::spenders::Reclaim;
 use crate::deposits::tracker::Tracker;
 
 /// One account's part of one output.
@@ -22,7 +23,7 @@ pub struct DepositStatus {
     pub outpoint: OutPoint,
     /// Whose it is, unless it is a payment to the vault that names nobody.
     pub account: Option<Key>,
-    /// What was paid. A node that saw only the forward does not know.
+    /// What was paid. A node that saw only the forward or the reclaim does not know.
     pub paid: Option<Sats>,
     /// The height at which it was paid, if this node knows.
     pub mined_at: Option<BasaltHeight>,
@@ -159,7 +160,13 @@ impl Reader<'_> {
             let arrival = Arrival { deposit, output: deposit, account, paid, credited, ahead, mined };
             rows.entry((deposit, account)).or_insert((None, vec![arrival]));
         }
-        rows.into_values().filter_map(|(payment, arrivals)| self.of_rows(payment, &arrivals)).collect()
+        for reclaim in self.tracker.spenders.reclaims(txid) {
+            rows.entry((reclaim.deposit, Some(reclaim.account))).or_default();
+        }
+        let status = |((outpoint, account), (payment, arrivals)): ((_, Option<Key>), (_, Vec<_>))| {
+            self.of_rows(payment, &arrivals).or_else(|| self.of_reclaim(outpoint, account?))
+        };
+        rows.into_iter().filter_map(status).collect()
     }
 
     /// It reads nothing about the other accounts that the same transaction pays.
@@ -167,6 +174,24 @@ impl Reader<'_> {
         let records = &self.tracker.records;
         let payment = records.payment(outpoint).filter(|it| it.announcement.deposit.account == account);
         self.of_rows(payment, &records.arrivals(outpoint, account))
+            .or_else(|| self.of_reclaim(outpoint, account))
+    }
+
+    /// A payment that this node knows only from its reclaim.
+    fn of_reclaim(&self, outpoint: OutPoint, account: Key) -> Option<DepositStatus> {
+        let Reclaim { spent, .. } = self.tracker.spenders.reclaim(outpoint).filter(|it| {
+            it.account == account && self.books.has_named(it.vault) && self.is_on_best_chain(it.spent.mined)
+        })?;
+        Some(DepositStatus {
+            outpoint,
+            account: Some(account),
+            paid: None,
+            mined_at: None,
+            changed_at: spent.mined.height,
+            repaid: Sats::ZERO,
+            announcement: None,
+            state: DepositState::Reclaimed { by: spent.by, height: spent.mined.height },
+        })
     }
 
     /// The deposits of `rows`. One has a row at each height that changed it, and `counts` says at which it is listed.
@@ -228,7 +253,8 @@ impl Reader<'_> {
         let reclaim_from = mined.height.plus(RECLAIM_AFTER_BLOCKS.into());
         let is_young = self.books.confirmations(mined.height) <= FORWARD_UNTIL_BLOCKS;
         let spent = spent.filter(|it| self.is_on_best_chain(it.mined));
-        let state = match spent.and_then(|it| Some((it, self.tracker.spenders.is_reclaim(payment, it)?))) {
+        let is_reclaim = |it| self.tracker.spenders.is_reclaim(announcement.deposit.outpoint, it);
+        let state = match spent.and_then(|it| Some((it, is_reclaim(it)?))) {
             Some((it, true)) => DepositState::Reclaimed { by: it.by, height: it.mined.height },
             Some((it, false)) => DepositState::Stolen { by: it.by, height: it.mined.height },
             None if is_young && forwards(self.chain, self.books, announcement.epoch) => {

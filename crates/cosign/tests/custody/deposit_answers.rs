@@ -1,16 +1,17 @@
 //! What a node says of a deposit that was stolen, reclaimed, or undone after it was saved.
 
-use bitcoin::TxOut;
+use bitcoin::{Sequence, TxOut, Txid};
 use chain::BURIED_DEPTH;
 use chain::testing::{account, producer};
-use cosign::{Deposit, DepositState, DepositStatus};
+use cosign::{Deposit, DepositState, DepositStatus, UndoneDeposits};
 use primitives::{Millis, Sats};
 use store::MemoryStore;
-use vault::RECLAIM_AFTER_BLOCKS;
+use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
 
 use crate::bench::{Bench, COIN, open_script};
-use crate::deposits::spend_as_old_signers;
+use crate::deposits::{sign_as_old_signers, spend_as_old_signers};
 use crate::forwarding::{LIMIT, mine, pay, reclaim, shop, state};
+use crate::recycling::finish;
 
 fn statuses(bench: &Bench, deposit: &Deposit) -> Vec<DepositStatus> {
     bench.nodes[&shop()].deposits(&bench.chain, deposit.outpoint.txid)
@@ -54,15 +55,23 @@ fn with_an_undone_forward() -> (Bench, [(Deposit, Sats); 2]) {
     (bench, saved)
 }
 
-#[test]
-fn a_theft_is_not_taken_for_a_reclaim_even_when_a_reclaim_is_possible() {
-    let (mut bench, deposit) = with_a_ripe_payment();
+/// The thieves give their input the lock time of a reclaim.
+fn steal(bench: &mut Bench, deposit: &Deposit) -> Txid {
     let loot = TxOut { value: Sats(300_000).into(), script_pubkey: open_script(0).to_p2wsh() };
-    let mut theft = spend_as_old_signers(&bench, &[deposit.outpoint], vec![loot]);
+    let mut theft = spend_as_old_signers(bench, &[deposit.outpoint], vec![loot]);
+    theft.input[0].sequence = Sequence::from_height(RECLAIM_AFTER_BLOCKS);
+    let mut theft = sign_as_old_signers(bench, theft);
     theft.input[0].witness = deposit.address(&bench.vault(0)).leaf_witness(&theft.input[0].witness);
     let txid = bench.ledger.submit(theft).unwrap();
     bench.mine(1);
     bench.run(Millis(10_000));
+    txid
+}
+
+#[test]
+fn a_theft_is_not_taken_for_a_reclaim_even_when_a_reclaim_is_possible() {
+    let (mut bench, deposit) = with_a_ripe_payment();
+    let txid = steal(&mut bench, &deposit);
     assert!(matches!(state(&bench, &deposit), DepositState::Stolen { by, .. } if by == txid));
 }
 
@@ -99,22 +108,108 @@ fn payments_that_share_a_credit_share_what_it_has_repaid() {
 
 /// Larkspur's credit names only the forward, which Basalt's best chain no longer holds.
 #[test]
-#[should_panic(expected = "it has forgotten the payment")]
 fn a_node_with_an_empty_disk_knows_a_saved_payment_whose_forward_a_deep_reorg_has_undone() {
-    let (mut bench, [(replaced, _), _]) = with_an_undone_forward();
+    let (mut bench, saved) = with_an_undone_forward();
+    mine(&mut bench, 4 + BURIED_DEPTH);
+    bench.save(&[]);
+    let said =
+        |bench: &Bench| saved.map(|(it, _)| statuses(bench, &it).pop().map(|it| (it.state, it.repaid)));
+    let before = said(&bench);
+
     wipe_the_shop(&mut bench);
-    assert!(!statuses(&bench, &replaced).is_empty(), "it has forgotten the payment");
+
+    assert!(!statuses(&bench, &saved[0].0).is_empty(), "it has forgotten the payment");
+    assert_eq!(said(&bench), before);
+    assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, account(1).key(), None, 10).0.len(), 2);
+    assert_eq!(bench.nodes[&shop()].undone_deposits(), UndoneDeposits::Known);
 }
 
-/// Without its witnesses, nothing in a block shows that the payment was to a deposit address.
+/// The credit names the block of the sweep, and the deposit lies in an earlier one.
 #[test]
-#[should_panic(expected = "it has forgotten the payment")]
+fn a_node_with_an_empty_disk_lists_an_undone_deposit_that_had_waited_for_a_sweep() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.hand_over();
+    finish(&mut bench);
+    let fork = bench.ledger.height();
+    let deposit = pay(&mut bench, 0, 1, 400_000, LIMIT);
+    let pending = bench.ledger.mempool().entries().find(|it| it.txid == deposit.outpoint.txid);
+    let rival = basalt::faucet::double_spend(&pending.unwrap().tx);
+    mine(&mut bench, 6 + BURIED_DEPTH);
+    bench.save(&[]);
+    bench.ledger.reorg(bench.ledger.height() - fork).unwrap();
+    bench.ledger.mine_privately([rival]);
+    bench.mine(1);
+    bench.save(&[]);
+    let before = state(&bench, &deposit);
+    assert!(matches!(before, DepositState::Kept { .. }), "{before:?}");
+
+    wipe_the_shop(&mut bench);
+
+    let (listed, _) = bench.nodes[&shop()].deposits_of(&bench.chain, deposit.account, None, 10);
+    assert_eq!(
+        Vec::from_iter(listed.into_iter().map(|it| (it.outpoint, it.state))),
+        [(deposit.outpoint, before)]
+    );
+}
+
+#[test]
+fn a_node_whose_basalt_server_lacks_an_undone_forward_knows_that_it_cannot_deny_a_deposit() {
+    let (mut bench, [(replaced, _), _]) = with_an_undone_forward();
+    assert_eq!(bench.nodes[&shop()].undone_deposits(), UndoneDeposits::Known);
+    bench.keeps_stale_blocks = false;
+
+    wipe_the_shop(&mut bench);
+
+    assert_eq!(statuses(&bench, &replaced), []);
+    assert_eq!(bench.nodes[&shop()].undone_deposits(), UndoneDeposits::Missing);
+}
+
+#[test]
 fn a_node_with_an_empty_disk_knows_a_payment_that_was_reclaimed() {
     let (mut bench, deposit) = with_a_ripe_payment();
-    bench.ledger.submit(reclaim(&bench, 0, 1, &deposit)).unwrap();
+    let by = bench.ledger.submit(reclaim(&bench, 0, 1, &deposit)).unwrap();
     bench.mine(BURIED_DEPTH);
     bench.run(Millis(10_000));
-    assert!(matches!(state(&bench, &deposit), DepositState::Reclaimed { .. }));
+    let before = state(&bench, &deposit);
+    assert!(matches!(before, DepositState::Reclaimed { by: it, .. } if it == by));
+
+    wipe_the_shop(&mut bench);
+
+    let after = statuses(&bench, &deposit);
+    assert!(!after.is_empty(), "it has forgotten the payment");
+    assert_eq!((&after[0].state, after[0].account), (&before, Some(deposit.account)));
+    assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, deposit.account, None, 10).0, after);
+    assert!(bench.nodes[&shop()].has_read_reclaims());
+
+    bench.ledger.reorg(BURIED_DEPTH).unwrap();
+    (0..=BURIED_DEPTH).for_each(|_| _ = bench.ledger.mine_privately([]));
+    bench.run(Millis(2_000));
+    assert_eq!(statuses(&bench, &deposit), []);
+}
+
+#[test]
+fn a_reclaim_from_another_networks_address_is_no_deposit() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let (owner, amount) = (account(1), Sats(400_000));
+    let foreign = DepositAddress::new(bench.vault(0).internal_key(), [7; 32], owner.key(), LIMIT).unwrap();
+    let outpoint = bench.send(&[foreign.output(amount)]);
+    (0..RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
+    let output = TxOut { value: Sats(300_000).into(), script_pubkey: open_script(0).to_p2wsh() };
+    bench.ledger.submit(foreign.reclaim(&owner, outpoint, amount, output)).unwrap();
+    bench.mine(BURIED_DEPTH);
+    bench.run(Millis(10_000));
+
+    assert!(bench.nodes[&shop()].has_read_reclaims());
+    assert_eq!(bench.nodes[&shop()].deposits(&bench.chain, outpoint.txid), []);
+}
+
+/// Neither chain names the payment's account, and no node passes on an address that is no longer forwarded.
+#[test]
+#[should_panic(expected = "it has forgotten the payment")]
+fn a_node_with_an_empty_disk_knows_a_payment_that_was_stolen() {
+    let (mut bench, deposit) = with_a_ripe_payment();
+    steal(&mut bench, &deposit);
+    assert!(matches!(state(&bench, &deposit), DepositState::Stolen { .. }));
     wipe_the_shop(&mut bench);
     assert!(!statuses(&bench, &deposit).is_empty(), "it has forgotten the payment");
 }

@@ -211,6 +211,9 @@ async fn a_saved_deposit_stays_saved_after_a_recovery_since_the_account_keeps_th
         Vec::from_iter(found.iter().map(|it| (it.state, it.amount))),
         [(DepositState::Saved, Some(balance))]
     );
+    let wiped = node.at(&network.url("producer-3"));
+    let listed = answer(async || wiped.deposits_page(alice, PageQuery::default()).await).await.unwrap();
+    assert_eq!(listed.items, found);
 }
 
 #[tokio::test]

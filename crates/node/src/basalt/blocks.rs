@@ -65,7 +65,7 @@ pub(super) async fn fetch(
 }
 
 /// Downloads a block from the peer-to-peer port, or else over REST, or else over the RPC.
-async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) -> Result<BasaltBlock, Error> {
+pub(super) async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) -> Result<BasaltBlock, Error> {
     if let Some(peer) = peer
         && let Some(block) = peer.block(hash).await
     {

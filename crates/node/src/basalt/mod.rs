@@ -76,6 +76,12 @@ impl Client {
                 let block = block.inspect_err(|error| debug!(%error, "could not read a block's witnesses"));
                 Reply::Witnesses(block.ok().map(|block| (&block).into()))
             }
+            Request::StaleBlock(hash) => {
+                // Core hides old stale blocks from its peers, but not from its clients.
+                let block = blocks::download(&self.rpc, None, hash).await;
+                let block = block.inspect_err(|error| debug!(%error, "could not read a stale block"));
+                Reply::StaleBlock(block.ok().map(Arc::new))
+            }
             Request::Broadcast(tx) => {
                 let outcome = self.broadcast(&tx).await.map_err(|error| error.to_string());
                 Reply::Broadcast { txid: tx.compute_txid(), outcome }

@@ -54,7 +54,7 @@ pub(super) async fn deposit_address(
     Ok(Json(address))
 }
 
-/// Returns false if the peers have no room. That is no error, or a stranger who filled their lists could stop all deposits.
+/// Returns false if the peers have no room, or only strangers have answered. That is no error, or a stranger who filled their lists could stop all deposits.
 async fn await_copy(app: &App, number: u64) -> Result<bool> {
     let give_up_at = Instant::now() + timeouts::ADDRESS_COPY;
     loop {
@@ -106,11 +106,7 @@ pub(super) async fn deposits(
 ) -> Result<Json<Vec<Deposit>>> {
     let deposits = find(&app, &quota, txid).await?;
     if deposits.is_empty() {
-        return Err(HttpError::advise(
-            ErrorCode::NotFound,
-            "this node knows no deposit in that transaction",
-            "Ask the node that gave out the address, or announce the transaction to this one with `larkspur wallet announce` or POST /v1/deposits.",
-        ));
+        return Err(app.read(|view| view.no_deposit()).await?);
     }
     with_pending_reclaims(&app, &quota, deposits).await.map(Json)
 }
