@@ -20,3 +20,7 @@ Those routes answer `not_ready` until the rewind is sealed, and no longer only u
 ## Tests
 
 `a_new_deposit_is_not_called_saved_while_the_rewind_of_an_undone_credit_awaits_its_seal` in `crates/larkspur/tests/product/deposit_answers.rs` runs real processes. It failed before the fix.
+
+## Checked independently
+
+Every route and the stream get their deposits through the one guarded function, and both `saved` and `credited` compare numbers only in a log that Basalt bears out. This was checked by reading, and the test was run again.

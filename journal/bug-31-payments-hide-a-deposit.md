@@ -26,3 +26,7 @@ and each output that is not final counts against the memory that the node's clie
 
 In `crates/larkspur/tests/product/deposit_answers.rs`, the three tests with `a_thousand` in their names that follow a stream or run the wallet failed before the fix.
 `a_list_and_a_new_stream_reach_a_deposit_that_a_thousand_payments_came_after` and `a_reclaim_that_leaves_a_payment_behind_says_so_and_fails` were added with it.
+
+## Checked independently
+
+Reading the paging, the stream's rounds and the wallet found no way to skip or hide an entry, and the tests were run again. The changed answer broke the rule for `/v1`, which the formats page and the changelog now say.

@@ -19,3 +19,7 @@ A payment that a reorg has removed for good takes room on the list for up to 864
 ## Tests
 
 `an_announced_payment_whose_address_is_not_watched_outlasts_a_restart` in `crates/cosign/tests/custody/forwarding.rs` failed before the fix. The test after it covers the reorg.
+
+## Checked independently
+
+It held, by reading and by running its tests again. Payments that are off the best chain count against the same bound as the others, and are not announced.

@@ -19,3 +19,7 @@ A network with much idle hashrate names a shorter time than its addresses usuall
 ## Tests
 
 `twice_the_hashrate_halves_the_time_for_which_an_address_is_good` in `crates/node/src/http/view/deposit_address.rs`.
+
+## Checked independently
+
+It held, by reading. The figure counts every office after the address's own, so a connector for a skipped set does not make it false. It is an expected time, and a lucky run of blocks can fall a little short of it.
