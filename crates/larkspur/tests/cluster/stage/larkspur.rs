@@ -1,7 +1,7 @@
 //! Steering Larkspur: who mines, and blocks made by hand with the spare rig.
 
 use api::{Committee, PageQuery, State, Status};
-use chain::{Block, Header, Lottery, Request, RigId, Ticket};
+use chain::{BURIED_DEPTH, Block, Header, Lottery, Request, RigId, SAVED_DEPTH, Ticket};
 use futures::future::join_all;
 use lab::cluster::NodeId;
 use primitives::{Epoch, Height, Key, Sats};
@@ -53,6 +53,27 @@ impl Stage {
         self.faults().set_share(key, 0.0).unwrap();
         self.until_at(node, "it is too late for a valid election", |it| it.now_ms > too_late).await;
         self.faults().set_share(key, share).unwrap();
+    }
+
+    /// Closes the open election by hand, for all pools alike, and gives its set the baton. Then no rig runs until the next election is
+    /// sure to be void, whichever rig closes it. Returns that set.
+    pub(crate) async fn doom_the_next_election(&mut self) -> Committee {
+        self.stop_mining().await;
+        let (genesis, keys) = (self.cluster().genesis(), &self.cluster().genesis().advertised);
+        let params = &genesis.params;
+        let epoch = params.epoch_closed_by(self.status().await.tip.height).next();
+        self.mine_to(
+            params.closing_height(epoch).plus(SAVED_DEPTH),
+            &keys[..self.play.keys().concat().len()],
+        )
+        .await;
+        let longest_valid = params.epoch_blocks * params.block_seconds * 100 / params.void_below_percent();
+        let too_late = self.status().await.now_ms + genesis.real_time(longest_valid);
+
+        let holders = self.hand_over(epoch).await;
+        self.mine_basalt(BURIED_DEPTH).await;
+        self.until_status("it is too late for a valid election", |it| it.now_ms > too_late).await;
+        holders
     }
 
     pub(crate) async fn until_grown(&self, blocks: u64) -> Status {
