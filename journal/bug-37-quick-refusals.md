@@ -23,3 +23,7 @@ After a deadline, a round that fails is followed by one more, and a spend that i
 the cases that showed it. Both fail without the fix. A third test there has devices that never answer.
 
 The simulation gained `refuse_to_sign`, in which only as many devices sign as the emergency leaf needs, among all its usual faults, while elections take office. Seeds 0 to 199 of it passed, and one seed in twenty now plays it.
+
+## Checked independently
+
+The fallback was read line by line, and its tests were run again. It is tried once in each round, only where the address's own deadline has come, and signers judge it by the same policy as any other spend. No way was found to skip it or to use it early.

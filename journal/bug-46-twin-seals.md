@@ -1,6 +1,6 @@
 # Bug 46: eleven hostile devices can give honest nodes different sets in office
 
-This bug is open. The design below has not been built or attacked.
+This bug is open. The design below has not been built, and has been attacked only on paper.
 
 ## How it showed
 
@@ -49,3 +49,16 @@ It is a new consensus format, the model must be extended, and a change of office
 ## Tests
 
 The three tests of `crates/chain/tests/chain/twin_seals.rs`, and the simulation's `a_member_that_was_shown_a_seal_without_the_change_of_office_catches_up`, are marked as expected to fail.
+
+## Checked independently
+
+The design was attacked on paper only. It should not be built as it stands, for these reasons beside those above.
+
+- **Rule 1 drops the devices' own check on a seating.** Today a set takes office only in a seal that 11 devices commit, and they may seal without it. Under rules 1 and 2 the members and producers alone decide whose attestations every later seal needs.
+  A majority that records a seating and attests nothing else stops seals until the *new* set's deadline, and can record another before that comes. A third of the weight could then never resume seals, and the
+  network would stay in its emergency for ever. The threshold would have to fall at the deadline of the last *sealed* seating.
+- **Rule 3 lets the numbers run out or fall.** An attestation counts only for seal numbers above the last that its member knew. After one seal with the highest number allowed, members who saw it attest for no lower number, and nodes that did not
+  see it go on from a lower one. Attestations would have to name a sealed height instead.
+- **Renewals have the sitting members.** Their routine attestations then meet both halves of rule 1, so any producer can record that seating, also on a fork that the devices never seal. Nothing is gained in weight, but the deadline moves with no device's consent.
+- **The books count offices by place.** A handover lists every skipped office, and nodes match that list against their own. Offices that are recorded and not yet sealed must never be in it, also when an emergency payout settles their block without a seal.
+  Rule 2 does not say whether a settled block seats anyone.
