@@ -11,7 +11,7 @@ Every payout had to send the baton to the set in office, whose deadline is alway
 
 ## Fix
 
-The baton stays at its address while the next saved withdrawal is *overdue*: it is a week old, or it was recorded before that address's deadline and the deadline has come. Signers refuse a handover then, and read
+The baton stays at its address while the next saved withdrawal is *overdue*: it is a week old in a queue that is not moving at full speed, or it was recorded before that address's deadline and the deadline has come. Signers refuse a handover then, and read
 only the two chains to know it. A handover that was signed earlier, and kept back, goes to a set that was elected before the withdrawal was a week old. So the emergency leaf opens within five weeks, and stays open until the
 queue from before the deadline is paid. [Renewals](bug-52-void-election-no-recycle.md) stop after the same week.
 
@@ -20,10 +20,20 @@ deadline in any case, but a reduced quorum that came later than that paid one pa
 
 ## Cost
 
-A queue that has been stuck for a week, for any reason, now also stops the recycle, and the members that hold the baton must stay online although they are out of office. If the withdrawal can never be paid, the vault spends one week in
+A queue that has been stuck for a week, whoever is at fault, now also stops the recycle, and the members that hold the baton must stay online although they are out of office. If the withdrawal can never be paid, the vault spends one week in
 five at the reduced thresholds. After an emergency the handover comes a block later, since the queue goes first. The peer protocol has a new refusal, `Overdue`.
 
 ## Tests
 
 `the_deadline_frees_more_than_one_payout_although_five_devices_go_on_sealing` and `five_devices_that_sign_only_handovers_cannot_put_off_the_deadline_for_ever`, in `crates/cosign/tests/custody/overdue.rs`, are the cases
 that showed it. Four more tests there pin each part of the rule. All six fail without the fix.
+
+## Checked independently
+
+The first version counted age alone, and so let anyone [bring on the deadline with a long queue](bug-long-queue-brings-deadline.md). It also let the holders [keep winners out until they lapsed](bug-53-winners-that-leave.md#checked-independently).
+Both were reproduced and fixed.
+
+These were only reasoned through, and held. A seal that is kept back makes the withdrawal no younger. A handover that is kept back can be used once, since each payout spends the mined baton. To make fresh withdrawals look old, a miner must keep every
+header at an old Basalt height for a week, and one that can do so could already bring the deadline forward. Sweeps go on to the address at which the baton is held, so holding it strands nothing.
+
+The oracle now fails a run in which a handover is mined before the old address's deadline although a withdrawal was overdue at the block that it relies on. It cannot judge more, because the chains do not show when a payout was signed.

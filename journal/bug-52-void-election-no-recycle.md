@@ -17,7 +17,7 @@ The usual rate, the votes, the approvals and the 28 days before a third may vote
 - **Old keys could return.** The chain sees no seals, so its last winners may never have taken office, and an earlier set's keys may have been deleted or sold. Each handover therefore names
   its epoch, each header repeats that as `holder`, and only the holder is renewed. Headers that are held at an old Basalt height name a holder who is not the last winner, and renew nobody
   unless that height is past the holder's deadline.
-- **A majority could put the emergency off,** by attesting every renewal and signing nothing. So nobody is renewed while a withdrawal is a week old and unpaid. The first version allowed only one
+- **A majority could put the emergency off,** by attesting every renewal and signing nothing. So nobody is renewed while a withdrawal is a week old and the queue is stuck. The first version allowed only one
   epoch. A header shows a payout only once it is buried, so that would have stopped renewals in any busy network whose epoch is shorter than seven Basalt blocks.
 - **The holders could shut later winners out.** [Bug 53](bug-53-winners-that-leave.md) has that rule.
 
@@ -30,7 +30,7 @@ The chain's formats are at version 2, so this needs a new network. A header and 
 Weight can outlast its hashrate for longer. A majority that pays the queue, and never votes, keeps its seats at the normal thresholds, where it used to keep them at the reduced ones. A member that has
 quit or replaced its key keeps its seat until a valid election, and must keep the old key for that long.
 
-The new tag of the genesis hash gives every test network another lottery. One test needed a lucky draw for its attacker to make over half of the blocks, and now also runs a stronger attack that needs none.
+The new tag of the genesis hash gives every test network another lottery. One test needed a lucky draw for its attacker to make over half of the blocks, and now strengthens the attack step by step until it does.
 
 ## Tests
 
@@ -40,3 +40,12 @@ The new tag of the genesis hash gives every test network another lottery. One te
 `a_slow_election_seats_its_winners` is expected to fail.
 
 With renewals switched off, six of the seven tests in `healing.rs` fail. The seventh is a fall that votes already healed. The scenario `slow-elections` had one renewal, and passed both the lab's checks and the Python checker's.
+
+## Checked independently
+
+A [long queue](bug-long-queue-brings-deadline.md) stopped the renewals of members who were paying as fast as they could. That was reproduced and fixed.
+
+The ways to a false `holder` were read through. A block with one is parked, and only a seal, a polka with the members' attestations or a signed emergency payout frees it, each of which takes both layers. Headers that are held at an old height can
+name earlier holders only if those kept the baton past their deadline, when the devices and a third of their weight could already have taken it.
+
+The changed tests and judges were compared with the old ones. One had a lowered precondition, and asks for over half of the blocks again. Two tests on real processes raced the first election. They now close one election by hand, and stop all rigs until the next is sure to be void.

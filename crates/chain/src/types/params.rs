@@ -113,6 +113,14 @@ impl Params {
         (self.emergency_delay_blocks / 4).max(2 * BURIED_DEPTH)
     }
 
+    /// A queue that moves by this many withdrawals for each Basalt block is long and not stuck, so none in it is overdue. A full
+    /// payout has about twice as many, whatever their scripts.
+    ///
+    /// Larkspur records withdrawals faster than Basalt pays them. If age alone counted, anyone could buy the reduced thresholds.
+    pub fn full_speed(&self) -> u64 {
+        self.max_tx_size.0 / 100
+    }
+
     /// The epoch of the last election that closes at or below `height`. With epochs of L blocks, heights
     /// eL + 1 to (e + 1)L elect epoch e + 1.
     pub fn epoch_closed_by(&self, height: Height) -> Epoch {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use chain::{BURIED_DEPTH, Params};
 use cosign::{PayoutTerms, Refusal, Terms};
-use primitives::{Epoch, Key, Millis, Seq};
+use primitives::{Epoch, Key, Millis, Seq, VBytes};
 use vault::Tier;
 
 use crate::bench::{Bench, COIN, devices, members};
@@ -172,4 +172,44 @@ fn the_deadline_also_frees_the_withdrawals_that_were_saved_just_before_it() {
     bench.mine_slowly(8);
 
     assert_eq!(bench.paid(), bench.requested);
+}
+
+/// A payout has room for about a hundred payments, and a stranger has queued enough to fill sixty.
+fn with_a_long_queue() -> Bench {
+    let params =
+        Params { emergency_delay_blocks: LONG_DEADLINE, max_tx_size: VBytes(5_000), ..Params::default() };
+    let mut bench = Bench::with(&[COIN; 5], COIN, params);
+    bench.save(&[20_000; 6_000]);
+    bench
+}
+
+/// Larkspur records withdrawals faster than Basalt can pay them, so anyone can buy a queue that is weeks long.
+#[test]
+fn a_long_queue_that_is_paid_at_full_speed_does_not_bring_the_deadline() {
+    let mut bench = with_a_long_queue();
+    while bench.ledger.height() < LONG_DEADLINE + 5 {
+        bench.elect();
+        bench.mine_slowly(5);
+        let deadline = bench.witness().home().unwrap().signers().deadline();
+        assert!(bench.ledger.height() < deadline.0, "every signer is honest, and the emergency leaf is open");
+    }
+    assert!(bench.paid().len() < bench.requested.len());
+}
+
+#[test]
+fn signers_that_stop_paying_a_long_queue_get_no_credit_for_their_earlier_speed() {
+    let mut bench = with_a_long_queue();
+    for _ in 0..6 {
+        bench.elect();
+        bench.mine_slowly(5);
+    }
+    bench.down = devices(10..15);
+    bench.mine(1);
+    let home = bench.witness().home().unwrap().epoch();
+    bench.mine(bench.chain.genesis().params.overdue_blocks());
+    bench.elect();
+    bench.run(Millis(600));
+
+    assert_eq!(bench.signed_for(Terms::Payout(bench.payout_terms())).map(drop), Err(Refusal::Overdue));
+    assert!(bench.signed_for(Terms::Payout(PayoutTerms { to: home, ..bench.payout_terms() })).is_ok());
 }
