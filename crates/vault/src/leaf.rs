@@ -164,14 +164,14 @@ impl Leaf {
         Some(self.fill_seats(|seat| signatures.get(quorum.seats.binary_search(&seat).ok()?).copied()))
     }
 
-    /// Whether `witness` holds a quorum's good signatures over `sighash`.
+    /// Whether `witness` has the form of a spend by this leaf, and holds a quorum's good signatures over `sighash`.
     pub fn is_satisfied_by(&self, witness: &Witness, sighash: &Digest) -> bool {
         let has_signed = |&(seat, item): &(Seat, &[u8])| {
             let signed = self.signers.key_at(seat).zip(item.try_into().ok());
             signed.is_some_and(|(key, signature)| key.verify(sighash, &Signature(signature)))
         };
         let seats = self.signers.seats().rev().zip(witness).filter(has_signed);
-        self.smallest_quorum(seats.map(|(seat, _)| seat)).is_some()
+        self.signers_of(witness).is_some() && self.smallest_quorum(seats.map(|(seat, _)| seat)).is_some()
     }
 
     /// The seats that have a signature in `witness`, if it has the form of a spend by this leaf.
