@@ -105,17 +105,25 @@ def prices_follow_the_baton(run):
     return f"{len({block['price'] for block in run.larkspur})} prices in {len(run.larkspur)} blocks"
 
 
+def offices_from(run, height, offset):
+    """The scripts of the sets that took office, from `offset` places after the one that holds the baton at a Basalt height."""
+    batons = ((run.mined_at[payout.tx.txid], run.owner(Outpoint(payout.tx.txid, 0))) for payout in run.mined_payouts)
+    held = {0} | {owner.epoch for at, owner in batons if owner and at <= height}
+    offices = sorted(held | {line["epoch"] for line in run.committees})
+    epochs = offices[max(0, offices.index(max(held)) + offset) :]
+    return {script for script, signers in run.signer_sets.items() if signers.epoch in epochs}
+
+
 def loss_at(run, credits, tip):
     """What accounts had been given by the last rewind, less what their deposits with six confirmations come to.
 
-    A deposit does not count while it waits at an address without a connector, or while a reorg could put it back there.
-    One that waits for the baton at a later address does.
+    A deposit does not count while it waits at an address that no longer forwards, or while a reorg could put it back there.
+    One that waits for the baton at a later office does.
     """
     buried, (_, left) = tip - CONFIRMATIONS + 1, run.credited_by(run.rewound_at)
-    guarded = run.with_connectors(buried) & run.with_connectors(tip)
-    batons = (Outpoint(payout.tx.txid, 0) for payout in run.mined_payouts if run.mined_at[payout.tx.txid] <= buried)
-    reached = max((owner.epoch for owner in map(run.owner, batons) if owner), default=0)
-    guarded |= {script for script, signers in run.signer_sets.items() if signers.epoch > reached}
+    guarded = run.with_connectors(buried) | offices_from(run, buried, 1 - FORWARDING_SETS)
+    guarded &= run.with_connectors(tip) | offices_from(run, tip, 1 - FORWARDING_SETS)
+    guarded |= offices_from(run, buried, 1)
     for credit in credits:
         stays = pairwise([*credit.stops, (credit.height, None)])
         waits_at = {script for (since, script), (until, _) in stays if since <= tip and since < credit.height and until > buried}

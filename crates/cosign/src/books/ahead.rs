@@ -15,23 +15,22 @@ use crate::basalt::BasaltBlock;
 pub(crate) struct Ahead {
     addresses: Vec<Address>,
     rescan: Rescan,
-    /// The deposits that it had found when it last reached its end.
+    /// The deposits that it had found when it last reached its end. No fee is taken off, or they would depend on when the node started.
     pub(crate) claims: Vec<Claim>,
 }
 
 impl Ahead {
     /// Reads from `first` on.
-    pub(crate) fn new(addresses: Vec<Address>, first: BasaltHeight, deposit_fee: Sats) -> Self {
+    pub(crate) fn new(addresses: Vec<Address>, first: BasaltHeight) -> Self {
         let end = (BasaltHeight(first.0.saturating_sub(1)), bitcoin::hashes::Hash::all_zeros());
-        let (coins, start, last_read) = (Coins::default(), None, None);
         let mut rescan = Rescan {
             addresses: Default::default(),
-            coins,
-            deposit_fee,
-            start,
+            coins: Coins::default(),
+            deposit_fee: Sats::ZERO,
+            start: None,
             next: first,
             end,
-            last_read,
+            last_read: None,
             theft: None,
         };
         rescan.addresses.extend(addresses.iter().copied());
