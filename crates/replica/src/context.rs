@@ -150,19 +150,19 @@ impl Context {
         }
     }
 
-    /// Chooses the best chain again, given what custody has read on Basalt, the preferred polka and the time.
-    pub(crate) fn update_best_chain(&mut self, polka: &PreferredPolka, now: Now) {
+    /// Chooses the best chain again, given what custody has read on Basalt, the preferred polka, the block of a peer's settlement and the time.
+    pub(crate) fn update_best_chain(&mut self, polka: &PreferredPolka, settled: Option<BlockId>, now: Now) {
         let update = self.chain.park_future(now);
         self.report_update(update);
         let update = self.chain.retry(now, self.custody.peg());
         self.report_update(update);
-        let basalt_height = self.custody.basalt_height().unwrap_or_default();
-        let preferred = polka.block_to_prefer(self.custody.preferred(), basalt_height, &self.chain);
+        let preferred = self.block_to_prefer(polka);
         // Devices may be locked on a polka's block, and can then pay from no other, even if a deep reorg has parked it.
         if let Some(block) = preferred.filter(|_| preferred != self.custody.preferred()) {
             self.endorse(block, now);
         }
-        let update = self.chain.prefer(preferred);
+        let settled = settled.filter(|&block| self.may_follow(polka, block) && !self.chain.is_parked(block));
+        let update = self.chain.prefer(settled.or(preferred));
         self.report_update(update);
         // A settled block that is unknown gets downloaded, and one that conflicts raises custody's alarm.
         if let Some(block) = self.custody.settled().filter(|block| block.height > self.chain.sealed().height)
@@ -170,6 +170,20 @@ impl Context {
         {
             self.report_update(update);
         }
+    }
+
+    fn block_to_prefer(&self, polka: &PreferredPolka) -> Option<BlockId> {
+        let basalt_height = self.custody.basalt_height().unwrap_or_default();
+        polka.block_to_prefer(self.custody.preferred(), basalt_height, &self.chain)
+    }
+
+    /// Whether fork choice may follow a peer's settlement of `block`. Its payout may never have been mined, so the mined baton and the
+    /// polka come first.
+    pub(crate) fn may_follow(&self, polka: &PreferredPolka, block: BlockId) -> bool {
+        let leads_to_it = |first: BlockId| {
+            first.height <= block.height && self.chain.relation(first, block) == Relation::Compatible
+        };
+        self.chain.knows(block) && self.block_to_prefer(polka).is_none_or(leads_to_it)
     }
 
     /// See [`Chain::endorse`].
