@@ -22,3 +22,7 @@ While a seal is stuck and no device announces its polka, the network gossips one
 ## Tests
 
 `the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying`, in `testing/sim/tests/network/locks.rs`, is the case that showed it. It fails without the fix.
+
+## Checked independently
+
+The fix was read, and nothing was found. The test was restaged after the fix, so it was run again with each half of the fix taken out, and with both. It failed all three times.

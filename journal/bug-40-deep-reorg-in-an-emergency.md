@@ -19,13 +19,14 @@ ancestors. If Basalt has undone a credit in them, the node raises the usual alar
 
 A node stores each emergency payout with the witness of its first input. If Basalt no longer shows the one that settled its newest final block, it sends that payout to every peer that is on another branch.
 
-Endorsing makes nothing final, since a polka may never be committed and a signed payout may never be mined. It gives nobody new power either. Those who can make a polka could make a seal, and those who can sign the payout can spend the vault.
+Endorsing makes nothing final, since a polka may never be committed and a signed payout may never be mined. It takes both layers. Those who can make a polka could make a seal, and those who can sign the payout could spend
+the vault at that address.
 
 We rejected a cheaper rule, by which a wiped device would follow seven other devices. Seven hostile ones could then have had it accept invented credits.
 
 ## Cost
 
-A credit that was never sealed can now become an advance, and need the operators, if a device was locked on its block at the deadline. Peers have one more message and the store one more table. While a settlement is undone, a node sends
+A credit that was never sealed can now become an advance, and need the operators, if a device was locked on its block at the deadline, or if an emergency payout was signed for that block and someone shows it. Peers have one more message and the store one more table. While a settlement is undone, a node sends
 up to 100 kB every three seconds to each peer that does not build on it.
 
 ## Tests
@@ -38,3 +39,13 @@ These are in `testing/sim/tests/network/recovery.rs`, and each fails if nothing 
 
 `an_undone_payout_proves_its_block_to_others_only_as_it_was_signed_and_only_after_the_deadline`, in `crates/cosign/tests/custody/emergency.rs`, checks the proof.
 `the_emergency_path_outlasts_deep_reorgs_and_a_lost_disk` draws the dead devices, the reorgs and the lost disk from a seed.
+
+## Checked independently
+
+Reading found no way for the devices alone, or for one coordinator, to have a block endorsed that the members had not signed for. A forward's memo cannot be read as a commitment. The three simulations fail when
+nothing is endorsed. Two things broke, and both are fixed.
+
+- **A heavier branch held a needed device for good, with every node honest.** A producer that had been down during the settlement came back after the reorg and outran the others. The wiped device followed it,
+  because a settlement only unparked its block. Fork choice now follows the highest settlement that a peer has shown, if its block descends from the one that the mined baton or the polka makes the node prefer. The test is
+  `so_does_one_that_has_followed_a_heavier_branch_meanwhile`. The cost is that a coordinator can move the producers onto a block by showing a signed payout for it, without broadcasting that payout.
+- **Anyone could pad a settlement's witness** with 90,000 empty items. It was still accepted, and a node's peers charge it for each item that it passes on, which is over four times what they allow. The witness must now have the leaf's form.

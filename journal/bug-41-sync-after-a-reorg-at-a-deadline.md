@@ -21,3 +21,7 @@ None. No format changed.
 ## Tests
 
 `a_wiped_node_follows_an_emergency_change_of_office_after_a_deep_reorg`, in `testing/sim/tests/network/recovery.rs`, is the case that showed it. It fails without the fix.
+
+## Checked independently
+
+The fix was read, and nothing was found. The lower threshold needs this node's own Basalt to have buried the deadline, and by then a block that is not parked could claim it too.

@@ -23,8 +23,8 @@ With a fee output, sweeps, the daily limit and "safe to forget" work as before, 
 
 ## Cost
 
-Withdrawals wait for the sweep to be buried, about eight Basalt blocks. If that address's signers are gone, a vault that was already short has also lost one small payout's fee and one fee output,
-which doubles if the price rises. A stranger can take as much from below the floor, by giving the vault twenty times that.
+Withdrawals wait for the sweep to be buried, about eight Basalt blocks. If that address's signers are gone, a vault that was already short has also lost one payout's fee and one fee output,
+and both again, with the fee output doubled, if the price rises. A hostile coordinator can raise that fee to what evicting a pin would cost, up to a twentieth of the top-up. A stranger can take as much from below the floor, by giving the vault twenty times that.
 
 A vault that is not short never spends against a top-up. So if its reserve cannot pay for even that one fee output, about 30,000 sat at 5 sat/vB, someone must pay that much to the new address. No format changed.
 
@@ -39,3 +39,8 @@ These tests are in `crates/cosign/tests/custody/`. The first three fail without 
 - `even_if_it_is_the_smallest_coin_there`
 - `an_overtaken_top_up_that_never_arrives_pays_nobody_and_costs_one_fee_output`
 - `gifts_at_an_old_address_do_not_let_devices_pass_the_daily_limit` and `a_set_is_not_safe_to_forget_while_a_top_ups_sweep_that_was_kept_back_could_pay_it`, which broke the first of the rejected rules.
+
+## Checked independently
+
+The fix held. In `devices_cannot_make_a_short_vault_fetch_a_top_up_again_and_again`, hostile devices keep the sweep back for 30 blocks, while the market moves and six sets take office. They got one payout, which paid nobody.
+It burned 0.023 BTC of a top-up of over 3 BTC, and the vault with the top-up still held all that it owed.

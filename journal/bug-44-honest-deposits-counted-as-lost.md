@@ -38,3 +38,13 @@ blocks again at each handover. No format changed.
 - `a_deposit_to_the_address_of_an_undone_handover_is_not_lost_while_the_baton_is_on_its_way_back`, in `crates/cosign/tests/custody/recovery.rs`, fails without it too. It replaces a test that expected the loss.
 - `a_halted_vault_leaves_a_bystanders_payment_where_its_owner_can_reclaim_it` broke a first version, which forwarded everything.
 - `a_payment_to_a_deposit_address_behind_an_undone_handover_is_not_lost_either` shows the open case, and is marked as expected to fail.
+
+## Checked independently
+
+Two things broke, and both are fixed.
+
+- **The deposit counted as lost again if the baton skipped its address.** That happens when the first seal after the halt seats another set. A skipped address has no connector, so once the handover was buried
+  the loss rose from nothing to 3 BTC, and the short vault could not fund the sweep. A deposit now counts at any address that forwards, which is never one that was safe to forget. The test is `nor_is_it_lost_once_the_baton_has_skipped_that_address`.
+- **The loss depended on when a node had started,** because it kept the deposit fee of that time. Signers could then have built different payouts. The test is `a_restart_does_not_change_what_such_a_deposit_takes_off_the_loss`.
+
+The checker was more lenient than the nodes: it also counted a deposit to a set that was elected and never took office. It no longer does, and a planted test covers each case of the rule.

@@ -22,3 +22,7 @@ After a top-up that covers a shortfall, payments resume five Basalt blocks later
 
 `a_top_up_that_a_shallow_reorg_can_undo_does_not_end_a_shortfall`, in `crates/cosign/tests/custody/recovery.rs`, is the case that showed it, and fails without the fix.
 `income_that_is_not_buried_never_makes_a_whole_vault_look_short` guards against the opposite mistake, with devices that burn all that they may.
+
+## Checked independently
+
+The fix was read beside those of bugs 43 and 44, and nothing was found. A top-up whose sweep is not buried counts neither as a top-up nor as reserve.
