@@ -38,3 +38,13 @@ Devices that are not asked to sign cannot see that the others are slow, so they 
 
 We reran the backlog on two cores of a busy machine at 100×. All 4,500 deposits were forwarded in 13 forwards, the old addresses were swept, and every promise held. It took nine minutes, and
 a fifth of the inputs were signed by the script. We did not rerun it at 200×.
+
+## Checked independently
+
+One attack worked. Five devices kept back their answers to many rounds and sent them six hours later, as the deadline came. Each answer completed a late quorum and multiplied the timeouts by four,
+so the honest devices went on waiting for the five and did not turn to the emergency leaf. Answers that were kept for weeks would have bought weeks.
+
+An answer that is over five minutes late no longer counts, so late answers add at most ten minutes to a timeout. The price is that quick devices do not wait for members that need over five minutes for one round.
+A device's own slowness still counts in full. The test is `answers_that_were_kept_back_do_not_put_off_the_emergency_leaf`.
+
+By reading, a hostile device that keeps the processors busy stretches the timeouts only so far, because a signer holds at most 32 jobs for each device. We did not run that case.

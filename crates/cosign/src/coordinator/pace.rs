@@ -113,6 +113,8 @@ impl Pace {
 
     /// Takes note of anything that a signer has delivered.
     pub(super) fn delivered(&mut self, cx: &Context, from: Key, asked: Asked) {
+        // Signers that a quorum once lacked could otherwise keep their answers for weeks, and stretch the timeouts by as much.
+        self.overdue.retain(|it| cx.now.since(it.round.began) <= timeouts::LATEST_ANSWER);
         let completes = |it: &mut Overdue| {
             it.round.awaited.extract_if(from..=from, |_, it| *it == asked).count() > 0 && it.has_quorum(cx)
         };
