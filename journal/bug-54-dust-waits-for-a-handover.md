@@ -33,3 +33,12 @@ Strangers' dust can cost the reserve 0.03 BTC a day even while no set takes offi
   and `dust_gets_one_budget_a_day_in_an_emergency`.
 - `sim/src/check/books.rs`: `dust_is_swept_in_a_calm_in_which_no_handover_comes`.
 - The oracle's `a_small_coin_that_outstays_the_dust_budget_is_caught`, and the checker's test of the same.
+
+## Checked independently
+
+One attack worked. The payout that had the dust budget skipped an address with a fresh fee output, so a stranger who made a deposit there just before each such payout kept its dust where it was.
+That payout now makes fee outputs for the dust at such an address as well, wholly from the dust budget. The test is
+`a_stranger_who_times_deposits_to_an_old_address_does_not_keep_the_dust_budget_from_it`. If the sweep of the other coins is not mined with that payout, they may wait three more blocks.
+
+We read the changes to the simulation, the oracle and the checker. Each excuses less than it did, except that the checker allows the budget to the scheduled payouts, as the new rule does.
+The 80 blocks for a forward that nobody was owed begin only after all other work has been done in time.

@@ -24,3 +24,8 @@ The dust budget pays for moving an output that is worth less than that costs.
 ## Tests
 
 `a_fee_output_that_the_market_has_outgrown_is_swept_in_the_end` and `a_fee_output_that_is_too_small_to_go_home_alone_leaves_with_a_later_recycle`, in `cosign/tests/custody/dust.rs`.
+
+## Checked independently
+
+We read the joint sweep of spare fee outputs against the audit's rule for thefts, and found nothing to reproduce. A leftover fee output still waits for a dust budget that finds no other coin at its
+address, so it stays for as long as someone goes on paying that address at the right moments.

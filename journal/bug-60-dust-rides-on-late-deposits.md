@@ -24,3 +24,8 @@ waits for the dust budget, even if it already had a fee output. The books' store
 
 `late_deposits_do_not_make_the_reserve_pay_more_than_the_budget_for_the_dust_beside_them` and `nor_do_coins_beside_the_dust_of_several_addresses_make_a_handover_pay_more`, in
 `cosign/tests/custody/dust.rs`.
+
+## Checked independently
+
+We read the charges to the budget, also for the fee outputs that fetch a top-up, and found nothing to reproduce. Both tests still pass now that the dust budget also reaches
+[an address with fresh fee outputs](bug-54-dust-waits-for-a-handover.md#checked-independently).
