@@ -29,7 +29,7 @@ We also read that a market above `fee_cap` stops payouts and handovers. That is 
 ## Cost
 
 A withdrawal whose inputs cost between three quarters of the reserve and all of it now waits for a top-up or a lower market. Without the signers of the key path, each step takes two to
-four Basalt blocks where it took one. That includes the emergency leaf.
+four Basalt blocks where it took one. The emergency leaf does not wait.
 
 ## Tests
 
@@ -39,3 +39,20 @@ In `cosign/tests/custody/reserve.rs`:
 - `a_withdrawal_that_fits_in_one_transaction_is_paid_if_the_reserve_holds_twice_its_fee`
 - `the_reserve_is_not_spent_on_gathering_for_a_withdrawal_that_it_cannot_pay_for` and `nor_is_it_spent_on_sweeping_for_one` guard the second rule.
 - `a_hostile_device_cannot_have_every_step_gathered_by_the_script` and `coins_are_gathered_by_the_script_if_no_other_spend_path_is_signed` guard the third.
+
+## Checked independently
+
+Five attacks worked. Each is fixed, and has a test in `reserve.rs` that failed before.
+
+- **A stranger could hold the queue while one device was away.** The wait of rule 3 applied only to a spend path that could afford to gather. The script could not, so it was free to make the
+  fee outputs for the stranger's late deposits in every block, and the one-key leaf never had its turn. The wait now applies whenever the baton's address holds enough for the withdrawal
+  (`a_stranger_who_causes_fee_outputs_does_not_keep_a_one_key_leaf_from_gathering`). During that wait a top-up's fee output waits too, for at most three blocks.
+- **Five devices could shut the emergency leaf.** They stopped sealing, and had a payout that relied on the last seal mined in every block. The emergency leaf no longer waits
+  (`payouts_from_an_old_seal_do_not_keep_the_emergency_leaf_from_gathering`). Past a deadline, a hostile device can therefore force the gathering onto that leaf, within rule 2.
+- **Sweeps below the floor were priced by the key path although its signers were away,** and took nearly three quarters of the reserve in 30 blocks with nothing paid. They are now priced by the payout's
+  own spend path (`the_reserve_is_not_spent_on_sweeps_that_it_could_finish_only_by_the_key_path`).
+- **Their price left out the inputs at the baton's address** (`nor_on_sweeps_after_which_it_could_not_pay_for_the_other_inputs`). It is still an estimate, since the old set may need another spend path.
+- **Nothing named the reserve when it was too small only for the spend path that was left.** A device now reports that
+  (`a_device_says_so_if_the_reserve_could_pay_only_by_a_spend_path_whose_signers_are_away`). Other nodes do not know who is away, and go on saying that they await signatures or coins.
+
+We read how the rules meet a short vault's payout, a skipped set's connector and the baton that stays for an overdue withdrawal, and found nothing to reproduce.
