@@ -94,6 +94,16 @@ def rivals_exclude_each_other(run):
     return f"{len(run.payouts)} signed payouts, {len(run.payouts) - len(run.mined_payouts)} of them never mined"
 
 
+def tip_at(run, ms):
+    """Larkspur's height then. A deep reorg of Basalt orphans the unsealed blocks that hold undone credits, so for the time before
+    one, the tips that nodes had reported count as well as the final chain."""
+    height = bisect_right(run.made_ms, ms)
+    next_made = run.made_ms[height] if height < len(run.made_ms) else ms
+    if any(ms <= reorg <= next_made for reorg in run.deep_reorgs):
+        return max([height, *(line["tip"] for line in run.recorded("status") if line["ms"] <= ms and "tip" in line)])
+    return height
+
+
 def not_before_depth_12(run):
     """An orphan can make one payout look a block or two early. It cannot do that to most, nor by many blocks."""
     forks = [line["depth"] for line in run.recorded("fault") if line.get("chain") == "larkspur"]
@@ -101,7 +111,7 @@ def not_before_depth_12(run):
     for txid, payout in run.payouts.items():
         if payout.payments and txid in run.accepted_ms and payout.end <= len(run.queue) and txid not in lost:
             height = run.queue[payout.end - 1].height
-            depth = bisect_right(run.made_ms, run.accepted_ms[txid]) - height + 1
+            depth = tip_at(run, run.accepted_ms[txid]) - height + 1
             depths[height] = min(depth, depths.get(height, depth))
     early = {height: depth for height, depth in depths.items() if depth < SAVED_DEPTH}
     unexplained = SAVED_DEPTH - ORPHANS - max(forks, default=0)
