@@ -68,4 +68,74 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [hostile-parties](hostile-parties.md): attacks that can succeed.
 - [baseline](baseline.md): the first version that did the whole job.
 - [long-runs](long-runs.md): the results of the longest test runs.
+- [promise-check](promise-check.md): every run of the outside check of the promises.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since c5b4744 cost in availability, formats and speed.
 - [bugs](bugs.md): what tests, runs and reading found.
+
+**One file for each bug** that the reviews of c5b4744 reproduced, or that fixing those turned up. The README's [known issues](../README.md#known-issues) say which are still open.
+
+- [Bug 1](bug-01-stale-basalt-server.md): a node trusted a Basalt server that was behind.
+- [Bug 2](bug-02-empty-disks.md): devices with empty disks voted and vouched as if they had signed nothing.
+- [Bug 3](bug-03-old-disks.md): devices with old disks denied and undid seals.
+- [Bug 4](bug-04-damaged-log.md): damage to the store's log silently dropped synced rows.
+- [Bug 5](bug-05-wallet-pays-twice.md): the wallet paid twice when it was run again.
+- [Bug 6](bug-06-replaced-key-file.md): after the key file was replaced, `cancel` lied and `reprice` paid twice.
+- [Bug 7](bug-07-example-client.md): the example client credited deposits again, and paid a corrected retry twice.
+- [Bug 8](bug-08-lost-on-a-losing-fork.md): a withdrawal that was 12 deep on a losing fork could vanish.
+- [Bug 9](bug-09-depth-12-on-both-sides.md): both sides of a split reported depth 12.
+- [Bug 10](bug-10-gathering-burns-the-reserve.md): honest coordinators burnt the reserve on a withdrawal that they then could not pay.
+- [Bug 11](bug-11-new-deposit-called-saved.md): a deposit with one confirmation was called saved.
+- [Bug 12](bug-12-another-accounts-deposit.md): the wallet showed another account's deposit as the user's own.
+- [Bug 13](bug-13-retracted-approval.md): an old disk restored a retracted approval.
+- [Bug 14](bug-14-quorums-overlap.md): genesis accepted quorums that need not overlap.
+- [Bug 15](bug-15-large-first-committee.md): a large first committee stranded the opening funds.
+- [Bug 16](bug-16-settings-that-freeze.md): genesis accepted limits under which nothing is ever paid.
+- [Bug 17](bug-17-panics-from-the-wire.md): a few bytes from the network panicked a connection's task.
+- [Bug 18](bug-18-gossip-memory.md): gossip exhausted a node's memory.
+- [Bug 19](bug-19-dropped-connections.md): a dropped connection stayed open while the other end did not read.
+- [Bug 20](bug-20-receive-window.md): one peer could get a receive window of hundreds of MiB.
+- [Bug 21](bug-21-strangers-gossip.md): strangers' gossip had no limit in total.
+- [Bug 22](bug-22-member-kept-out.md): strangers could keep a member from reconnecting.
+- [Bug 23](bug-23-held-on-a-fork.md): a miner's twins held a node on a fork if no signer was its peer.
+- [Bug 24](bug-24-forks-fill-the-disk.md): a miner could fill a cut-off node's disk.
+- [Bug 25](bug-25-member-revealed.md): a member's public port said which member it is.
+- [Bug 26](bug-26-own-precommit.md): a device vouched for its chain while its own precommit was open.
+- [Bug 27](bug-27-just-cut-off.md): a node that had just been cut off denied what another had called saved.
+- [Bug 28](bug-28-strangers-lease.md): a stranger with no key kept a node answering from the past.
+- [Bug 29](bug-29-wiped-node-denies-deposit.md): a node with an empty disk denied a deposit that it had called saved.
+- [Bug 30](bug-30-seen-is-lost.md): `Larkspur-Seen` was lost between runs of the wallet, and after an event.
+- [Bug 31](bug-31-payments-hide-a-deposit.md): a thousand later payments hid a deposit.
+- [Bug 32](bug-32-saved-deposit-after-recovery.md): after a recovery a saved deposit was not found.
+- [Bug 33](bug-33-theft-shown-as-reclaim.md): a stolen deposit was shown as reclaimed.
+- [Bug 34](bug-34-audit-passes-thefts.md): `larkspur audit` passed thefts.
+- [Bug 35](bug-35-audit-accuses-honest-signers.md): `larkspur audit` accused honest signers.
+- [Bug 36](bug-36-another-networks-signature.md): a wallet that was used on another network sent that network's signature.
+- [Bug 37](bug-37-quick-refusals.md): signers that refused quickly kept the emergency leaf from being tried.
+- [Bug 38](bug-38-handover-restarts-timelock.md): each handover started a new timelock.
+- [Bug 39](bug-39-dead-devices-polka.md): a dead device's polka froze the emergency path.
+- [Bug 40](bug-40-deep-reorg-in-an-emergency.md): a deep reorg closed the emergency path.
+- [Bug 41](bug-41-sync-after-a-reorg-at-a-deadline.md): no new or wiped node could sync after a deep reorg at a deadline.
+- [Bug 42](bug-42-slow-signers.md): slow signers failed at a large forward again and again.
+- [Bug 43](bug-43-overtaken-top-up.md): a top-up that a handover overtook did not count.
+- [Bug 44](bug-44-honest-deposits-counted-as-lost.md): one double-spent deposit made operators pay for honest ones.
+- [Bug 45](bug-45-unburied-top-up.md): one confirmation of a top-up ended a shortfall.
+- [Bug 46](bug-46-twin-seals.md): eleven hostile devices can give honest nodes different sets in office.
+- [Bug 47](bug-47-clocks-jump-ahead.md): the chain stopped after clocks jumped ahead and back.
+- [Bug 48](bug-48-unread-log.md): a node hung while nobody read its log.
+- [Bug 49](bug-49-file-descriptors.md): strangers could use up a node's file descriptors.
+- [Bug 50](bug-50-busy-port.md): a busy port for peers was a panic.
+- [Bug 51](bug-51-replaced-keys.md): after 17 replacements of a key, its rig lost every ticket.
+- [Bug 52](bug-52-void-election-no-recycle.md): a void election had no recycle, so a healthy network reached its deadline.
+- [Bug 53](bug-53-winners-that-leave.md): a stranger who won one election and left ended all elections.
+- [Bug 54](bug-54-dust-waits-for-a-handover.md): a small late deposit was never credited if no handover came.
+- [Bug 55](bug-55-outgrown-fee-outputs.md): a fee output that the market had outgrown was never swept.
+- [Bug 56](bug-56-skipped-set-never-forwards.md): a deposit was never forwarded if a reorg made the baton skip its set.
+- [Bug 57](bug-57-addresses-die-with-a-disk.md): the addresses that a node watched died with its disk.
+- [Bug 58](bug-58-restart-drops-announced-payment.md): a restart dropped an announced payment.
+- [Bug 59](bug-59-reclaim-without-devices.md): the 24 words could not reclaim while the devices were down.
+- [Bug 60](bug-60-dust-rides-on-late-deposits.md): late deposits made the reserve pay for dust beyond the dust budget.
+- [address-good-for-six-days](bug-address-good-for-six-days.md): an address was said to be good for six days, however fast blocks came.
+- [checker-early-after-deep-reorg](bug-checker-early-after-deep-reorg.md): the checker called payouts early after a deep reorg of Basalt.
+- [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.
+- [long-queue-brings-deadline](bug-long-queue-brings-deadline.md): anyone could bring on the deadline by paying for a long queue.
+- [small-faults-of-the-api-and-the-wallet](bug-small-faults-of-the-api-and-the-wallet.md): six small faults of the API and the wallet.

@@ -2,6 +2,7 @@
 
 This page records what a test, a run or a second reading found in committed code: what was wrong, how it was found, and the fix. Some of the fixes were to rules for fees and for slow
 elections that have since been deleted: [fee-limit](fee-limit.md) and [election](election.md#lock-2-again-a-slow-election-is-void) replaced them. The last two sections list what we have not fixed.
+Each bug that was found after c5b4744 has [a file of its own](README.md).
 
 - [Old keys and hostile quorums](#old-keys-and-hostile-quorums)
 - [Seals and forks](#seals-and-forks)
@@ -468,8 +469,7 @@ Reviews found these too. Each costs only time, or is a detail of a limit that th
 
 ## Still open
 
-**A run of the lab failed at 3fa6d1a through its own clients** ([long-runs.md](long-runs.md#the-check-at-3fa6d1a)).
-In `random-29011` its depositors bid too little after Basalt had been paused. That is not fixed.
+The README's [known issues](../README.md#known-issues) list the open bugs of the system. What follows concerns its tests.
 
 **`random-faults` lacks some events.** It never replaces a device, changes the hashrate, votes or reorganizes Basalt six deep, and the campaign gives it no separate estimates. The simulation does all of those.
 

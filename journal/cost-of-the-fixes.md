@@ -1,0 +1,32 @@
+# What the fixes cost
+
+Each bug's file states its own cost. This page adds them up. Nothing was tuned.
+
+## Availability
+
+- After a power cut that leaves fewer than five devices running, the rest wait for all 15, for five operators or for the deadline ([bug 3](bug-03-old-disks.md)). Eleven used to go on by themselves.
+- An answer needs the fresh word of eight devices, and a Basalt server that is as far as theirs ([bug 27](bug-27-just-cut-off.md), [bug 1](bug-01-stale-basalt-server.md)).
+- An operator approves a new device again after a restart ([bug 13](bug-13-retracted-approval.md)).
+- The wallet makes one payment with a reference for each account in 12 blocks ([bug 5](bug-05-wallet-pays-twice.md)).
+- Payments resume five Basalt blocks later after a shortfall ([bug 45](bug-45-unburied-top-up.md)).
+
+## Formats
+
+The chain, the peer protocol, the store and the wallet's outbox are at version 2, so this build needs a new network. [The changelog](../CHANGELOG.md#formats-that-the-fixes-changed) has the details.
+
+## Speed
+
+We played `larkspur bench hard-hour --epoch-blocks 300 --seed 111` on 32 quiet cores, alternately at c5b4744 and at 5196542. The second has all the first fixes, and not the repairs that followed the independent attacks on them.
+Every promise held in all six runs.
+
+| | c5b4744 | 5196542 |
+|---|---|---|
+| p99 wait, Basalt blocks | 1, 1, 2 | 1, 2, 1 |
+| Mean signing wait, ms | 39, 40, 42 | 38, 40, 41 |
+| p99 signing wait, ms | 108, 119, 121 | 81, 154, 90 |
+| Recycle, Basalt blocks | 5, 5, 5 | 5, 5, 5 |
+| vB for a swept UTXO | 245, 245, 245 | 249, 248, 248 |
+| The devices' CPU, s | 365, 352, 344 | 453, 466, 449 |
+| CPU of the whole run, s | 1,432, 1,394, 1,363 | 1,600, 1,636, 1,585 |
+
+Withdrawals wait as long as before. The median run takes 15% more CPU, and 29% more at the devices, which now sign a word for each roll call. We did not measure how much of that the roll calls explain.
