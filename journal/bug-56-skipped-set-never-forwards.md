@@ -34,3 +34,6 @@ The books took a skipped set's connector for a fee output, and charged it to the
 
 By reading, `connector_for` cannot revive a set that is safe to forget. A set loses its connector only to seven newer ones, and is then no longer among the newest seven. While a skipped set is among them,
 an older set still has its connector, and no later set is safe to forget. The audit, the oracle and the Python checker know a connector by its amount and its payout, and none asks that its set held the baton.
+
+The simulation still expected forwards only from sets that had held the baton, so it could not have seen this bug. It now follows the new rule, and `a_payment_to_a_set_that_the_baton_skipped_is_forwarded`
+takes a skipped set's connector through the oracle's audit.

@@ -43,16 +43,26 @@ impl Checker {
 
     /// How many mined payments wait although their sets forward, and they could pay for a forward of their own.
     pub(super) fn unforwarded(&self, cluster: &Cluster, users: &Users) -> usize {
-        let payouts = mined(cluster).filter(|(_, tx)| Commitment::of(tx).is_some());
-        let holders = payouts.filter_map(|(_, tx)| self.epoch_of(&tx.output.first()?.script_pubkey));
-        let holders = BTreeSet::from_iter(holders.chain([Epoch::ZERO]));
+        let forwarding = self.forwarding_sets(cluster);
         let charge = lone_charge(cluster);
         let is_due = |payment: &&Payment| {
             payment.confirmations(cluster).is_some_and(|depth| depth <= FORWARD_UNTIL_BLOCKS)
                 && can_pay(payment, charge)
-                && holders.iter().rev().take(FORWARDING_SETS).any(|&epoch| epoch == payment.vault.epoch())
+                && forwarding.contains(&payment.vault.epoch())
         };
         users.depositors.payments.iter().filter(is_due).count()
+    }
+
+    /// The newest sets that got a connector, and the newest that the baton has reached or skipped.
+    fn forwarding_sets(&self, cluster: &Cluster) -> BTreeSet<Epoch> {
+        let payouts = mined(cluster).filter(|(_, tx)| Commitment::of(tx).is_some());
+        let outputs = payouts.flat_map(|(_, tx)| tx.output.iter().enumerate());
+        let given = outputs.filter(|&(vout, it)| vout == 0 || it.value == CONNECTOR.into());
+        let given = BTreeSet::from_iter(
+            given.filter_map(|(_, it)| self.epoch_of(&it.script_pubkey)).chain([Epoch::ZERO]),
+        );
+        let named = self.offices().rev().map(|it| it.epoch()).filter(|epoch| Some(epoch) <= given.last());
+        given.iter().rev().copied().take(FORWARDING_SETS).chain(named.take(FORWARDING_SETS)).collect()
     }
 
     /// The forwards mined above `height` and not yet credited, in which no deposit could pay for a forward of its own. Hostile devices

@@ -82,3 +82,32 @@ fn a_hostile_coordinator_can_hog_the_connector_and_steal_no_deposit() {
     assert!(scores[&Attack::Redirect].was_refused(Refusal::DifferentTransaction));
     assert!(scores[&Attack::HogConnector].succeeded > 0);
 }
+
+/// The closing audit must accept a connector at an address that never had the baton.
+#[test]
+fn a_payment_to_a_set_that_the_baton_skipped_is_forwarded() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 40, ..Topology::default() }, 0);
+    let (cluster, depositors) = (&mut trial.cluster, &mut trial.users.depositors);
+    let host = cluster.followers().next().unwrap();
+    let home = |cluster: &Cluster| Some(cluster.replica(host)?.custody().home()?.epoch().0);
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(100_000)));
+    run_until(cluster, |cluster| cluster.replica(host).is_some_and(|it| it.chain().office().epoch().0 >= 2));
+    let height = cluster.ledger().height();
+    run_until(cluster, |cluster| cluster.ledger().height() > height + 1);
+    cluster.fill_unseen(None);
+    run_until(cluster, |cluster| home(cluster) > Some(0) && cluster.is_ready(host));
+    let forwarding = |cluster: &Cluster| cluster.replica(host).unwrap().custody().forwarding().count();
+    run_until(cluster, |cluster| forwarding(cluster) >= 3);
+    let mined = (1..=cluster.ledger().height()).flat_map(|it| &cluster.ledger().block_at(it).unwrap().txdata);
+    let skipped = cluster.replica(host).unwrap().custody().forwarding().nth(1).unwrap();
+    assert!(mined.flat_map(|tx| &tx.output).all(|it| *it.script_pubkey != *skipped.script_pubkey()));
+
+    let lag = forwarding(cluster) - 2;
+    depositors.pay(cluster, host, lag, Sats(1_000_000), Sats(50_000));
+    let height = cluster.ledger().height();
+    while trial.cluster.ledger().height() == height {
+        trial.watch_for(seconds(1)).unwrap();
+    }
+
+    assert_eq!(trial.finish().unwrap().forwarded, 1);
+}
