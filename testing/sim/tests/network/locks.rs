@@ -146,6 +146,8 @@ fn expect_an_emergency_payout_to_outlast(attack: fn(&mut Cluster, BlockId)) {
     let block = pending(&trial.cluster).unwrap();
 
     attack(&mut trial.cluster, block);
+    // If Basalt's next block were slow, the signers would rightly replace the payout with one from the miner's fork.
+    trial.cluster.mine_mempool();
     run_until(&mut trial.cluster, |cluster| {
         cluster.replica(LOCKED).unwrap().custody().preferred() == Some(block)
     });
