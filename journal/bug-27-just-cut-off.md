@@ -32,3 +32,10 @@ Before a deadline, answers need eight devices where six used to do. A node that 
 
 `a_node_that_has_just_been_cut_off_does_not_deny_what_another_has_called_saved`, `every_node_answers_within_a_few_round_trips_while_four_devices_are_dead_and_strangers_promise_leases` and
 `nodes_that_are_many_slow_hops_from_the_devices_all_answer_at_once`, all in `sim/tests/network/leases.rs`. On real processes, `nodes_that_have_just_been_cut_off_together_do_not_deny_a_saved_withdrawal`.
+
+## Checked independently
+
+We read every route for an answer that comes without a roll call. One was wrong: a new event stream began with the status that all streams share, which could be 100 ms older than an answer that the same node
+had just given. It now skips a status from before its own roll call. The test is `a_stream_does_not_open_with_a_status_older_than_one_that_its_node_has_given`, on real nodes.
+
+Later `status` events, `/blocks` and `/seals/raw` still come with no roll call, as the API's document says.
