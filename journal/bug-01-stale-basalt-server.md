@@ -30,3 +30,7 @@ A node whose server lags says `not_ready` until the server has caught up. A call
 
 `basalt_behind.rs` in `crates/larkspur/tests/node` rebuilds a machine on real processes. `stale_basalt.rs` in `testing/sim/tests/network` holds a simulated server back, at a device and at a follower, with seals and in an emergency.
 `a_server_that_says_it_is_still_syncing_confirms_no_tip` covers the server's own word.
+
+## Checked independently
+
+We read the heights in roll calls, and the routes that give out an address, and found no wrong answer. The same gap was open where a device [rejoins](bug-02-empty-disks.md#checked-independently), and is closed in the same way.

@@ -14,6 +14,7 @@ The simulation lost only one disk at a time.
 
 A device counts for nothing after a start until it has *rejoined* (`replica/src/signing/rejoining.rs`). It asks the other devices for their newest seal, their lock and their
 pledges, fetches the seals, and locks on the newest polka as if it had precommitted it. Five devices that have themselves rejoined are enough, since they include a signer of every seal.
+A device with a new disk must also hear eight that have kept theirs, so that three of those may lie.
 Failing that it needs all 15, of which five must have kept their disks, so that one signer of every seal has. If 11 disks are new, only the operators can say what the newest seal is.
 A first start needs 11 devices, and is known by there being no seal at any of them or their peers, and no payout on Basalt.
 
@@ -23,9 +24,9 @@ The simulation has a new fault, in which all but one of a seal's signers get emp
 
 ## Cost
 
-A start takes one more round trip. A device that has yet to rejoin does not sign payouts either.
+A start takes one more round trip. A device that has yet to rejoin does not sign payouts either. If fewer than eight disks can be reached and some device is dead, new disks wait for their operators.
 
-Two limits remain. Eleven empty devices that can reach no seal, on a network with no mined payout, cannot tell that from the first start. And a device
+Three limits remain. Eleven empty devices that can reach no seal, on a network with no mined payout, cannot tell that from the first start. Four liars can mislead new disks. And a device
 recovers its lock but not its other votes, so it can vote twice in one round. By our reasoning that matters only if seven devices lose their disks within that round; no test shows it.
 
 ## Tests
@@ -33,3 +34,18 @@ recovers its lock but not its other votes, so it can vote twice in one round. By
 In `sim/tests/network/lost_disks.rs`: `seven_empty_disks_do_not_undo_a_seal`, `four_empty_disks_do_not_undo_a_seal_after_the_deadline`,
 `the_empty_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds`, `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past`,
 `a_device_with_a_new_disk_takes_on_the_lock_of_the_others` and `a_device_with_a_new_disk_takes_on_the_pledges_of_the_others`. In `catching_up.rs`, the two tests with `missed_a_seal` in their names.
+
+## Checked independently
+
+Two attacks broke the fix, and both are mended.
+
+- One lying signer and the four devices that had missed a seal were five that had rejoined. Six empty disks believed them, and the seal was undone. Hence the eight disks above.
+  The tests are `one_liar_and_six_empty_disks_do_not_undo_a_seal` and `three_liars_and_four_empty_disks_do_not_undo_a_seal`. `four_liars_and_three_empty_disks_do_not_undo_a_seal` is expected to fail.
+- A new disk whose Basalt server had stalled before the deadline saw no emergency, and voted without the pledges. A device now states its Basalt height with its memory, which counts only once the asker has read as far.
+  The test is `a_device_with_a_new_disk_takes_on_the_pledges_though_its_basalt_server_has_yet_to_reach_the_deadline`.
+
+The false first start is reproduced by `empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one`, which is expected to fail. No rule that the devices apply by themselves can pass it:
+their disks, their peers and Basalt show just what they showed at the real first start, so a rule that stops one stops both. The fix is for operators to vouch at every first start. That is not built.
+
+By reading only: a second vote in one round gets no device banned, and an adopted lock needs 11 genuine prevotes. A new disk takes on no pledges once a seal has ended the emergency, although one can outlast that
+seal for a few Basalt blocks. We have no test of that.

@@ -39,3 +39,8 @@ In `sim/tests/network/lost_disks.rs`: `seven_old_disks_do_not_undo_a_seal`, `ten
 `the_old_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds` and `four_old_disks_do_not_undo_a_seal_after_the_deadline`.
 
 On real processes, the acts `amnesia`, `empty_disks` and `old_disks` of `scripts/promises` (seed 11) gave no wrong answer after the fix. We did not run `mass_amnesia`, which is the first case above.
+
+## Checked independently
+
+We read the rules for rejoining, and ran the tests above. The ten old disks are survived only while no device lies: a device with an old disk waits for just five others, of which only one need have signed the seal.
+[The assumptions](../docs/security.md#what-is-assumed) now say so. We did not raise that number, since every ordinary restart would pay for it.

@@ -20,3 +20,7 @@ None beyond that of the roll call.
 ## Tests
 
 `one_of_four_devices_does_not_answer_while_its_own_precommit_is_open` and `a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved`, in `sim/tests/network/lost_disks.rs`.
+
+## Checked independently
+
+We read how a word is made from a saved lock, an adopted lock and a later polka, and ran the tests above. We found no way round the fix.

@@ -15,9 +15,15 @@ only makes it worth asking. One that does not deliver goes to the back of the li
 
 ## Cost
 
-Strangers can still delay a node that has just started, by a quarter of a second for every three of them that it asks before an honest peer.
+Strangers can still delay a node's answers, by about 1.5 s.
 
 ## Tests
 
 The tests with `stranger` in their names in `sim/tests/network/leases.rs`, `a_roll_call_needs_the_words_of_eight_devices_in_office_on_its_own_challenge_and_no_seal_beyond_ours` in `replica`,
 and on real processes `a_stranger_with_no_key_cannot_keep_a_cut_off_node_answering`.
+
+## Checked independently
+
+We found no way to a false answer, but two by which a stranger kept a node from answering at all, for as long as it liked, although an honest peer was connected. It could slow its answers by degrees,
+so that it was never late. Or it could keep coming back under new names, which had never been late either. Once a roll call has been open for 1.5 s, a node now also asks every peer that claims a lease and that it
+has not asked in the last 8 s. The two tests are in `replica`, and their names end in `cannot_keep_a_node_from_asking_an_honest_peer`.

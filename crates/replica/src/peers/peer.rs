@@ -64,6 +64,7 @@ pub(crate) struct PeerRollCalls {
     unanswered: Option<(Millis, Millis)>,
     /// How long its last answer took.
     round_trip: Option<Millis>,
+    last_asked: Option<Millis>,
 }
 
 /// The state of our downloads from one peer.
@@ -148,10 +149,15 @@ impl Peer {
 impl PeerRollCalls {
     pub(crate) fn record_question(&mut self, now: Millis) {
         self.unanswered = Some((self.unanswered.map_or(now, |(first, _)| first), now));
+        self.last_asked = Some(now);
     }
 
     pub(crate) fn record_answer(&mut self, round_trip: Millis) {
-        *self = Self { unanswered: None, round_trip: Some(round_trip) };
+        (self.unanswered, self.round_trip) = (None, Some(round_trip));
+    }
+
+    pub(crate) fn was_asked_lately(&self, now: Millis) -> bool {
+        self.last_asked.is_some_and(|at| now < at + LEASE)
     }
 
     /// When it was last asked, if its answer is overdue. One that used to answer is forgiven after a while.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chain::{Hashrate, RequestStatus};
-use primitives::{BlockId, Millis, RequestId, Sats};
+use primitives::{BlockId, Millis, RequestId, Sats, SealNumber};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
 
@@ -216,6 +216,58 @@ fn four_empty_disks_do_not_undo_a_seal_after_the_deadline() {
     expect_saved_to_survive(trial, &vec![MemoryStore::shared(); 4], seconds(80));
 }
 
+/// Seven signers of a seal meet the four devices that missed it. `liars` of the seven deny it, and the rest have empty disks.
+fn expect_saved_to_survive_liars(liars: usize) {
+    let (mut trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
+    let cluster = &mut trial.cluster;
+    for (place, host) in hosts(4..11).into_iter().enumerate() {
+        let disk = if place < liars { backups[4 + place].clone() } else { MemoryStore::shared() };
+        cluster.swap_disk(host, &disk);
+    }
+    cluster.heal();
+    cluster.cut_off(&hosts(0..4), true);
+    cluster.hosts().for_each(|host| cluster.start(host));
+    // An old disk that is vouched for says what a liar would. The last four now act as if they had kept running.
+    for host in hosts(4..11).into_iter().take(liars).chain(hosts(11..15)) {
+        cluster.call(host, |replica, _| replica.vouch_for_seal(SealNumber(0)));
+    }
+    cluster.run_for(seconds(12));
+
+    expect_one_history(trial);
+}
+
+#[test]
+fn one_liar_and_six_empty_disks_do_not_undo_a_seal() {
+    expect_saved_to_survive_liars(1);
+}
+
+#[test]
+fn three_liars_and_four_empty_disks_do_not_undo_a_seal() {
+    expect_saved_to_survive_liars(3);
+}
+
+/// Bug 2. Eight devices with disks are all that a new one waits for.
+#[test]
+#[should_panic(expected = "have finalized another history")]
+fn four_liars_and_three_empty_disks_do_not_undo_a_seal() {
+    expect_saved_to_survive_liars(4);
+}
+
+/// Bug 2. These devices hold nothing, and hear nothing, that they did not at the network's first start.
+#[test]
+#[should_panic(expected = "answers that a withdrawal is not saved")]
+fn empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
+    let Trial { cluster, users, .. } = &mut trial;
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    run_until(cluster, |cluster| cluster.hosts().all(|host| cluster.is_ready(host)));
+    let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
+    run_until(cluster, |cluster| is_saved_at(cluster, HostId(0), id));
+
+    hosts(1..4).into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
+    expect_no_answer_without(id, &hosts(1..4), cluster);
+}
+
 /// No disk is old, but these eleven devices cannot tell that from seven old disks and four that missed a seal.
 #[test]
 fn after_a_power_cut_eleven_devices_say_whom_they_wait_for_and_go_on_when_five_operators_vouch() {
@@ -307,12 +359,22 @@ fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
 
 #[test]
 fn a_device_with_a_new_disk_takes_on_the_pledges_of_the_others() {
+    expect_pledges_to_be_inherited(false);
+}
+
+#[test]
+fn a_device_with_a_new_disk_takes_on_the_pledges_though_its_basalt_server_has_yet_to_reach_the_deadline() {
+    expect_pledges_to_be_inherited(true);
+}
+
+fn expect_pledges_to_be_inherited(is_server_behind: bool) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let Trial { cluster, users, .. } = &mut trial;
     let (intact, wiped) = (HostId(0), HostId(1));
     let pledges =
         |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().must_agree(chain(cluster, host));
     hosts(2..4).into_iter().for_each(|host| cluster.crash(host));
+    let before_the_deadline = chain(cluster, intact).office().signers.deadline().0 - 1;
     // Basalt never sees the payout, so only the pledges show that it exists.
     cluster.keep_back(1.0);
     cluster.run_for(seconds(1));
@@ -324,8 +386,15 @@ fn a_device_with_a_new_disk_takes_on_the_pledges_of_the_others() {
     cluster.crash(intact);
 
     cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.hold_server_at(wiped, is_server_behind.then_some(before_the_deadline));
     cluster.devices().for_each(|host| cluster.start(host));
     cluster.run_for(seconds(10));
+    assert!(
+        !cluster.is_ready(wiped) || !pledges(cluster, wiped).is_empty(),
+        "it is ready without the pledges"
+    );
+    cluster.hold_server_at(wiped, None);
+    cluster.run_for(seconds(3));
     assert!(!pledges(cluster, wiped).is_empty() && pledges(cluster, wiped) == pledges(cluster, intact));
 }
 
