@@ -63,3 +63,43 @@ async fn a_message_that_does_not_decrypt_is_an_error_whatever_its_length() {
         assert_eq!(read.unwrap_err().kind(), ErrorKind::InvalidData);
     }
 }
+
+#[tokio::test]
+async fn a_message_that_is_repeated_out_of_turn_or_sent_back_is_an_error() {
+    let noise = Noise::new(&Keypair::generate_ed25519()).unwrap();
+    for (order, accepted) in [([0, 1], "ab"), ([0, 0], "a"), ([1, 0], ""), ([2, 0], "")] {
+        let (near, far) = sockets().await;
+        let (near, far) = join(noise.initiate(near), noise.respond(far)).await;
+        let (mut near, mut far) = (near.unwrap().1, far.unwrap().1);
+        let encrypt = |session: &mut TransportState, byte| {
+            with_length(1 + TAG_BYTES, |out| session.write_message(&[byte], out)).unwrap()
+        };
+        let messages = [
+            encrypt(&mut far.session, b'a'),
+            encrypt(&mut far.session, b'b'),
+            encrypt(&mut near.session, b'c'),
+        ];
+        far.socket.write_all(&order.map(|n| &messages[n][..]).concat()).await.unwrap();
+        far.close().await.unwrap();
+
+        let mut read = Vec::new();
+        assert_eq!(near.read_to_end(&mut read).await.is_ok(), order == [0, 1]);
+        assert_eq!(read, accepted.as_bytes());
+    }
+}
+
+#[tokio::test]
+async fn a_handshake_message_of_any_length_panics_nothing_at_any_step() {
+    let noise = Noise::new(&Keypair::generate_ed25519()).unwrap();
+    let junk = |length: u16| [&length.to_be_bytes()[..], &vec![0; length.into()]].concat();
+    for length in (0..=MAX_HANDSHAKE_BYTES as u16 + 1).chain([u16::MAX]) {
+        for step in 1..=3 {
+            let (near, mut far) = sockets().await;
+            let bytes = if step == 3 { [junk(32), junk(length)].concat() } else { junk(length) };
+            let ours =
+                async { if step == 2 { noise.initiate(near).await } else { noise.respond(near).await } };
+            let theirs = async { far.write_all(&bytes).await.and(far.close().await) };
+            assert!(join(ours, theirs).await.0.is_err());
+        }
+    }
+}
