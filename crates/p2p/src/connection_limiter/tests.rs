@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::advance;
 
 use super::*;
@@ -87,4 +88,18 @@ fn a_newer_dial_to_the_same_address_is_not_mistaken_for_a_peers_connection() {
     other.connection().identify(PeerId::random());
 
     assert_eq!(limiter.find(first.0.id.0, &peer).unwrap().id, first.0.id);
+}
+
+#[tokio::test]
+async fn room_comes_once_the_evicted_have_closed_and_never_to_one_of_them() {
+    let limiter = limiter();
+    let (hoarder, modest) = (call(&limiter, "192.0.2.1"), call(&limiter, "198.51.100.1"));
+    let (evicted, _hoard) = (hoarder.connection().clone(), hoarder.connection().charge(1_000));
+    assert!(evicted.wait_for_room().now_or_never().unwrap().is_ok());
+
+    let _charge = modest.connection().charge(1);
+    let mut room = std::pin::pin!(modest.connection().wait_for_room());
+    assert!((0..10).all(|_| room.as_mut().now_or_never().is_none()));
+    drop(hoarder);
+    assert!(room.await.is_ok() && evicted.wait_for_room().await.is_err());
 }

@@ -1,5 +1,6 @@
 //! The frames on a stream. Each is a type byte, a length of four bytes, and that many bytes.
 
+use std::future::ready;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -58,13 +59,13 @@ pub enum Purpose {
 impl Frame {
     /// Reads the next frame. One that breaks the format or its bounds is [`io::ErrorKind::InvalidData`].
     pub async fn read(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
-        Self::read_reporting_length(reader, drop).await
+        Self::read_reporting_length(reader, |_| ready(Ok(()))).await
     }
 
-    /// Reads the next frame, and passes a message's length to `on_length` before allocating memory for it.
-    pub(crate) async fn read_reporting_length(
+    /// Reads the next frame, and waits for `on_length` with a message's length before allocating memory for it.
+    pub(crate) async fn read_reporting_length<F: Future<Output = io::Result<()>>>(
         reader: &mut (impl AsyncRead + Unpin),
-        on_length: impl FnOnce(usize),
+        on_length: impl FnOnce(usize) -> F,
     ) -> io::Result<Self> {
         let mut header = [0; 5];
         reader.read_exact(&mut header).await?;
@@ -72,7 +73,7 @@ impl Frame {
         let length = u32::from_be_bytes(length) as usize;
         match kind {
             MESSAGE if length <= MAX_DIRECT_BYTES => {
-                on_length(length);
+                on_length(length).await?;
                 Ok(Self::Message(body(reader, length).await?.into()))
             }
             CONTROL if length <= MAX_CONTROL_BYTES => borsh::from_slice(&body(reader, length).await?)
