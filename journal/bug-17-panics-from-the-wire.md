@@ -32,3 +32,9 @@ We now own some 200 lines around Noise. A peer whose payload has extensions or a
 run real nodes, and both fail with the build before the fix. `a_stream_that_opens_with_a_window_beyond_32_bits_fails_the_connection_and_panics_nothing` covers Yamux, and
 `it_talks_with_libp2ps_own_noise_in_either_role` shows that the handshake is still libp2p's. The new fuzz targets `transport` and `gossip` send their input over a socket to
 the real stack. So far they have run only on the 1,000 blind mutants of the smoke test, and not under libFuzzer.
+
+## Checked independently
+
+The fix held. The Noise code was read line by line, together with the parts of `snow` that read messages and count nonces. Each side accepts an identity only if it has
+signed the static key of this very handshake, and every length is checked before it is used. Two new tests passed at once: `a_message_that_is_repeated_out_of_turn_or_sent_back_is_an_error`
+and `a_handshake_message_of_any_length_panics_nothing_at_any_step`. Yamux's handling of each kind of frame was read for further panics, and none was found. No fuzzer was run.

@@ -30,3 +30,8 @@ A node offers a peer at most 128 ids in a heartbeat, where it was 5,000. A messa
 The tests in `larkspur/tests/node/gossip_frames.rs` attack a real node. With the fix, invented topics, empty messages and huge ids each raised its peak by 23 MiB or less.
 Those three tests, `peers_that_keep_grafting_and_read_nothing_stay_within_the_budget` and `a_message_that_was_offered_and_never_came_is_forgotten_and_can_be_asked_for_again` fail with the build before it.
 `a_frame_passes_only_in_the_shape_that_our_gossipsub_gives_it` and `gossip_for_a_peer_that_never_reads_is_charged_and_then_dropped_but_other_streams_wait` test the two rules alone.
+
+## Checked independently
+
+The fix held against a reading of the frame check, the backlog and the offers, and its tests on real nodes passed on an overloaded machine. No new attack was run.
+Gossipsub's write buffer for each connection is still not charged. By arithmetic, 256 peers that each ask for a full block of 620,000 bytes could hold some 150 MiB that way, on top of the 128. That was not tried.

@@ -28,3 +28,7 @@ before the fix. `a_connection_closes_at_once_though_the_peer_reads_nothing` and 
 
 We also dropped a member's packets again with a firewall, in a network namespace. It said `cut_off` after 4 s, and was `ready` with all six peers after 11 s.
 The lab's scenarios still have no such silent cut.
+
+## Checked independently
+
+The fix held against a reading of the multiplexer and the limiter, and both tests on real nodes passed on an overloaded machine. The firewall was not tried again.

@@ -22,3 +22,12 @@ A stream's window grows to 2.25 MiB at most, which by arithmetic limits it to ab
 
 `a_peer_that_seems_far_away_gets_no_more_than_a_few_mib_of_buffers` runs a real node, and fails with the build before the fix. `what_waits_in_a_window_is_charged_until_it_is_read`
 and `frames_of_one_byte_are_charged_for_the_memory_that_they_really_take` test the charge.
+
+## Checked independently
+
+The windows and their charge held against a reading beside Yamux's source. A paused node that woke to find 120 long frames beginning at once grew by 58 MiB.
+
+The older test `unfinished_frames_from_admitted_peers_stay_within_the_budget` was too close to its limit of 256 MiB, with a growth of 158 to 197 MiB in ten runs and up to 227 MiB
+in earlier ones. A stream allocated its frame's buffer before the connections that were evicted for it had freed theirs, so the allocator kept both. A stream now waits for that, and
+allocates nothing if its own connection was evicted. The growth was then 146 to 158 MiB in 35 runs on an overloaded machine, and the limit is unchanged.
+`room_comes_once_the_evicted_have_closed_and_never_to_one_of_them` tests the wait.

@@ -25,3 +25,8 @@ A node cannot take more gossip than that from peers that it does not know. Durin
 
 `a_crowd_that_gossips_false_announcements_stays_within_the_budget` floods a real device while it pays a withdrawal. Its peak went from 31 to 126 MiB, and the test fails with the
 build before the fix. `a_crowd_gets_ten_megabytes_a_second_in_all_and_hardly_slows_a_modest_peer` tests the sharing on a simulated clock.
+
+## Checked independently
+
+The fix held against a reading of the pace and of the permits, in which we looked for a way to keep a place for validation for ever. The crowd's test passed on an overloaded
+machine, with a growth of 94 MiB. No new attack was run.

@@ -26,3 +26,8 @@ within a second.
 
 The case that showed the bug failed in only half of its runs. It passed when we ran it again with the fix, in 30 s for three restarts. Its replacement,
 `a_member_that_restarts_gets_back_to_a_device_that_strangers_keep_calling`, uses real sockets and a strangers' queue that never moves, so luck plays no part.
+
+## Checked independently
+
+The fix held against a reading. A proof names the peer that sends it, so a copy is of no use to a stranger. The new test is deterministic, but narrower than the one that it
+replaced: it hands the network thread its list of vacant keys, so no test checks the list that a real device makes.

@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `a_port_that_is_taken_is_an_error_and_no_panic_for_an_asynchronous_caller_too`. We also started a real node on a busy port, before and after the fix.
+
+## Checked independently
+
+The fix was not attacked beyond running its test, which passed.
