@@ -28,3 +28,6 @@ The four tests `the_python_example_…` in `product/reruns.rs` failed before the
 The first fix **broke**. A machine signed a reference under nonce 0 and was cut off, and a second one, with another database, signed it under nonce 1. Both were paid. A database from a backup
 could do the same. The example now follows the wallet's rule, and signs a new reference only when every lower nonce is saved. The test is
 `the_python_example_pays_a_reference_once_although_another_machine_has_signed_it`. The handling of events was read, and no fault was found.
+
+A second check made the example pay a reference twice. A worker saw a stored row and so skipped the wait, another worker deleted that row because its nonce was lost, and the first stored a new nonce while another machine's
+request was on its way. It now claims the row that it saw. The test is `the_python_example_does_so_too_if_a_worker_deletes_the_references_row_meanwhile`.

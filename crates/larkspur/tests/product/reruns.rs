@@ -282,6 +282,11 @@ async fn the_python_example_pays_a_reference_once_although_another_machine_has_s
 }
 
 #[tokio::test]
+async fn the_python_example_does_so_too_if_a_worker_deletes_the_references_row_meanwhile() {
+    run_python(&Network::running().await, "deleted_row").await;
+}
+
+#[tokio::test]
 async fn the_python_example_announces_a_payment_to_an_address_that_is_not_watched() {
     run_python(&Network::running().await, "unwatched").await;
 }
