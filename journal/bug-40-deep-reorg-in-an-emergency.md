@@ -49,3 +49,14 @@ nothing is endorsed. Two things broke, and both are fixed.
   because a settlement only unparked its block. Fork choice now follows the highest settlement that a peer has shown, if its block descends from the one that the mined baton or the polka makes the node prefer. The test is
   `so_does_one_that_has_followed_a_heavier_branch_meanwhile`. The cost is that a coordinator can move the producers onto a block by showing a signed payout for it, without broadcasting that payout.
 - **Anyone could pad a settlement's witness** with 90,000 empty items. It was still accepted, and a node's peers charge it for each item that it passes on, which is over four times what they allow. The witness must now have the leaf's form.
+
+A second check tried that rule against a polka, with every node honest. Its three tests are at the end of `testing/sim/tests/network/locks.rs`.
+
+- **Fixed: payments stopped if the reorg also undid a handover.** [The baton stays](../docs/signing-policy.md#an-overdue-withdrawal) while a saved withdrawal is overdue. The device that had settled the withdrawal's block
+  wanted it to stay, the wiped one wanted to hand it over, and each refused the other's payouts. In an emergency, a withdrawal that is 12 deep now counts too. That delays only a handover to a set whose own deadline has come.
+  The test is `payments_resume_although_the_reorg_also_undid_a_handover`.
+- **Open: a polka for a rival holds the devices that have not settled.** The test is `payments_resume_although_a_device_returns_with_a_polka_that_rivals_an_undone_settlement`, and the same history without that device pays on.
+  We did not put the settlement first. A node cannot tell a payout that was buried and undone from one that was never broadcast, so a coordinator could then draw the producers away from locked devices, with no reorg at all.
+  A cure needs evidence of the burial, such as Basalt's stale blocks.
+- **Not tested: two rival settlements.** By reading, nodes that have settled neither agree on the higher one, until Basalt mines a payout. If others have settled the lower one and a deep reorg has undone it, the two groups stay apart.
+  That takes a withheld payout for a rival block, which could also be mined to [halt the nodes](../docs/security.md#halts).

@@ -3,7 +3,8 @@
 use chain::testing::producer;
 use chain::{Block, Body, Hashrate, Header, Request};
 use primitives::{BlockId, Millis, Sats, SecretKey, Slot};
-use sim::{Cluster, FederationSize, HostId, LinkConditions, Topology, Trial};
+use sim::{Cluster, FederationSize, HostId, LinkConditions, Operators, Topology, Trial};
+use store::MemoryStore;
 
 use crate::{busy_network, chain, run_until, seconds};
 
@@ -217,4 +218,79 @@ fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
     let producer = trial.cluster.producers().last().unwrap();
     trial.users.withdraw(&mut trial.cluster, producer, 0, Sats(50_000)).unwrap();
     trial.finish().unwrap();
+}
+
+/// One device is away, with the only polka for a block. The other two pay from a rival fork, and Basalt settles it. A deep reorg then
+/// undoes those payouts, which are under the market from then on, and one of the two loses its disk.
+fn with_a_settlement_undone_that_rivals_a_polka(epoch_blocks: u64) -> Trial {
+    const WIPED: HostId = HostId(1);
+    let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
+    let mut trial = busy_network(Topology {
+        federation,
+        epoch_blocks,
+        emergency_delay_blocks: 30,
+        ..Topology::default()
+    });
+    trial.takes_deposits = false;
+    let cluster = &mut trial.cluster;
+    let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().lock();
+    run_until(cluster, |cluster| {
+        let is_level =
+            cluster.hosts().all(|it| chain(cluster, it).sealed() == chain(cluster, LOCKED).sealed());
+        is_level && cluster.devices().all(|host| lock(cluster, host).is_some() == (host == LOCKED))
+    });
+    let (block, fork) = (lock(cluster, LOCKED).unwrap(), cluster.ledger().height());
+    cluster.call(LOCKED, |it, _| it.sync().unwrap());
+    cluster.crash(LOCKED);
+    let ours = chain(cluster, PRODUCER);
+    let rival = heavier_branch(cluster, PRODUCER, ours.header(ours.sealed()).unwrap(), 5);
+    for host in cluster.hosts().filter(|&host| host != LOCKED) {
+        cluster.call(host, |it, _| it.sync().unwrap());
+        cluster.crash(host);
+        cluster.start(host);
+        show(cluster, host, &rival);
+    }
+    trial.work_for(seconds(60)).unwrap();
+
+    let cluster = &mut trial.cluster;
+    assert!(
+        chain(cluster, DYING).sealed().height > block.height && !chain(cluster, DYING).on_best_chain(block)
+    );
+    cluster.set_market_rate(5);
+    cluster.reorg_basalt(cluster.ledger().height() - fork);
+    cluster.swap_disk(WIPED, &MemoryStore::default());
+    cluster.start(WIPED);
+    trial.operators = Some(Operators::default());
+    trial
+}
+
+#[track_caller]
+fn assert_that_payments_resume(mut trial: Trial) {
+    let paid = |trial: &Trial| trial.cluster.replica(DYING).unwrap().custody().baton().unwrap().paid;
+    trial.work_for(seconds(15)).unwrap();
+    let before = paid(&trial);
+    trial.work_for(seconds(45)).unwrap();
+    assert!(paid(&trial) > before, "payments have stopped");
+}
+
+#[test]
+fn a_wiped_device_follows_an_undone_settlement_while_the_rival_polka_is_away() {
+    assert_that_payments_resume(with_a_settlement_undone_that_rivals_a_polka(10_000));
+}
+
+/// Fork choice puts a polka before a peer's settlement, so the two devices that have not settled stay on the polka's fork.
+#[test]
+#[should_panic(expected = "payments have stopped")]
+fn payments_resume_although_a_device_returns_with_a_polka_that_rivals_an_undone_settlement() {
+    let mut trial = with_a_settlement_undone_that_rivals_a_polka(10_000);
+    trial.cluster.start(LOCKED);
+    assert_that_payments_resume(trial);
+}
+
+/// The oldest unpaid withdrawal is in a block that only one of the two devices has settled. They must still agree on whether the baton stays.
+#[test]
+fn payments_resume_although_the_reorg_also_undid_a_handover() {
+    assert_that_payments_resume(with_a_settlement_undone_that_rivals_a_polka(
+        Topology::default().epoch_blocks,
+    ));
 }
