@@ -32,3 +32,5 @@ The first version of the fix was broken in four ways, and each has a test beside
   A batch now counts only if it is full of unsealed blocks that the peer's last batch did not reach (`nor_with_peers_that_fill_…`, `nor_with_peers_whose_batches_overlap_…`).
 - A peer that connected again kept its place and lost its cursor, so it could send one batch for ever. It now loses its place (`nor_with_peers_that_connect_again_…`).
 - The miner could evict the honest peer's branch and let that peer into a place while its last, short batch was on its way. That batch then sent it to the back of the queue. It now keeps its place (`nor_by_giving_the_honest_peer_a_place_…`).
+
+A second check read these changes, and found no way to keep a place without using up unsealed blocks. It added no test.

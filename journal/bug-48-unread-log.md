@@ -26,3 +26,5 @@ The first fix **broke** in two ways, and both are fixed.
 
 - A panic still wrote to standard error itself. A node whose database file was cut short should set its store aside, but it hung for good on a full pipe. The test is `nor_does_a_panic_wait_for_the_log_to_be_read`.
 - The warning about dropped lines went into the full queue, and was dropped with its count, so the log reported one line of thousands. It now waits until the queue is empty. The test is `it_says_how_many_lines_it_has_dropped`.
+
+A second check read the panic hook, and found no way to hang it. While the log's reader is stalled, a thread that panics waits up to 5 s, and its message is dropped if the queue is full.

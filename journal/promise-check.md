@@ -40,3 +40,16 @@ The harness was rewritten after the run at 02ccfeb. On that run's record, the ne
 - **Promise 40 no longer has depositors announce a payment** if the node said that it had copied the address.
 - **Promise 51 allows a renewal.** A void election may put a set in office only if an earlier set had the same members and weights.
 - There are new checks for promises 16, 30, 33, 49, 52, 60, 64, 65 and 66. The list is frozen, so `judge.py` names them.
+
+## Checked independently
+
+The changes to two acts and two checks were compared with the first version, by reading alone.
+
+- **`deep_reorg` mines eight more blocks: accepted.** The old act was wrong in scale. A wait of eight Basalt blocks spans several epochs here, and an eighteenth of one at full length. The judge is the same, and a longer
+  wait would still show. The new act has run only alone, and not in either sequence that failed.
+- **`void_election` mines 18 blocks where it slept: accepted.** It lasts the same 36 s. A renewal needs the last handover to be buried, as it would be in a real epoch.
+- **`void_elections` allows a renewal: accepted.** The old check demanded bug 52. The new one accepts the members of any earlier set, but `one_committee` demands the exact set that the rules give. It is stricter about the next valid
+  election, which must itself take office.
+- **`every_boundary`: the old check was wrong, but the new one excuses more than the list above says.** It does not know when a quorum was away. It excuses the whole of every act that is marked `stops_payments`, until all nodes are ready again,
+  and the 8 s after it or after any reorg. That includes `hostile_minority`, `fee_spike` and `uneven_split`, in which a quorum can remain. A set that is skipped during such an act passes if the next handover names it.
+  So "held" for promise 7 means that no set was skipped outside those times. This is not tightened yet.
