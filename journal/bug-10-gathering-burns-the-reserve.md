@@ -56,3 +56,5 @@ Five attacks worked. Each is fixed, and has a test in `reserve.rs` that failed b
   (`a_device_says_so_if_the_reserve_could_pay_only_by_a_spend_path_whose_signers_are_away`). Other nodes do not know who is away, and go on saying that they await signatures or coins.
 
 We read how the rules meet a short vault's payout, a skipped set's connector and the baton that stays for an overdue withdrawal, and found nothing to reproduce.
+
+A second check read these five changes and found nothing to reproduce. It ran no new case.

@@ -48,3 +48,5 @@ An answer that is over five minutes late no longer counts, so late answers add a
 A device's own slowness still counts in full. The test is `answers_that_were_kept_back_do_not_put_off_the_emergency_leaf`.
 
 By reading, a hostile device that keeps the processors busy stretches the timeouts only so far, because a signer holds at most 32 jobs for each device. We did not run that case.
+
+A second check read the limit of five minutes and found nothing to reproduce. Five devices can still keep the extra time at ten minutes, by answering just within the limit.

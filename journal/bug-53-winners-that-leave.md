@@ -34,3 +34,6 @@ from before it. A majority that had lost an election could queue a few days' wor
 
 The election now counts only if that queue was paid when it opened. `nor_until_a_whole_election_after_the_queue_from_before_their_deadline_is_paid`, in `renewal.rs`, fails without this. The oracle and the Python checker know the new rule.
 Since winners now lapse later, none did within the five elections of the simulation's swinging hashrate. That test now plays up to two more while winners wait past the deadline, and still requires a lapse.
+
+A second check read the new rule and found no way for holders to keep their seats by it. A queue from before the deadline only puts their own renewal off. One from after it holds the baton only if it is stuck for a week while the emergency
+leaf is open, and a third of the weight with eight devices can prevent that. The change to the simulation's test is as strict as before: it keeps its seeds, its random draws and its assertion, and every promise is checked through the added elections.

@@ -121,6 +121,11 @@ impl Params {
         self.max_tx_size.0 / 100
     }
 
+    /// Whether `payments` in so many Basalt `blocks` are [full speed](Self::full_speed).
+    pub fn is_full_speed(&self, payments: u64, blocks: u32) -> bool {
+        payments >= self.full_speed().saturating_mul(blocks.into())
+    }
+
     /// The epoch of the last election that closes at or below `height`. With epochs of L blocks, heights
     /// eL + 1 to (e + 1)L elect epoch e + 1.
     pub fn epoch_closed_by(&self, height: Height) -> Epoch {

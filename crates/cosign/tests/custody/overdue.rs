@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use chain::{BURIED_DEPTH, Params};
 use cosign::{PayoutTerms, Refusal, Terms};
-use primitives::{Epoch, Key, Millis, Seq, VBytes};
+use primitives::{BasaltHeight, Epoch, Key, Millis, Seq, VBytes};
 use vault::Tier;
 
 use crate::bench::{Bench, COIN, devices, members};
@@ -212,4 +212,23 @@ fn signers_that_stop_paying_a_long_queue_get_no_credit_for_their_earlier_speed()
 
     assert_eq!(bench.signed_for(Terms::Payout(bench.payout_terms())).map(drop), Err(Refusal::Overdue));
     assert!(bench.signed_for(Terms::Payout(PayoutTerms { to: home, ..bench.payout_terms() })).is_ok());
+}
+
+/// They pay nothing until the deadline is near, and then just enough to make the last week look fast. Each such burst would buy a new timelock.
+#[test]
+fn nor_does_a_burst_of_payments_before_the_deadline_make_up_for_weeks_of_refusing() {
+    let mut bench = with_a_long_queue();
+    bench.down = devices(10..15);
+    for _ in 0..5 {
+        bench.elect();
+        bench.mine(5);
+    }
+    bench.down.clear();
+    bench.mine_slowly(10);
+    bench.elect();
+    bench.run(Millis(600));
+
+    let (paid, now) = (Seq(bench.paid().len() as u64), BasaltHeight(bench.ledger.height()));
+    assert!(bench.chain.is_paid_at_full_speed(paid, now), "the burst paid only {paid:?} by {now:?}");
+    assert_eq!(bench.witness().home().unwrap().epoch(), Epoch::ZERO, "{paid:?} were paid by {now:?}");
 }
