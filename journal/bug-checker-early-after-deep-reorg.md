@@ -20,3 +20,11 @@ None.
 ## Tests
 
 `test_a_payout_signed_at_depth_6` still plants an early payout, and expects the complaint.
+
+## Checked independently
+
+The record bears this out. Basalt took the payout for block 349 61 ms before the reorg. The probe's last answer before that had tip 359 and seal 348, and one 10 ms after it had tip 360 and seal 349, which is depth 12.
+Against the reported tips, each of the five payouts was 10 or 11 deep, and the rest is the probe's lag, which the existing allowance covers.
+
+The replacement is as strict. Outside such a gap nothing has changed, and inside it the same limits apply to heights that nodes really had. With the reported tips capped at 354, the same record fails again, for blocks 348 and 349.
+No test in the suite plants an early payout inside a gap.

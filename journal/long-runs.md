@@ -28,6 +28,8 @@ The signing wait had a median of 365 ms. Its maximum was 27 s, during a split th
    Both judges also complained of credits and of unpaid withdrawals, because the record of Larkspur ends at the halt, before the rewind. All 2,116 saved withdrawals were paid once, and what the lab called repeats were the probe's unsaved ones.
 2. `random-29011` did not finish. Four deposits by address waited for a paused Basalt, and then bid 4.1 sat/vB during a dip in a market that ended at 5. Basalt never mined them, and the lab waited for their forward until it gave up.
    That was one block after a handover, so two UTXOs were at the old address, with their sweep in the mempool. The lab's depositors are at fault. All 5,281 withdrawals were paid.
+   They now bid at least the closing market whenever a scenario has a dip below it. That change was checked independently, by reading. It changes no judge, limit, timing or seed. A deposit that is made on time bids what it did
+   before, to within 0.1 sat/vB, and one that was put off can now be mined, so the vault has more to credit and not less.
 
 Neither run was played again as it stood, and no check was changed. We did not play `all-replaced` or `scenarios/fees`. No run lasted until a set was safe to forget, and the lab's clients never reclaim a deposit.
 
