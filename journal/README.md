@@ -69,6 +69,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [baseline](baseline.md): the first version that did the whole job.
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
+- [left-to-check](left-to-check.md): what is suspected, and what has not been attacked or run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since c5b4744 cost in availability, formats and speed.
 - [bugs](bugs.md): what tests, runs and reading found.
 

@@ -1,0 +1,35 @@
+# What is left to check
+
+The README's [known issues](../README.md#known-issues) are the bugs that a test shows. This page lists what nobody has yet reproduced, attacked or run.
+
+## Suspected from reading
+
+- A device that is wiped while its precommit is still on the way may not learn of that precommit ([bug 2](bug-02-empty-disks.md)).
+- A new disk does not inherit a pledge that outlasts the seal which ends an emergency, and a hostile pledge may keep a wiped device from voting in one.
+- In an emergency, a node whose Basalt server lags may call a payment provisional after another node has called it saved.
+- Later `status` events of a stream, `/blocks` and `/seals/raw` come with no roll call ([bug 27](bug-27-just-cut-off.md)).
+- With thresholds of 3 and 2 of 4, a change of device removes the only overlap until its handover is buried ([bug 14](bug-14-quorums-overlap.md)).
+- The audit does not judge the size of a payout's fee, and cannot see a theft from a deposit address ([bug 34](bug-34-audit-passes-thefts.md)).
+- A Basalt miner may be able to add a false `reclaimed` entry, with no amount, to an account's deposits ([bug 29](bug-29-wiped-node-denies-deposit.md)).
+- Gossip's write buffers are outside the port's budget of memory ([bug 18](bug-18-gossip-memory.md)).
+- Members who need over five minutes for one round of signing are not waited for by quick devices ([bug 42](bug-42-slow-signers.md)).
+- No alarm is raised while an overdue withdrawal holds the baton ([bug 38](bug-38-handover-restarts-timelock.md)).
+- A short vault's one payout for a top-up spends money that users are owed ([bug 43](bug-43-overtaken-top-up.md)).
+
+## Repairs that have had no attack of their own
+
+Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
+
+- The rules by which a new disk rejoins, and the choice of peers for a roll call (b1ff065).
+- Finding reclaims and undone deposits with an empty disk (d3ef1b9), and whose word counts for a copied address (7b5427e).
+- The last two changes to when a withdrawal is overdue (43f5b3a and bc148e8). The oracle does not judge either case.
+- The example client's handling of a stale row (46b9397), and a stream's wait for memory (d2695af).
+
+## Tests
+
+- The lab's partitions still close sockets. Only `scripts/promises` has a silent cut.
+- The fuzz targets `transport` and `gossip` have run only as smoke tests.
+- `staged_reorgs_add_about_one_block_each_to_an_election` can lose its race with the seal on a busy machine, and `close_with_every_coin_at` depends on luck if a run outlasts `SHORT_EPOCH`. Neither has failed in the runs since c5b4744, and neither is changed.
+- The test in `locks.rs` that crowds a block out passes even if no block is held, so only its sibling checks the holding. Both now have Basalt mine the payout at once. That was checked independently: the mined payout is their premise, and what they assert is unchanged.
+- Nothing tests the list of vacant keys that the node's driver gives to the network ([bug 22](bug-22-member-kept-out.md)).
+- Three of the Python checker's allowances are still wider than they need be.
