@@ -181,6 +181,7 @@ class Cluster:
         )
         self.nodes = self.devices + self.producers + self.followers
         self.by_key = {node.key.hex: node for node in self.nodes}
+        self.log("nodes", names={key: node.name for key, node in self.by_key.items()})
         for node in self.nodes:
             node.identity = self.cli("pubkey", node.dir / "identity.key")[1]["identity"]
         self.basalt, self.stalled_basalt = Process("basalt", out, ports), Process("stalled-basalt", out / "stalled-basalt", ports)

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 from basalt_format import SEATS, policy_leaf
 from checks import outcome
-from record import Record
+from record import NEVER, Record
 
 PLANTS = {}
 
@@ -18,6 +18,7 @@ PLANTS = {}
 def caught_by(*checks):
     def register(plant):
         PLANTS[plant] = checks
+        return plant
 
     return register
 
@@ -93,6 +94,14 @@ def the_baton_skips_sets_for_no_reason(record):
     skipped = b"".join(bytes.fromhex(script[4:]) for script in record.scripts.values())
     data = b"LKB" + plain + bytes(8 if record.genesis["version"] >= 2 else 4) + skipped
     last.outs[1] = (0, (b"\x6a\x4d" + len(data).to_bytes(2, "little") + data).hex())
+
+
+@caught_by("every_boundary")
+def the_baton_skips_sets_in_a_split_that_leaves_a_quorum(record):
+    the_baton_skips_sets_for_no_reason(record)
+    record.lines["act"] = [SimpleNamespace(t=time, name="uneven_split", stops_payments=True) for time in (0, NEVER)]
+    record.lines["fault"] = [SimpleNamespace(t=1, do="partition", nodes=["device-0", "device-1", "device-2"])]
+    record.lines["ready"] = record.lines["leap"] = record.lines["refusing"] = []
 
 
 @caught_by("solvent", "fee_limit")

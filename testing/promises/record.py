@@ -27,6 +27,8 @@ class Record:
                     self.lines[line["k"]].append(SimpleNamespace(**line))
         self.genesis = json.loads((out / "genesis.json").read_text())
         self.params = SimpleNamespace(**self.genesis["params"])
+        # The name of the node that has each key.
+        self.names = {key: name for line in self.lines["nodes"] for key, name in line.names.items()}
         self.hints, self.last_vault = chains["hints"], chains["vault"]
         self.blocks = [larkspur_format.read_block(text, self.genesis["version"]) for text in chains["larkspur"]]
         self.basalt = [basalt_format.read_block(text) for text in chains["basalt"]]

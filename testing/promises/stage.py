@@ -19,7 +19,7 @@ def until(seconds, condition, step=0.2):
 
 
 def stops_payments(act):
-    """Marks an act that takes away a quorum or Basalt. Only such an act can excuse a recycle that came late."""
+    """Marks an act that may take away a quorum or Basalt. Only such an act can excuse a late recycle, and only once it has done so."""
     act.stops_payments = True
     return act
 

@@ -32,7 +32,6 @@ def flood(stage):
         cluster.note("bounded_memory", growth < MOST_GROWTH, f"{node.name} grew by {growth >> 20} MiB in a flood")
 
 
-@stops_payments
 def hostile_minority(stage):
     """Four devices and up to a quarter of the weight lie, fork and try to steal."""
     hostile = stage.devices(4) + stage.members(0.12, 0.25)
@@ -44,7 +43,6 @@ def hostile_minority(stage):
     )
 
 
-@stops_payments
 def fee_spike(stage):
     """With a large reserve, the market nears the fee cap while four hostile devices burn what they may."""
     cluster = stage.cluster

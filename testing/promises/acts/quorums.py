@@ -41,6 +41,7 @@ def refusing_signers(stage):
     """Six devices go on sealing, and refuse every payout. The deadline must free all that has waited for it."""
     cluster, refusers = stage.cluster, stage.devices(6)
     stage.drain_deposits()
+    cluster.log("refusing")
     for node in refusers:
         node.refuses = True
         cluster.restart([node])

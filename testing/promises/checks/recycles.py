@@ -1,8 +1,8 @@
 """Elections, and the moving of the vault after them."""
 
-from basalt_format import CONNECTOR_SATS
+from basalt_format import CONNECTOR_SATS, THRESHOLD, weight_of
 
-SEAL_DEPTH = 12
+SEAL_DEPTH, CREDIT_DEPTH = 12, 6
 # How long a set may take to derive its address and sign its handover, once it is in office and nothing stops it.
 HANDOVER_SECONDS = 8
 
@@ -22,13 +22,51 @@ def one_committee(record):
 
 
 def _outages(record):
-    """The times in which the harness kept a quorum or Basalt away, each until all nodes were ready again. A reorg counts too."""
-    acts = record.lines["act"]
+    """The times from a fault that took a quorum or Basalt away until all nodes were ready again. A reorg counts for an instant."""
+    acts, readies = record.lines["act"], [ready.t for ready in record.lines["ready"]]
     for act, following in zip(acts, acts[1:]):
         if getattr(act, "stops_payments", False):
-            yield act.t, max((ready.t for ready in record.lines["ready"] if ready.t < following.t), default=following.t)
+            calms = [time for time in readies if act.t < time < following.t] or [following.t]
+            for since, till in zip([act.t, *calms], calms):
+                if stops := list(_stops(record, since, till)):
+                    yield min(stops), till
     for fault in record.faults("reorg"):
         yield fault.t, fault.t
+
+
+def _stops(record, since, till):
+    """The moments between two calms at which the harness left the network unable to sign."""
+    yield from (line.t for line in record.lines["leap"] + record.lines["refusing"] if since <= line.t < till)
+    faults = [fault for fault in record.lines["fault"] if since <= fault.t < till]
+    away, side = set(), set()
+    for fault, lasts_till in zip(faults, [*(fault.t for fault in faults[1:]), till]):
+        if fault.do in ("kill", "pause", "compromise"):
+            away |= set(fault.nodes)
+        elif fault.do in ("start", "resume"):
+            away -= set(fault.nodes)
+        elif fault.do in ("partition", "silent_cut", "heal"):
+            side = set(fault.nodes)
+        kills_basalt = fault.do == "kill" and "basalt" in fault.nodes
+        halts = fault.do == "reorg" and fault.depth >= CREDIT_DEPTH
+        if kills_basalt or halts or not all(_has_quorum(record, each, away, side) for each in _signing(record, fault.t, lasts_till)):
+            yield fault.t
+
+
+def _signing(record, since, till):
+    """The sets that may have had to sign in that time: those elected in it, and the two before them."""
+    closed = [0, *map(record.time_of, record.elections.closers)]
+    sets = [each for epoch, each in sorted(record.elections.sets.items()) if closed[epoch] <= till]
+    return sets[max(0, sum(closed[each.epoch] <= since for each in sets) - 2) :]
+
+
+def _has_quorum(record, signers, away, side):
+    """Whether one side of the network has the usual quorum of both layers."""
+    for is_inside in (True, False):
+        here = {key for key, name in record.names.items() if name not in away and (name in side) == is_inside}
+        devices, weight = len(here & set(signers.devices)), weight_of(member for member in signers.members if member[0] in here)
+        if devices >= THRESHOLD and 2 * weight > weight_of(signers.members):
+            return True
+    return False
 
 
 def _chances(record, epoch):
