@@ -16,8 +16,14 @@
 | c883dc4 | 3706 | `deep_reorg`, `void_election`, `even_split`, `hostile_minority`, `refusing_signers`, `reclaim`, `emergency`, `hashrate_quits` | 37,968 | 7, by a wait in the recovery. Of the others 52 held, 3 held in part, and 10 were not exercised. |
 | a100d79 | 3707 | `outage`, `replace_device`, `churn`, `empty_disks`, `amnesia`, `uneven_split`, `no_quorum`, `deep_reorg`, `flood`, `emergency`, `hostile_devices` | 31,716 | 7, by the same wait. Of the others 54 held, 2 held in part, and 9 were not exercised. |
 | a100d79 | 3707 | `deep_reorg` alone, after the change to it that is described below | 4,261 | None. 48 held, 2 held in part, and 16 were not exercised. |
+| f77950e | 3710 | `outage`, `replace_device`, `drop_index`, `churn`, `empty_disks`, `amnesia`, `uneven_split`, `no_quorum`, `deep_reorg`, `flood`, `even_split`, `basalt_behind`, `silent_cuts`, `void_election`, `emergency`, `hostile_devices` | 40,491 | None. 57 held, 2 held in part, and 7 were not exercised. |
 
 None of these runs exercised promise 50, which needs a whole run with an even seed. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
+
+Seed 3710 was played once, with the tighter check of promise 7 that is described [below](#the-tighter-check-of-promise-7). It did not exercise promises 44, 49, 50, 52, 53, 60 and 65. It left out `blackout`, `power_cut`, `boundary_fork`,
+`mass_amnesia`, `old_disks`, `basalt_down`, `hostile_minority`, `fee_spike`, `reclaim`, `refusing_signers`, `hashrate_quits` and the emergency without members. Nothing suggests that `power_cut` would no longer break promise 60.
+
+In that run the baton skipped one set, that of epoch 2, and the judge excused it. The set was in office for 19 s of `churn`, which reorganized Basalt five times meanwhile. Every Basalt block of that time came in the set's first 8 s or within 8 s of a reorg.
 
 ## What broke
 
@@ -46,10 +52,20 @@ The harness was rewritten after the run at 02ccfeb. On that run's record, the ne
 The changes to two acts and two checks were compared with the first version, by reading alone.
 
 - **`deep_reorg` mines eight more blocks: accepted.** The old act was wrong in scale. A wait of eight Basalt blocks spans several epochs here, and an eighteenth of one at full length. The judge is the same, and a longer
-  wait would still show. The new act has run only alone, and not in either sequence that failed.
+  wait would still show. The new act had then run only alone. It has since passed with seed 3710, after the same acts as with seed 3707 and `drop_index`.
 - **`void_election` mines 18 blocks where it slept: accepted.** It lasts the same 36 s. A renewal needs the last handover to be buried, as it would be in a real epoch.
 - **`void_elections` allows a renewal: accepted.** The old check demanded bug 52. The new one accepts the members of any earlier set, but `one_committee` demands the exact set that the rules give. It is stricter about the next valid
   election, which must itself take office.
 - **`every_boundary`: the old check was wrong, but the new one excuses more than the list above says.** It does not know when a quorum was away. It excuses the whole of every act that is marked `stops_payments`, until all nodes are ready again,
   and the 8 s after it or after any reorg. That includes `hostile_minority`, `fee_spike` and `uneven_split`, in which a quorum can remain. A set that is skipped during such an act passes if the next handover names it.
-  So "held" for promise 7 means that no set was skipped outside those times. This is not tightened yet.
+  So "held" for promise 7 means that no set was skipped outside those times. That applies to every run before seed 3710.
+
+## The tighter check of promise 7
+
+`every_boundary` now replays the recorded faults. An excuse begins only when no side of the network has 11 devices and over half the weight, when Basalt is killed or leaps ahead, when a deep reorg halts the nodes, or when six devices
+start to refuse. It ends as soon as all nodes are ready again, even in the middle of an act. `hostile_minority` and `fee_spike` excuse nothing, since they leave a quorum.
+
+On the record of seed 3710, the acts excuse 194 s where they used to excuse 293 s, and promise 7 holds under both versions. A new fault in `plant.py` skips sets during a split that leaves a quorum. The old check misses it, and the new one catches it. With that record the judge caught all 27 faults of `plant.py`.
+
+Some slack remains. The 8 s after an outage or a reorg are still excused. A quorum counts as away if any set that may have had to sign lacks it, which includes the one before the newest. That excused `uneven_split` with seed 3710, where the side with three devices
+had 64 of that set's 126 units of weight. The tighter check has not been reviewed by anyone else, and has not yet judged a run with `hostile_minority`, `fee_spike`, `refusing_signers`, `reclaim`, `blackout` or `basalt_down`.
