@@ -14,7 +14,7 @@ The simulation lost only one disk at a time.
 
 A device counts for nothing after a start until it has *rejoined* (`replica/src/signing/rejoining.rs`). It asks the other devices for their newest seal, their lock and their
 pledges, fetches the seals, and locks on the newest polka as if it had precommitted it. Five devices that have themselves rejoined are enough, since they include a signer of every seal.
-A device with a new disk must also hear eight that have kept theirs, so that three of those may lie.
+A device with a new disk must also hear seven that have kept theirs, so that two of those may lie.
 Failing that it needs all 15, of which five must have kept their disks, so that one signer of every seal has. If 11 disks are new, only the operators can say what the newest seal is.
 A first start needs 11 devices, and is known by there being no seal at any of them or their peers, and no payout on Basalt.
 
@@ -24,9 +24,9 @@ The simulation has a new fault, in which all but one of a seal's signers get emp
 
 ## Cost
 
-A start takes one more round trip. A device that has yet to rejoin does not sign payouts either. If fewer than eight disks can be reached and some device is dead, new disks wait for their operators.
+A start takes one more round trip. A device that has yet to rejoin does not sign payouts either. If fewer than seven disks can be reached and some device is dead, new disks wait for their operators.
 
-Three limits remain. Eleven empty devices that can reach no seal, on a network with no mined payout, cannot tell that from the first start. Four liars can mislead new disks. And a device
+Three limits remain. Eleven empty devices that can reach no seal, on a network with no mined payout, cannot tell that from the first start. Three liars can mislead new disks. And a device
 recovers its lock but not its other votes, so it can vote twice in one round. By our reasoning that matters only if seven devices lose their disks within that round; no test shows it.
 
 ## Tests
@@ -39,8 +39,8 @@ In `sim/tests/network/lost_disks.rs`: `seven_empty_disks_do_not_undo_a_seal`, `f
 
 Two attacks broke the fix, and both are mended.
 
-- One lying signer and the four devices that had missed a seal were five that had rejoined. Six empty disks believed them, and the seal was undone. Hence the eight disks above.
-  The tests are `one_liar_and_six_empty_disks_do_not_undo_a_seal` and `three_liars_and_four_empty_disks_do_not_undo_a_seal`. `four_liars_and_three_empty_disks_do_not_undo_a_seal` is expected to fail.
+- One lying signer and the four devices that had missed a seal were five that had rejoined. Six empty disks believed them, and the seal was undone. Hence the seven disks above.
+  The tests are `one_liar_and_six_empty_disks_do_not_undo_a_seal` and `two_liars_and_five_empty_disks_do_not_undo_a_seal`. Those with three and four liars are expected to fail.
 - A new disk whose Basalt server had stalled before the deadline saw no emergency, and voted without the pledges. A device now states its Basalt height with its memory, which counts only once the asker has read as far.
   The test is `a_device_with_a_new_disk_takes_on_the_pledges_though_its_basalt_server_has_yet_to_reach_the_deadline`.
 
@@ -49,3 +49,12 @@ their disks, their peers and Basalt show just what they showed at the real first
 
 By reading only: a second vote in one round gets no device banned, and an adopted lock needs 11 genuine prevotes. A new disk takes on no pledges once a seal has ended the emergency, although one can outlast that
 seal for a few Basalt blocks. We have no test of that.
+
+## Seven disks, and not eight
+
+That repair first asked for eight disks, and so survived three liars. It caused a new bug: with four devices dead, four that had been wiped never rejoined, although 11 honest devices were connected.
+The cluster test `a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credited_after_its_sweep` failed that way at f77950e, when its last kills came before the wiped devices had rejoined.
+
+No rule can have both. To the four empty disks, seven honest devices look exactly like three liars beside the four devices that missed a seal. We left the cluster test as it is, and lowered the number to seven,
+because progress with 11 honest devices was promised, and one history with seven faulty devices was not. `three_liars_and_four_empty_disks_do_not_undo_a_seal` passed with eight, and is now expected to fail.
+`four_empty_disks_rejoin_by_themselves_while_four_other_devices_are_dead` shows the stall without a race. This last change has not been checked independently.

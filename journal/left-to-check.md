@@ -20,7 +20,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
-- The rules by which a new disk rejoins, and the choice of peers for a roll call (b1ff065).
+- The rules by which a new disk rejoins, and the choice of peers for a roll call (b1ff065). The number of disks that it waits for was [lowered](bug-02-empty-disks.md#seven-disks-and-not-eight) after the last check of the promises.
 - Finding reclaims and undone deposits with an empty disk (d3ef1b9), and whose word counts for a copied address (7b5427e).
 - The last two changes to when a withdrawal is overdue (43f5b3a and bc148e8). The oracle does not judge either case.
 - The example client's handling of a stale row (46b9397), and a stream's wait for memory (d2695af).

@@ -242,15 +242,35 @@ fn one_liar_and_six_empty_disks_do_not_undo_a_seal() {
 }
 
 #[test]
+fn two_liars_and_five_empty_disks_do_not_undo_a_seal() {
+    expect_saved_to_survive_liars(2);
+}
+
+/// Bug 2. The empty disks see just what they would if four devices were dead and the other seven honest.
+#[test]
+#[should_panic(expected = "have finalized another history")]
 fn three_liars_and_four_empty_disks_do_not_undo_a_seal() {
     expect_saved_to_survive_liars(3);
 }
 
-/// Bug 2. Eight devices with disks are all that a new one waits for.
+/// Bug 2. Seven devices with disks are all that a new one waits for.
 #[test]
 #[should_panic(expected = "have finalized another history")]
 fn four_liars_and_three_empty_disks_do_not_undo_a_seal() {
     expect_saved_to_survive_liars(4);
+}
+
+#[test]
+fn four_empty_disks_rejoin_by_themselves_while_four_other_devices_are_dead() {
+    let mut trial = busy_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    hosts(11..15).into_iter().for_each(|host| cluster.crash(host));
+    for host in hosts(1..5) {
+        cluster.swap_disk(host, &MemoryStore::default());
+        cluster.start(host);
+    }
+
+    run_until(cluster, |cluster| hosts(0..11).into_iter().all(|host| cluster.is_ready(host)));
 }
 
 /// Bug 2. These devices hold nothing, and hear nothing, that they did not at the network's first start.
