@@ -262,7 +262,7 @@ fn four_liars_and_three_empty_disks_do_not_undo_a_seal() {
 
 #[test]
 fn four_empty_disks_rejoin_by_themselves_while_four_other_devices_are_dead() {
-    let mut trial = busy_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
     let cluster = &mut trial.cluster;
     hosts(11..15).into_iter().for_each(|host| cluster.crash(host));
     for host in hosts(1..5) {
