@@ -56,5 +56,6 @@ That repair first asked for eight disks, and so survived three liars. It caused 
 The cluster test `a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credited_after_its_sweep` failed that way at f77950e, when its last kills came before the wiped devices had rejoined.
 
 No rule can have both. To the four empty disks, seven honest devices look exactly like three liars beside the four devices that missed a seal. We left the cluster test as it is, and lowered the number to seven,
-because progress with 11 honest devices was promised, and one history with seven faulty devices was not. `three_liars_and_four_empty_disks_do_not_undo_a_seal` passed with eight, and is now expected to fail.
-`four_empty_disks_rejoin_by_themselves_while_four_other_devices_are_dead` shows the stall without a race. This last change has not been checked independently.
+because the documents at c5b4744 promised progress with 11 honest devices, and did not promise one history once seven had lied or lost their disks. This takes back part of that repair. `three_liars_and_four_empty_disks_do_not_undo_a_seal` passed with eight, and is now expected to fail.
+`four_empty_disks_rejoin_by_themselves_while_four_other_devices_are_dead` shows the stall without a race. The change was checked independently, by reading: with no liar it cannot undo a seal in any federation.
+Thresholds below 11 of 15 allow for fewer liars beside new disks, and 10 of 15 or 5 of 7 for none. With four devices dead and five or more wiped, the wiped ones still wait for their operators.
