@@ -25,8 +25,19 @@ We weighed making references unique by a rule of the chain. That would put every
 account until it was cancelled.
 
 **Without a reference,** a request stays open until this wallet has shown it as saved or dead. The wallet looks for an open request with the same terms in its
-files and among the account's last 960 nonces. It goes on with one that is stuck, or for which the owner now offers more. Otherwise it fails and names the request, because
+files and among all of the account's requests. It goes on with one that is stuck, or for which the owner now offers more. Otherwise it fails and names the request, because
 silently showing the old payment would mislead someone who wanted a second. `withdraw all` is filed without its amount.
+
+At first the wallet searched only the last 960 nonces, knew of `withdraw all` only from its files, and signed under whatever nonce its node offered. Three rules have replaced that.
+
+- Every node keeps the table `chain/terms`, which finds a request without a reference by what it asks for, and a withdrawal also by its recipient alone. So the search has no age limit.
+- `withdraw all` fails and names any withdrawal to the same address that this wallet has neither made nor shown as ended, since a request does not say that it was for `all`.
+- A payment takes the account's first unsaved nonce, which a run that this node has not seen would have taken too. A wallet goes beyond it only if it signed the last saved request and all since.
+
+**One case is still open,** and the exception in the last rule causes it. One machine queues the payment under nonce n + 1, and another, whose node has seen neither that nor nonce n, signs it under n. The chain then records both.
+The second machine sees just what it would if nothing had been sent, so no rule of its own can help. Without the exception there is no such case, by the argument for references. But every wallet could then make only one payment in six minutes, and
+none while one waits for its fee. We kept the exception, since anyone who wants that rule gets it with a reference. Two other designs would close the case, and neither is built. A request could name the one before it, which changes the chain's format and every account's state.
+Or wallets could queue only within fixed runs of nonces, and a newcomer cancel the rest of the run first, which charges fees that nobody asked for and kills the other machine's payments.
 
 `resend`, `reprice` and `cancel` fetch a request that the outbox lacks from the node, and check its signature.
 
@@ -35,13 +46,17 @@ silently showing the old payment would mislead someone who wanted a second. `wit
 - An account can make one referenced payment through the wallet for each twelve blocks, about six minutes, and none while an earlier request waits. An exchange that hands out nonces from its own database has no such limit.
 - A second, identical payment without a reference needs the first to have been shown as saved.
 - The store is version 2, with one more row for each reference. Each command makes up to three more calls.
-- A restored wallet cannot recognize a request without a reference that is over 960 requests old, or an earlier `withdraw all`. The second run of that takes only what has arrived since.
+- The store is now version 3, with two more rows for each withdrawal without a reference, and one for any other request without one.
+- A wallet that is new to its account, or shares it, waits for a seal before it pays behind an unsaved request. `withdraw all` makes one call for each withdrawal to that address since its last run, and a restored wallet needs a reference for it, or must first look each of them up.
 
 ## Tests
 
 In `product/reruns.rs`, these failed before the fix: `a_withdrawal_that_came_to_wait_…`, `withdrawing_all_is_one_withdrawal_…`, `a_waiting_withdrawal_that_is_run_again_…`,
 `a_withdrawal_whose_end_the_wallet_has_not_shown_…`, `a_reference_is_paid_once_…`, `a_reference_is_not_signed_while_…` and `a_restored_wallet_reprices_…`.
 The chain's `a_reference_finds_the_accounts_first_request_…` follows the new table through reorgs.
+
+For the three later rules there are `withdrawing_all_is_one_withdrawal_although_a_deposit_arrives_and_a_restored_wallet_…`, `withdrawing_all_names_another_wallets_…`, `a_restored_wallet_recognizes_…`,
+`a_restored_wallet_does_not_sign_behind_…` and the chain's `terms_find_…`. The open case is `a_restored_wallet_does_not_repeat_an_unseen_withdrawal_that_was_queued_behind_another`, which is expected to fail.
 
 One older test expected a paid reference to be paid again. It now expects the first payment.
 
@@ -50,5 +65,4 @@ One older test expected a paid reference to be paid again. It now expects the fi
 The rule for references was read against lost requests, forks, `--nonce`, `withdraw all`, cancellations and two commands at once, and no way to a second payment was found. The older test that expected a paid
 reference to be paid again asked for the very thing that must not happen, so its change is right.
 
-Without a reference, the last of the costs above was reproduced: a restored wallet repeats `withdraw all` after a deposit. It is now an expected failure and a known issue. A wallet that has no files cannot tell that run from a
-second, intended one, since the two give the same command to the same chain.
+Without a reference, a restored wallet was shown to repeat `withdraw all` after a deposit. The three later rules answer that, and have not been checked independently.

@@ -48,7 +48,7 @@ pub struct Lookup {
     pub ids: Vec<RequestId>,
 }
 
-/// Names one of an account's requests. Give exactly one of the two.
+/// Names one of an account's requests. Give exactly one of `reference`, `id` and `like`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct RequestQuery {
@@ -58,6 +58,12 @@ pub struct RequestQuery {
     /// Finds the request with this id.
     #[param(value_type = Option<String>)]
     pub id: Option<RequestId>,
+    /// Finds the account's newest request without a reference that would have this id under nonce 0. The id of a withdrawal
+    /// of 2^64 - 1 sat stands for any amount to its recipient.
+    #[param(value_type = Option<String>)]
+    pub like: Option<RequestId>,
+    /// With `like`, passes over the requests with higher nonces.
+    pub last_nonce: Option<u64>,
 }
 
 /// Where a request is.

@@ -170,6 +170,15 @@ impl Request {
         with_reference(self.action.id(self.account, self.nonce), &self.reference)
     }
 
+    /// The [terms](Action::terms) under which a client can find it without knowing its nonce. One with a reference has none.
+    pub fn terms(&self) -> Vec<RequestId> {
+        let Self { account, action, .. } = self;
+        if !self.reference.is_empty() {
+            return Vec::new();
+        }
+        Vec::from_iter(action.terms_of_any_amount(*account).into_iter().chain([action.terms(*account)]))
+    }
+
     /// Whether it joins the queue of payments on Basalt.
     pub fn is_withdrawal(&self) -> bool {
         matches!(self.action, Action::Withdraw { .. })
@@ -238,6 +247,17 @@ impl Action {
             }
         };
         RequestId(digest.0)
+    }
+
+    /// Names the account's requests that ask for this under any nonce, and have no reference.
+    pub fn terms(&self, account: Key) -> RequestId {
+        self.id(account, 0)
+    }
+
+    /// The same for its withdrawals of any amount to this one's recipient. `None` unless this is a withdrawal.
+    pub fn terms_of_any_amount(&self, account: Key) -> Option<RequestId> {
+        let Self::Withdraw { script, max_fee, .. } = self else { return None };
+        Some(Self::Withdraw { script: script.clone(), amount: Sats::MAX, max_fee: *max_fee }.terms(account))
     }
 
     /// What leaves the account, besides the fee.

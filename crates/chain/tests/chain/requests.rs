@@ -52,6 +52,35 @@ fn a_reference_finds_the_accounts_first_request_with_it_in_the_mempool_and_throu
 }
 
 #[test]
+fn terms_find_the_accounts_newest_request_with_them_in_the_mempool_and_through_reorgs() {
+    let net = Network::default();
+    let (mut chain, key) = (net.chain(), account(0).key());
+    let origin = chain.tip_header();
+    let [first, other, last] =
+        [(0, 9_000), (1, 8_000), (2, 9_000)].map(|(nonce, sats)| net.withdrawal(0, nonce, Sats(sats)));
+    let named =
+        Request::sign_with_reference(net.id(), &account(0), 3, first.action.clone(), "rent".parse().unwrap());
+    let (same, any) = (first.action.terms(key), first.action.terms_of_any_amount(key).unwrap());
+    let found = |chain: &Chain| {
+        [(same, u64::MAX), (same, 1), (any, u64::MAX), (any, 1), (other.action.terms(key), 0)]
+            .map(|(terms, last_nonce)| chain.request_like(key, terms, last_nonce).map(|it| it.nonce))
+    };
+    for request in [&first, &other, &last, &named] {
+        chain.submit(request.clone()).unwrap();
+    }
+    assert_eq!(found(&chain), [Some(2), Some(0), Some(2), Some(1), None]);
+
+    net.grow(&mut chain, [0]);
+    assert_eq!((chain.pending_count(), found(&chain)), (0, [Some(2), Some(0), Some(2), Some(1), None]));
+    assert_eq!(chain.request_like(account(1).key(), same, u64::MAX), None);
+
+    let cancel = |nonce| Request::sign(net.id(), &account(0), nonce, Action::Cancel);
+    let rivals = net.block(&origin, 2, body([first.clone(), cancel(1), cancel(2)]));
+    net.feed(&mut chain, [&rivals].into_iter().chain(&net.branch(&rivals.header, run(2, 2))));
+    assert_eq!(found(&chain), [Some(0), Some(0), Some(0), Some(0), None]);
+}
+
+#[test]
 fn a_withdrawal_goes_from_pending_to_recorded_to_sealed() {
     let net = Network::default();
     let mut chain = net.chain();

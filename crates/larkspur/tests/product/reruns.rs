@@ -3,6 +3,7 @@
 use std::fs;
 
 use api::{Client, ErrorCode, RequestStatus, State, WaitingCause};
+use chain::{Action, Request};
 use primitives::Sats;
 use serde_json::{Value, from_value, json};
 
@@ -90,9 +91,7 @@ async fn withdrawing_all_is_one_withdrawal_although_it_is_interrupted_and_a_depo
     assert_eq!(again["withdrawal"]["seq"], 0, "the interrupted command made a second withdrawal");
 }
 
-/// Only a reference can tell a wallet without its files that this is another try.
 #[tokio::test]
-#[should_panic(expected = "made a second withdrawal")]
 async fn withdrawing_all_is_one_withdrawal_although_a_deposit_arrives_and_a_restored_wallet_runs_it_again() {
     let network = Network::running().await;
     let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat"];
@@ -104,6 +103,88 @@ async fn withdrawing_all_is_one_withdrawal_although_a_deposit_arrives_and_a_rest
     _ = network.run(&[&withdraw[..], &["--key", "restored.key"]].concat()).await;
 
     assert_eq!(requests_made(&network).await, 1, "the restored wallet made a second withdrawal");
+}
+
+#[tokio::test]
+async fn withdrawing_all_names_another_wallets_withdrawal_behind_its_own_and_goes_ahead_once_that_is_shown() {
+    let network = Network::running().await;
+    let restored = async |arguments: &[&str]| {
+        network.run(&[&["wallet", "--key", "restored.key"], arguments].concat()).await
+    };
+    restore_elsewhere(&network).await;
+    let first = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--wait"]).await.unwrap();
+    restored(&["withdraw", "2btc", RECIPIENT]).await.unwrap();
+    network.until("device-1", "both are saved", |status| status.withdrawals.saved == 2).await;
+
+    let refusal = restored(&["withdraw", "all", RECIPIENT]).await.expect_err("it made a second withdrawal");
+
+    assert!(refusal.message.contains(id_of(&first)), "{refusal:?}");
+    restored(&["status", id_of(&first)]).await.unwrap();
+    restored(&["withdraw", "all", RECIPIENT]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restored_wallet_recognizes_a_withdrawal_that_a_thousand_requests_have_followed() {
+    let network = Network::running().await;
+    let (node, secret) =
+        (network.client("device-1"), node::keys::read_one(&network.path("wallet.key")).unwrap());
+    let withdraw = async |key| network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--key", key]).await;
+    restore_elsewhere(&network).await;
+    let first = withdraw("wallet.key").await.unwrap();
+    let genesis = node.status().await.unwrap().genesis;
+    let others =
+        Vec::from_iter((1..=1_000).map(|nonce| Request::sign(genesis, &secret, nonce, Action::Cancel)));
+    until("they are saved", async || {
+        let saved = node.account(secret.key()).await.ok()?;
+        let unsent = others.get(saved.next_nonce.saturating_sub(1) as usize..)?;
+        if !unsent.is_empty() {
+            _ = node.submit_batch(unsent).await;
+        }
+        (saved.saved.nonce == 1_001).then_some(())
+    })
+    .await;
+
+    let refusal = withdraw("restored.key").await.expect_err("it made a second withdrawal");
+
+    assert!(refusal.message.contains(id_of(&first)), "{refusal:?}");
+}
+
+/// Has `wallet.key` sign a withdrawal under `nonce` that no node holds, as if the node that took it were cut off.
+async fn unseen_withdrawal(network: &Network, nonce: u64) -> Request {
+    let genesis = network.client("device-1").status().await.unwrap().genesis;
+    let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
+    Request::withdraw(genesis, &secret, nonce, recipient(), COIN)
+}
+
+/// The first run has nonce 0, for which this node holds a rival. A second run under nonce 1 would be paid as well.
+#[tokio::test]
+async fn a_restored_wallet_does_not_sign_behind_a_nonce_that_an_unseen_run_may_have() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let unseen = unseen_withdrawal(&network, 0).await;
+    network.run(&["wallet", "withdraw", "2btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--key", "restored.key"];
+
+    let refusal = network.run(&withdraw).await.expect_err("it signed behind an open nonce");
+
+    assert!(refusal.message.contains("not saved yet"), "{refusal:?}");
+    answer(async || network.client("device-1").submit(&unseen).await).await.unwrap();
+    let refusal = network.run(&withdraw).await.expect_err("it made a second withdrawal");
+    assert!(refusal.message.contains(&unseen.id().to_string()), "{refusal:?}");
+}
+
+/// Bug 5. The first machine queued it behind another request, and this node has seen neither. No wallet can know its nonce.
+#[tokio::test]
+#[should_panic(expected = "made a second withdrawal")]
+async fn a_restored_wallet_does_not_repeat_an_unseen_withdrawal_that_was_queued_behind_another() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let unseen = unseen_withdrawal(&network, 1).await;
+
+    _ = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--key", "restored.key"]).await;
+    answer(async || network.client("device-1").submit(&unseen).await).await.unwrap();
+
+    assert!(requests_made(&network).await < 2, "the restored wallet made a second withdrawal");
 }
 
 #[tokio::test]
@@ -209,7 +290,7 @@ async fn waiting_withdrawal_of_a_key_that_was_moved(network: &Network) -> Value 
 async fn let_it_through(network: &Network) {
     let (node, secret) = (network.client("device-1"), node::keys::read_one(&network.path("first.key")));
     let genesis = node.status().await.unwrap().genesis;
-    let same = chain::Request::withdraw(genesis, &secret.unwrap(), 0, recipient(), COIN);
+    let same = Request::withdraw(genesis, &secret.unwrap(), 0, recipient(), COIN);
     answer(async || node.submit(&same).await).await.unwrap();
     until("it is paid", async || node.request(same.id()).await.ok()?.filter(|it| it.state == State::Paid))
         .await;

@@ -9,7 +9,7 @@ use std::path::Path;
 
 /// It covers the files, every table's name, and the encoding of every key and value. Raise it whenever one of
 /// these changes. The `golden` crate records the names and the encodings.
-pub const STORE_VERSION: u32 = 2;
+pub const STORE_VERSION: u32 = 3;
 
 const FILE: &str = "version";
 const MAX_FILE_BYTES: u64 = 32;

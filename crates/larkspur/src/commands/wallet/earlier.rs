@@ -2,19 +2,17 @@
 
 use std::time::Duration;
 
-use api::{Account, MAX_PAGE, RequestQuery};
+use api::{Account, RequestQuery};
 use chain::{Action, Request};
 use primitives::{Key, RequestId};
 
-use super::Wallet;
 use super::outbox::Command;
 use super::progress::Progress;
 use super::send::Options;
+use super::{Wallet, with_retries};
 use crate::output::advise;
 
 const POLL: Duration = Duration::from_millis(500);
-/// How many nonces are searched from the account's next one on. A request there waits behind a gap, which a new one would fill.
-const BEHIND_A_GAP: u64 = 40;
 
 /// What a command asks for.
 pub(super) struct Order {
@@ -28,6 +26,10 @@ pub(super) struct Order {
 impl Order {
     pub(super) fn plain(action: Action) -> Self {
         Self { action, is_all: false, has_max_fee: false }
+    }
+
+    fn is_payment(&self) -> bool {
+        matches!(self.action, Action::Withdraw { .. } | Action::Transfer { .. })
     }
 
     /// What this run asks for if it repeats `earlier`. The amount of `withdraw all` stays, although the balance may have changed.
@@ -54,7 +56,7 @@ impl Wallet {
         sample: &Request,
         options: &Options,
     ) -> anyhow::Result<(Account, Option<Request>)> {
-        let query = RequestQuery { reference: Some(sample.reference.clone()), id: None };
+        let query = RequestQuery { reference: Some(sample.reference.clone()), ..RequestQuery::default() };
         let mut progress = None;
         loop {
             // The account is read first, so the search covers every nonce that it calls saved.
@@ -75,13 +77,7 @@ impl Wallet {
             if options.nonce.unwrap_or(account.next_nonce) <= account.saved.nonce {
                 return Ok((account, None));
             }
-            let problem = format!("the account's request number {} is not saved yet", account.saved.nonce);
-            if !options.wait {
-                let advice = "Nothing was signed, since only a seal can show that the reference is unused. Run the command again later, or add --wait.";
-                return Err(advise(problem, advice).into());
-            }
-            progress.get_or_insert_with(Progress::new).show((), format!("waiting to sign: {problem}"));
-            tokio::time::sleep(POLL).await;
+            wait_to_sign(&account, "that the reference is unused", options, &mut progress).await?;
         }
     }
 
@@ -95,35 +91,95 @@ impl Wallet {
         command: &Command<'_>,
         options: &Options,
     ) -> anyhow::Result<(Account, Option<Request>)> {
-        let (outbox, account) = (self.outbox().await?, self.node.account(sample.account).await?);
-        let (unfinished, last) = (command.unfinished()?, command.last()?);
-        if unfinished.is_some() || options.nonce.is_some() {
-            return Ok((account, unfinished.or(last)));
+        let mut progress = None;
+        loop {
+            // The account is read first, so the search covers every nonce that it calls saved.
+            let account = self.node.account(sample.account).await?;
+            let (unfinished, last) = (command.unfinished()?, command.last()?);
+            if unfinished.is_some() || options.nonce.is_some() {
+                return Ok((account, unfinished.or(last)));
+            }
+            let earlier = self.open_run(order, sample, last).await?;
+            if earlier.is_some() || !order.is_payment() || self.may_sign_next(&account).await? {
+                return Ok((account, earlier));
+            }
+            wait_to_sign(&account, "what was signed elsewhere", options, &mut progress).await?;
         }
-        let known = if order.is_all { None } else { self.newest_like(sample, account.next_nonce).await? };
-        let newest = last.into_iter().chain(known).max_by_key(|it| it.nonce);
-        let Some(earlier) = newest.filter(|it| !outbox.is_closed(it.id())) else {
-            return Ok((account, None));
+    }
+
+    /// Whether a new payment can have the account's next nonce.
+    ///
+    /// Another machine may have run the same command at a node that this one has not heard from. It then took the first nonce
+    /// that is not saved, and only one request can have that. So a wallet goes beyond that nonce only while it is the account's
+    /// one signer: it signed the last saved request, and all since.
+    async fn may_sign_next(&self, account: &Account) -> anyhow::Result<bool> {
+        let outbox = self.outbox().await?;
+        let mut lately = account.saved.nonce.saturating_sub(1)..account.next_nonce;
+        Ok(account.next_nonce <= account.saved.nonce
+            || lately.all(|nonce| outbox.has_used(account.key, nonce)))
+    }
+
+    /// The request of an earlier run that this one is to go on with. `last` is what the command last made from this wallet.
+    async fn open_run(
+        &self,
+        order: &Order,
+        sample: &Request,
+        last: Option<Request>,
+    ) -> anyhow::Result<Option<Request>> {
+        let outbox = self.outbox().await?;
+        let known = match sample.action.terms_of_any_amount(sample.account).filter(|_| order.is_all) {
+            Some(terms) => {
+                self.rule_out_all_from_elsewhere(sample.account, terms, last.as_ref()).await?;
+                None
+            }
+            None => self.newest_like(sample.account, sample.action.terms(sample.account), u64::MAX).await?,
         };
+        let newest = last.into_iter().chain(known).max_by_key(|it| it.nonce);
+        let Some(earlier) = newest.filter(|it| !outbox.is_closed(it.id())) else { return Ok(None) };
 
         let id = earlier.id();
         let status = self.node.requests(vec![id]).await?.pop().flatten();
         let is_stuck = status.is_none_or(|it| it.waiting.is_some());
         let offers_more = |kept: Request| order.has_max_fee && order.action.max_fee() > kept.action.max_fee();
         if is_stuck || outbox.find(id)?.is_some_and(offers_more) {
-            return Ok((account, Some(earlier)));
+            return Ok(Some(earlier));
         }
-        Err(made_already(id).into())
+        Err(made_already("the very same request", id).into())
     }
 
-    /// The newest request that differs from `sample` only in its nonce and its maximum fee, among the account's last nonces.
-    async fn newest_like(&self, sample: &Request, next_nonce: u64) -> anyhow::Result<Option<Request>> {
-        let nonces = (0..next_nonce.saturating_add(BEHIND_A_GAP)).rev().take(MAX_PAGE);
-        let ids = nonces.map(|nonce| Request { nonce, ..sample.clone() }.id()).collect();
-        let Some(status) = self.node.requests(ids).await?.into_iter().flatten().next() else {
-            return Ok(None);
-        };
-        self.signed_at_node(sample.account, &RequestQuery { reference: None, id: Some(status.id) }).await
+    /// A request does not say that it was for `all`, so any withdrawal to the same address may have been. Fails if there is one that
+    /// this wallet has neither made nor shown as ended. Those below the nonce of `last` were looked at when it was signed.
+    async fn rule_out_all_from_elsewhere(
+        &self,
+        account: Key,
+        terms: RequestId,
+        last: Option<&Request>,
+    ) -> anyhow::Result<()> {
+        let outbox = self.outbox().await?;
+        let (first_nonce, mut last_nonce) = (last.map_or(0, |it| it.nonce), Some(u64::MAX));
+        while let Some(up_to) = last_nonce.filter(|&nonce| nonce >= first_nonce)
+            && let Some(found) = self.newest_like(account, terms, up_to).await?
+            && found.nonce >= first_nonce
+        {
+            let id = found.id();
+            if last.is_none_or(|it| it.id() != id) && !outbox.is_closed(id) && !outbox.has_ordered(&found)? {
+                return Err(made_already("a withdrawal to that address from another wallet", id).into());
+            }
+            last_nonce = found.nonce.checked_sub(1);
+        }
+        Ok(())
+    }
+
+    /// The account's newest request with these [terms](Action::terms), up to a nonce.
+    async fn newest_like(
+        &self,
+        account: Key,
+        terms: RequestId,
+        last_nonce: u64,
+    ) -> anyhow::Result<Option<Request>> {
+        let query =
+            RequestQuery { like: Some(terms), last_nonce: Some(last_nonce), ..RequestQuery::default() };
+        self.signed_at_node(account, &query).await
     }
 
     /// Money is lost if the wallet signs again what a node has made up, so it must carry the account's signature for this network.
@@ -132,9 +188,18 @@ impl Wallet {
         account: Key,
         query: &RequestQuery,
     ) -> anyhow::Result<Option<Request>> {
-        let Some(request) = self.node.signed_request(account, query).await? else { return Ok(None) };
+        let find = async || self.node.signed_request(account, query).await;
+        // Only a search by terms goes on for long enough to use up the rate limit.
+        let found = if query.last_nonce.is_some_and(|it| it < u64::MAX) {
+            with_retries(find).await
+        } else {
+            find().await
+        };
+        let Some(request) = found? else { return Ok(None) };
         let is_genuine = request.account == account
             && query.id.is_none_or(|id| id == request.id())
+            && query.like.is_none_or(|terms| request.terms().contains(&terms))
+            && query.last_nonce.is_none_or(|last| request.nonce <= last)
             && request.clone().check(self.outbox().await?.network).is_ok();
         if !is_genuine {
             let problem = "the node answered with a request that you did not sign, or did not ask for";
@@ -144,11 +209,28 @@ impl Wallet {
     }
 }
 
-fn made_already(id: RequestId) -> api::Error {
+/// Lets a moment pass if the owner asked to wait, and otherwise fails. `unknown` is what only a seal can show.
+async fn wait_to_sign(
+    account: &Account,
+    unknown: &str,
+    options: &Options,
+    progress: &mut Option<Progress<()>>,
+) -> anyhow::Result<()> {
+    let problem = format!("the account's request number {} is not saved yet", account.saved.nonce);
+    if !options.wait {
+        let advice = format!(
+            "Nothing was signed, since only a seal can show {unknown}. Run the command again later, or add --wait."
+        );
+        return Err(advise(problem, advice).into());
+    }
+    progress.get_or_insert_with(Progress::new).show((), format!("waiting to sign: {problem}"));
+    tokio::time::sleep(POLL).await;
+    Ok(())
+}
+
+fn made_already(what: &str, id: RequestId) -> api::Error {
     advise(
-        format!(
-            "this account has made the very same request, {id}, and this wallet has not shown it as saved"
-        ),
+        format!("this account has made {what}, {id}, and this wallet has not shown it as saved"),
         format!(
             "No new one was made. Follow it with `larkspur wallet status {id} --wait`. To make a second payment like it, give a --reference."
         ),

@@ -13,10 +13,16 @@ use crate::http::index::{self, Index, Item, Term};
 impl View<'_> {
     /// It reads the chain's own tables, so it needs no index.
     pub(in crate::http) fn signed_request(&self, key: Key, query: RequestQuery) -> Result<Option<Request>> {
-        match (query.reference, query.id) {
-            (Some(reference), None) => Ok(self.chain.request_named(key, &reference)),
-            (None, Some(id)) => Ok(self.chain.request_of(key, id)),
-            _ => Err(HttpError::new(ErrorCode::Malformed, "give exactly one of `reference` and `id`")),
+        match (query.reference, query.id, query.like, query.last_nonce) {
+            (Some(reference), None, None, None) => Ok(self.chain.request_named(key, &reference)),
+            (None, Some(id), None, None) => Ok(self.chain.request_of(key, id)),
+            (None, None, Some(terms), last) => {
+                Ok(self.chain.request_like(key, terms, last.unwrap_or(u64::MAX)))
+            }
+            _ => Err(HttpError::new(
+                ErrorCode::Malformed,
+                "give exactly one of `reference`, `id` and `like`, and `last_nonce` only with `like`",
+            )),
         }
     }
 
