@@ -16,7 +16,7 @@ A device counts for nothing after a start until it has *rejoined* (`replica/src/
 pledges, fetches the seals, and locks on the newest polka as if it had precommitted it. Five devices that have themselves rejoined are enough, since they include a signer of every seal.
 A device with a new disk must also hear seven that have kept theirs, so that two of those may lie.
 Failing that it needs all 15, of which five must have kept their disks, so that one signer of every seal has. If 11 disks are new, only the operators can say what the newest seal is.
-A first start needs 11 devices, and is known by there being no seal at any of them or their peers, and no payout on Basalt.
+A first start needs 11 devices with no seal at any of them or their peers, no payout on Basalt, and [a founding mark](#the-false-first-start).
 
 After a deadline, a device with a new disk votes only once it has the pledges of eight others, which include a signer of every emergency payout. It may sign payouts before that.
 
@@ -26,7 +26,7 @@ The simulation has a new fault, in which all but one of a seal's signers get emp
 
 A start takes one more round trip. A device that has yet to rejoin does not sign payouts either. If fewer than seven disks can be reached and some device is dead, new disks wait for their operators.
 
-Three limits remain. Eleven empty devices that can reach no seal, on a network with no mined payout, cannot tell that from the first start. Three liars can mislead new disks. And a device
+Two limits remain. Three liars can mislead new disks. And a device
 recovers its lock but not its other votes, so it can vote twice in one round. By our reasoning that matters only if seven devices lose their disks within that round; no test shows it.
 
 ## Tests
@@ -44,9 +44,6 @@ Two attacks broke the fix, and both are mended.
 - A new disk whose Basalt server had stalled before the deadline saw no emergency, and voted without the pledges. A device now states its Basalt height with its memory, which counts only once the asker has read as far.
   The test is `a_device_with_a_new_disk_takes_on_the_pledges_though_its_basalt_server_has_yet_to_reach_the_deadline`.
 
-The false first start is reproduced by `empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one`, which is expected to fail. No rule that the devices apply by themselves can pass it:
-their disks, their peers and Basalt show just what they showed at the real first start, so a rule that stops one stops both. The fix is for operators to vouch at every first start. That is not built.
-
 By reading only: a second vote in one round gets no device banned, and an adopted lock needs 11 genuine prevotes. A new disk takes on no pledges once a seal has ended the emergency, although one can outlast that
 seal for a few Basalt blocks. We have no test of that.
 
@@ -59,3 +56,18 @@ No rule can have both. To the four empty disks, seven honest devices look exactl
 because the documents at c5b4744 promised progress with 11 honest devices, and did not promise one history once seven had lied or lost their disks. This takes back part of that repair. `three_liars_and_four_empty_disks_do_not_undo_a_seal` passed with eight, and is now expected to fail.
 `four_empty_disks_rejoin_by_themselves_while_four_other_devices_are_dead` shows the stall without a race. The change was checked independently, by reading: with no liar it cannot undo a seal in any federation.
 Thresholds below 11 of 15 allow for fewer liars beside new disks, and 10 of 15 or 5 of 7 for none. With four devices dead and five or more wiped, the wiped ones still wait for their operators.
+
+## The false first start
+
+Until a payout had been mined, 11 empty devices that could reach no seal took the network for a new one, and denied saved withdrawals. So did old disks from before the first seal. Their disks, their peers and Basalt
+showed just what they had shown at the real first start, so the difference has to come from outside those three.
+
+`larkspur keygen` now leaves a founding mark beside each key (`node/src/founding.rs`). The rule for a first start applies only to a device that has its mark, and the node deletes the mark when the device
+first rejoins, before any vote or answer leaves. The mark is not in the data directory, so neither an empty nor an old one brings it back, and founders have no new step. The other conditions of a first start stay, so a mark that
+someone restores by mistake makes matters no worse than they were.
+
+It costs a step where a key is moved without its mark or lies in a read-only directory, as under the service: the operator vouches for seal 0. A power cut before the first seal is now treated like any other.
+The status and the log say what to do.
+
+`empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one` was expected to fail and now passes. New are `old_disks_from_before_the_first_seal_do_not_found_the_network_again`, the two tests with
+`wiped_before_the_first_seal` in their names, and on real processes `devices_found_a_network_only_once_and_after_that_say_what_their_operators_must_do`.

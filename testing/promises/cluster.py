@@ -122,6 +122,7 @@ class Node(Process):
         self.url, self.operator_url = f"http://127.0.0.1:{self.api}", f"http://127.0.0.1:{self.operator}"
         self.key, self.rig = Key(f"{seed} {name}"), Key(f"{seed} {name} rig")
         self.key.save(self.dir / "signing.key")
+        (self.dir / "signing.key.founding").touch()  # As `larkspur keygen` does.
         self.rig.save(self.dir / "rig.key")
         Key(f"{seed} {name} identity").save(self.dir / "identity.key")
         # What its settings say at its next start.

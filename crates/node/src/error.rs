@@ -26,6 +26,9 @@ pub enum Error {
     /// A key file cannot be used.
     #[error(transparent)]
     Keys(#[from] KeyFileError),
+    /// The device was about to sign for the first time, and its [founding mark](crate::founding) would have stayed.
+    #[error("cannot delete {path}: {1}; delete it by hand, and start the node again", path = .0.display())]
+    FoundingMark(PathBuf, io::Error),
     /// The settings name a rig that this node cannot run.
     #[error("rig {0} is not in the genesis file, or its owner's key is in none of `keys.rig_owners`")]
     Rig(u32),

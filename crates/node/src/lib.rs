@@ -13,6 +13,7 @@ pub mod disk;
 mod driver;
 mod elections;
 mod error;
+pub mod founding;
 mod handle;
 mod http;
 pub mod keys;

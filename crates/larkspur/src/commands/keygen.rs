@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::Context;
 use node::{Identity, keys};
 use primitives::Bech32Key;
 use serde_json::json;
@@ -19,7 +20,8 @@ pub(crate) struct Args {
 
 pub(crate) fn generate(Args { file, output }: Args) -> anyhow::Result<ExitCode> {
     let written = keys::write(&file, &[keys::generate()]).map_err(anyhow::Error::from);
-    output.finish(written.and_then(|()| show(&file, output)))
+    let marked = written.and_then(|()| node::founding::mark(&file).context("writing the founding mark"));
+    output.finish(marked.and_then(|()| show(&file, output)))
 }
 
 pub(crate) fn inspect(Args { file, output }: Args) -> anyhow::Result<ExitCode> {

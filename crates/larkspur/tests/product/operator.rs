@@ -32,6 +32,34 @@ async fn anyone_with_the_plan_builds_the_same_genesis_and_neither_it_nor_a_key_i
 }
 
 #[tokio::test]
+async fn devices_found_a_network_only_once_and_after_that_say_what_their_operators_must_do() {
+    let (mut network, devices) = (Network::founded().await, &NODES[..4]);
+    let marks = Vec::from_iter(devices.iter().map(|node| network.path(&format!("{node}.key.founding"))));
+    assert!(marks.iter().all(|mark| mark.exists()));
+    devices.iter().for_each(|node| network.start(node));
+    for node in devices {
+        network.until(node, "it is ready", |status| status.sync_state == SyncState::Ready).await;
+    }
+    assert!(marks.iter().all(|mark| !mark.exists()));
+
+    devices.iter().for_each(|node| network.kill(node));
+    devices.iter().for_each(|node| std::fs::remove_dir_all(network.path(node)).unwrap());
+    devices.iter().for_each(|node| network.start(node));
+    for node in devices {
+        let says_why = |status: &api::Status| status.reason.iter().any(|it| it.contains("no founding mark"));
+        network.until(node, "why it waits", says_why).await;
+    }
+
+    for node in &devices[..2] {
+        let operator = api::Client::new(network.operator_url(node)).as_operator(&network.path(node)).unwrap();
+        operator.vouch(api::Vouch { newest_seal: primitives::SealNumber(0) }).await.unwrap();
+    }
+    for node in devices {
+        network.until(node, "it is ready again", |status| status.sync_state == SyncState::Ready).await;
+    }
+}
+
+#[tokio::test]
 async fn founders_and_nodes_refuse_a_network_that_could_fork_or_freeze() {
     let network = Network::founded().await;
     let shipped: toml::Table = toml::from_str(&network.read("network.toml")).unwrap();

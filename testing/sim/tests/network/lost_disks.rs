@@ -273,9 +273,8 @@ fn four_empty_disks_rejoin_by_themselves_while_four_other_devices_are_dead() {
     run_until(cluster, |cluster| hosts(0..11).into_iter().all(|host| cluster.is_ready(host)));
 }
 
-/// Bug 2. These devices hold nothing, and hear nothing, that they did not at the network's first start.
+/// Only their founding marks set the network's real first start apart from this.
 #[test]
-#[should_panic(expected = "answers that a withdrawal is not saved")]
 fn empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one() {
     let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
     let Trial { cluster, users, .. } = &mut trial;
@@ -288,6 +287,49 @@ fn empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one() 
     expect_no_answer_without(id, &hosts(1..4), cluster);
 }
 
+#[test]
+fn old_disks_from_before_the_first_seal_do_not_found_the_network_again() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
+    let Trial { cluster, users, .. } = &mut trial;
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    run_until(cluster, |cluster| cluster.devices().all(|host| cluster.is_ready(host)));
+    assert!(cluster.devices().all(|host| chain(cluster, host).last_seal().is_none()));
+    let backups: Vec<_> = hosts(1..4).into_iter().map(|host| (host, cluster.backup(host))).collect();
+    let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
+    run_until(cluster, |cluster| is_saved_at(cluster, HostId(0), id));
+
+    backups.iter().for_each(|(host, disk)| cluster.swap_disk(*host, disk));
+    expect_no_answer_without(id, &hosts(1..4), cluster);
+}
+
+/// A network whose devices have met, and lose these disks before they have sealed anything.
+fn wiped_before_the_first_seal(wiped: &[HostId]) -> Trial {
+    let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| cluster.is_ready(host)));
+    assert!(cluster.devices().all(|host| chain(cluster, host).last_seal().is_none()));
+    wiped.iter().for_each(|&host| cluster.swap_disk(host, &MemoryStore::default()));
+    wiped.iter().for_each(|&host| cluster.start(host));
+    trial
+}
+
+#[test]
+fn two_of_four_devices_that_are_wiped_before_the_first_seal_rejoin_by_themselves() {
+    let cluster = &mut wiped_before_the_first_seal(&hosts(0..2)).cluster;
+    run_until(cluster, |cluster| cluster.hosts().all(|host| chain(cluster, host).last_seal().is_some()));
+}
+
+#[test]
+fn devices_that_are_all_wiped_before_the_first_seal_say_what_their_operators_must_do() {
+    let cluster = &mut wiped_before_the_first_seal(&hosts(0..4)).cluster;
+    cluster.run_for(seconds(10));
+    let absence = cluster.replica(HostId(0)).unwrap().absence().unwrap().to_string();
+    assert!(absence.contains(r#"post {"newest_seal": 0}"#), "{absence}");
+
+    hosts(0..2).into_iter().for_each(|host| _ = cluster.call(host, |it, _| it.vouch_for_seal(SealNumber(0))));
+    run_until(cluster, |cluster| cluster.hosts().all(|host| chain(cluster, host).last_seal().is_some()));
+}
+
 /// No disk is old, but these eleven devices cannot tell that from seven old disks and four that missed a seal.
 #[test]
 fn after_a_power_cut_eleven_devices_say_whom_they_wait_for_and_go_on_when_five_operators_vouch() {
@@ -297,7 +339,8 @@ fn after_a_power_cut_eleven_devices_say_whom_they_wait_for_and_go_on_when_five_o
     cluster.devices().for_each(|host| cluster.crash(host));
     hosts(0..11).into_iter().for_each(|host| cluster.start(host));
     cluster.run_for(seconds(20));
-    let waiting = replica::Absence { unheard: vec![11, 12, 13, 14], new_disks: vec![] };
+    let waiting =
+        replica::Absence { unheard: vec![11, 12, 13, 14], new_disks: vec![], lacks_founding_mark: false };
     assert_eq!(cluster.replica(HostId(0)).unwrap().absence(), Some(waiting));
 
     let vouch = |cluster: &mut Cluster, seal| {

@@ -60,7 +60,7 @@ impl View<'_> {
             replica::SyncState::CutOff => unready(SyncState::CutOff, "hears too few of its peers"),
             replica::SyncState::CatchingUp | replica::SyncState::Behind => self
                 .behind_basalt()
-                .or_else(|| unready(SyncState::CatchingUp, &describe_absence(&self.replica.absence()?)))
+                .or_else(|| unready(SyncState::CatchingUp, &self.replica.absence()?.to_string()))
                 .or_else(|| unready(SyncState::CatchingUp, "is catching up with its peers")),
         }
     }
@@ -228,13 +228,6 @@ impl View<'_> {
         let then = header.basalt_height.plus(BURIED_DEPTH - 1);
         self.custody.basalt_height().map_or(0, |now| now.0.saturating_sub(then.0))
     }
-}
-
-fn describe_absence(replica::Absence { unheard, new_disks }: &replica::Absence) -> String {
-    format!(
-        "is a device that has started, and waits for others to confirm what it has signed: seats {unheard:?} have not \
-         answered, and seats {new_disks:?} have new disks; see \"Devices that wait to rejoin\" in the runbook"
-    )
 }
 
 fn describe(cosign::Bump { cause, from, to }: cosign::Bump) -> Bump {
