@@ -3,6 +3,7 @@
 import collections
 import json
 import random
+import re
 import shutil
 import threading
 import time
@@ -44,7 +45,7 @@ class Crowd:
             keys("worker", WORKERS),
             keys("guest", 96),
             keys("saver", 16),
-            keys("wallet", 2),
+            keys("wallet", 3),
         )
         # Its payments are too small to be forwarded, so it has to reclaim them.
         self.small = Key(f"{seed} small")
@@ -54,12 +55,14 @@ class Crowd:
         # By the name of a client, the requests that it waits for, and the cursor of its stream.
         self.open, self.cursors = {}, {}
         self.deposits, self.vault_scripts = [], []
+        # The txids of the payments that should stay at their deposit addresses.
+        self.unforwarded = []
 
     def start(self, cluster):
         self.cluster = cluster
         self.small.save(cluster.out / "small.key")
         kinds = [Worker] * WORKERS + [Watcher] * 4 + [Reader, Depositor, DepositFollower, WalletUser, ReferenceUser, Listener, Listener]
-        kinds += [PatientWatcher] * 2
+        kinds += [PatientWatcher, PatientWatcher, RestoredUser, DepositWatcher]
         for index, kind in enumerate(kinds):
             threading.Thread(target=kind(self, index).guard, daemon=True).start()
 
@@ -190,11 +193,13 @@ class Watcher(Client):
         super().__init__(crowd, index)
         self.seen = None
 
+    def pick(self):
+        hit = [node for node in self.cluster.nodes if node.process and (node.touched > time.time() - 12 or node.own_basalt)]
+        return self.rng.choice(hit if hit and self.rng.random() < 0.8 else self.cluster.nodes)
+
     def step(self):
         time.sleep(0.03)
-        hit = [node for node in self.cluster.nodes if node.process and (node.touched > time.time() - 12 or node.own_basalt)]
-        node = self.rng.choice(hit if hit and self.rng.random() < 0.8 else self.cluster.nodes)
-        saved, now = self.crowd.saved.copy(), time.time()
+        node, saved, now = self.pick(), self.crowd.saved.copy(), time.time()
         newest = {next((request.id for at, request in reversed(saved) if at < now - age), None) for age in (0, 2, 5, 10, 20)} - {None}
         if self.rng.random() < 0.2:
             self.get("/status", node=node, timeout=self.patience)
@@ -206,6 +211,16 @@ class PatientWatcher(Watcher):
     """Waits long enough to hear what a node says in the end."""
 
     patience = 4
+
+
+class DepositWatcher(Watcher):
+    """Asks those nodes about deposits that are final, and about payments that still lie at their deposit addresses."""
+
+    def step(self):
+        time.sleep(0.05)
+        closed = [deposit.txid for deposit in self.crowd.deposits if deposit.closed]
+        if txids := self.rng.choice([closed, closed[-10:], self.crowd.unforwarded]):
+            self.get(f"/deposits/{self.rng.choice(txids)}")
 
 
 class Reader(Client):
@@ -272,7 +287,9 @@ class Depositor(Client):
         good = via == "memo" or (not small and amount >= offer.minimum)
         terms = dict(account=offer.key.hex, amount=amount, script=offer.script, epoch=offer.epoch)
         self.cluster.log("deposit", txid=txid, via=via, **terms, good=good, node=offer.node.name)
-        if amount > 5000 and not small:
+        if small:
+            self.crowd.unforwarded.append(txid)
+        elif amount > 5000:
             self.crowd.deposits.append(SimpleNamespace(txid=txid, via=via, offer=offer, good=good, closed=False))
 
 
@@ -301,13 +318,17 @@ class WalletUser(Client):
     def step(self):
         if not self.crowd.loading:
             return time.sleep(0.5)
-        self.key, program, amount = self.crowd.wallets[self.account], self.rng.randbytes(20), self.rng.randrange(10**4, 10**5)
-        self.script, self.terms = "0014" + program.hex(), [f"{amount}sat", bech32.encode("bcrt", 0, program)]
-        self.crowd.open[self.name] = {"withdrawal": amount}
-        self.cluster.log("wallet", script=self.script, amount=amount, account=self.key.hex)
+        self.order(self.crowd.wallets[self.account], self.rng.randrange(10**4, 10**5))
+        self.crowd.open[self.name] = {"withdrawal": self.script}
         self.withdraw()
         if self.crowd.running:
             self.crowd.open[self.name] = {}
+
+    def order(self, key, amount):
+        """Decides on one withdrawal, to a new recipient. With no amount it is `withdraw all`."""
+        self.key, program = key, self.rng.randbytes(20)
+        self.script, self.terms = "0014" + program.hex(), [f"{amount}sat" if amount else "all", bech32.encode("bcrt", 0, program)]
+        self.cluster.log("wallet", script=self.script, amount=amount, account=key.hex)
 
     def withdraw(self):
         if self.rng.random() < 0.5:
@@ -320,20 +341,21 @@ class WalletUser(Client):
         while self.crowd.running and not self.run(machine, *options):
             time.sleep(0.2)
 
-    def run(self, machine, *options):
+    def run(self, machine, *options, patience=None):
         """Runs the command once, and says whether it reported success. A restored machine has nothing but the key."""
-        folder = self.cluster.out / "wallets" / f"{self.name}-{machine}"
+        folder = self.cluster.out / "wallets" / f"{self.key.hex[:16]}-{machine}"
         if machine == "restored":
             shutil.rmtree(folder, ignore_errors=True)
         if not folder.exists():
             folder.mkdir(parents=True)
             self.key.save(folder / "wallet.key")
-        node, patience = self.pick(), self.rng.choice([0.01, 0.03, 0.1, 1, 4, 15])
+        node, patience = self.pick(), patience or self.rng.choice([0.01, 0.03, 0.1, 1, 4, 15])
         command = ["wallet", "withdraw", *self.terms, *options, "--wait", "--key", folder / "wallet.key", "--node", node.url]
         code, said = self.cluster.cli(*command, timeout=patience)
         self.cluster.log(
             "wallet_run", script=self.script, machine=machine, options=options, node=node.name, code=code, said=str(said)[:300]
         )
+        self.said = str(said)
         return isinstance(said, dict) and "state" in said
 
 
@@ -348,6 +370,20 @@ class ReferenceUser(WalletUser):
             self.run(self.rng.choice(["home", "restored"]), *options)
         self.insist("home", *options)
         self.run("restored", *options)
+
+
+class RestoredUser(WalletUser):
+    """Gives no reference, and runs its command again on restored wallets, until one succeeds or names a request that is saved."""
+
+    account = 2
+
+    def withdraw(self):
+        while self.crowd.running and not self.run(self.rng.choice(["home", "restored"]), "--max-fee", "200000sat"):
+            time.sleep(0.2)
+            if named := re.search("[0-9a-f]{64}", self.said):
+                status = (self.get("/requests/lookup", {"ids": [named[0]]}) or [None])[0]
+                if is_saved(status) and status["withdrawal"]["script"] == self.script:
+                    return
 
 
 class Listener(Client):

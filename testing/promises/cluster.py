@@ -378,6 +378,7 @@ class Cluster:
 
     def stall_basalt(self):
         """Starts a second Basalt server, which has the chain as it is now and never hears of another block."""
+        self.kill(self.stalled_basalt)
         self.basalt.copy(self.out / "basalt-data", self.stalled_basalt.dir / "basalt-data")
         self.configure_basalt(self.stalled_basalt, data_dir="basalt-data", start_paused=True)
         self.fault("start", [self.stalled_basalt])

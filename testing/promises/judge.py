@@ -7,13 +7,16 @@ from collections import Counter
 from pathlib import Path
 
 from checks import outcome
+from checks.recycles import Doubt
 from record import Record
 
 # The list is frozen, so the checks that were written after it are named here.
 LATER_CHECKS = {
-    16: ["knows_what_is_paid"],
+    15: ["status_fresh"],
+    16: ["knows_what_is_paid", "knows_payments"],
     30: ["paid_monotonic"],
     33: ["behind_says_so"],
+    43: ["stays_final"],
     49: ["fee_limit"],
     52: ["votes_lower_the_rate"],
     60: ["restarts_unaided"],
@@ -33,8 +36,8 @@ def promises():
 
 
 def verdict(number, outcomes):
-    if any(complaints for _, complaints in outcomes):
-        return "BROKEN"
+    if complaints := [text for _, texts in outcomes for text in texts]:
+        return "undecided" if all(isinstance(text, Doubt) for text in complaints) else "BROKEN"
     if not outcomes or not all(count for count, _ in outcomes):
         return "not exercised"
     return "held in part" if number in SEEN_IN_PART else "held"

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 from basalt_format import SEATS, policy_leaf
 from checks import outcome
+from checks.recycles import Doubt
 from record import NEVER, Record
 
 PLANTS = {}
@@ -104,6 +105,23 @@ def the_baton_skips_sets_in_a_split_that_leaves_a_quorum(record):
     record.lines["ready"] = record.lines["leap"] = record.lines["refusing"] = []
 
 
+@caught_by("every_boundary")
+def payouts_skip_sets_on_a_starved_machine(record):
+    the_baton_skips_sets_for_no_reason(record)
+    record.lines["starved"] = [SimpleNamespace(since=0, till=NEVER, share=1)]
+
+
+@caught_by("every_boundary")
+def nothing_is_signed_for_whole_epochs_on_a_quiet_machine(record):
+    the_baton_skips_sets_for_no_reason(record)
+    for tx in record.vault.payouts:
+        script = bytearray.fromhex(tx.outs[1][1])
+        relies_on = script.index(b"LKB") + 11
+        script[relies_on : relies_on + 8] = bytes(8)
+        tx.outs[1] = (0, script.hex())
+    record.lines["starved"] = []
+
+
 @caught_by("solvent", "fee_limit")
 def the_baton_is_short(record):
     add_to(record.vault.payouts[-1], 0, -(10**11))
@@ -194,21 +212,51 @@ def the_wallet_pays_twice(record):
     a_payout(record).outs.append((asked.amount, asked.script))
 
 
+@caught_by("never_twice")
+def a_withdrawal_of_the_wallet_is_paid_twice(record):
+    the_wallet_pays_twice(record)
+
+
+@caught_by("status_fresh")
+def a_ready_node_counts_too_few(record):
+    call = next(call for call in reversed(record.replies("/status")) if call.reply["sync_state"] == "ready")
+    call.reply["withdrawals"]["saved"] = 0
+
+
+def deny_deposit(record, wanted, born=0):
+    call = next(call for call in record.replies("/deposits/.*") if call.reply and wanted(call.reply[0]))
+    record.lines["call"].append(SimpleNamespace(**{**vars(call), "t0": call.t + 4, "born": call.t + born, "status": 404}))
+
+
+@caught_by("stays_final")
+def a_final_deposit_is_denied(record):
+    deny_deposit(record, lambda entry: entry["final"])
+
+
+@caught_by("knows_payments")
+def a_restarted_node_denies_a_payment(record):
+    deny_deposit(record, lambda entry: entry["state"] == "received" and not record.unmined[entry["txid"]], born=3)
+
+
 @caught_by("distinct_nonces")
 def a_nonce_is_used_twice(record):
     first, second = [tx for _, tx in record.accepted if tx.txid in {payout.txid for payout in record.vault.payouts[1:3]}][:2]
     first.witnesses[0][0], second.witnesses[0][0] = bytes(64), bytes(63) + b"\1"
 
 
+def breaches(record, name):
+    return sum(not isinstance(text, Doubt) for text in outcome(record, name)[1])
+
+
 def is_caught(record, plant, checks):
     """Plants the fault in a child process, whose memory is a copy."""
-    before = {name: len(outcome(record, name)[1]) for name in checks}
+    before = {name: breaches(record, name) for name in checks}
     if os.fork() == 0:
         missed_by = checks
         try:
             plant(record)
             record.derive()
-            missed_by = [name for name in checks if len(outcome(record, name)[1]) <= before[name]]
+            missed_by = [name for name in checks if breaches(record, name) <= before[name]]
         except Exception:
             traceback.print_exc()
         print(f"MISSED by {', '.join(missed_by)}:" if missed_by else "caught:", plant.__name__.replace("_", " "), flush=True)

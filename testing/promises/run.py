@@ -8,12 +8,14 @@ import argparse
 import random
 import signal
 import sys
+import threading
 import time
 import traceback
 from pathlib import Path
 
 import acts
 import judge
+import load
 import wire
 from clients import Crowd
 from cluster import Cluster
@@ -66,6 +68,7 @@ def main():
     print(f"Seed {args.seed}, recorded in {args.out}", flush=True)
     rng, crowd = random.Random(args.seed), Crowd(args.seed)
     cluster = Cluster(str(args.binary.resolve()), args.out, args.seed, crowd.balances)
+    threading.Thread(target=load.watch, args=[cluster], daemon=True).start()
     try:
         play(Stage(cluster, crowd, rng), [acts.BY_NAME[name] for name in args.acts] if args.acts else acts.programme(rng, args.seed))
     except Exception:

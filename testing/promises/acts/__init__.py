@@ -2,19 +2,20 @@
 
 from .attackers import fee_spike, flood, hostile_devices, hostile_minority
 from .basalt import basalt_behind, basalt_down, deep_reorg, reclaim
-from .disks import amnesia, empty_disks, mass_amnesia, old_disks
+from .disks import amnesia, empty_disks, mass_amnesia, old_disks, total_amnesia
 from .elections import hashrate_quits, replace_device, void_election
 from .ends import begin, drop_index, end
-from .links import boundary_fork, even_split, silent_cuts, uneven_split
-from .processes import blackout, churn, outage, power_cut
-from .quorums import emergency, no_quorum, refusing_signers
+from .links import boundary_fork, even_split, forgetful_split, missed_address, silent_cuts, uneven_split
+from .processes import blackout, churn, clock_jump, outage, power_cut
+from .quorums import emergency, lagging_emergency, no_quorum, refusing_signers
+from .wallets import restored_wallet
 
 SHUFFLED = [
-    *(churn, blackout, power_cut, no_quorum),
-    *(boundary_fork, even_split, uneven_split, silent_cuts),
+    *(churn, clock_jump, blackout, power_cut, no_quorum),
+    *(boundary_fork, even_split, uneven_split, forgetful_split, missed_address, silent_cuts),
     *(amnesia, mass_amnesia, empty_disks, old_disks),
     *(basalt_down, basalt_behind, deep_reorg),
-    *(flood, hostile_minority),
+    *(flood, hostile_minority, restored_wallet),
 ]
 OTHERS = [
     outage,
@@ -25,8 +26,10 @@ OTHERS = [
     fee_spike,
     reclaim,
     emergency,
+    lagging_emergency,
     refusing_signers,
     hostile_devices,
+    total_amnesia,
 ]
 BY_NAME = {act.__name__: act for act in SHUFFLED + OTHERS}
 
@@ -37,4 +40,5 @@ def programme(rng, seed):
     """The acts of a whole run. Those that leap ahead on Basalt come last."""
     middle = [*SHUFFLED, void_election if seed % 2 else hashrate_quits]
     rng.shuffle(middle)
-    return [outage, replace_device, *middle[:2], drop_index, *middle[2:], fee_spike, reclaim, emergency, refusing_signers, hostile_devices]
+    leaps = [reclaim, emergency, lagging_emergency, refusing_signers]
+    return [outage, replace_device, *middle[:2], drop_index, *middle[2:], fee_spike, *leaps, hostile_devices]

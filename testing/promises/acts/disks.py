@@ -19,6 +19,13 @@ def mass_amnesia(stage):
 
 
 @stops_payments
+def total_amnesia(stage):
+    """Every device is rolled back, with most of the weight. That can fork the network for good, so a whole run leaves it out."""
+    roll_back(stage, stage.seated() + stage.members(0.7, 0.85), seconds=12)
+    time.sleep(10)
+
+
+@stops_payments
 def empty_disks(stage):
     """Four devices miss some seals. Seven that signed them lose their disks, as most of the weight does, and meet those four."""
     forget_seals(stage, "wipe")

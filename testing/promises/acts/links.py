@@ -29,6 +29,31 @@ def uneven_split(stage):
 
 
 @stops_payments
+def forgetful_split(stage):
+    """The smaller side of a split restarts, both before it learns that it has lost and just after."""
+    cluster = stage.cluster
+    side = long_split(stage, devices=3, seconds=14)
+    cluster.restart(side)
+    time.sleep(3)
+    cluster.split([])
+    time.sleep(stage.rng.uniform(0.5, 3))
+    cluster.restart(side)
+
+
+def missed_address(stage):
+    """Three nodes are cut off before a boundary. Guests then ask them for withdrawals to the new address of the vault."""
+    cluster = stage.cluster
+    side = stage.devices(1) + cluster.producers[-1:] + cluster.followers[:1]
+    stage.at(-20)
+    epoch = stage.office()["epoch"]
+    cluster.split(side)
+    if stage.mine_until(90, lambda: stage.office()["epoch"] > epoch, pause=2):
+        for node in side:
+            request = stage.crowd.sign(stage.unused_guests.pop(), 0, script=stage.office()["script"], amount=50_000)
+            cluster.call(node, "/requests", request.body, timeout=5)
+
+
+@stops_payments
 def silent_cuts(stage):
     """Packets vanish, so no node is told that it is cut off: first a few nodes, then a third of them, and then half."""
     cluster = stage.cluster
@@ -70,6 +95,7 @@ def long_split(stage, devices, seconds, silent=False):
     for node in side[-3:] + rest[-3:]:
         for id in buried_at(cluster, node, fork_height) & unrivalled:
             cluster.log("buried", id=id, node=node.name)
+    return side
 
 
 def withdraw_at(stage, key, nodes):

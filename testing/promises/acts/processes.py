@@ -1,4 +1,4 @@
-"""Acts that kill and pause processes."""
+"""Acts that kill and pause processes, or upset their clocks."""
 
 import time
 
@@ -52,6 +52,19 @@ def churn(stage):
             for do in rng.choice(kinds):
                 cluster.fault(do, [node])
             away[node] = time.time() + rng.choice([0, 2, 5, 10])
+
+
+def clock_jump(stage):
+    """The clocks of every producer and four devices jump an hour ahead, and are put right after two seconds."""
+    cluster = stage.cluster
+    nodes = cluster.producers + stage.devices(4)
+    for millis in (3_600_000, 0):
+        for node in nodes:
+            if error := node.operate("/test/fault", {"do": "skew_clock", "millis": millis}).get("code"):
+                raise RuntimeError(f"{node.name} kept its clock: {error}")
+            node.touched = time.time()
+        cluster.log("fault", do="skew_clock", nodes=[node.name for node in nodes], millis=millis)
+        time.sleep(2)
 
 
 @stops_payments

@@ -1,9 +1,13 @@
 """Acts in which a layer falls below its quorum."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import EPOCH_BLOCKS
-from stage import stops_payments
+from larkspur_format import is_saved
+from stage import stops_payments, until
+
+from .links import withdraw_at
 
 
 @stops_payments
@@ -34,6 +38,52 @@ def emergency(stage):
     cluster.note("emergency_pays", stage.pays(60), f"payments after the deadline, without {[node.name for node in lost]}")
     stage.mine_to(deadline + 10)
     time.sleep(2)
+
+
+@stops_payments
+def lagging_emergency(stage):
+    """Five devices are dead, so only Basalt's blocks save withdrawals. The server of one device misses those blocks, and then that of five."""
+    cluster = stage.cluster
+    stage.drain_deposits()
+    stage.at(EPOCH_BLOCKS // 2)
+    deadline, devices = stage.office()["deadline"], stage.devices(15)
+    cluster.control("pause")
+    cluster.fault("kill", devices[10:])
+    stage.mine_to(deadline + 1)
+    others = stage.rng.sample(cluster.producers[14:], 2) + cluster.followers[1:]
+    for lagging in (1, 5):
+        laggards, informed = devices[:lagging] + others, devices[5:10]
+        ids = [pay_provisionally(stage, informed) for _ in range(3)]
+        stage.mine(2, pause=1)
+        cluster.stall_basalt()
+        for node in laggards:
+            if not node.own_basalt:
+                node.own_basalt = cluster.stalled_basalt
+                cluster.restart([node])
+                stage.unready([node], 10)
+        for id in ids:
+            if id == ids[-1]:
+                cluster.split(laggards)
+            stage.mine()
+            # The informed nodes may refuse to answer. But if one says `saved`, no laggard may say less.
+            until(5, lambda: is_saved(status_at(stage, stage.rng.choice(informed), id)), 0.01)
+            with ThreadPoolExecutor(len(laggards)) as pool:
+                list(pool.map(lambda node: status_at(stage, node, id), laggards))
+        cluster.split([])
+
+
+def status_at(stage, node, id):
+    return (stage.cluster.get(node, "/requests/lookup", {"ids": [id]}, timeout=4) or [None])[0]
+
+
+def pay_provisionally(stage, nodes):
+    """A guest withdraws, and Basalt mines the payout in its next block."""
+    id = withdraw_at(stage, stage.unused_guests.pop(), nodes)
+    pending = until(60, lambda: (status_at(stage, stage.rng.choice(nodes), id) or {}).get("state") == "pending")
+    stage.cluster.note("emergency_pays", pending, f"a payout for {id} after the deadline, without five devices")
+    time.sleep(0.2)
+    stage.mine(pause=0.3)
+    return id
 
 
 @stops_payments

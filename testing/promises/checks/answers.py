@@ -1,6 +1,7 @@
 """What nodes told their clients. There are many answers, so a complaint is worded only for a wrong one."""
 
 import bisect
+import itertools
 import math
 from collections import Counter
 
@@ -58,6 +59,16 @@ def _no_denials(record, known_by, who=lambda call: None):
 def never_stale(record):
     """Once any client has been told `saved`, no call that begins later is told less. There is no allowance."""
     return _no_denials(record, lambda call: call.t0)
+
+
+def status_fresh(record):
+    """A node that says `ready` counts every withdrawal that anyone had been told was saved."""
+    said = sorted((call.t, status["withdrawal"]["seq"] + 1) for call, _, status, saved in record.told if saved and "withdrawal" in status)
+    most = [0, *itertools.accumulate((count for _, count in said), max)]
+    for call in record.replies("/status"):
+        if call.reply["sync_state"] == "ready":
+            told, due = call.reply["withdrawals"]["saved"], most[bisect.bisect(said, (call.t0,))]
+            yield told >= due, told >= due or f"{call.node} was ready with {told} of {due} saved withdrawals, {record.when(call.t0)}"
 
 
 def fresh_10s(record):

@@ -88,6 +88,40 @@ def deposit_answers(record):
             yield credited if entry["state"] == "saved" else key not in newest, f"{call.node} said {entry} {record.when(call.t)}"
 
 
+def _later_answers(record, is_claim):
+    """Each answer about a transaction, `not_found` too, with the first entry for it that `is_claim`, and the time of that."""
+    calls = [call for call in record.lines["call"] if call.path.startswith("/deposits/") and call.status in (200, 404)]
+    first = {}
+    for call in calls:
+        for entry in call.reply if call.status == 200 else []:
+            if is_claim(entry):
+                first.setdefault(call.path, (entry, call.t))
+    for call in calls:
+        if call.path in first:
+            claim, said = first[call.path]
+            entries = call.reply if call.status == 200 else []
+            yield call, next((entry for entry in entries if entry["vout"] == claim["vout"]), None), claim, said
+
+
+def stays_final(record):
+    """Once any node has called a deposit final, no call that begins later is told anything else."""
+    for call, entry, claim, said in _later_answers(record, lambda entry: entry["final"]):
+        if said < call.t0:
+            ok = entry and all(entry.get(field) == claim.get(field) for field in ("state", "final", "account", "amount"))
+            yield ok, ok or f"{call.node} said {entry} {call.t0 - said:.2f} s after {claim} was said, {record.when(call.t0)}"
+
+
+def knows_payments(record):
+    """A node that has come back does not deny a payment which was known to be mined at its deposit address, and which no reorg undid."""
+    for call, entry, claim, said in _later_answers(record, lambda entry: entry["state"] in ("received", "not_forwarded")):
+        if said < call.born - 2 and not record.unmined[claim["txid"]]:
+            yield (
+                entry,
+                entry
+                or f"{call.node}, up for {call.t0 - call.born:.0f} s, did not know {claim['txid']}, which was {claim['state']} {call.t0 - said:.0f} s before, {record.when(call.t0)}",
+            )
+
+
 def reclaims(record):
     for attempt, leap in zip(record.lines["reclaim"], record.lines["leap"]):
         for deposit in record.lines["deposit"]:

@@ -1,7 +1,7 @@
 """What was recorded and paid, and who signed for it."""
 
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from basalt_format import SEATS, THRESHOLD, aggregate, needed, policy_leaf, push, taproot, weight_of
 from encoding import unhex
@@ -10,7 +10,9 @@ from . import reserve
 
 
 def _paid_once(record, id, claim):
-    request = record.signed[id]
+    request = record.signed.get(id) or record.ledger.requests.get(id)
+    if not request:
+        return False, f"the wallet's {id} was {claim}, and is not in the final chain"
     paid = record.vault.paid_to.get(request.script, [])
     return paid == [request.amount], f"{id} of {request.amount} sat was {claim}, and Basalt paid {paid}"
 
@@ -47,9 +49,12 @@ def depth12_order(record):
 
 
 def never_twice(record):
+    """A wallet that signs a second withdrawal is the business of `wallet_once`. Each of the two must still be paid only once."""
+    asked_of_wallet = {each.script for each in record.lines["wallet"]}
+    withdrawals = Counter(request.script for request in record.ledger.queue if request.script in asked_of_wallet)
     for script, values in record.vault.paid_to.items():
         if script not in record.epoch_of and not script.startswith("6a"):
-            yield len(values) == 1, f"{script} was paid {values}"
+            yield len(values) <= max(1, withdrawals[script]), f"{script} was paid {values}"
 
 
 def in_order(record):
@@ -161,7 +166,9 @@ def only_signed(record):
     asked_of_wallet = {(each.account, each.script, each.amount) for each in record.lines["wallet"]}
     for request in record.ledger.requests.values():
         if request.kind in ("withdraw", "transfer", "cancel"):
-            by_wallet = request.kind == "withdraw" and (request.account, request.script, request.amount) in asked_of_wallet
+            by_wallet = request.kind == "withdraw" and any(
+                (request.account, request.script, amount) in asked_of_wallet for amount in (request.amount, None)
+            )
             yield by_wallet or (request.id, request.signature) in genuine, f"its owner never signed {request.id}"
 
 
@@ -183,5 +190,8 @@ def fees_exact(record):
 
 def wallet_once(record):
     for each in record.lines["wallet"]:
-        paid = record.vault.paid_to.get(each.script)
-        yield paid == [each.amount], f"the wallet's {each.amount} sat to {each.script} were paid as {paid}, {record.when(each.t)}"
+        paid = record.vault.paid_to.get(each.script, [])
+        yield (
+            len(paid) == 1 and each.amount in (paid[0], None),
+            f"the wallet's withdrawal of {each.amount or 'all'} sat to {each.script} was paid as {paid}, {record.when(each.t)}",
+        )

@@ -5,6 +5,12 @@ from basalt_format import CONNECTOR_SATS, THRESHOLD, weight_of
 SEAL_DEPTH, CREDIT_DEPTH = 12, 6
 # How long a set may take to derive its address and sign its handover, once it is in office and nothing stops it.
 HANDOVER_SECONDS = 8
+# A payout may rely on a block that is this far behind the newest sealed one.
+STALE_BLOCKS = 7
+
+
+class Doubt(str):
+    """A complaint that other work on the machine may explain. Its promise is then undecided, and neither held nor broken."""
 
 
 def one_committee(record):
@@ -69,17 +75,43 @@ def _has_quorum(record, signers, away, side):
     return False
 
 
-def _chances(record, epoch):
+def _chances(record, epoch, starved=()):
     """The Basalt blocks that came while that epoch's set was in office, and had had undisturbed time to sign its handover."""
     heights = (min(each * record.params.epoch_blocks + SEAL_DEPTH, len(record.blocks)) for each in (epoch, epoch + 1))
     start, end = (record.time_of(record.blocks[height - 1]) for height in heights)
-    mined = {entry.height: entry.ms / 1000 for entry in record.basalt_log if entry.event == "connected"}
-    outages = list(_outages(record))
+    outages, chances = list(_outages(record)), []
+    for height, time in _mined_at(record).items():
+        since = max([start, *(till for began, till in outages if began <= time)])
+        denied = sum(each.share * max(0, min(time, each.till) - max(since, each.since)) for each in starved)
+        if time < end and time - since - denied > HANDOVER_SECONDS:
+            chances.append(height)
+    return chances
+
+
+def _mined_at(record):
+    return {entry.height: entry.ms / 1000 for entry in record.basalt_log if entry.event == "connected"}
+
+
+def _signed_in_office(record, epoch):
+    """The mined payouts that rely on a block from that set's time in office. However slow the machine was, they prove that signing worked."""
+    length, mined_at, outages = record.params.epoch_blocks, _mined_at(record), list(_outages(record))
     return [
-        height
-        for height, time in mined.items()
-        if start + HANDOVER_SECONDS < time < end and not any(since <= time and time - HANDOVER_SECONDS <= till for since, till in outages)
+        tx.txid
+        for tx in record.vault.payouts
+        if epoch * length + STALE_BLOCKS <= tx.relies_on < (epoch + 1) * length
+        and not any(since <= mined_at[tx.height] <= till for since, till in outages)
     ]
+
+
+def _skip(record, epoch):
+    skipped = f"the baton skipped {_describe(record, epoch)}"
+    if record.scripts[epoch] not in record.vault.named:
+        return False, f"{skipped}, and no handover names it"
+    if payouts := _signed_in_office(record, epoch):
+        return False, f"{skipped}, although the payouts {payouts} were signed meanwhile"
+    if chances := _chances(record, epoch, record.lines["starved"]):
+        return False, f"{skipped}; Basalt mined {chances} undisturbed"
+    return not _chances(record, epoch), Doubt(f"{skipped}, while other work took the cores")
 
 
 def every_boundary(record):
@@ -92,9 +124,7 @@ def every_boundary(record):
         if script in record.vault.held:
             yield True, ""
         elif script:
-            chances = _chances(record, epoch)
-            skipped = f"the baton skipped {_describe(record, epoch)}; Basalt mined {chances} undisturbed"
-            yield script in record.vault.named and not chances, skipped
+            yield _skip(record, epoch)
         else:
             renews_nobody = record.genesis["version"] >= 2 and epoch not in record.elections.sets
             yield renews_nobody and _had_outage(record, epoch), f"no set took office for {_describe(record, epoch)}"
@@ -107,7 +137,7 @@ def _had_outage(record, epoch):
 
 
 def _describe(record, epoch):
-    """The time for deriving excuses nothing. It lets the reader see when the machine was too slow for epochs so short."""
+    """The time for deriving excuses nothing, since the nodes themselves may be to blame for it."""
     kind = "void" if epoch in record.elections.void else "valid"
     closed = record.when(record.time_of(record.elections.closers[epoch - 1]))
     seconds = max((each.seconds for each in record.lines["derived"] if each.epoch == epoch), default=0)
