@@ -17,8 +17,10 @@
 | a100d79 | 3707 | `outage`, `replace_device`, `churn`, `empty_disks`, `amnesia`, `uneven_split`, `no_quorum`, `deep_reorg`, `flood`, `emergency`, `hostile_devices` | 31,716 | 7, by the same wait. Of the others 54 held, 2 held in part, and 9 were not exercised. |
 | a100d79 | 3707 | `deep_reorg` alone, after the change to it that is described below | 4,261 | None. 48 held, 2 held in part, and 16 were not exercised. |
 | f77950e | 3710 | `outage`, `replace_device`, `drop_index`, `churn`, `empty_disks`, `amnesia`, `uneven_split`, `no_quorum`, `deep_reorg`, `flood`, `even_split`, `basalt_behind`, `silent_cuts`, `void_election`, `emergency`, `hostile_devices` | 40,491 | None. 57 held, 2 held in part, and 7 were not exercised. |
+| a4afa75 | 3712 | All 26 of a whole run | 76,425 | 28, and 60 by the price of bug 3's fix. Of the others 59 held, 4 held in part, and 53 was not exercised. The checks that were added afterwards also find 16 broken in this record. |
+| a4afa75 | 3713 | `restored_wallet`, `drop_index`, `clock_jump`, `forgetful_split`, `churn`, `empty_disks`, `lagging_emergency` | 20,018 | 7, 15, 16 and 29. Of the others 45 held, 2 held in part, and 15 were not exercised. |
 
-None of these runs exercised promise 50, which needs a whole run with an even seed. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
+Seed 3712 was the first run to exercise promise 50, which needs a whole run with an even seed. With its record the judge caught all 27 faults of `plant.py`, and with that of seed 3713 all 33. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
 
 Seed 3710 was played once, with the tighter check of promise 7 that is described [below](#the-tighter-check-of-promise-7). It did not exercise promises 44, 49, 50, 52, 53, 60 and 65. It left out `blackout`, `power_cut`, `boundary_fork`,
 `mass_amnesia`, `old_disks`, `basalt_down`, `hostile_minority`, `fee_spike`, `reclaim`, `refusing_signers`, `hashrate_quits` and the emergency without members. Nothing suggests that `power_cut` would no longer break promise 60.
@@ -34,6 +36,19 @@ and is among the [known issues](../README.md#known-issues). The frozen promise s
 
 **Promise 7, with seeds 3706 and 3707.** The baton skipped one set. A handover had overtaken the operators' top-up, so payouts waited until its sweep had six confirmations, as the runbook says. With seed 3706 Basalt needed 58 s for those blocks, which is over two epochs here, and would be
 an hour of a day's epoch at full length. The judge is unchanged, and `deep_reorg` now mines those blocks at once.
+
+**Promise 28, with seed 3712.** A device was cut off in `old_disks`, and missed the seal that put a new set in office. Twenty seconds after another node had given out the new address, it accepted a withdrawal of 50,000 sat to it, although
+its status said `cut_off`. That withdrawal was saved and paid, so its owner lost the money. The node compared the recipient only with the addresses of its own chain. Chance found this, so `missed_address` now does it on purpose.
+
+**Promise 15, with seed 3713.** In `lagging_emergency` five devices were dead, and five of the other ten used a Basalt server that had stalled. Those five were enough for a roll call. They, and the nodes that relied on them, denied 417 times what other
+nodes had called saved, and said `ready` with up to 823 saved withdrawals missing. It began before they were cut off, and lasted as long as they were. With one lagging device no answer was wrong.
+
+**Promise 16, with seeds 3712 and 3713.** Nodes that had lost their disks answered `not_found` for payments that still lay at their deposit addresses, and did so until the run ended. That was a known part of bugs 29 and 32.
+
+**Promise 29, with seed 3713.** A restored wallet with no reference paid twice, both for `withdraw all` after a transfer had arrived, and after 1,000 other requests. That was the known part of bug 5.
+
+**Promise 7, with seed 3713.** A valid election closed in `lagging_emergency`, and emergency payouts settled its block. Its winners never took office, and the next set did once the devices were back. No quorum could have signed a handover in that epoch, so
+nothing was late that could have been on time. But the judge excuses a missing set only after a void election, and we did not change it to pass this run.
 
 ## Changes to the judge
 
@@ -69,3 +84,14 @@ On the record of seed 3710, the acts excuse 194 s where they used to excuse 293 
 
 Some slack remains. The 8 s after an outage or a reorg are still excused. A quorum counts as away if any set that may have had to sign lacks it, which includes the one before the newest. That excused `uneven_split` with seed 3710, where the side with three devices
 had 64 of that set's 126 units of weight. The tighter check has not been reviewed by anyone else, and has not yet judged a run with `hostile_minority`, `fee_spike`, `refusing_signers`, `reclaim`, `blackout` or `basalt_down`.
+
+## The judge after seed 3712
+
+A reading of the judge against the list found that it never looked at a `not_found` for a deposit, never asked again about a final one, and took the counts of a `ready` status on trust. `knows_payments`, `stays_final` and `status_fresh` now do.
+The new acts are `lagging_emergency`, `restored_wallet`, `missed_address`, `forgetful_split`, `clock_jump` and `total_amnesia`. Two older checks changed, and nobody else has reviewed that yet.
+
+- **`every_boundary` no longer blames the system for other work on the machine.** The record now holds the share of the cores that other processes took. A skip that only this share explains makes promise 7 `undecided`, never `held`. On a quiet machine the rule of 8 s is as it was.
+  The check is stricter in one way: a skip is wrong at any load if a payout was signed during that set's time in office, outside an outage. Two new faults in `plant.py` cover both cases. No real run has yet been `undecided`.
+- **`never_twice` counts a wallet's withdrawals, and not their recipient.** If the wallet signs a second withdrawal, that breaks promise 29 through `wallet_once`, and no longer promises 2, 14, 19 and 24 as well. One withdrawal that is paid twice still breaks them all.
+
+Promise 53 remains unexercised. So does the part of promise 52 in which nodes vote by themselves: in epochs of 80 blocks only a rate that has more than halved is void, and a node never votes for that unasked.
