@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Transaction, TxOut, Txid, Witness};
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness};
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 use vault::DepositAddress;
 
@@ -37,7 +37,11 @@ pub enum Request {
     },
     /// Which of these outputs are mined and unspent, whatever the mempool holds (`gettxout`).
     Outputs(Vec<OutPoint>),
-    /// The witnesses of the block at this height on the best chain (`getblockhash`, `getblock`).
+    /// The same for the payments that a peer has told of.
+    Unspent(Vec<OutPoint>),
+    /// A block that holds such a payment, or its spend (`getblock`).
+    OldBlock(bitcoin::BlockHash),
+    /// The witnesses of the block at this height on the best chain (`getblockhash`, `getblock`, `getrawtransaction`).
     Witnesses(BasaltHeight),
     /// A block that a reorg has undone (`getblock`).
     StaleBlock(bitcoin::BlockHash),
@@ -54,10 +58,14 @@ pub enum Reply {
     Mempool(Option<MempoolSnapshot>),
     /// Those that are. It is empty if Basalt could not be reached.
     Outputs(Vec<Utxo>),
+    /// The same, each with Basalt's tip at that moment.
+    Unspent(Vec<(Utxo, bitcoin::BlockHash)>),
     /// `None` if Basalt could not be reached, or has no such block.
+    OldBlock(Option<Arc<BasaltBlock>>),
+    /// The same.
     Witnesses(Option<Witnesses>),
     /// The same.
-    StaleBlock(Option<Arc<BasaltBlock>>),
+    StaleBlock(Option<Arc<bitcoin::Block>>),
     /// Whether the transaction is in the mempool now.
     Broadcast {
         /// The transaction.
@@ -144,19 +152,29 @@ impl From<&Transaction> for BasaltTx {
 pub struct Witnesses {
     /// The block's hash.
     pub block: bitcoin::BlockHash,
-    /// The transaction and the witness of each input that may be a reclaim, by the output that it spends.
-    pub of_inputs: BTreeMap<OutPoint, (Txid, Witness)>,
+    /// The transaction, the witness and the spent script of each input that looks like a reclaim, by the output that it spends.
+    pub of_inputs: BTreeMap<OutPoint, (Txid, Witness, ScriptBuf)>,
 }
 
-impl From<&bitcoin::Block> for Witnesses {
-    fn from(block: &bitcoin::Block) -> Self {
-        let mut of_inputs = BTreeMap::new();
-        for tx in &block.txdata {
+impl Witnesses {
+    /// `None` unless `script_of` knows what every input that [looks like a reclaim](Self::inputs) spends.
+    pub fn of(block: &bitcoin::Block, script_of: impl Fn(OutPoint) -> Option<ScriptBuf>) -> Option<Self> {
+        let of_input = |(txid, input): (Txid, &TxIn)| {
+            Some((input.previous_output, (txid, input.witness.clone(), script_of(input.previous_output)?)))
+        };
+        let of_inputs = Self::inputs(block).map(of_input).collect::<Option<_>>()?;
+        Some(Self { block: block.block_hash(), of_inputs })
+    }
+
+    /// The inputs of `block` that have the lock time and the witness of a reclaim, each with its transaction.
+    pub fn inputs(block: &bitcoin::Block) -> impl Iterator<Item = (Txid, &TxIn)> {
+        let is_like_a_reclaim = |it: &&TxIn| {
+            DepositAddress::may_reclaim(it) && DepositAddress::reclaimed_by(&it.witness).is_some()
+        };
+        block.txdata.iter().flat_map(move |tx| {
             let txid = tx.compute_txid();
-            let inputs = tx.input.iter().filter(|input| DepositAddress::may_reclaim(input));
-            of_inputs.extend(inputs.map(|input| (input.previous_output, (txid, input.witness.clone()))));
-        }
-        Self { block: block.block_hash(), of_inputs }
+            tx.input.iter().filter(is_like_a_reclaim).map(move |input| (txid, input))
+        })
     }
 }
 

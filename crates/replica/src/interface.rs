@@ -77,6 +77,8 @@ pub enum Event {
     Connected(PeerId),
     /// A connected peer's operator has listed this node, or ours has listed it. It is sent every new block, ahead of gossip.
     Neighbour(PeerId),
+    /// Our operator has listed the peer that has just connected. Unlike the former, no peer can bring this about.
+    Listed(PeerId),
     /// The last connection to a peer is gone.
     Disconnected(PeerId),
     /// A gossip message not seen before. The next flush gives exactly one [`Action::Verdict`] on it.

@@ -4,8 +4,10 @@
 //! mined. If every node forgets the payment, its owner can announce it again, or reclaim it.
 
 pub(crate) mod announcement;
+pub(crate) mod hearsay;
 pub(crate) mod pool;
 pub(crate) mod records;
+pub(crate) mod sightings;
 pub(crate) mod spenders;
 pub(crate) mod tracker;
 mod unchecked;

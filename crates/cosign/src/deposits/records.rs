@@ -75,7 +75,7 @@ pub(crate) struct Source {
     pub(crate) block: BlockHash,
 }
 
-/// A payment to a deposit address that this node watches.
+/// A payment to a deposit address that this node watches, or that it was told of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Payment {
     pub(crate) announcement: Announcement,
@@ -139,6 +139,11 @@ impl Records {
     pub(crate) fn source_at(&self, books: &Books, height: BasaltHeight) -> Option<Source> {
         let row = BLOCKS.get(&*self.store, &height.0.into()).filter(|_| height <= books.height())?;
         Some(Source { height, block: BlockHash::from_byte_array(row.hash) })
+    }
+
+    /// The block of the best chain that has this many confirmations.
+    pub(crate) fn source_at_depth(&self, books: &Books, confirmations: u32) -> Option<Source> {
+        self.source_at(books, BasaltHeight(books.height().0.saturating_add(1).saturating_sub(confirmations)))
     }
 
     pub(crate) fn is_on_best_chain(&self, books: &Books, source: Source) -> bool {
@@ -209,7 +214,7 @@ impl Records {
     }
 
     /// Whether the deposits of `credit` are recorded, on any branch.
-    pub(super) fn has_read(&self, credit: &Credit) -> bool {
+    pub(crate) fn has_read(&self, credit: &Credit) -> bool {
         self.credit_number(credit.deposit, credit.account).is_some()
     }
 
@@ -220,6 +225,10 @@ impl Records {
 
     pub(crate) fn payment(&self, outpoint: OutPoint) -> Option<Payment> {
         PAYMENTS.get(&*self.store, &output_key(outpoint))
+    }
+
+    pub(super) fn has_payments(&self) -> bool {
+        !PAYMENTS.scan(&*self.store, &Default::default(), 1).is_empty()
     }
 
     /// On any branch.

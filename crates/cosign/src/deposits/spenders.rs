@@ -98,8 +98,10 @@ impl Spenders {
         else {
             return self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
         };
-        for (deposit, (by, witness)) in witnesses.of_inputs {
-            if let Some((account, vault)) = DepositAddress::reclaimed_by(&witness)
+        for (deposit, (by, witness, spent)) in witnesses.of_inputs {
+            // Basalt has checked the witness only if the output is Taproot. A miner can spend a later version with any witness.
+            if spent.is_p2tr()
+                && let Some((account, vault)) = DepositAddress::reclaimed_by(&witness)
                 && let Some(vault) = Address::of(&vault)
             {
                 let reclaim = Reclaim { deposit, account, vault, spent: Spending { by, mined } };

@@ -1,15 +1,20 @@
 //! What a node says of a deposit that was stolen, reclaimed, or undone after it was saved.
 
-use bitcoin::{Sequence, TxOut, Txid};
+use bitcoin::{OutPoint, ScriptBuf, Sequence, TxOut, Txid};
 use chain::BURIED_DEPTH;
-use chain::testing::{account, producer};
-use cosign::{Deposit, DepositState, DepositStatus, UndoneDeposits};
-use primitives::{Millis, Sats};
+use chain::testing::{Network, Setup, account, device, producer};
+use cosign::basalt::{BasaltTx, Reply, Witnesses};
+use cosign::testing::{ScriptedBasalt, tell, transaction};
+use cosign::{
+    Address, Copied, Custody, Deposit, DepositState, DepositStatus, Event, Sighting, UndoneDeposits,
+};
+use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
 use store::MemoryStore;
 use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
 
 use crate::bench::{Bench, COIN, open_script};
 use crate::deposits::{sign_as_old_signers, spend_as_old_signers};
+use crate::forgetting::outlast_forwarding;
 use crate::forwarding::{LIMIT, mine, pay, reclaim, shop, state};
 use crate::recycling::finish;
 
@@ -21,6 +26,28 @@ fn wipe_the_shop(bench: &mut Bench) {
     bench.restart(producer(3), MemoryStore::shared());
     bench.run(Millis(2_000));
     assert_eq!(bench.nodes[&shop()].basalt_block(), Some(bench.ledger.tip()));
+}
+
+fn peer() -> Key {
+    device(7).key()
+}
+
+fn sightings(bench: &Bench, of: Key) -> Vec<Sighting> {
+    bench.nodes[&of].sightings(0, 100).0
+}
+
+/// Whether `node` has them all once it has checked them.
+fn tell_of(bench: &mut Bench, node: Key, sightings: &[Sighting]) -> bool {
+    bench.nodes.get_mut(&node).unwrap().check(&bench.chain, sightings);
+    bench.run(Millis(200));
+    assert!(!bench.nodes[&node].is_checking());
+    sightings.iter().all(|it| bench.nodes[&node].has_seen(it))
+}
+
+/// Does the replica's part in passing payments from one node to another.
+fn pass_on(bench: &mut Bench, from: Key, to: Key) {
+    let sightings = sightings(bench, from);
+    assert!(tell_of(bench, to, &sightings));
 }
 
 /// A payment that no forward could afford, and whose owner may reclaim it in the next block.
@@ -205,11 +232,189 @@ fn a_reclaim_from_another_networks_address_is_no_deposit() {
 
 /// Neither chain names the payment's account, and no node passes on an address that is no longer forwarded.
 #[test]
-#[should_panic(expected = "it has forgotten the payment")]
 fn a_node_with_an_empty_disk_knows_a_payment_that_was_stolen() {
     let (mut bench, deposit) = with_a_ripe_payment();
     steal(&mut bench, &deposit);
     assert!(matches!(state(&bench, &deposit), DepositState::Stolen { .. }));
+    let before = statuses(&bench, &deposit);
+    pass_on(&mut bench, shop(), peer());
     wipe_the_shop(&mut bench);
+    pass_on(&mut bench, peer(), shop());
     assert!(!statuses(&bench, &deposit).is_empty(), "it has forgotten the payment");
+    assert_eq!(statuses(&bench, &deposit), before);
+    assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, deposit.account, None, 10).0, before);
+}
+
+/// It watches no address, and the payment is too old to be announced.
+#[test]
+fn a_node_that_was_told_of_an_old_payment_sees_its_theft() {
+    let (mut bench, deposit) = with_a_ripe_payment();
+    bench.run(Millis(2_000));
+    let before = statuses(&bench, &deposit);
+    pass_on(&mut bench, shop(), peer());
+    wipe_the_shop(&mut bench);
+    pass_on(&mut bench, peer(), shop());
+    assert_eq!(statuses(&bench, &deposit), before);
+    bench.mine(1);
+
+    steal(&mut bench, &deposit);
+
+    assert!(matches!(state(&bench, &deposit), DepositState::Stolen { .. }));
+}
+
+#[test]
+fn a_node_checks_a_payment_to_a_set_whose_vault_it_has_not_derived() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.hand_over();
+    finish(&mut bench);
+    let deposit = pay(&mut bench, 1, 1, 400_000, Sats(256));
+    bench.mine(1);
+    pass_on(&mut bench, shop(), peer());
+    bench.hand_over();
+    finish(&mut bench);
+    outlast_forwarding(&mut bench);
+    wipe_the_shop(&mut bench);
+    assert!(bench.nodes[&shop()].forwarding().all(|vault| vault.epoch() > Epoch(1)));
+
+    let [sighting] = sightings(&bench, peer())[..] else { panic!() };
+    let of_another_set = cosign::Announcement { epoch: Epoch(2), ..sighting.announcement };
+    assert!(!tell_of(&mut bench, shop(), &[Sighting { announcement: of_another_set, ..sighting }]));
+    pass_on(&mut bench, peer(), shop());
+
+    assert!(matches!(state(&bench, &deposit), DepositState::NotForwarded { .. }));
+}
+
+/// The address comes back only after its block was read, and the one node that saw the payment announces nothing.
+#[test]
+fn a_payment_that_was_mined_while_its_node_had_no_disk_is_forwarded() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let (deposit, other) = (pay(&mut bench, 0, 1, 400_000, LIMIT), producer(2).key());
+    let address = Address::of(deposit.address(&bench.vault(0)).script_pubkey()).unwrap();
+    let copies = [(address, bench.nodes[&shop()].watched(address).unwrap())];
+    let copy_to = |bench: &mut Bench, node| {
+        assert_eq!(bench.nodes.get_mut(&node).unwrap().watch_copies(&bench.chain, &copies), Copied::All)
+    };
+    copy_to(&mut bench, other);
+    bench.down.insert(other);
+    wipe_the_shop(&mut bench);
+    mine(&mut bench, 2);
+    copy_to(&mut bench, shop());
+    assert_eq!(statuses(&bench, &deposit), []);
+
+    pass_on(&mut bench, other, shop());
+    mine(&mut bench, 3);
+
+    assert!(matches!(state(&bench, &deposit), DepositState::Arrived { .. }));
+    assert_eq!(sightings(&bench, shop()), [], "its forward says whose it is");
+}
+
+#[test]
+fn a_payment_is_passed_on_again_once_a_reorg_has_undone_its_forward() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay(&mut bench, 0, 1, 400_000, LIMIT);
+    mine(&mut bench, 2);
+    assert_eq!(sightings(&bench, shop()), []);
+    bench.ledger.reorg(1).unwrap();
+    bench.run(Millis(500));
+    let listed = sightings(&bench, shop());
+    assert_eq!(
+        Vec::from_iter(listed.iter().map(|it| (it.announcement.deposit, it.spent))),
+        [(deposit, None)]
+    );
+}
+
+#[test]
+fn a_peer_cannot_make_a_node_believe_in_a_payment_or_a_theft_that_basalt_does_not_show() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let [stolen, waiting] = [1, 2].map(|owner| pay(&mut bench, 0, owner, 400_000, Sats(256)));
+    let foreign = DepositAddress::new(bench.vault(0).internal_key(), [7; 32], waiting.account, Sats(256));
+    let abroad = bench.send(&[foreign.unwrap().output(waiting.amount)]);
+    (0..RECLAIM_AFTER_BLOCKS).for_each(|_| _ = bench.ledger.mine());
+    steal(&mut bench, &stolen);
+    let [unspent, theft] = sightings(&bench, shop())[..] else { panic!() };
+    let (paid, spent) = theft.spent.unwrap();
+    let with = |sighting: Sighting, deposit| Sighting {
+        announcement: cosign::Announcement { deposit, ..sighting.announcement },
+        ..sighting
+    };
+
+    for lie in [
+        Sighting { spent: None, ..theft },
+        Sighting { spent: theft.spent, ..unspent },
+        Sighting { spent: Some((paid.plus(1), spent)), ..theft },
+        Sighting { spent: Some((paid, paid)), ..theft },
+        Sighting { spent: Some((paid, BasaltHeight(u32::MAX))), ..theft },
+        with(theft, Deposit { account: waiting.account, ..stolen }),
+        with(theft, Deposit { amount: Sats(400_001), ..stolen }),
+        with(unspent, Deposit { account: stolen.account, ..waiting }),
+        with(unspent, Deposit { max_fee: LIMIT, ..waiting }),
+        Sighting {
+            tree: cosign::Tree { merkle_root: [7; 32], ..unspent.tree },
+            ..with(unspent, Deposit { outpoint: abroad, ..waiting })
+        },
+    ] {
+        assert!(!tell_of(&mut bench, peer(), &[lie]), "{lie:?}");
+    }
+
+    let lies = Vec::from_iter((1..100).map(|off| Sighting { spent: Some((paid, paid.plus(off))), ..theft }));
+    bench.fetched.clear();
+    assert!(!tell_of(&mut bench, peer(), &lies));
+    assert_eq!(bench.fetched.len(), 2);
+    assert!(tell_of(&mut bench, peer(), &[unspent, theft]));
+}
+
+#[test]
+fn a_node_whose_basalt_server_lacks_an_undone_forward_gets_it_from_a_peer() {
+    let (mut bench, saved) = with_an_undone_forward();
+    mine(&mut bench, 4 + BURIED_DEPTH);
+    bench.save(&[]);
+    let said = |bench: &Bench| saved.map(|(it, _)| statuses(bench, &it).pop().map(|it| it.state));
+    let (before, owner) = (said(&bench), account(1).key());
+    bench.keeps_stale_blocks = false;
+    wipe_the_shop(&mut bench);
+    let [txid] = Vec::from_iter(bench.nodes[&shop()].wanted_transactions())[..] else { panic!() };
+    let forward = bench.nodes[&peer()].undone_transaction(txid).unwrap();
+    let mut forgery = forward.clone();
+    forgery.input.swap(1, 2);
+
+    let node = bench.nodes.get_mut(&shop()).unwrap();
+    node.add_undone_transaction(&forgery);
+    assert!(node.lacks_a_deposit_of(owner) && !node.lacks_a_deposit_of(account(2).key()));
+    node.add_undone_transaction(&forward);
+
+    assert!(!node.lacks_a_deposit_of(owner));
+    assert_eq!(
+        (node.undone_deposits(), node.undone_transaction(txid)),
+        (UndoneDeposits::Known, Some(forward))
+    );
+    assert_eq!(said(&bench), before);
+}
+
+/// Bitcoin's consensus lets a miner spend a later witness version with any witness. Basalt's test server mines only what it relays.
+#[test]
+fn a_reclaims_witness_on_an_output_that_is_not_taproot_is_no_reclaim() {
+    let mut genesis = Setup::default().genesis();
+    let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
+    let network = Network::with(genesis);
+    let (chain, owner) = (network.chain(), account(1));
+    let address = vault::testing::derived(&chain.office().signers).deposit_address(owner.key(), LIMIT);
+    let mut later_version = address.script_pubkey().to_bytes();
+    later_version[0] += 1;
+    let scripts = [address.script_pubkey().into(), ScriptBuf::from(later_version)];
+    let outputs = scripts.clone().map(|script_pubkey| TxOut { value: Sats(60_000).into(), script_pubkey });
+    let payment = transaction(vec![], outputs.into());
+    let outpoints = [0, 1].map(|vout| OutPoint::new(payment.txid, vout));
+    let spend = BasaltTx { may_reclaim: true, ..transaction(outpoints.into(), vec![]) };
+    basalt.mine(vec![payment]);
+    let block = basalt.mine(vec![spend.clone()]).hash;
+    let mut custody = Custody::open(network.genesis.clone(), MemoryStore::shared(), vec![]);
+    basalt.show(&mut custody, &chain);
+
+    let witness = address.reclaim(&owner, outpoints[0], Sats(60_000), TxOut::NULL).input.remove(0).witness;
+    let inputs = outpoints.into_iter().zip(scripts.map(|script| (spend.txid, witness.clone(), script)));
+    let witnesses = Witnesses { block, of_inputs: inputs.collect() };
+    tell(&mut custody, &chain, None, Event::Basalt(Reply::Witnesses(Some(witnesses))));
+
+    let (listed, _) = custody.deposits_of(&chain, owner.key(), None, 10);
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.outpoint)), [outpoints[0]]);
 }

@@ -45,17 +45,15 @@ async fn a_new_deposit_is_not_called_saved_while_the_rewind_of_an_undone_credit_
     let bob = SecretKey::from_seed(b"bob").key();
     let txid = deposit(bob).await;
     basalt.mine(1).await.unwrap();
-    // The node may also decline to answer.
-    for _ in 0..50 {
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        let Some(told) = node.deposits(txid).await.ok().and_then(|mut all| all.pop()) else { continue };
-        let balance = answer(async || node.account(bob).await).await.unwrap().latest.balance;
-        assert!(
-            !told.is_final,
-            "it is {:?} and final with {} confirmation, and the account has {balance}",
-            told.state, told.confirmations
-        );
-    }
+    // Its account has nothing yet. The node must refuse for this very reason, or else say that the deposit is not final.
+    let tip = primitives::BasaltHeight(height().await);
+    network.until("device-1", "it has read the deposit", |it| it.basalt_height == Some(tip)).await;
+    let told = until("it answers, or awaits the rewind's seal", async || match node.deposits(txid).await {
+        Ok(told) => Some(told),
+        Err(refusal) => refusal.to_string().contains("a rewind of them awaits its seal").then(Vec::new),
+    })
+    .await;
+    assert!(told.iter().all(|it| !it.is_final), "{told:?}");
 }
 
 #[tokio::test]
@@ -236,11 +234,12 @@ async fn a_saved_deposit_has_added_its_amount_to_the_balance_even_if_the_account
 
 #[tokio::test]
 async fn a_deposit_that_the_keys_of_its_old_set_have_taken_is_not_said_to_be_reclaimed_by_its_owner() {
-    let network = with_basalt_paused().await;
+    let mut network = with_basalt_paused().await;
     let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
     let query = api::DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: Some(Sats(256)) };
     let to = answer(async || node.deposit_address(account, query).await).await.unwrap();
     let txid = pay(&network, &[(&to.script, COIN)]).await;
+    let waiting = pay(&network, &[(&to.script, COIN)]).await;
     basalt.mine(1).await.unwrap();
 
     let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
@@ -262,6 +261,15 @@ async fn a_deposit_that_the_keys_of_its_old_set_have_taken_is_not_said_to_be_rec
         (state, is_final, problem.map(|it| it.cause)),
         (DepositState::Lost, true, Some(api::DepositCause::Stolen))
     );
+
+    // The first answers of a node with an empty disk say the same.
+    network.kill("producer-3");
+    fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+    let wiped = network.client("producer-3");
+    let stolen = answer(async || wiped.deposits(txid).await).await.unwrap();
+    assert_eq!(Vec::from_iter(stolen.iter().map(|it| (it.state, it.is_final))), [(DepositState::Lost, true)]);
+    assert_eq!(answer(async || wiped.deposits(waiting).await).await.unwrap()[0].paid, Some(COIN));
 }
 
 #[tokio::test]

@@ -71,14 +71,25 @@ impl Client {
                 let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up deposits"));
                 Reply::Outputs(unspent.into_iter().flatten().map(|(utxo, _)| utxo).collect())
             }
+            Request::Unspent(outpoints) => {
+                let unspent = self.unspent(&outpoints).await;
+                let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up payments"));
+                Reply::Unspent(unspent.unwrap_or_default())
+            }
+            Request::OldBlock(hash) => {
+                let block = blocks::download(&self.rpc, self.peer.as_ref(), hash).await;
+                let block = block.inspect_err(|error| debug!(%error, "could not read a block again"));
+                Reply::OldBlock(block.ok().map(Arc::new))
+            }
             Request::Witnesses(height) => {
-                let block = self.whole_block(height).await;
-                let block = block.inspect_err(|error| debug!(%error, "could not read a block's witnesses"));
-                Reply::Witnesses(block.ok().map(|block| (&block).into()))
+                let witnesses = self.witnesses(height).await;
+                let witnesses =
+                    witnesses.inspect_err(|error| debug!(%error, "could not read a block's witnesses"));
+                Reply::Witnesses(witnesses.ok())
             }
             Request::StaleBlock(hash) => {
                 // Core hides old stale blocks from its peers, but not from its clients.
-                let block = blocks::download(&self.rpc, None, hash).await;
+                let block = self.block_by_hash(hash).await;
                 let block = block.inspect_err(|error| debug!(%error, "could not read a stale block"));
                 Reply::StaleBlock(block.ok().map(Arc::new))
             }
@@ -92,7 +103,11 @@ impl Client {
     /// A block with its witnesses, which a node needs only to tell a reclaim from a theft.
     pub async fn whole_block(&self, height: BasaltHeight) -> Result<Block, Error> {
         let [hash] = self.rpc.calls([("getblockhash", json!([height]))]).await?;
-        let [block] = self.rpc.calls([("getblock", json!([hash.parse::<BlockHash>()?, 0]))]).await?;
+        self.block_by_hash(hash.parse()?).await
+    }
+
+    async fn block_by_hash(&self, hash: BlockHash) -> Result<Block, Error> {
+        let [block] = self.rpc.calls([("getblock", json!([hash, 0]))]).await?;
         deserialize_hex(&block.parse::<String>()?).map_err(Error::unexpected)
     }
 

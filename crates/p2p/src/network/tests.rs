@@ -117,6 +117,16 @@ fn nodes_find_each_other_through_a_third_and_keep_their_messages_in_order() {
 }
 
 #[test]
+fn a_peer_that_lists_a_node_is_its_neighbour_but_is_not_listed_by_it() {
+    let mut alice = Node::start("alice", &[]);
+    let mut stranger = Node::start("stranger", &[&alice]);
+    let (alice_id, stranger_id) = (alice.id(), stranger.id());
+    stranger.sees(|event| matches!(event, Event::Listed(it) if *it == alice_id));
+    alice.sees(|event| matches!(event, Event::Neighbour(it) if *it == stranger_id));
+    assert!(!alice.unread.iter().any(|event| matches!(event, Event::Listed(_))));
+}
+
+#[test]
 fn a_vote_gets_through_while_sync_data_is_backed_up_and_the_excess_is_dropped() {
     let mut slow = Node::start("slow", &[]);
     let mut sender = Node::start("sender", &[&slow]);

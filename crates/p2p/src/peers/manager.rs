@@ -248,7 +248,7 @@ impl PeerManager {
     }
 
     fn relay_if_configured(&self, peer: Identity) -> Vec<PeerAction> {
-        if self.class(&peer) == PeerClass::Configured {
+        if self.is_configured(&peer) {
             vec![PeerAction::RelayBlocks(peer), PeerAction::Send(peer, Control::RelayBlocks)]
         } else {
             Vec::new()
@@ -381,6 +381,11 @@ impl PeerManager {
 
     fn must_reach(&self, peer: &Identity) -> bool {
         self.needs(peer) || self.book.is_lost(peer) || self.class(peer) == PeerClass::Configured
+    }
+
+    /// Whether our operator has listed the peer.
+    pub(crate) fn is_configured(&self, peer: &Identity) -> bool {
+        self.class(peer) == PeerClass::Configured
     }
 
     fn class(&self, peer: &Identity) -> PeerClass {

@@ -6,7 +6,7 @@ use primitives::{BlockId, Epoch, Key, Millis, SealNumber};
 use vault::Federation;
 
 use super::rate_limit::RateLimit;
-use crate::relay::PeerAddresses;
+use crate::relay::{PeerAddresses, PeerPayments};
 use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, ROLL_CALL_RETRY};
 use crate::wire::{Memory, Status, Timestamp};
 use crate::{PeerId, SyncState};
@@ -36,6 +36,8 @@ pub(crate) struct Peer {
     pub(crate) device: Option<u8>,
     /// See [`Event::Neighbour`](crate::Event::Neighbour).
     pub(crate) is_neighbour: bool,
+    /// See [`Event::Listed`](crate::Event::Listed).
+    pub(crate) is_listed: bool,
     /// When its last direct message came.
     pub(crate) last_received: Millis,
     /// Its newest status.
@@ -52,6 +54,7 @@ pub(crate) struct Peer {
     pub(crate) seal: SealNumber,
     pub(crate) download: PeerDownload,
     pub(crate) addresses: PeerAddresses,
+    pub(crate) payments: PeerPayments,
     pub(crate) roll_calls: PeerRollCalls,
     /// What it has told this device since that started, if it is a device too.
     pub(crate) memory: Option<Memory>,
@@ -90,6 +93,11 @@ pub(crate) struct InFlight {
 impl Peer {
     pub(crate) fn holds(&self, key: &Key) -> bool {
         self.keys.as_ref().is_some_and(|keys| keys.contains(key))
+    }
+
+    /// Whether it is a device, or our operator has listed it. Anyone can connect, and anyone can say that it is a neighbour.
+    pub(crate) fn is_known(&self) -> bool {
+        self.device.is_some() || self.is_listed
     }
 
     pub(crate) fn take_seat(&mut self, federation: &Federation) {

@@ -67,7 +67,7 @@ impl AddressRelay {
     }
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, message: Addresses, now: Now) {
-        let knows_a_peer = cx.peers.values().any(is_known);
+        let knows_a_peer = cx.peers.values().any(Peer::is_known);
         let Some(peer) = cx.peers.get_mut(&from) else { return };
         match message {
             // Addresses must never use up a peer's room for votes. Only one that a client awaits goes ahead of requests.
@@ -87,7 +87,8 @@ impl AddressRelay {
             }
             Addresses::Answer { number, is_stored } => {
                 if let Some((_, copies)) = self.awaited.iter_mut().find(|it| it.0 == number) {
-                    let counts = is_stored && (is_known(peer) || !knows_a_peer);
+                    // Anyone can say that it has stored an address. A node takes a stranger's word only if it has no better.
+                    let counts = is_stored && (peer.is_known() || !knows_a_peer);
                     *copies = (*copies).max(if counts { Copies::Stored } else { Copies::Refused });
                 }
                 // A batch that was refused is sent again after its timeout, since room may have come free.
@@ -119,9 +120,4 @@ impl AddressRelay {
             };
         }
     }
-}
-
-/// Anyone can connect and say that it has stored an address. A node takes a stranger's word only if it has no better.
-fn is_known(peer: &Peer) -> bool {
-    peer.device.is_some() || peer.is_neighbour
 }

@@ -7,6 +7,7 @@
 
 mod addresses;
 mod blocks;
+mod payments;
 mod polkas;
 mod requests;
 mod route;
@@ -16,6 +17,7 @@ mod settlements;
 pub use addresses::Copies;
 pub(crate) use addresses::{AddressRelay, PeerAddresses};
 pub(crate) use blocks::BlockRelay;
+pub(crate) use payments::{PaymentRelay, PeerPayments, has_caught_up};
 pub(crate) use polkas::PolkaRelay;
 pub(crate) use requests::RequestRelay;
 pub(crate) use route::Route;
@@ -31,4 +33,5 @@ pub(crate) struct Relay {
     pub(crate) settlements: SettlementRelay,
     pub(crate) requests: RequestRelay,
     pub(crate) addresses: AddressRelay,
+    pub(crate) payments: PaymentRelay,
 }

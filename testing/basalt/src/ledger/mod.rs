@@ -158,6 +158,11 @@ impl Ledger {
         self.locations.get(txid).copied()
     }
 
+    /// The script of an output, spent or not, of a [transaction](Self::transaction) that is held.
+    pub fn script_of(&self, outpoint: OutPoint) -> Option<bitcoin::ScriptBuf> {
+        Some(self.transaction(&outpoint.txid)?.output.get(outpoint.vout as usize)?.script_pubkey.clone())
+    }
+
     /// A transaction from the mempool, or from a best-chain block whose body is still held.
     pub fn transaction(&self, txid: &Txid) -> Option<&Transaction> {
         self.mempool.get(txid).map(|entry| &*entry.tx).or_else(|| {

@@ -52,6 +52,32 @@ fn an_address_outlasts_the_loss_of_every_disk_in_turn() {
     }
 }
 
+/// They are more than one batch, and no forward can afford them.
+#[test]
+fn payments_that_lie_at_their_address_outlast_the_loss_of_every_disk_in_turn() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 2_000, ..Topology::default() }, 0);
+    let cluster = &mut trial.cluster;
+    let (shop, owner) = (cluster.followers().next().unwrap(), chain::testing::account(1).key());
+    let vault = cluster.genesis().first_vault().unwrap();
+    run_until(cluster, |cluster| cluster.is_ready(shop));
+    cluster.call(shop, |replica, _| replica.watch_deposit_address(&vault, owner, Sats(0)));
+    let outputs = vec![vault.deposit_address(owner, Sats(0)).output(Sats(1_000)); 150];
+    let payment = basalt::faucet::Faucet::default().pay(cluster.ledger(), &outputs, None).unwrap();
+    let txid = cluster.broadcast(payment).unwrap();
+    let known = |cluster: &Cluster, host| {
+        cluster.replica(host).map_or(0, |it| it.custody().deposits(it.chain(), txid).len())
+    };
+    run_until(cluster, |cluster| cluster.hosts().all(|host| known(cluster, host) == outputs.len()));
+
+    for host in Vec::from_iter(cluster.hosts()) {
+        cluster.swap_disk(host, &MemoryStore::default());
+        cluster.start(host);
+        run_until(cluster, |cluster| cluster.replica(host).is_some_and(|it| it.has_heard_of_payments()));
+        assert_eq!(known(cluster, host), outputs.len(), "{host:?} would deny some");
+        run_until(cluster, |cluster| cluster.is_ready(host));
+    }
+}
+
 #[test]
 fn forwards_that_were_kept_back_for_a_week_race_with_reclaims_and_credit_nobody_twice() {
     let mut trial = Trial::new(Topology::default(), 0);

@@ -93,7 +93,8 @@ pub(super) async fn account_deposits(
     Query(query): Query<PageQuery>,
 ) -> Result<Json<Page<Deposit>>> {
     quota.spend_on(query.length())?;
-    let page = app.read(move |view| view.deposits().map(|it| it.of_account(account, query))).await??;
+    let page =
+        app.read(move |view| view.deposits_of(account).map(|it| it.of_account(account, query))).await??;
     Ok(Json(Page { items: with_pending_reclaims(&app, &quota, page.items).await?, next: page.next }))
 }
 
@@ -104,9 +105,14 @@ pub(super) async fn deposits(
     Extension(quota): Extension<ClientQuota>,
     Path(txid): Path<Txid>,
 ) -> Result<Json<Vec<Deposit>>> {
-    let deposits = find(&app, &quota, txid).await?;
+    let mut deposits = find(&app, &quota, txid).await?;
     if deposits.is_empty() {
-        return Err(app.read(|view| view.no_deposit()).await?);
+        // A peer may have told of it since, and that may be why the node no longer doubts.
+        let found = app.read(move |view| {
+            let mined = view.deposits()?.mined(txid)?;
+            if mined.is_empty() { Err(view.no_deposit()) } else { Ok(mined) }
+        });
+        deposits = found.await??;
     }
     with_pending_reclaims(&app, &quota, deposits).await.map(Json)
 }
@@ -203,7 +209,7 @@ async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
 /// A payment that has just left the mempool is in a block that this node may not have read. So it says that there is no deposit
 /// only if it has reached the tip that Basalt had afterwards.
 async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>> {
-    let mined = app.read(move |view| view.deposits().map(|it| it.mined(txid))).await??;
+    let mined = app.read(move |view| view.deposits()?.mined(txid)).await??;
     if !mined.is_empty() {
         return quota.spend_on(mined.len().min(MAX_PAGE)).map(|()| mined);
     }
@@ -211,9 +217,9 @@ async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>
     let (pending, tip) = app.node.basalt.in_mempool(txid).await?;
     let found = app.read(move |view| {
         let reader = view.deposits()?;
-        match (reader.mined(txid), pending) {
+        match (reader.mined(txid)?, pending) {
             (mined, _) if !mined.is_empty() => Ok(mined),
-            (_, Some(tx)) => Ok(reader.unconfirmed(&tx)),
+            (_, Some(tx)) => reader.unconfirmed(&tx),
             (none, None) if view.basalt_block() == Some(tip) => Ok(none),
             (_, None) => Err(behind_basalt()),
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::consensus::{deserialize, serialize};
-use bitcoin::{Address, Amount, Block, Network, OutPoint, Script, Transaction, TxIn, Txid};
+use bitcoin::{Address, Amount, Block, BlockHash, Network, OutPoint, Script, Transaction, TxIn, Txid};
 use serde_json::{Value, json};
 
 use super::call::{Answer, Code, Failure, Params};
@@ -71,9 +71,33 @@ pub(super) async fn test_accept(service: &Arc<Service>, params: Params<'_>) -> A
     Ok(json!([answer]))
 }
 
-/// Answers as Core does with `-txindex`.
+/// Answers as Core does with `-txindex`, so it has no use for the hash of the block.
 pub(super) async fn get(service: &Arc<Service>, client: Option<ClientId>, params: Params<'_>) -> Answer {
-    let (txid, verbose): (Txid, _) = (params.required(0)?, params.verbose(1, false)?);
+    let with_prevouts = matches!(params.optional::<u8>(1), Ok(Some(2)));
+    let (txid, verbose): (Txid, _) = (params.required(0)?, with_prevouts || params.verbose(1, false)?);
+    let (tx, mined) = find(service, client, txid).await?;
+    if !verbose {
+        return Ok(json!(hex::encode(serialize(&tx))));
+    }
+    let mut answer = describe(&tx);
+    let Some((hash, confirmations)) = mined else { return Ok(answer) };
+    answer["blockhash"] = json!(hash);
+    answer["confirmations"] = json!(confirmations);
+    for (index, input) in tx.input.iter().enumerate().filter(|_| with_prevouts && !tx.is_coinbase()) {
+        let (parent, _) = find(service, client, input.previous_output.txid).await?;
+        if let Some(output) = parent.output.get(input.previous_output.vout as usize) {
+            answer["vin"][index]["prevout"] = json!({"value": output.value.to_btc(), "scriptPubKey": describe_script(&output.script_pubkey)});
+        }
+    }
+    Ok(answer)
+}
+
+/// A transaction, with its block and its confirmations if it is mined.
+async fn find(
+    service: &Arc<Service>,
+    client: Option<ClientId>,
+    txid: Txid,
+) -> Result<(Transaction, Option<(BlockHash, u32)>), Failure> {
     let not_found = || Code::NotFound.saying("No such mempool or blockchain transaction");
     let ledger = service.ledger().await;
     let held = match ledger.locate(&txid) {
@@ -93,15 +117,7 @@ pub(super) async fn get(service: &Arc<Service>, client: Option<ClientId>, params
             block.txdata.into_iter().nth(at.index).ok_or_else(not_found)?
         }
     };
-    if !verbose {
-        return Ok(json!(hex::encode(serialize(&tx))));
-    }
-    let mut answer = describe(&tx);
-    if let Some((at, hash)) = mined {
-        answer["blockhash"] = json!(hash);
-        answer["confirmations"] = json!(height - at.height + 1);
-    }
-    Ok(answer)
+    Ok((tx, mined.map(|(at, hash)| (hash, height - at.height + 1))))
 }
 
 pub(super) async fn output(service: &Service, params: Params<'_>) -> Answer {

@@ -1,0 +1,191 @@
+//! Passing on the payments to deposit addresses that Basalt's best chain does not explain.
+//!
+//! A node that has lost its disk gets its [addresses](super::addresses) back, but by then it has read the blocks that paid them, and
+//! nobody passes on an address that is too old. So each node also goes through its sightings for each peer, one acknowledged batch at a
+//! time, and starts over with each connection. The receiver acknowledges a batch once its own Basalt has borne all of it out.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use bitcoin::Txid;
+use cosign::Sighting;
+use primitives::{Millis, Now};
+
+use crate::PeerId;
+use crate::context::Context;
+use crate::peers::Peer;
+use crate::sync;
+use crate::timeouts::{ADDRESS_BATCH_INTERVAL, ADDRESS_BATCH_TIMEOUT, STRANGERS_CHECK_PAUSE, WANT_INTERVAL};
+use crate::wire::{Direct, MAX_SIGHTINGS, MAX_WANTED, Payments, Progress, Wanted};
+
+/// A peer is charged a signature check for this many bytes of a transaction that it asks for.
+const BYTES_PER_UNIT: usize = 256;
+
+/// How far we and one peer have got through each other's lists.
+#[derive(Debug, Default)]
+pub(crate) struct PeerPayments {
+    /// The place in our list up to which it has all, and what we have told it with that.
+    acknowledged: (u64, Progress),
+    /// The number of the batch that is out, and what its acknowledgement will mean.
+    sent: Option<(u64, (u64, Progress))>,
+    next_batch_at: Millis,
+    /// Its newest batch, while that waits to be checked.
+    unchecked: Option<Batch>,
+    /// What it said with the last batch that we have all of.
+    heard: Progress,
+}
+
+#[derive(Debug)]
+struct Batch {
+    number: u64,
+    sightings: Vec<Sighting>,
+    progress: Progress,
+    /// When the peer began to wait for its turn.
+    since: Millis,
+}
+
+#[derive(Default)]
+pub(crate) struct PaymentRelay {
+    /// Numbers the batches.
+    batches: u64,
+    /// The peer and the batch that custody is checking.
+    checking: Option<(PeerId, Batch)>,
+    /// No stranger's batch is checked until then. Identities are free, so the pause after a false one is for all of them.
+    strangers_wait_until: Millis,
+    next_want_at: Millis,
+    /// The last transaction that the peers were asked for.
+    last_wanted: Option<Txid>,
+}
+
+/// Whether this node has the payments that other nodes know. Until then it must not say that there is no such deposit.
+///
+/// A device has heard from as many devices as a roll call needs. Any other node has heard from a peer that has caught up itself. It
+/// takes a stranger's word for that only after it has heard from all the peers that it knows.
+pub(crate) fn has_caught_up(cx: &Context) -> bool {
+    let has_told_all = |peer: &&Peer| peer.payments.heard >= Progress::AllOfMine;
+    if cx.keys.is_device() {
+        let devices = cx.peers.values().filter(has_told_all).filter_map(|peer| peer.device);
+        return BTreeSet::from_iter(devices.chain(cx.keys.device())).len() >= sync::words_needed(cx);
+    }
+    let strangers_count = cx.peers.values().filter(|peer| peer.is_known()).all(|peer| has_told_all(&peer));
+    cx.peers.values().any(|peer| peer.payments.heard == Progress::All && (peer.is_known() || strangers_count))
+}
+
+impl PaymentRelay {
+    pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, message: Payments, now: Now) {
+        let Some(peer) = cx.peers.get_mut(&from) else { return };
+        match message {
+            Payments::Checked { number } => {
+                if let Some((_, acknowledged)) = peer.payments.sent.take_if(|it| it.0 == number) {
+                    let pause = if acknowledged.0 > peer.payments.acknowledged.0 {
+                        ADDRESS_BATCH_INTERVAL
+                    } else {
+                        Millis::ZERO
+                    };
+                    (peer.payments.acknowledged, peer.payments.next_batch_at) =
+                        (acknowledged, now.steady + pause);
+                }
+            }
+            // Payments must never use up a peer's room for votes.
+            _ if !peer.rate_limit.has_room_for_download(now.steady) => {}
+            Payments::Seen { number, sightings, progress } => {
+                peer.rate_limit.charge(2 * sightings.len(), now.steady);
+                let since = peer.payments.unchecked.take().map_or(now.steady, |it| it.since);
+                let batch = Batch { number, sightings, progress, since };
+                if let Err(batch) = acknowledge(cx, from, batch) {
+                    cx.peers.entry(from).and_modify(|peer| peer.payments.unchecked = Some(batch));
+                }
+            }
+            Payments::Want(txids) => {
+                peer.rate_limit.charge(txids.len(), now.steady);
+                for tx in txids.into_iter().filter_map(|it| cx.custody.undone_transaction(it.0)) {
+                    peer.rate_limit.charge(tx.total_size() / BYTES_PER_UNIT, now.steady);
+                    cx.outbox.send([from], &Direct::Payments(Payments::Undone(tx)));
+                    if !peer.rate_limit.has_room_for_requests(now.steady) {
+                        break;
+                    }
+                }
+            }
+            Payments::Undone(tx) => cx.custody.add_undone_transaction(&tx),
+        }
+    }
+
+    pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
+        if cx.custody.follows_basalt(now) {
+            self.check(cx, now);
+            self.send(cx, now);
+            self.want(cx, now);
+        }
+    }
+
+    /// Peers that this node knows go first, and then whoever has waited longest.
+    fn check(&mut self, cx: &mut Context, now: Now) {
+        if cx.custody.is_checking() {
+            return;
+        }
+        // A batch that fails is sent again after its timeout. One of the two nodes may only have been a block behind.
+        if let Some((id, batch)) = self.checking.take()
+            && acknowledge(cx, id, batch).is_err()
+            && !cx.peers.get(&id).is_some_and(Peer::is_known)
+        {
+            self.strangers_wait_until = now.steady + STRANGERS_CHECK_PAUSE;
+        }
+        let waiting = cx.peers.iter_mut().filter(|(_, peer)| peer.payments.unchecked.is_some());
+        let next = waiting
+            .filter(|(_, peer)| peer.is_known() || now.steady >= self.strangers_wait_until)
+            .min_by_key(|(_, peer)| (!peer.is_known(), peer.payments.unchecked.as_ref().map(|it| it.since)));
+        self.checking = next.and_then(|(&id, peer)| Some((id, peer.payments.unchecked.take()?)));
+        if let Some((_, batch)) = &self.checking {
+            cx.custody.check(&cx.chain, &batch.sightings);
+        }
+    }
+
+    /// Sends the next batch to each peer that is due for one.
+    fn send(&mut self, cx: &mut Context, now: Now) {
+        let at_the_end = if has_caught_up(cx) { Progress::All } else { Progress::AllOfMine };
+        let Context { peers, custody, outbox, .. } = cx;
+        for (&id, peer) in peers.iter_mut().filter(|(_, peer)| now.steady >= peer.payments.next_batch_at) {
+            let (from, told) = peer.payments.acknowledged;
+            let (sightings, next, is_end) = custody.sightings(from, MAX_SIGHTINGS);
+            // What is added after the end was reached, the peer has as a rule seen in the same block.
+            let progress = if is_end || told > Progress::Some { at_the_end } else { Progress::Some };
+            if sightings.is_empty() && progress == told {
+                (peer.payments.acknowledged.0, peer.payments.sent) = (next, None);
+                continue;
+            }
+            self.batches += 1;
+            outbox
+                .send([id], &Direct::Payments(Payments::Seen { number: self.batches, sightings, progress }));
+            peer.payments.sent = Some((self.batches, (next, progress)));
+            peer.payments.next_batch_at = now.steady + ADDRESS_BATCH_TIMEOUT;
+        }
+    }
+
+    /// Asks for the transactions of undone credits in turn, so that those which nobody has hold up no others.
+    fn want(&mut self, cx: &mut Context, now: Now) {
+        if now.steady < self.next_want_at {
+            return;
+        }
+        let after = self.last_wanted.map_or(Bound::Unbounded, Bound::Excluded);
+        let wanted = cx.custody.wanted_transactions();
+        let txids =
+            Vec::from_iter(wanted.range((after, Bound::Unbounded)).take(MAX_WANTED).map(|&it| Wanted(it)));
+        self.last_wanted = txids.last().map(|it| it.0);
+        if !txids.is_empty() {
+            self.next_want_at = now.steady + WANT_INTERVAL;
+            cx.outbox.send(cx.peers.keys().copied(), &Direct::Payments(Payments::Want(txids)));
+        }
+    }
+}
+
+/// Gives the batch back unless this node has every payment in it.
+fn acknowledge(cx: &mut Context, from: PeerId, batch: Batch) -> Result<(), Batch> {
+    if !batch.sightings.iter().all(|it| cx.custody.has_seen(it)) {
+        return Err(batch);
+    }
+    if let Some(peer) = cx.peers.get_mut(&from) {
+        peer.payments.heard = batch.progress;
+        cx.outbox.send([from], &Direct::Payments(Payments::Checked { number: batch.number }));
+    }
+    Ok(())
+}
