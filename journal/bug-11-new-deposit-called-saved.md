@@ -20,6 +20,7 @@ Those routes answer `not_ready` until the rewind is sealed, and no longer only u
 ## Tests
 
 `a_new_deposit_is_not_called_saved_while_the_rewind_of_an_undone_credit_awaits_its_seal` in `crates/larkspur/tests/product/deposit_answers.rs` runs real processes. It failed before the fix.
+It waits until the node has read the deposit, and accepts no refusal but the one for this rewind.
 
 ## Checked independently
 

@@ -16,18 +16,24 @@ Any other deposit shows what it has repaid in `repaid`, and has the problem `rep
 A credit names its forward and not the payments in it, and a reorg can remove the forward. But the credit also names its Basalt block, and a Basalt server keeps the stale blocks that it once had. A node that
 never read that block fetches it by its hash, and goes back towards the fork if the deposit had waited for a sweep.
 
-If the server lacks the block too, the node cannot connect the two. It then answers `not_ready` for every transaction that it does not know, and shows a payment that was mined again as Basalt now has it.
+Every node stores the transactions that it finds in this way. One whose server lacks the block asks its peers, and needs no trust in them, because the sealed credit names the txid. Until it has the transaction, it answers
+`not_ready` for every transaction that it does not know, and for the deposits of that credit's account. If every node has lost its disk and every server the block, nothing is left that could say which payments the forward held,
+so those answers stay `not_ready`.
 
 ## Cost
 
-The store has two more tables, which stay empty unless a deep reorg undoes a credit. From then on, a node looks up every undone credit at each seal. One whose server lacks a stale block asks again every ten seconds.
+The store has three more tables, which stay empty unless a deep reorg undoes a credit. From then on, a node looks up every undone credit at each seal. One whose server lacks a stale block asks again every ten seconds, and its peers every two. Every node fetches the stale blocks, also if it has read them before.
 
 ## Tests
 
 The two tests that begin with `a_saved_deposit_` in `crates/larkspur/tests/product/deposit_answers.rs` failed before the fix. `crates/cosign/tests/custody/deposit_answers.rs` covers forwards, and
 `a_node_with_an_empty_disk_knows_a_saved_payment_whose_forward_a_deep_reorg_has_undone` there failed before stale blocks were read.
+`a_node_whose_basalt_server_lacks_an_undone_forward_gets_it_from_a_peer` there, and `a_node_that_has_lost_its_disk_and_its_servers_stale_blocks_gets_an_undone_deposit_from_its_peers` in the simulation, cover the peers.
 
 ## Checked independently
 
 The first fix had left the removed forward open, and a node with an empty disk also left an undone deposit with a memo out of its account's list. The check added the reading of stale blocks, which closes both.
 One gap was only written down in the API's guide: if other deposits repay the advance before the undone one is mined again, its second credit is new money that no deposit's entry shows.
+
+A second check found that a node without the stale block still gave a wrong answer: it showed a saved payment that had been mined again as waiting, or with another amount. It now refuses, and asks its peers. By reading, a search that
+had moved on to an earlier block could also miss a credit that a later seal undid, so it now starts over. No test shows that case.

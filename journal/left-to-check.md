@@ -10,7 +10,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 - Later `status` events of a stream, `/blocks` and `/seals/raw` come with no roll call ([bug 27](bug-27-just-cut-off.md)).
 - With thresholds of 3 and 2 of 4, a change of device removes the only overlap until its handover is buried ([bug 14](bug-14-quorums-overlap.md)).
 - The audit does not judge the size of a payout's fee, and cannot see a theft from a deposit address ([bug 34](bug-34-audit-passes-thefts.md)).
-- A Basalt miner may be able to add a false `reclaimed` entry, with no amount, to an account's deposits ([bug 29](bug-29-wiped-node-denies-deposit.md)).
 - Gossip's write buffers are outside the port's budget of memory ([bug 18](bug-18-gossip-memory.md)).
 - Members who need over five minutes for one round of signing are not waited for by quick devices ([bug 42](bug-42-slow-signers.md)).
 - No alarm is raised while an overdue withdrawal holds the baton ([bug 38](bug-38-handover-restarts-timelock.md)).
@@ -21,7 +20,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - The rules by which a new disk rejoins, and the choice of peers for a roll call (b1ff065). The number of disks that it waits for was [lowered](bug-02-empty-disks.md#seven-disks-and-not-eight) after the last check of the promises.
-- Finding reclaims and undone deposits with an empty disk (d3ef1b9), and whose word counts for a copied address (7b5427e).
+- Passing payments and undone forwards from node to node ([bug 29](bug-29-wiped-node-denies-deposit.md)), and the room for a listed peer's addresses ([bug 57](bug-57-addresses-die-with-a-disk.md)).
 - The last two changes to when a withdrawal is overdue (43f5b3a and bc148e8). The oracle does not judge either case.
 - The example client's handling of a stale row (46b9397), and a stream's wait for memory (d2695af).
 

@@ -19,7 +19,7 @@ pub struct Announcement {
     pub deposit: Deposit,
 }
 
-/// The peer that an announcement came from, by its identity on the network.
+/// The peer that an announcement or an address came from, by its identity on the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sender(pub [u8; 32]);
 

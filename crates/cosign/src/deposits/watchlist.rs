@@ -1,35 +1,69 @@
 //! The deposit addresses that this node looks for in every Basalt block: its own, and copies of those that other nodes have given out.
 //!
-//! The two have separate lists, so that no peer can use up the room for this node's own clients.
+//! Addresses cost nothing to make, so a stranger can fill any list that is open to it. This node's own clients therefore have a list
+//! to themselves, and so has each peer that the operator has listed. An address may be on several lists.
+
+use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, Key, Sats};
 use store::{SharedStore, Table};
 
-use super::announcement::Announcement;
+use super::announcement::{Announcement, Sender};
 use crate::basalt::BasaltTx;
 use crate::books::coins::Address;
 use crate::tx::deposit::Deposit;
 
-/// The length of each list. One takes about 100 MB of disk.
+/// How many addresses a node gives out, and how many it copies from strangers. They take about 150 MB of disk.
 const MAX_WATCHED: u64 = 500_000;
 
 const WATCHED: Table<[u8; 32], Watched> = Table::new("deposits/watched");
 /// The addresses of each list in the order in which they were added, as a ring.
 const ORDER: Table<(u64, u64), Address> = Table::new("deposits/watched-order");
-/// How many were ever added to each.
-const ADDED: Table<(), [u64; 2]> = Table::new("deposits/watched-count");
+/// Which addresses are on which list.
+const MEMBERS: Table<(u64, [u8; 32]), ()> = Table::new("deposits/watched-on");
+/// How many were ever added to each. A read returns only the value, so it repeats the key.
+const ADDED: Table<u64, (u64, u64)> = Table::new("deposits/watched-count");
 
 #[derive(Clone, Copy)]
 pub(crate) enum List {
     Own,
     Copies,
+    /// Those that this node or one listed peer has given out, as that peer has sent them. Each gets them back from the other.
+    SharedWith(Sender),
 }
 
-/// How far a reader has got through the addresses that a node watches. The default is the start.
+impl List {
+    fn number(self) -> u64 {
+        match self {
+            Self::Own => 0,
+            Self::Copies => 1,
+            Self::SharedWith(Sender([a, b, c, d, e, f, g, h, ..])) => {
+                u64::from_be_bytes([a, b, c, d, e, f, g, h]).max(2)
+            }
+        }
+    }
+
+    fn length(self) -> u64 {
+        if matches!(self, Self::SharedWith(_)) { 2 * MAX_WATCHED } else { MAX_WATCHED }
+    }
+}
+
+/// How far a peer has got through the addresses that a node watches. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct WatchCursor([u64; 2]);
+pub struct WatchCursor([u64; 3]);
+
+/// Some addresses of one list, for one peer.
+#[derive(Clone, Debug, Default)]
+pub struct WatchBatch {
+    /// The addresses.
+    pub addresses: Vec<(Address, Watched)>,
+    /// Whether this node or that peer has given them out.
+    pub is_shared: bool,
+    /// The cursor after them.
+    pub next: WatchCursor,
+}
 
 /// What a deposit address was derived from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,16 +78,16 @@ pub struct Watched {
 
 pub(crate) struct Watchlist {
     store: SharedStore,
-    added: [u64; 2],
+    added: BTreeMap<u64, u64>,
 }
 
 impl Watchlist {
     pub(crate) fn open(store: SharedStore) -> Self {
-        Self { added: ADDED.get(&*store, &()).unwrap_or_default(), store }
+        Self { added: ADDED.scan(&*store, &0, usize::MAX).into_iter().collect(), store }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.added == [0; 2]
+        self.added.is_empty()
     }
 
     pub(crate) fn get(&self, address: Address) -> Option<Watched> {
@@ -69,20 +103,26 @@ impl Watchlist {
         })
     }
 
-    /// Up to `limit` addresses from `cursor` on, and the cursor after them.
-    pub(crate) fn after(
-        &self,
-        mut cursor: WatchCursor,
-        limit: usize,
-    ) -> (Vec<(Address, Watched)>, WatchCursor) {
-        let mut addresses = Vec::new();
-        for (list, (next, added)) in (0..).zip(cursor.0.iter_mut().zip(self.added)) {
-            let start = (*next).max(added.saturating_sub(MAX_WATCHED));
-            *next = added.min(start + limit.saturating_sub(addresses.len()) as u64);
-            addresses
-                .extend((start..*next).filter_map(|it| ORDER.get(&*self.store, &(list, it % MAX_WATCHED))));
-        }
-        (addresses.into_iter().filter_map(|it| Some((it, self.get(it)?))).collect(), cursor)
+    fn added(&self, list: List) -> u64 {
+        self.added.get(&list.number()).copied().unwrap_or_default()
+    }
+
+    /// Up to `limit` addresses from `cursor` on. The copies come last, since a peer that has no room for them gets no further.
+    pub(crate) fn after(&self, peer: Sender, mut cursor: WatchCursor, limit: usize) -> WatchBatch {
+        let mut lists = [List::SharedWith(peer), List::Own, List::Copies].into_iter().zip(&mut cursor.0);
+        let Some((list, next)) = lists.find(|(list, next)| **next < self.added(*list)) else {
+            return WatchBatch { next: cursor, ..WatchBatch::default() };
+        };
+        let start = (*next).max(self.added(list).saturating_sub(list.length()));
+        *next = self.added(list).min(start + limit as u64);
+        let addresses =
+            (start..*next).filter_map(|it| ORDER.get(&*self.store, &(list.number(), it % list.length())));
+        let addresses = addresses.filter_map(|it| Some((it, self.get(it)?))).collect();
+        WatchBatch { addresses, is_shared: !matches!(list, List::Copies), next: cursor }
+    }
+
+    pub(crate) fn is_on(&self, list: List, address: Address) -> bool {
+        MEMBERS.get(&*self.store, &(list.number(), address.0)).is_some() && self.get(address).is_some()
     }
 
     /// Returns false if the list is full. It forgets only addresses of sets that have stopped forwarding, so a stranger who fills it
@@ -94,20 +134,23 @@ impl Watchlist {
         watched: Watched,
         forwards: impl Fn(Epoch) -> bool,
     ) -> bool {
-        if self.get(address).is_some() {
+        if self.is_on(list, address) {
             return true;
         }
-        let (store, place) = (&*self.store, (list as u64, self.added[list as usize] % MAX_WATCHED));
+        let (store, number, added) = (&*self.store, list.number(), self.added(list));
+        let place = (number, added % list.length());
         if let Some(oldest) = ORDER.get(store, &place) {
             if self.get(oldest).is_some_and(|oldest| forwards(oldest.epoch)) {
                 return false;
             }
             WATCHED.remove(store, &oldest.0);
+            MEMBERS.remove(store, &(number, oldest.0));
         }
-        self.added[list as usize] += 1;
+        self.added.insert(number, added + 1);
         WATCHED.put(store, &address.0, &watched);
+        MEMBERS.put(store, &(number, address.0), &());
         ORDER.put(store, &place, &address);
-        ADDED.put(store, &(), &self.added);
+        ADDED.put(store, &number, &(number, added + 1));
         true
     }
 }

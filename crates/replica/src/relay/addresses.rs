@@ -3,10 +3,12 @@
 //! An address looks like any other until it is spent, so neither chain can give it back to a node that has lost its disk. Every node
 //! therefore watches all that its peers do. It goes through its lists for each peer, one acknowledged batch at a time, and starts over with
 //! each connection. An address that a client is waiting for goes ahead of those, and is synced before it is acknowledged.
+//!
+//! A stranger can fill the room for such copies. Two nodes that list each other keep each other's own addresses in a room apart.
 
 use std::collections::VecDeque;
 
-use cosign::{Address, Copied, WatchCursor};
+use cosign::{Address, Copied, Sender, WatchBatch, WatchCursor};
 use primitives::{Millis, Now};
 
 use crate::PeerId;
@@ -57,7 +59,7 @@ impl AddressRelay {
             self.awaited.pop_front();
         }
         self.awaited.push_back((self.batches, Copies::Awaited));
-        let batch = Addresses::Watch { number: self.batches, is_awaited: true, addresses };
+        let batch = Addresses::Watch { number: self.batches, is_awaited: true, is_shared: true, addresses };
         cx.outbox.send(cx.peers.keys().copied(), &Direct::Addresses(batch));
         Some(self.batches)
     }
@@ -74,9 +76,13 @@ impl AddressRelay {
             Addresses::Watch { .. } if !peer.rate_limit.has_room_for_download(now.steady) => {}
             Addresses::Watch { is_awaited: false, .. }
                 if !peer.rate_limit.has_room_for_requests(now.steady) => {}
-            Addresses::Watch { number, is_awaited, addresses } => {
+            Addresses::Watch { number, is_awaited, is_shared, addresses } => {
                 peer.rate_limit.charge(addresses.len() + usize::from(is_awaited) * SYNC_COST, now.steady);
-                let outcome = cx.custody.watch_copies(&cx.chain, &addresses);
+                let outcome = if is_shared && peer.is_listed {
+                    cx.custody.watch_shared(&cx.chain, Sender(from.0), &addresses)
+                } else {
+                    cx.custody.watch_copies(&cx.chain, &addresses)
+                };
                 if outcome != Copied::NotYet {
                     if is_awaited {
                         cx.outbox.hold_for_sync();
@@ -104,7 +110,8 @@ impl AddressRelay {
     pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
         let Context { peers, custody, chain, outbox, .. } = cx;
         for (&id, peer) in peers.iter_mut().filter(|(_, peer)| now.steady >= peer.addresses.next_batch_at) {
-            let (addresses, after) = custody.watched_after(chain, peer.addresses.acknowledged, MAX_ADDRESSES);
+            let WatchBatch { addresses, is_shared, next: after } =
+                custody.watched_after(chain, Sender(id.0), peer.addresses.acknowledged, MAX_ADDRESSES);
             peer.addresses = if addresses.is_empty() {
                 PeerAddresses {
                     acknowledged: after,
@@ -113,7 +120,8 @@ impl AddressRelay {
                 }
             } else {
                 self.batches += 1;
-                let batch = Addresses::Watch { number: self.batches, is_awaited: false, addresses };
+                let batch =
+                    Addresses::Watch { number: self.batches, is_awaited: false, is_shared, addresses };
                 outbox.send([id], &Direct::Addresses(batch));
                 let (sent, next_batch_at) = (Some((self.batches, after)), now.steady + ADDRESS_BATCH_TIMEOUT);
                 PeerAddresses { sent, next_batch_at, ..peer.addresses }

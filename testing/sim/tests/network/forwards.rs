@@ -52,6 +52,50 @@ fn an_address_outlasts_the_loss_of_every_disk_in_turn() {
     }
 }
 
+/// A list is a ring, so it is full once its next place holds an address that is still good. That spares us 500,000 others.
+#[test]
+fn two_nodes_that_list_each_other_keep_their_addresses_although_a_stranger_has_filled_every_list_of_copies() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 2_000, ..Topology::default() }, 0);
+    let cluster = &mut trial.cluster;
+    let vault = cluster.genesis().first_vault().unwrap();
+    let [strangers, clients] = [1, 2].map(|owner| {
+        let account = chain::testing::account(owner).key();
+        let address = cosign::Address::of(vault.deposit_address(account, Sats(256)).script_pubkey()).unwrap();
+        (address, cosign::Watched { epoch: vault.epoch(), account, max_fee: Sats(256) })
+    });
+    let flooded = MemoryStore::default();
+    let script = vault.deposit_address(strangers.1.account, Sats(256)).script_pubkey().to_bytes();
+    store::Table::new("deposits/watched").put(&flooded, script.last_chunk::<32>().unwrap(), &strangers.1);
+    store::Table::new("deposits/watched-order").put(&flooded, &(1_u64, 0_u64), &strangers.0);
+    store::Store::sync(&flooded).unwrap();
+    let shop = cluster.followers().next().unwrap();
+    let partner = HostId(shop.0 - 1);
+    cluster.list_each_other(shop, partner);
+    let renew = |cluster: &mut Cluster, host| {
+        cluster.swap_disk(host, &flooded);
+        cluster.start(host);
+        run_until(cluster, |cluster| {
+            cluster.is_ready(host) && cluster.replica(host).unwrap().custody().home().is_some()
+        });
+    };
+    run_until(cluster, |cluster| cluster.hosts().all(|host| cluster.is_ready(host)));
+    cluster.hosts().for_each(|host| renew(cluster, host));
+
+    let number = cluster.call(shop, |replica, _| {
+        assert!(replica.watch_deposit_address(&vault, clients.1.account, clients.1.max_fee));
+        replica.copy_deposit_address(clients.0).unwrap()
+    });
+    run_until(cluster, |it| it.replica(shop).unwrap().copies(number.unwrap()) == replica::Copies::Stored);
+
+    let watches =
+        |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().watched(clients.0).is_some();
+    for host in [shop, partner, shop] {
+        renew(cluster, host);
+        run_until(cluster, |cluster| watches(cluster, host));
+    }
+    assert_eq!(cluster.hosts().filter(|&host| watches(cluster, host)).count(), 2, "the lists were not full");
+}
+
 /// They are more than one batch, and no forward can afford them.
 #[test]
 fn payments_that_lie_at_their_address_outlast_the_loss_of_every_disk_in_turn() {
