@@ -26,7 +26,6 @@ Every first fix was checked independently, although for many that check was a re
 
 ## Tests
 
-- The lab's partitions still close sockets. Only `scripts/promises` has a silent cut.
 - The fuzz targets `transport` and `gossip` have run only as smoke tests.
 - `staged_reorgs_add_about_one_block_each_to_an_election` can lose its race with the seal on a busy machine, and `close_with_every_coin_at` depends on luck if a run outlasts `SHORT_EPOCH`. Neither has failed in the runs since c5b4744, and neither is changed.
 - The test in `locks.rs` that crowds a block out passes even if no block is held, so only its sibling checks the holding. Both now have Basalt mine the payout at once. That was checked independently: the mined payout is their premise, and what they assert is unchanged.

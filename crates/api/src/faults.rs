@@ -12,6 +12,11 @@ pub enum Fault {
         /// Each as its [`Status::node`](crate::Status::node).
         blocked: Vec<String>,
     },
+    /// The same, but the packets of these peers vanish and no socket closes. Either kind replaces the other.
+    SilentCut {
+        /// Each as its [`Status::node`](crate::Status::node).
+        blocked: Vec<String>,
+    },
     /// Change a rig's hashrate, its target or both.
     Steer {
         /// Its index in genesis.

@@ -140,6 +140,9 @@ pub struct Basalt {
 pub struct Faults {
     /// The peers on the other side of a partition.
     pub cut_off: Vec<p2p::Identity>,
+    /// Whether their packets vanish, so that no socket closes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cut_is_silent: bool,
     /// How far the node's wall clock is ahead, or behind if negative.
     pub clock_offset_ms: i64,
     /// Whether the node is hostile.

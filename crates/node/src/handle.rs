@@ -150,9 +150,9 @@ impl Handle {
 
 #[cfg(feature = "faults")]
 impl Controls<'_> {
-    /// Disconnects these peers and refuses them until the next call. An empty list heals the partition.
-    pub(crate) async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), Stopped> {
-        self.0.network.cut_off(peers).await.map_err(|_| Stopped)
+    /// Puts this partition in the place of any earlier one.
+    pub(crate) async fn cut_off(&self, cut: p2p::Cut) -> Result<(), Stopped> {
+        self.0.network.cut_off(cut).await.map_err(|_| Stopped)
     }
 
     /// Changes a rig's hashrate, its target or both. False if this node does not run that rig.

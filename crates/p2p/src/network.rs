@@ -1,7 +1,5 @@
 //! Starts the network's thread, and gives the other threads a handle to it.
 
-#[cfg(feature = "faults")]
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{io, thread};
 
@@ -9,11 +7,11 @@ use primitives::SecretKey;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::command::Command;
+#[cfg(feature = "faults")]
+use crate::command::Cut;
 use crate::config::Config;
 use crate::event_loop::EventLoop;
 use crate::inbox::Inbox;
-#[cfg(feature = "faults")]
-use crate::peer_address::Identity;
 use crate::traffic::{Counters, Traffic};
 
 /// The most batches of commands that may wait. The replica blocks when the queue is full, which cannot deadlock because
@@ -42,7 +40,7 @@ pub struct Network {
 pub fn start(
     identity: &SecretKey,
     config: &Config,
-    #[cfg(feature = "faults")] cut_off: BTreeSet<Identity>,
+    #[cfg(feature = "faults")] cut_off: Cut,
     inbox: Inbox,
 ) -> io::Result<(Network, NetworkThread)> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -93,11 +91,11 @@ impl Network {
         if batch.is_empty() { Ok(()) } else { self.commands.blocking_send(batch).map_err(|_| NetworkStopped) }
     }
 
-    /// Disconnects these peers and refuses them until the next call. An empty list heals the partition.
+    /// Puts this partition in the place of any earlier one.
     #[cfg(feature = "faults")]
-    pub async fn cut_off(&self, peers: Vec<Identity>) -> Result<(), NetworkStopped> {
+    pub async fn cut_off(&self, cut: Cut) -> Result<(), NetworkStopped> {
         let (done, in_force) = oneshot::channel();
-        let command = Command::CutOff(peers.into_iter().collect(), done);
+        let command = Command::CutOff(cut, done);
         self.commands.send(vec![command]).await.map_err(|_| NetworkStopped)?;
         in_force.await.map_err(|_| NetworkStopped)
     }

@@ -1,5 +1,6 @@
 //! Networks on real sockets, with the test in the place of each replica.
 
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use super::*;
 use crate::connection_limiter::ConnectionLimiter;
 use crate::inbox::{Input, Priority};
 use crate::transport::limits::{LIMITS, LimitedSocket};
-use crate::{Expected, PeerAddress, StreamKind, multiaddr};
+use crate::{Expected, Identity, PeerAddress, StreamKind, multiaddr};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -31,7 +32,7 @@ impl Node {
         let (secret, inbox) = (SecretKey::from_seed(name.as_bytes()), Inbox::default());
         let bootstrap = bootstrap.iter().map(|node| node.address.clone()).collect();
         let config = Config { listen, bootstrap, federation: Vec::new() };
-        let (network, thread) = start(&secret, &config, BTreeSet::new(), inbox.clone()).unwrap();
+        let (network, thread) = start(&secret, &config, Cut::default(), inbox.clone()).unwrap();
         Self {
             address: PeerAddress {
                 identity: Identity::of(&secret),
@@ -92,7 +93,7 @@ impl Node {
 
     fn cut_off(&self, peers: &[&Self]) {
         let peers = peers.iter().map(|peer| peer.address.identity).collect();
-        futures::executor::block_on(self.network.cut_off(peers)).unwrap();
+        futures::executor::block_on(self.network.cut_off(Cut { peers, is_silent: false })).unwrap();
     }
 }
 
@@ -189,17 +190,37 @@ fn a_peer_comes_back_after_a_partition_and_after_a_restart() {
     host.thread.stop();
     let (config, inbox) = (Config { listen, ..Config::default() }, Inbox::default());
     let (network, thread) =
-        start(&SecretKey::from_seed(b"host"), &config, BTreeSet::new(), inbox.clone()).unwrap();
+        start(&SecretKey::from_seed(b"host"), &config, Cut::default(), inbox.clone()).unwrap();
     let mut host = Node { address: host.address, inbox, unread: Vec::new(), network, thread };
     assert_eq!(host.id(), id);
     host.meets(member.id());
+}
+
+/// The old connection stays dead, so this takes as long as the nodes need to give it up.
+#[test]
+fn a_peer_comes_back_after_a_silent_cut() {
+    let mut host = Node::start("host", &[]);
+    let mut member = Node::start("member", &[&host]);
+    member.meets(host.id());
+    host.meets(member.id());
+
+    let cut = Cut { peers: [member.address.identity].into(), is_silent: true };
+    block_on(host.network.cut_off(cut)).unwrap();
+    member.command(Command::Send { to: vec![host.id()], kind: StreamKind::Urgent, bytes: [1].into() });
+    host.loses(member.id());
+    host.cut_off(&[]);
+
+    host.meets(member.id());
+    member.meets(host.id());
+    member.command(Command::Send { to: vec![host.id()], kind: StreamKind::Urgent, bytes: [2].into() });
+    assert_eq!(*host.next_direct(), [2]);
 }
 
 #[test]
 fn a_port_that_is_taken_is_refused_rather_than_shared() {
     let first = Node::start("first", &[]);
     let config = Config { listen: ([127, 0, 0, 1], first.address.port).into(), ..Config::default() };
-    let second = start(&SecretKey::from_seed(b"second"), &config, BTreeSet::new(), Inbox::default());
+    let second = start(&SecretKey::from_seed(b"second"), &config, Cut::default(), Inbox::default());
 
     assert_eq!(second.err().unwrap().kind(), io::ErrorKind::AddrInUse);
 }
@@ -208,7 +229,7 @@ fn a_port_that_is_taken_is_refused_rather_than_shared() {
 async fn a_port_that_is_taken_is_an_error_and_no_panic_for_an_asynchronous_caller_too() {
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
     let config = Config { listen: taken.local_addr().unwrap(), ..Config::default() };
-    let started = start(&SecretKey::from_seed(b"second"), &config, BTreeSet::new(), Inbox::default());
+    let started = start(&SecretKey::from_seed(b"second"), &config, Cut::default(), Inbox::default());
 
     assert_eq!(started.err().unwrap().kind(), io::ErrorKind::AddrInUse);
 }

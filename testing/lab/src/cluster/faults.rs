@@ -59,12 +59,20 @@ impl Cluster {
     /// Cuts the sides off from each other, in place of any earlier partition. A node on no side joins the first,
     /// and one on several joins the last of them.
     pub fn partition(&mut self, sides: Vec<Vec<NodeId>>) -> anyhow::Result<()> {
-        self.sides = sides;
+        self.cut(sides, false)
+    }
+
+    /// The same, but if the cut `is_silent`, the packets between the sides vanish and no socket closes.
+    pub fn cut(&mut self, sides: Vec<Vec<NodeId>>, is_silent: bool) -> anyhow::Result<()> {
+        (self.sides, self.cut_is_silent) = (sides, is_silent);
         let places: Vec<_> =
             self.nodes.iter().map(|managed| (self.side_of(managed.id), managed.identity)).collect();
         for (managed, &(own, _)) in self.nodes.iter_mut().zip(&places) {
             let others = places.iter().filter(|(side, _)| *side != own).map(|&(_, identity)| identity);
-            managed.change(|config| config.faults.cut_off = others.collect())?;
+            managed.change(|config| {
+                config.faults.cut_off = others.collect();
+                config.faults.cut_is_silent = is_silent;
+            })?;
         }
         Ok(())
     }

@@ -259,10 +259,11 @@ fn as_faults(config: &Config) -> Vec<Fault> {
     if !config.testing {
         return Vec::new();
     }
-    let Faults { cut_off, clock_offset_ms, compromised, withholding, .. } = &config.faults;
+    let Faults { cut_off, cut_is_silent, clock_offset_ms, compromised, withholding, .. } = &config.faults;
     let steer = |rig: &RigConfig| Fault::Steer { rig: rig.index, hashrate: rig.hashrate, target: None };
+    let blocked = cut_off.iter().map(ToString::to_string).collect();
     let always = [
-        Fault::Partition { blocked: cut_off.iter().map(ToString::to_string).collect() },
+        if *cut_is_silent { Fault::SilentCut { blocked } } else { Fault::Partition { blocked } },
         Fault::SkewClock { millis: *clock_offset_ms },
     ];
     always

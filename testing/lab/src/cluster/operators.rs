@@ -18,7 +18,7 @@ impl Cluster {
         let mut twin = self.managed(node)?.twin(id, &self.keyring.identity(id), sockets)?;
         twin.service.start()?;
         self.nodes.push(twin);
-        self.partition(self.sides.clone())?;
+        self.cut(self.sides.clone(), self.cut_is_silent)?;
         Ok(id)
     }
 

@@ -31,6 +31,7 @@ pub struct Cluster {
     pub(super) control: basalt::control::Client,
     /// The partition's sides, or none.
     pub(super) sides: Vec<Vec<NodeId>>,
+    pub(super) cut_is_silent: bool,
     pub(super) replaced: BTreeMap<RequestId, api::Replacement>,
     /// Last, so that the ports are given up only once nothing listens on them.
     pub(super) ports: Ports,

@@ -143,6 +143,7 @@ impl Cluster {
             basalt_address: site.address,
             control,
             sides: Vec::new(),
+            cut_is_silent: false,
             replaced: BTreeMap::new(),
             ports,
         })

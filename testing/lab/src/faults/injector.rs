@@ -48,7 +48,7 @@ impl FaultInjector {
         action: &Action,
     ) -> anyhow::Result<Vec<String>> {
         let (who, remembered) = match *action {
-            Action::Partition { ref sides } => return partition(cluster, network, sides),
+            Action::Partition { ref sides, silent } => return partition(cluster, network, sides, silent),
             Action::Heal => return cluster.heal().map(|()| Vec::new()),
             Action::Hashrate { producer, share } => {
                 return cluster
@@ -137,11 +137,16 @@ pub(crate) fn copy_disks(cluster: &mut Cluster, network: &Network, copy: Planned
 }
 
 /// A rank that the committee is too small to have is left out.
-fn partition(cluster: &mut Cluster, network: &Network, sides: &[Vec<Who>]) -> anyhow::Result<Vec<String>> {
+fn partition(
+    cluster: &mut Cluster,
+    network: &Network,
+    sides: &[Vec<Who>],
+    is_silent: bool,
+) -> anyhow::Result<Vec<String>> {
     let node = |&who: &Who| resolve(cluster, network, who).and_then(as_node).ok();
     let sides = sides.iter().map(|side| side.iter().filter_map(node).collect()).collect::<Vec<_>>();
     let count = sides.len();
-    cluster.partition(sides)?;
+    cluster.cut(sides, is_silent)?;
     let list = |side| {
         let here = cluster.nodes().filter(|&node| cluster.side_of(node) == side);
         here.map(|node| node.to_string()).collect::<Vec<_>>().join(" ")

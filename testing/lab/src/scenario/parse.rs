@@ -157,6 +157,7 @@ struct Fields {
     millis: Option<i64>,
     from: Option<ChainTime>,
     sides: Option<Vec<Vec<Who>>>,
+    silent: Option<bool>,
     chain: Option<Ledger>,
     depth: Option<u32>,
     lost_deposits: Option<usize>,
@@ -200,7 +201,10 @@ impl Fields {
             Verb::Corrupt => Action::Corrupt { who: who? },
             Verb::FillDisk => Action::FillDisk { who: who? },
             Verb::SkewClock => Action::SkewClock { who: who?, millis: self.millis.ok_or("millis")? },
-            Verb::Partition => Action::Partition { sides: self.sides.clone().ok_or("sides")? },
+            Verb::Partition => Action::Partition {
+                sides: self.sides.clone().ok_or("sides")?,
+                silent: self.silent.unwrap_or(false),
+            },
             Verb::Heal => Action::Heal,
             Verb::Reorg => Action::Reorg {
                 chain: self.chain.ok_or("chain")?,

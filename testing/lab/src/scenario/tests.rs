@@ -42,6 +42,7 @@ fn every_event_survives_being_written_and_read_again() {
         {"at": 19, "do": "pause", "who": "basalt"},
         {"at": 19, "do": "resume", "who": "basalt"},
         {"at": 20, "do": "partition", "sides": [[], ["device:3", "producer:1"]]},
+        {"at": 20, "do": "partition", "sides": [[], ["device:3"]], "silent": true},
         {"at": 21, "do": "heal"},
         {"at": 22, "do": "reorg", "chain": "larkspur", "depth": 11},
         {"at": 23, "do": "pin"},

@@ -172,8 +172,12 @@ pub enum Action {
     FillDisk { who: Who },
     /// A node's wall clock is `millis` real milliseconds ahead from now on, or behind if that is negative.
     SkewClock { who: Who, millis: i64 },
-    /// Splits the network. Nodes on no side join the first.
-    Partition { sides: Vec<Vec<Who>> },
+    /// Splits the network. Nodes on no side join the first. If it is `silent`, packets vanish and no socket closes.
+    Partition {
+        sides: Vec<Vec<Who>>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        silent: bool,
+    },
     /// Ends the partition.
     Heal,
     /// A longer branch replaces the newest `depth` blocks of `chain`. On Basalt, the senders of the oldest `lost_deposits`
@@ -284,7 +288,7 @@ impl Action {
             | Self::FillDisk { who }
             | Self::Compromise { who }
             | Self::SkewClock { who, .. } => vec![who],
-            Self::Partition { ref sides } => sides.concat(),
+            Self::Partition { ref sides, .. } => sides.concat(),
             _ => Vec::new(),
         }
     }

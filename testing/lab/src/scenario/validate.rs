@@ -129,7 +129,7 @@ impl Scenario {
                 require(is_amount(from.0) && from <= at, "from", || format!("must be 0 to {}", at.0))?;
                 self.validate_node(*who, "who").and(so_far.require_killed(*who))
             }
-            Action::Partition { sides } => self.validate_sides(sides),
+            Action::Partition { sides, .. } => self.validate_sides(sides),
             Action::Reorg { chain: Ledger::Larkspur, lost_deposits: Some(_), .. } => {
                 require(false, "lost_deposits", || "only a reorg of Basalt can lose deposits".into())
             }

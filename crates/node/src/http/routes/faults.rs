@@ -3,6 +3,7 @@
 use api::{ErrorCode, Fault};
 use axum::Json;
 use axum::extract::State;
+use p2p::Cut;
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
@@ -11,10 +12,8 @@ pub(super) async fn inject(State(app): State<App>, Json(fault): Json<Fault>) -> 
     let controls =
         app.node.controls().ok_or_else(|| HttpError::new(ErrorCode::NoSuchRoute, "this is no test node"))?;
     match fault {
-        Fault::Partition { blocked } => {
-            let peers = blocked.iter().map(|peer| peer.parse()).collect::<std::result::Result<_, _>>();
-            controls.cut_off(peers.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?).await?;
-        }
+        Fault::Partition { blocked } => controls.cut_off(cut(&blocked, false)?).await?,
+        Fault::SilentCut { blocked } => controls.cut_off(cut(&blocked, true)?).await?,
         Fault::Steer { rig, hashrate, target } => {
             if !controls.steer(rig, hashrate, target).await? {
                 return Err(HttpError::new(ErrorCode::NotFound, format!("this node does not run rig {rig}")));
@@ -25,4 +24,9 @@ pub(super) async fn inject(State(app): State<App>, Json(fault): Json<Fault>) -> 
         Fault::Withhold => controls.withhold().await?,
     }
     Ok(())
+}
+
+fn cut(blocked: &[String], is_silent: bool) -> Result<Cut> {
+    let peers = blocked.iter().map(|peer| peer.parse()).collect::<std::result::Result<_, _>>();
+    Ok(Cut { peers: peers.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?, is_silent })
 }

@@ -102,7 +102,7 @@ fn actions(
         }
         Kind::Partition => {
             let side = shuffled.iter().copied().take(rng.random_range(1..=12)).collect();
-            (vec![Action::Partition { sides: vec![Vec::new(), side] }], vec![Action::Heal])
+            (vec![Action::Partition { sides: vec![Vec::new(), side], silent: false }], vec![Action::Heal])
         }
         // Six deep could undo a credit, which must halt the network until its operators act.
         Kind::BasaltReorg => (
