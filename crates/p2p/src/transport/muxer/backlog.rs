@@ -3,6 +3,8 @@
 //! Gossipsub's own queue for a peer counts messages and not bytes, has no bound at all for GRAFT and PRUNE, and cannot be
 //! seen from outside. So its stream never blocks, which keeps that queue empty, and the frames wait here, where they are
 //! bounded and charged for.
+//!
+//! Gossipsub first encodes each frame in a buffer of the stream's, which never shrinks. That is charged for here too.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -18,11 +20,17 @@ pub(super) const MAX_BYTES: usize = 4 << 20;
 /// What a write takes up besides its bytes.
 const OVERHEAD: usize = 96;
 
+/// The buffer for frames up to this long is not charged. It holds every message but a crowded block, so that an honest
+/// peer is seldom charged while nothing waits for it.
+pub(super) const FREE_FRAME_BYTES: usize = 32 << 10;
+
 pub(super) struct Backlog {
     writes: VecDeque<Vec<u8>>,
     /// How much of the first write is gone.
     sent: usize,
     bytes: usize,
+    /// Gossipsub writes its whole buffer at once. That grows by doubling, so it may be twice this long.
+    longest_write: usize,
     /// Whether the frame that is being written is kept. Gossipsub flushes after each frame.
     keeps_frame: Option<bool>,
     charge: Charge,
@@ -30,10 +38,11 @@ pub(super) struct Backlog {
 
 impl Backlog {
     pub(super) fn new(charge: Charge) -> Self {
-        Self { writes: VecDeque::new(), sent: 0, bytes: 0, keeps_frame: None, charge }
+        Self { writes: VecDeque::new(), sent: 0, bytes: 0, longest_write: 0, keeps_frame: None, charge }
     }
 
     pub(super) fn write(&mut self, bytes: &[u8]) {
+        self.longest_write = self.longest_write.max(bytes.len());
         if *self.keeps_frame.get_or_insert(self.bytes < MAX_BYTES) {
             self.bytes += bytes.len() + OVERHEAD;
             self.writes.push_back(bytes.to_vec());
@@ -58,6 +67,6 @@ impl Backlog {
         if self.writes.is_empty() {
             self.writes.shrink_to(16);
         }
-        self.charge.set(self.bytes);
+        self.charge.set(self.bytes + 2 * self.longest_write.saturating_sub(FREE_FRAME_BYTES));
     }
 }

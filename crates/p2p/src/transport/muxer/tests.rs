@@ -105,6 +105,24 @@ fn gossip_for_a_peer_that_never_reads_is_charged_and_then_dropped_but_other_stre
 }
 
 #[test]
+fn the_buffer_in_which_gossipsub_encoded_a_long_frame_is_charged_until_its_stream_ends() {
+    let (mut muxer, limiter, _slot) = called_by(&[]);
+    let Poll::Ready(Ok(mut stream)) = muxer.poll_outbound_unpin(&mut context()) else { panic!("no stream") };
+    let mut charge_after = |frame: &[u8]| {
+        async { stream.write_all(frame).await.and(stream.flush().await) }.now_or_never().unwrap().unwrap();
+        limiter.charged()
+    };
+
+    // Yamux takes all of these at once, so none waits in the backlog.
+    assert_eq!(charge_after(b"\x13/multistream/1.0.0\n\x0f/meshsub/1.2.0\n"), 0);
+    assert_eq!(charge_after(&vec![0; backlog::FREE_FRAME_BYTES]), 0);
+    assert_eq!(charge_after(&vec![0; backlog::FREE_FRAME_BYTES + 30_000]), 60_000);
+    assert_eq!(charge_after(b"a PRUNE"), 60_000);
+    drop(stream);
+    assert_eq!(limiter.charged(), 0);
+}
+
+#[test]
 fn a_connection_closes_at_once_though_the_peer_reads_nothing() {
     let (mut muxer, _limiter, _slot) = called_by(&opening(1, 0));
     assert!(muxer.poll_unpin(&mut context()).is_pending());
