@@ -16,6 +16,8 @@ from fees import fees_by_block
 
 CONNECTOR = 330
 FORWARDING_SETS = 7
+# How long a node may take to read a block of Basalt.
+READING_MS = 2_000
 
 
 class Withdrawal(NamedTuple):
@@ -157,6 +159,14 @@ class Evidence:
     def undone(self):
         """The Basalt heights that once had another block, so that the final chain does not show what a node saw there."""
         return {line["height"] for line in self.logged("disconnected")}
+
+    def undone_since(self, sent_ms):
+        """The blocks that reorgs removed, and that a node may still have held when it was asked at that time."""
+        return [line for line in self.disconnected if line["ms"] >= sent_ms - READING_MS]
+
+    @cached_property
+    def disconnected(self):
+        return self.logged("disconnected")
 
     @cached_property
     def deep_reorgs(self):

@@ -16,6 +16,7 @@ CHECKS = {
     "no fee above its maximum": nonces.fees_stay_within_their_maximum,
     "prices follow the baton": books.prices_follow_the_baton,
     "posted prices are fair": costs.posted_prices_are_fair,
+    "fees follow the market": costs.fees_follow_the_market,
     "sweeps arrive whole": costs.sweeps_burn_only_fee_outputs,
     "dust within its budget": costs.fee_outputs_are_worth_sending,
     "fees within the limit": costs.fees_stay_within_the_limit,

@@ -57,26 +57,25 @@ def told(run):
 def answers_are_true(run):
     places = {withdrawal.id: seq for seq, withdrawal in enumerate(run.queue)}
     others = {line["id"] for kind in ("transfer", "advertisement", "filler", "cancel") for line in run.recorded(kind)}
-    undone = run.undone
     count = 0
     for answer in told(run):
         count += 1
         if answer.provisional and run.basalt_tip(answer.ms) < run.first_deadline:
             yield "provisional with no emergency", str(answer)
         if answer.state in FINAL and answer.id not in others:
-            yield from judge_final(run, answer, places.get(answer.id), undone)
+            yield from judge_final(run, answer, places.get(answer.id))
         elif answer.state in FINAL and answer.id not in run.heights:
             yield "saved, then lost", str(answer)
         elif answer.state in FINAL and answer.height not in (None, run.heights[answer.id]):
             yield "saved, then moved", str(answer)
     yield from judge_requests(run, places)
-    yield from judge_statuses(run, undone)
+    yield from judge_statuses(run)
     yield from judge_balances(run)
     statuses, balances, cheats = (len(run.recorded(kind)) for kind in ("status", "account", "cheat"))
     return f"{count} about requests, {statuses} statuses, {balances} balances, {cheats} to bad requests"
 
 
-def judge_final(run, answer, seq, undone):
+def judge_final(run, answer, seq):
     if seq is None:
         yield "saved, then lost", str(answer)
     elif answer.seq not in (None, seq) or answer.height not in (None, run.queue[seq].height):
@@ -89,7 +88,9 @@ def judge_final(run, answer, seq, undone):
         elif answer.state == "paid":
             mined = run.mined_at.get(txid)
             stands = mined is not None and answer.basalt_height in (None, mined)
-            was_undone = answer.basalt_height in undone or (answer.basalt_height is None and undone)
+            # An event has no question, so it may tell of any block that once held the payout.
+            lost = run.undone_since(answer.sent_ms or 0)
+            was_undone = any(txid in block["txids"] and answer.basalt_height in (None, block["height"]) for block in lost)
             if not (stands or was_undone):
                 yield "paid, but not mined", str(answer)
 
@@ -119,7 +120,7 @@ def judge_requests(run, places):
             yield "final, though its nonce was free", str(line)
 
 
-def judge_statuses(run, undone):
+def judge_statuses(run):
     heights = [withdrawal.height for withdrawal in run.queue]
     mined = [run.mined_at[payout.tx.txid] for payout in run.mined_payouts]
     paid = [0] + [payout.end for payout in run.mined_payouts]
@@ -129,7 +130,7 @@ def judge_statuses(run, undone):
             yield "sealed, then undone", str(line)
         elif line["saved"] != bisect_right(heights, height):
             yield "wrong count of saved", str(line)
-        elif line["sync_state"] == "ready" and line["basalt_height"] not in undone:
+        elif line["sync_state"] == "ready" and line["basalt_height"] not in run.undone:
             if line["paid"] > paid[bisect_right(mined, line["basalt_height"])]:
                 yield "paid, but not mined", str(line)
 

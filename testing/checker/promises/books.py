@@ -5,14 +5,12 @@ from functools import cache, partial
 from itertools import pairwise
 
 from basalt import Outpoint
-from evidence import CONNECTOR, FORWARDING_SETS
+from evidence import CONNECTOR, FORWARDING_SETS, READING_MS
 from fees import fees_by_block
 from formats import Commitment
 
 from .costs import dust_period, is_handover
 from .deposits import CONFIRMATIONS, follow_deposits
-
-READING_MS = 2_000
 
 
 def basalt_is_valid(run):
@@ -132,6 +130,19 @@ def loss_at(run, credits, tip):
     return sum((+left).values())
 
 
+def old_batons(run):
+    """The statements of the books at a baton that was spent in a block which the node had said it had read, or the client had seen."""
+    spent_in = {payout.tx.inputs[0].spends: run.mined_at[payout.tx.txid] for payout in run.mined_payouts}
+    statuses = run.recorded("status")
+    for line in run.recorded("vault"):
+        height = spent_in.get(Outpoint.parse(line["baton"]))
+        if height is None or any(block["height"] == height for block in run.undone_since(line["sent_ms"])):
+            continue
+        own = (each["basalt_height"] or 0 for each in statuses if each["node"] == line["node"] and each["ms"] < line["sent_ms"])
+        if height <= max([line.get("demand", [0, 0])[1], *own]):
+            yield "the books are at an old baton", f"{line['node']} at {line['ms']} has {line['baton']}, which block {height} spent"
+
+
 def books_balance(run):
     """After every block the vault holds all that it owes beside its fee outputs, and at the end the nodes say the same."""
     owed, earned = sum(sats for _, sats in run.genesis["accounts"]), 0
@@ -162,6 +173,7 @@ def books_balance(run):
         if run.accepted_ms.get(txid, 0) > max(run.deep_reorgs, default=0) + READING_MS and spare[height] < loss(height):
             yield "paid while the vault was short", f"{txid}, by {loss(height) - spare[height]} sat"
 
+    yield from old_batons(run)
     compared = 0
     for line in run.recorded("vault"):
         payout = run.payouts.get(Outpoint.parse(line["baton"]).txid)

@@ -91,6 +91,11 @@ def posts_a_price(run, tx):
     return any(commitment.price >= old * 2 * 3 // 4 or commitment.price <= min(old - 1, old * 5 // 8 + 2_000) for commitment in commitments if commitment)
 
 
+def priced_vbytes(tx, signers):
+    """A fee is set before anyone signs, and the witness of a script may turn out smaller."""
+    return tx.vbytes + sum(16 * len(signers.members) if len(each.witness) > 4 else 1 for each in tx.inputs)
+
+
 def allowance(run, tx):
     """The vB that a payout may pay for beyond its own: a quarter of a cluster for each block since its baton was mined."""
     baton, cluster = tx.inputs[0].spends, run.genesis["params"]["max_cluster_size"]
@@ -114,7 +119,6 @@ def judge_destination(run, tx, signers):
             yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep, makes a connector nor posts a new price"
     if tx.txid not in run.payouts:
         return
-    # The cap is in sat/kvB. A fee is set before anyone signs, and the witness of a script may turn out smaller.
-    priced_for = tx.vbytes + sum(16 * len(signers.members) if len(each.witness) > 4 else 1 for each in tx.inputs)
-    if 1000 * run.miners_fee(tx) > run.genesis["params"]["fee_cap"] * (priced_for + allowance(run, tx)):
+    # The cap is in sat/kvB.
+    if 1000 * run.miners_fee(tx) > run.genesis["params"]["fee_cap"] * (priced_vbytes(tx, signers) + allowance(run, tx)):
         yield "above the fee cap", f"{tx.txid} pays {run.miners_fee(tx)} sat for {tx.vbytes} vB"
