@@ -37,3 +37,5 @@ an older set still has its connector, and no later set is safe to forget. The au
 
 The simulation still expected forwards only from sets that had held the baton, so it could not have seen this bug. It now follows the new rule, and `a_payment_to_a_set_that_the_baton_skipped_is_forwarded`
 takes a skipped set's connector through the oracle's audit.
+
+The lab's depositors had the old rule too (`basalt_scan.rs`). They neither announced nor waited for a payment to a skipped set, and would have waited in vain for one to a set whose connector a skipped set's had displaced. They now follow the new rule, with a unit test for each case.

@@ -1,19 +1,20 @@
 //! What a depositor's wallet can read from Basalt's blocks: whether its payment is mined or spent, and which sets still forward.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Context;
 use bitcoin::consensus::deserialize;
 use bitcoin::hex::FromHex;
-use bitcoin::{Block, BlockHash, OutPoint, Script, ScriptBuf, Txid};
+use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, ScriptBuf, Txid};
 use chain::Genesis;
 use primitives::BasaltHeight;
 use serde_json::json;
 
 use crate::observe::network::Network;
 
-/// The last this many sets that held the baton forward deposits.
+/// How many sets keep their connector, and how many of the newest may be given one.
 const FORWARDING_SETS: usize = 7;
+const CONNECTOR: Amount = Amount::from_sat(330);
 
 pub(super) struct Scan {
     pub(super) height: BasaltHeight,
@@ -23,31 +24,50 @@ pub(super) struct Scan {
     baton: OutPoint,
     /// The addresses of the sets that have held the baton, oldest first. It is empty until the first payout.
     pub(super) holders: Vec<ScriptBuf>,
+    /// The addresses of all sets that have taken office, oldest first. The baton skips some of them.
+    offices: Vec<ScriptBuf>,
+    /// The addresses that a payout has given a connector.
+    connected: HashSet<ScriptBuf>,
 }
 
 impl Scan {
     pub(super) fn new(genesis: &Genesis) -> Self {
-        let (start, (mined, spent, holders)) = (&genesis.basalt, Default::default());
-        Self { height: start.height, tip: start.block, mined, spent, baton: start.baton, holders }
+        let (start, (mined, spent, holders, offices, connected)) = (&genesis.basalt, Default::default());
+        Self {
+            height: start.height,
+            tip: start.block,
+            mined,
+            spent,
+            baton: start.baton,
+            holders,
+            offices,
+            connected,
+        }
     }
 
-    /// Whether the set with this address forwards.
+    /// Whether the set with this address forwards: it still has its connector, or would get one. A set that the baton skipped counts too.
     pub(super) fn forwards(&self, set: &Script) -> bool {
-        self.holders.is_empty() || self.holders.iter().rev().take(FORWARDING_SETS).any(|holder| holder == set)
+        let Some(holder) = self.holders.last() else { return true };
+        let named = || self.offices.iter().rev().skip_while(|&office| office != holder);
+        let with_connectors = named().filter(|&office| self.connected.contains(office));
+        let mut forwarding = named().take(FORWARDING_SETS).chain(with_connectors.take(FORWARDING_SETS));
+        // Basalt may show a handover before the lab has heard of its set.
+        !self.offices.contains(holder) || forwarding.any(|office| office == set)
     }
 
     /// Reads up to Basalt's tip. After a reorg it starts again, since a run's chain is short.
     pub(super) async fn catch_up(&mut self, network: &Network) -> anyhow::Result<()> {
         let basalt = &network.basalt;
+        self.offices = network.view().offices.iter().map(|office| office.script.clone()).collect();
         while self.tip != basalt.rpc::<BlockHash>("getbestblockhash", json!([])).await? {
             let hash: BlockHash = basalt.rpc("getblockhash", json!([self.height.0 + 1])).await?;
             let hex: String = basalt.rpc("getblock", json!([hash, 0])).await?;
             let block: Block = deserialize(&Vec::from_hex(&hex)?)?;
             if block.header.prev_blockhash == self.tip {
-                let first_set = network.view().offices.first().context("no set is known")?.script.clone();
+                let first_set = self.offices.first().context("no set is known")?.clone();
                 self.connect(&block, &first_set);
             } else {
-                *self = Self::new(&network.genesis);
+                *self = Self { offices: std::mem::take(&mut self.offices), ..Self::new(&network.genesis) };
             }
         }
         Ok(())
@@ -61,11 +81,42 @@ impl Scan {
             self.spent.extend(tx.input.iter().map(|input| (input.previous_output, self.height)));
             if let Some(baton) = tx.output.first().filter(|_| self.spent.contains_key(&self.baton)) {
                 self.baton = OutPoint::new(txid, 0);
+                let connectors = tx.output.iter().filter(|output| output.value == CONNECTOR);
+                self.connected.extend(connectors.map(|output| output.script_pubkey.clone()));
                 self.holders.extend(self.holders.is_empty().then(|| first_set.to_owned()));
                 if self.holders.last() != Some(&baton.script_pubkey) {
                     self.holders.push(baton.script_pubkey.clone());
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Which of twelve sets forward, once these have held the baton and those skipped ones have been given a connector.
+    fn forwarding(holders: &[u8], skipped: &[u8]) -> Vec<u8> {
+        let address = |&epoch: &u8| ScriptBuf::from(vec![epoch]);
+        let scan = Scan {
+            holders: holders.iter().map(address).collect(),
+            offices: (0..12).map(|epoch| address(&epoch)).collect(),
+            connected: holders.iter().chain(skipped).map(address).collect(),
+            ..Scan::new(&chain::testing::Setup::default().genesis())
+        };
+        (0..12).filter(|epoch| scan.forwards(&address(epoch))).collect()
+    }
+
+    #[test]
+    fn a_set_that_the_baton_skipped_forwards_while_it_is_among_the_newest_seven() {
+        assert_eq!(forwarding(&[0, 3], &[]), [0, 1, 2, 3]);
+        assert_eq!(forwarding(&[0, 10], &[]), [0, 4, 5, 6, 7, 8, 9, 10]);
+    }
+
+    #[test]
+    fn a_skipped_sets_connector_ends_the_forwarding_of_the_oldest_set() {
+        assert_eq!(forwarding(&[0, 1, 2, 3, 4, 5, 7], &[]), [0, 1, 2, 3, 4, 5, 6, 7]);
+        assert_eq!(forwarding(&[0, 1, 2, 3, 4, 5, 7], &[6]), [1, 2, 3, 4, 5, 6, 7]);
     }
 }
