@@ -30,4 +30,5 @@ The case that showed the bug failed in only half of its runs. It passed when we 
 ## Checked independently
 
 The fix held against a reading. A proof names the peer that sends it, so a copy is of no use to a stranger. The new test is deterministic, but narrower than the one that it
-replaced: it hands the network thread its list of vacant keys, so no test checks the list that a real device makes.
+replaced: it hands the network thread its list of vacant keys, so it does not check the list that a real device makes.
+`a_signers_key_is_vacant_until_two_peers_have_proved_it_and_again_once_one_has_left` was added for that, and found the list right.
