@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use super::player::Player;
 use super::{Outcome, Progress, runner};
 use crate::cluster::Cluster;
+use crate::faults::forks::ForkMiner;
 use crate::observe::history::History;
 use crate::options::Options;
 use crate::scenario::{Limit, Scenario};
@@ -65,6 +66,12 @@ impl Session {
     /// Does what the event `fill` does.
     pub async fn fill(&self, by: Limit, rate: Rate, blocks: u32) -> anyhow::Result<()> {
         Ok(fill::fill(&self.player.network, by, rate, blocks).await?)
+    }
+
+    /// Does what the event `reorg` does to Larkspur, and says what came of it.
+    pub async fn reorg(&self, depth: u64) -> String {
+        let network = &self.player.network;
+        ForkMiner::new(network, self.options.seed).reorg(network, depth, &self.scenario.producers).await
     }
 
     /// Ends like any run. The events that never fired are left out of the check.

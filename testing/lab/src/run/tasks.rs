@@ -7,9 +7,6 @@ use std::time::Duration;
 use basalt::Rate;
 use basalt::control::Error;
 use bitcoin::Txid;
-use chain::Lottery;
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
@@ -125,8 +122,7 @@ impl Work {
 
     async fn make_forks(self: Arc<Self>, mut queue: UnboundedReceiver<(usize, Vec<f64>)>, seed: u64) {
         // Not the stream that drew the warm-up epoch.
-        let rng = ChaCha8Rng::seed_from_u64(!seed);
-        let mut miner = ForkMiner { lottery: Lottery::new(&self.network.genesis), rng };
+        let mut miner = ForkMiner::new(&self.network, seed);
         while let Some((event, shares)) = queue.recv().await {
             if let Some(&Action::Reorg { depth, .. }) = self.action(event) {
                 self.done(event, &miner.reorg(&self.network, depth.into(), &shares).await);

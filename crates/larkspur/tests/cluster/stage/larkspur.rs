@@ -143,6 +143,12 @@ impl Stage {
         epoch
     }
 
+    /// Has the lab replace the newest `depth` blocks. No rig may be running.
+    pub(crate) async fn reorg(&self, depth: u64) {
+        let outcome = self.session.reorg(depth).await;
+        assert!(outcome.starts_with("replaced"), "{outcome}");
+    }
+
     /// Every operator votes for the present rate of blocks.
     pub(crate) fn accept_pace(&mut self) {
         self.session.accept_pace();

@@ -17,7 +17,7 @@ use api::{Status, SyncState};
 use lab::Cluster;
 use lab::cluster::NodeId;
 use lab::run::{Outcome, Session};
-use primitives::Epoch;
+use primitives::{Epoch, Height};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -94,11 +94,15 @@ impl Stage {
         self.close_keeping_logs().await.0
     }
 
-    /// Closes, and requires that the whole vault is at the address of `epoch`.
+    /// Closes, and requires that the whole vault is at the address of `epoch`. The rigs run meanwhile, so on a slow machine a later
+    /// election may close. The coins may then have gone on to its address, but none may have stayed behind.
     pub(crate) async fn close_with_every_coin_at(self, epoch: Epoch) {
+        let params = self.cluster().genesis().params.clone();
         let (outcome, _logs) = self.close_keeping_logs().await;
+        let newest = params.epoch_closed_by(Height(outcome.evidence.records.larkspur.len() as u64));
         let coins = outcome.analysis.audit.history.unspent_but_connectors();
-        assert_eq!(BTreeSet::from_iter(coins.map(|coin| coin.epoch)), [epoch].into());
+        let epochs = BTreeSet::from_iter(coins.map(|coin| coin.epoch));
+        assert!(!epochs.is_empty() && epochs.iter().all(|it| (epoch..=newest).contains(it)), "{epochs:?}");
     }
 
     /// Closes, and has the independent checker judge the run as well.
