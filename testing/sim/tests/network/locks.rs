@@ -33,8 +33,12 @@ fn show(cluster: &mut Cluster, host: HostId, blocks: &[Block]) {
 }
 
 /// The miner of `block` signs four more with its ticket, builds a heavier branch on each, and shows them to every host.
+///
+/// So few twins evict no block that was deep. The block's survival therefore does not show that it is held, and we ask the chain.
 fn crowd_out(cluster: &mut Cluster, block: BlockId) {
     show_twins(cluster, block, &[5; 4]);
+    let chain = chain(cluster, LOCKED);
+    assert!(chain.knows(block) && chain.holds(block), "the block is not held");
 }
 
 /// It signs a dozen, and each branch is heavier than the one before, so that each twin is 12 deep in its turn. Even the deep
