@@ -34,4 +34,20 @@ Those three tests, `peers_that_keep_grafting_and_read_nothing_stay_within_the_bu
 ## Checked independently
 
 The fix held against a reading of the frame check, the backlog and the offers, and its tests on real nodes passed on an overloaded machine. No new attack was run.
-Gossipsub's write buffer for each connection is still not charged. By arithmetic, 256 peers that each ask for a full block of 620,000 bytes could hold some 150 MiB that way, on top of the 128. That was not tried.
+
+## Gossipsub's write buffers
+
+Gossipsub encodes each frame in a buffer that belongs to the stream, grows by doubling and never shrinks. The fix above did not charge for it. We measured a network thread in a process of its own, while 250 admitted peers each asked it for three messages
+as long as a full block. The table shows by how many MiB its peak grew.
+
+| Message | The peers | Before | After |
+|---|---|---|---|
+| 620,000 bytes, the most that any genesis allows | never read | 314 | 181 |
+| | read everything | 340 | 182 |
+| 310,000 bytes, about the most at the default settings | never read | 313 | 180 |
+| | read everything | 198 | 192 |
+
+So the port could exceed the 256 MiB that its tests allow. The buffer cannot be freed from outside gossipsub. The backlog therefore charges its connection twice the longest frame, less 32 KiB of that frame, until the stream ends.
+`the_buffer_in_which_gossipsub_encoded_a_long_frame_is_charged_until_its_stream_ends` tests the charge. The measurement is not among the tests.
+
+An honest peer that was once sent a crowded block now holds up to 1.2 MB of the budget. If the budget runs out, such a peer can be evicted, and then connects again with no charge. This repair has had no independent attack.

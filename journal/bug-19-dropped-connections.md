@@ -27,7 +27,9 @@ The last messages to a peer that is dropped can be lost, as they could in a cras
 before the fix. `a_connection_closes_at_once_though_the_peer_reads_nothing` and `a_newer_dial_to_the_same_address_is_not_mistaken_for_a_peers_connection` are unit tests.
 
 We also dropped a member's packets again with a firewall, in a network namespace. It said `cut_off` after 4 s, and was `ready` with all six peers after 11 s.
-The lab's scenarios still have no such silent cut.
+
+The lab now has a [silent cut](../docs/scenarios.md#silent-cuts) too. The nodes make it in their own sockets, so that it needs no privileges. `scenarios/silent-cuts.json` kept every promise in its first run, and the device that
+was cut off first was ready again 9 s after the heal. Most of that is the timeout of the dials that were hanging. `a_peer_comes_back_after_a_silent_cut` tests the fault on two network threads.
 
 ## Checked independently
 

@@ -43,7 +43,10 @@ All ten ran again at 845f80c (22,069,180 inputs) and, from that corpus, at 1cb54
 
 The count flatters the shallow targets. `replica` replays the story for each input, so that a failure can be reproduced from one
 file, and manages only a few hundred a second. `api` and `basalt_rpc` keep their server between inputs, so a failure there may
-need more than the last one. libp2p's own handshake and gossip framing are not fuzzed here.
+need more than the last one.
+
+`transport` and `gossip` came last, and feed the handshake, Yamux and gossip's frames to a real listener. They have not run under libFuzzer. Each had ten minutes of blind mutation, with splicing and with the inputs that were
+taken as further seeds: 169,693 inputs for `transport` and 163,548 for `gossip`, with no panic or hang. About 40% and 50% of them got as far as gossipsub.
 
 ## What it found
 

@@ -10,7 +10,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 - Later `status` events of a stream, `/blocks` and `/seals/raw` come with no roll call ([bug 27](bug-27-just-cut-off.md)).
 - With thresholds of 3 and 2 of 4, a change of device removes the only overlap until its handover is buried ([bug 14](bug-14-quorums-overlap.md)).
 - The audit does not judge the size of a payout's fee, and cannot see a theft from a deposit address ([bug 34](bug-34-audit-passes-thefts.md)).
-- Gossip's write buffers are outside the port's budget of memory ([bug 18](bug-18-gossip-memory.md)).
 - Members who need over five minutes for one round of signing are not waited for by quick devices ([bug 42](bug-42-slow-signers.md)).
 - No alarm is raised while an overdue withdrawal holds the baton ([bug 38](bug-38-handover-restarts-timelock.md)).
 - A short vault's one payout for a top-up spends money that users are owed ([bug 43](bug-43-overtaken-top-up.md)).
@@ -23,11 +22,9 @@ Every first fix was checked independently, although for many that check was a re
 - Passing payments and undone forwards from node to node ([bug 29](bug-29-wiped-node-denies-deposit.md)), and the room for a listed peer's addresses ([bug 57](bug-57-addresses-die-with-a-disk.md)).
 - The last two changes to when a withdrawal is overdue (43f5b3a and bc148e8). The oracle does not judge either case.
 - The example client's handling of a stale row (46b9397), and a stream's wait for memory (d2695af).
+- The charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
 
 ## Tests
 
-- The fuzz targets `transport` and `gossip` have run only as smoke tests.
-- `staged_reorgs_add_about_one_block_each_to_an_election` can lose its race with the seal on a busy machine, and `close_with_every_coin_at` depends on luck if a run outlasts `SHORT_EPOCH`. Neither has failed in the runs since c5b4744, and neither is changed.
-- The test in `locks.rs` that crowds a block out passes even if no block is held, so only its sibling checks the holding. Both now have Basalt mine the payout at once. That was checked independently: the mined payout is their premise, and what they assert is unchanged.
-- Nothing tests the list of vacant keys that the node's driver gives to the network ([bug 22](bug-22-member-kept-out.md)).
-- Three of the Python checker's allowances are still wider than they need be.
+- The fuzz targets `transport` and `gossip` have had [blind mutation](fuzzing.md), but no run under libFuzzer.
+- The replacements for the [tests that luck could fail](tests-that-were-changed.md#tests-that-luck-could-fail) have not been checked independently.

@@ -1,0 +1,28 @@
+# Tests that were changed
+
+A fault test that fails must lead to a fix in the system. If the test itself is wrong, its replacement must be as strict, and somebody else must check that. This page records those checks for the changes since c5b4744
+that no bug's file covers.
+
+## Checked independently
+
+| Change | Verdict |
+|---|---|
+| The simulation's two tests of an old lease, in `catching_up.rs` | **Weaker, and restored.** It was right to stop expecting the rest of the island to answer, since that was [bug 27](bug-27-just-cut-off.md). But the tests had come to ask for a roll call, which no island can pass, so they would have passed with any lease. They had also dropped the check before the comeback, and looked less often. They now deny the lease itself again, in every millisecond. |
+| `a_device_that_returns_among_those_who_voted_for_a_seal_and_never_saw_it_does_not_answer` | As strict. Its operators now vouch wrongly so that its devices get ready at all, and it asserts what it did. |
+| `withdrawals_go_on_through_reorgs_of_sealed_prices` | As strict. It repeats its reorgs up to four times until one undoes a sealed price. Every round must keep every promise, and the test fails if none undoes one. |
+| `locked_on_an_undone_credit` in `recovery.rs` | As strict. It looks 100 times instead of 20 for the state that it starts from, and fails without it. |
+| `a_fall_to_a_third_of_the_usual_rate…` in `void.rs` | Stricter. It also asks who the voters are. |
+| `members_vote_by_themselves_unless_their_operators_have_turned_that_off` | **Weaker, and restored.** A void election now renews the committee, so the office could not stay at epoch 0. But "no valid election chose the set in office" would also hold if a void election had seated its winners. The test now demands the first committee's members without votes, and epoch 2 itself with them. |
+| The seal fixture's emergency threshold, from 1 to `n` − `m` + 1 | As strict. Genesis refuses the old value since [bug 14](bug-14-quorums-overlap.md), and sealing never reads the devices' emergency threshold. |
+| The golden store's handover, which is now time-locked | As strict. It adds the row of the table `settlements`. Every table that still exists has as many samples as before. |
+| The replica's harness, whose store now has a begun record | As strict. Its devices stand for ones that have kept their disks, as they did before a new disk could be told apart. New disks are tested in the simulation's `lost_disks.rs`. |
+| `every_boundary` in `testing/promises` | Stricter than the version before it, by reading. It excuses a skipped set only from a recorded fault that takes a quorum or Basalt away, and two planted faults show that it can fail. The slack that remains is what [its entry](promise-check.md#the-tighter-check-of-promise-7) says. It also does not judge the run's last epoch, whose handover may still be on the way. |
+| `a_void_election_renews_the_committee`, once `a_run_does_not_wait_for_a_void_election`, and `a_miner_that_wins_while_the_pools_are_silenced_is_not_seated` | As strict, and luck no longer decides them. Both needed the lottery to make an election slow. They now rest every rig until it is too late for a valid one. The accomplice's majority is 68 of 80 blocks by construction. |
+
+## Tests that luck could fail
+
+- **`staged_reorgs_add_about_one_block_each_to_an_election`** ran four pools in real time. On a busy machine a branch lost its race with the next block or seal and was tried again, and the pools orphaned each other. Both added to the count.
+  It now has one rig, which rests during each reorg. The nine reorgs and the limit of 130 blocks are the same, and each reorg must now succeed.
+- **`close_with_every_coin_at`** demanded every coin at one epoch's address, while the rigs ran on. If the run took longer than the next epoch, the vault rightly moved again. It now allows the addresses of later elections that have really closed.
+  If none has, it asserts what it did.
+- **`crowd_out` in `locks.rs`** passed even if no block was held, because four twins never evict a block that was deep. It now also asks the chain whether it holds the block.
