@@ -13,7 +13,7 @@ Answers rested on a lease, which said that there had been no newer seal some sec
 A node holds a *roll call* after a call arrives and before it answers (`replica/src/sync/roll_call.rs`), as Raft does with its read index. Eight devices sign a new challenge with their newest seal
 and their open precommit, and the node answers once its chain has reached those. Nodes that are not connected to a device ask a peer, and each node merges the challenges that wait into one Merkle tree.
 
-Eight is the most that the emergency allows, and includes four signers of every seal. After the deadline five are enough, so that a survivor with an open precommit does not silence everyone.
+Eight is the most that the emergency allows, and includes four signers of every seal. After the deadline the node need only hold the seals of five of them, so that a survivor with an open precommit does not silence everyone.
 Basalt can then save withdrawals too, so the node also asks its Basalt server for the tip, and reads up to it.
 
 `/v1/status` says `ready` only after a roll call. A request is taken without one, but is refused for its balance or its nonce only after one. The checker's allowances of 2 s and 10 s are gone.
@@ -38,4 +38,4 @@ Before a deadline, answers need eight devices where six used to do. A node that 
 We read every route for an answer that comes without a roll call. One was wrong: a new event stream began with the status that all streams share, which could be 100 ms older than an answer that the same node
 had just given. It now skips a status from before its own roll call. The test is `a_stream_does_not_open_with_a_status_older_than_one_that_its_node_has_given`, on real nodes.
 
-Later `status` events, `/blocks` and `/seals/raw` still come with no roll call, as the API's document says.
+A second check found that later `status` events, the lists of blocks and seals, and whatever Basalt makes final could still go back. [Those are fixed too](bug-final-at-one-node-only.md).

@@ -6,8 +6,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 - A device that is wiped while its precommit is still on the way may not learn of that precommit ([bug 2](bug-02-empty-disks.md)).
 - A new disk does not inherit a pledge that outlasts the seal which ends an emergency, and a hostile pledge may keep a wiped device from voting in one.
-- In an emergency, a node whose Basalt server lags may call a payment provisional after another node has called it saved.
-- Later `status` events of a stream, `/blocks` and `/seals/raw` come with no roll call ([bug 27](bug-27-just-cut-off.md)).
 - With thresholds of 3 and 2 of 4, a change of device removes the only overlap until its handover is buried ([bug 14](bug-14-quorums-overlap.md)).
 - The audit does not judge the size of a payout's fee, and cannot see a theft from a deposit address ([bug 34](bug-34-audit-passes-thefts.md)).
 - Members who need over five minutes for one round of signing are not waited for by quick devices ([bug 42](bug-42-slow-signers.md)).

@@ -31,7 +31,9 @@ mod status;
 mod tls;
 
 pub use address::{NETWORK, address_of, script_of};
-pub use blocks::{BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer};
+pub use blocks::{
+    BehindQuery, BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer,
+};
 pub use client::{COOKIE_FILE, Client, ClientError, EventStream};
 pub use deposit_address::{
     DepositAddress, DepositAddressQuery, DepositMemo, DepositMemoQuery, usual_fee_limits,

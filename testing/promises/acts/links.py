@@ -108,6 +108,7 @@ def withdraw_at(stage, key, nodes):
 
 def buried_at(cluster, node, height):
     """The ids of the requests above `height` that have 11 blocks on top of them in that node's chain, whatever depth it reports."""
-    status, page, _ = fetch(node.api, f"/v1/blocks/raw?from={height + 1}&limit=100", timeout=5)
+    own_chain = "&even_if_behind=true" if cluster.version > 1 else ""
+    status, page, _ = fetch(node.api, f"/v1/blocks/raw?from={height + 1}&limit=100{own_chain}", timeout=5)
     blocks = [read_block(item["hex"], cluster.version) for item in page["items"]] if status == 200 else []
     return {request.id for block in blocks[:-11] for request in block.requests}

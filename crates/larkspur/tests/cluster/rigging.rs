@@ -28,7 +28,7 @@ async fn conspire(stage: &mut Stage) {
 async fn blocks_in(stage: &Stage, epoch: Epoch) -> (usize, usize) {
     let first = u64::from((epoch.0 - 1) * EPOCH_BLOCKS) + 1;
     let page = PageQuery { from: Some(first), limit: Some(EPOCH_BLOCKS as usize) };
-    let blocks = stage.ask(async || stage.witness().raw_blocks(page).await).await.items;
+    let blocks = stage.ask(async || stage.witness().even_if_behind().raw_blocks(page).await).await.items;
     let headers =
         blocks.iter().flat_map(|it| it.body.orphans.iter().map(|orphan| orphan.header).chain([it.header]));
     let accomplice = stage.keys_of(ACCOMPLICE)[0];

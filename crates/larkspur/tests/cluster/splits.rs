@@ -43,8 +43,12 @@ async fn until_deep(stage: &Stage, node: NodeId, requests: &[Request]) -> Height
     for request in requests {
         // A side that is out of touch with the federation shows its blocks, and looks up no request.
         let is_deep = async || {
-            let blocks =
-                api.blocks(PageQuery { from: Some(1), limit: Some(api::MAX_PAGE) }).await.ok()?.items;
+            let blocks = api
+                .even_if_behind()
+                .blocks(PageQuery { from: Some(1), limit: Some(api::MAX_PAGE) })
+                .await
+                .ok()?
+                .items;
             let mut deep =
                 blocks.iter().rev().skip(2 * SAVED_DEPTH as usize).flat_map(|block| &block.requests);
             deep.any(|recorded| recorded.id == request.id()).then_some(())

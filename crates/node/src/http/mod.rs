@@ -14,6 +14,7 @@ mod memory;
 mod monitor;
 mod monotonic_reads;
 mod parameters;
+mod roll_call;
 mod routes;
 mod stream_position;
 mod view;

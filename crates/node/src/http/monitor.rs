@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use api::{RoleKind, Sample, Status};
+use api::{RoleKind, Sample, Status, SyncState};
 use chain::Genesis;
 use primitives::Millis;
 use tokio::sync::watch;
 
 use super::error::Result;
+use super::roll_call;
 use super::view::View;
 use crate::Handle;
 use crate::timeouts;
@@ -51,13 +52,23 @@ impl Monitor {
             tokio::time::sleep(timeouts::STATUS_POLL_INTERVAL).await;
             if self.status.receiver_count() == 0 {
                 self.status.send_replace(None);
-            } else if let Ok(fresh) = read_public_status(node).await {
-                self.status.send_if_modified(|status| {
-                    let old = status.take().map(|old| Status { now_ms: fresh.now_ms, ..old });
-                    old.as_ref() != Some(status.insert(fresh))
-                });
+            } else if let Ok(Some(fresh)) = self.changed_status(node).await {
+                self.status.send_replace(Some(fresh));
             }
         }
+    }
+
+    /// The status, if it has changed. One that says `ready` lacks nothing that any node had said by its `now_ms`.
+    async fn changed_status(&self, node: &Handle) -> Result<Option<Status>> {
+        let is_news = |fresh: &Status| {
+            self.status.borrow().clone().is_none_or(|old| Status { now_ms: fresh.now_ms, ..old } != *fresh)
+        };
+        let mut fresh = read_public_status(node).await?;
+        if fresh.sync_state == SyncState::Ready && is_news(&fresh) {
+            let current = roll_call::current_status(node, read_public_status(node)).await?;
+            fresh = Status { now_ms: fresh.now_ms, ..current };
+        }
+        Ok(Some(fresh).filter(is_news))
     }
 
     async fn take_samples(&self, node: &Handle) {

@@ -24,7 +24,7 @@ pub(crate) fn spawn(network: &Arc<Network>, scenario: &Scenario, tasks: &mut Joi
 async fn follow(network: Arc<Network>) {
     loop {
         if let Some((endpoint, _)) = network.front_runner()
-            && let Ok(seals) = endpoint.api.raw_seals(PageQuery::starting_at(0)).await
+            && let Ok(seals) = endpoint.api.even_if_behind().raw_seals(PageQuery::starting_at(0)).await
             && let Some(newest) = seals.items.last()
             && let Some(&device) = newest.statement.proposer_order.first()
         {

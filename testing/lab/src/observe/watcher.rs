@@ -120,7 +120,9 @@ pub(crate) async fn learn_blocks(network: &Network, endpoint: &Endpoint, tip: Bl
     let mut step_back = 1;
     while from <= tip.height.0 && !network.view().blocks.contains(tip.hash) {
         let limit = usize::try_from(tip.height.0 - from + 1).map_or(MAX_PAGE, |wanted| wanted.min(MAX_PAGE));
-        let Ok(page) = endpoint.api.blocks(PageQuery { from: Some(from), limit: Some(limit) }).await else {
+        let Ok(page) =
+            endpoint.api.even_if_behind().blocks(PageQuery { from: Some(from), limit: Some(limit) }).await
+        else {
             return;
         };
         let (count, blocks) = (page.items.len() as u64, &mut network.view().blocks);

@@ -83,3 +83,41 @@ fn nor_does_it_in_an_emergency_when_the_last_seal_is_old() {
     let host = cluster.followers().next().unwrap();
     expect_silence_while_stalled(cluster, host);
 }
+
+/// Eight devices have survived, and the Basalt servers of the first `stalled` of them stop with that of a follower. The last device then
+/// reads a block that settles a payout. Returns whether it answers, and whether the follower does afterwards.
+fn answers_after_a_settlement(stalled: usize) -> [bool; 2] {
+    let federation = sim::FederationSize::FIFTEEN;
+    let topology =
+        Topology { federation, emergency_delay_blocks: 20, epoch_blocks: 10_000, ..Topology::default() };
+    let mut trial = busy_network(topology);
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| {
+        cluster.devices().all(|host| cluster.replica(host).unwrap().lock().is_none())
+    });
+    cluster.devices().skip(8).for_each(|host| cluster.crash(host));
+    let (ahead, behind) = (HostId(7), cluster.followers().next().unwrap());
+    let has_unsettled_payout = |cluster: &Cluster| {
+        let baton = cluster.replica(behind).unwrap().custody().baton();
+        baton.is_some_and(|it| it.relies_on.height > chain(cluster, behind).sealed().height)
+    };
+    while !has_unsettled_payout(&trial.cluster) {
+        assert!(trial.cluster.now() < seconds(600), "no emergency payout was mined");
+        trial.work_for(Millis(100)).unwrap();
+    }
+
+    let cluster = &mut trial.cluster;
+    let height = cluster.ledger().height();
+    cluster.devices().take(stalled).chain([behind]).for_each(|it| cluster.hold_server_at(it, Some(height)));
+    cluster.run_for(Millis(500));
+    run_until(cluster, |it| chain(it, ahead).sealed().height > chain(it, behind).sealed().height);
+    [ahead, behind].map(|host| answers(cluster, host))
+}
+
+#[test]
+fn no_node_denies_a_settlement_that_another_has_reported_however_many_basalt_servers_lag() {
+    assert_eq!(answers_after_a_settlement(0), [true, false]);
+    for stalled in [5, 7] {
+        assert_ne!(answers_after_a_settlement(stalled), [true, true], "with {stalled} devices behind");
+    }
+}

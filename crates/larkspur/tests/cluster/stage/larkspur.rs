@@ -87,7 +87,7 @@ impl Stage {
             return self.cluster().genesis().header();
         }
         let page = PageQuery { from: Some(height.0), limit: Some(1) };
-        self.ask(async || self.witness().raw_blocks(page).await).await.items[0].header
+        self.ask(async || self.witness().even_if_behind().raw_blocks(page).await).await.items[0].header
     }
 
     /// A valid branch on `parent`, with a block for each of `producers`.

@@ -1,6 +1,6 @@
 //! Larkspur's blocks and seals.
 
-use api::{BlockRef, BlockSummary, Encoded, ErrorCode, Page, PageQuery};
+use api::{BehindQuery, BlockRef, BlockSummary, Encoded, ErrorCode, Page, PageQuery};
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use chain::Block;
@@ -8,39 +8,56 @@ use chain::Block;
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
 use crate::http::limits::ClientQuota;
+use crate::http::view::View;
 
 /// The best chain's headers and request ids, by height from 1.
-#[utoipa::path(get, path = "/blocks", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<BlockSummary>)))]
+#[utoipa::path(get, path = "/blocks", tag = "blocks", params(PageQuery, BehindQuery), responses((status = OK, body = Page<BlockSummary>)))]
 pub(super) async fn blocks(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Query(page): Query<PageQuery>,
+    Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<BlockSummary>>> {
     quota.spend_on(page.length())?;
-    let (blocks, sealed) = app.read_larkspur(move |view| (view.blocks(page), view.sealed())).await?;
+    let (blocks, sealed) = read(&app, query, move |view| (view.blocks(page), view.sealed())).await?;
     Ok(Json(blocks.map(|block| BlockSummary::of(&block, app.node.genesis(), sealed))))
 }
 
 /// The best chain's whole blocks, by height from 1.
-#[utoipa::path(get, path = "/blocks/raw", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<Encoded>)))]
+#[utoipa::path(get, path = "/blocks/raw", tag = "blocks", params(PageQuery, BehindQuery), responses((status = OK, body = Page<Encoded>)))]
 pub(super) async fn raw_blocks(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Query(page): Query<PageQuery>,
+    Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<Encoded>>> {
     quota.spend_on(page.length())?;
-    Ok(Json(app.read_larkspur(move |view| view.blocks(page)).await?.map(|block| Encoded::of(&block))))
+    Ok(Json(read(&app, query, move |view| view.blocks(page)).await?.map(|block| Encoded::of(&block))))
 }
 
 /// The seals that changed the office, then the newest.
-#[utoipa::path(get, path = "/seals/raw", tag = "blocks", params(PageQuery), responses((status = OK, body = Page<Encoded>)))]
+#[utoipa::path(get, path = "/seals/raw", tag = "blocks", params(PageQuery, BehindQuery), responses((status = OK, body = Page<Encoded>)))]
 pub(super) async fn raw_seals(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Query(page): Query<PageQuery>,
+    Query(query): Query<BehindQuery>,
 ) -> Result<Json<Page<Encoded>>> {
     quota.spend_on(page.length())?;
-    Ok(Json(app.read_larkspur(move |view| view.seals(page)).await?.map(|seal| Encoded::of(&seal))))
+    Ok(Json(read(&app, query, move |view| view.seals(page)).await?.map(|seal| Encoded::of(&seal))))
+}
+
+/// A list that ends too soon would deny a seal, so it takes a roll call unless the client has waived that.
+async fn read<T: Send + 'static>(
+    app: &App,
+    query: BehindQuery,
+    read: impl FnOnce(&View) -> T + Send + 'static,
+) -> Result<T> {
+    if query.even_if_behind == Some(true) {
+        app.read_larkspur(read).await
+    } else {
+        app.read_sealed(read).await
+    }
 }
 
 /// Hand the node a block, as a peer would.

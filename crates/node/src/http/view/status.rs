@@ -24,7 +24,7 @@ impl Unready {
     pub(in crate::http) fn no_word() -> Self {
         Self {
             sync_state: SyncState::CutOff,
-            reason: "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them, or its Basalt server is behind theirs".into(),
+            reason: "this node has no word from the federation: too few devices are online or sure of the newest seal, or it cannot reach them, or its Basalt server and theirs are at different heights".into(),
         }
     }
 }
