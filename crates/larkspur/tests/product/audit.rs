@@ -85,7 +85,8 @@ async fn a_node_that_withholds_its_seals_cannot_make_an_audit_accuse_honest_sign
         }
     };
     let proxy = proxy::start(network.operator_url("device-1"), withhold).await;
-    assert_eq!(audit(&network).await.0, 0);
+    let (code, text) = audit(&network).await;
+    assert!(code == 0 && audit::NOT_COVERED.iter().all(|loss| text.contains(loss)), "{text}");
 
     let verdict = async || Some(audit_at(&network, &proxy).await).filter(|it| it.0 != 1);
     let (code, text) = until("the audit ends", verdict).await;
