@@ -7,7 +7,7 @@ use vault::Federation;
 
 use super::rate_limit::RateLimit;
 use crate::relay::{PeerAddresses, PeerPayments};
-use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, ROLL_CALL_RETRY};
+use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, ROLL_CALL_RETRY, ROLL_CALL_STUCK};
 use crate::wire::{Memory, Status, Timestamp};
 use crate::{PeerId, SyncState};
 
@@ -165,7 +165,7 @@ impl PeerRollCalls {
     }
 
     pub(crate) fn was_asked_lately(&self, now: Millis) -> bool {
-        self.last_asked.is_some_and(|at| now < at + LEASE)
+        self.last_asked.is_some_and(|at| now < at + ROLL_CALL_STUCK)
     }
 
     /// When it was last asked, if its answer is overdue. One that used to answer is forgiven after a while.
