@@ -51,19 +51,24 @@ fn quiet_network(topology: Topology) -> Trial {
 /// `absent` miss a seal. One of those who vote for it is cut off before it sees the others' votes, and another tells a client.
 /// Returns those two, and the request.
 fn save_without(trial: &mut Trial, absent: &[HostId]) -> (HostId, HostId, RequestId) {
-    let Trial { cluster, users, checker, .. } = trial;
+    let Trial { cluster, checker, .. } = trial;
     run_until(cluster, |cluster| absent.iter().all(|&host| lock(cluster, host).is_none()));
     for &host in absent {
         checker.ask(cluster, host).unwrap();
         cluster.crash(host);
     }
     let voters: Vec<_> = cluster.devices().filter(|host| !absent.contains(host)).collect();
+    save_behind_one_voters_back(trial, &voters)
+}
+
+fn save_behind_one_voters_back(trial: &mut Trial, voters: &[HostId]) -> (HostId, HostId, RequestId) {
+    let Trial { cluster, users, checker, .. } = trial;
     let id = users.withdraw(cluster, voters[0], 0, AMOUNT).unwrap().id();
-    run_until(cluster, |cluster| locked_on(cluster, &voters, id).is_some());
-    let unaware = locked_on(cluster, &voters, id).unwrap();
+    run_until(cluster, |cluster| locked_on(cluster, voters, id).is_some());
+    let unaware = locked_on(cluster, voters, id).unwrap();
     cluster.cut_off(&all_but(cluster, &[unaware]), false);
 
-    let teller = voters.into_iter().find(|&host| host != unaware).unwrap();
+    let teller = voters.iter().copied().find(|&host| host != unaware).unwrap();
     run_until(cluster, |cluster| is_saved_at(cluster, teller, id));
     checker.ask(cluster, teller).unwrap();
     assert!(checker.is_saved(id) && !is_saved_at(cluster, unaware, id));
@@ -123,6 +128,27 @@ fn one_of_four_devices_does_not_answer_while_its_own_precommit_is_open() {
     let (unaware, _, id) = save_without(&mut trial, &[absent]);
 
     expect_no_answer_without(id, &[unaware, absent, follower], &mut trial.cluster);
+}
+
+/// Nobody restarts here, so the rules of rejoining cannot stand in for those of the roll call.
+#[test]
+fn nor_does_it_when_a_split_leaves_it_with_the_device_that_missed_the_seal() {
+    let mut trial = quiet_network(Topology::default());
+    let absent = HostId(3);
+    run_until(&mut trial.cluster, |cluster| lock(cluster, absent).is_none());
+    trial.cluster.cut_off(&[absent], true);
+    let (unaware, _, id) = save_behind_one_voters_back(&mut trial, &hosts(0..3));
+
+    let cluster = &mut trial.cluster;
+    cluster.heal();
+    cluster.cut_off(&[unaware, absent], true);
+    for _ in 0..3 {
+        cluster.run_for(seconds(1));
+        assert!(
+            !answers(cluster, unaware) || is_saved_at(cluster, unaware, id),
+            "it denies a seal that it voted for"
+        );
+    }
 }
 
 /// Devices 0 to 10 seal a withdrawal just as a split cuts them off, and a client is told. The members then go over to the longer
