@@ -66,3 +66,5 @@ The rule for references was read against lost requests, forks, `--nonce`, `withd
 reference to be paid again asked for the very thing that must not happen, so its change is right.
 
 Without a reference, a restored wallet was shown to repeat `withdraw all` after a deposit. The three later rules answer that, and have not been checked independently.
+
+The chain's test `a_reference_finds_the_accounts_first_request_…` was seen to fail when references were not stored, when a reorg did not remove them, and when a later request replaced the first.

@@ -31,3 +31,6 @@ could do the same. The example now follows the wallet's rule, and signs a new re
 
 A second check made the example pay a reference twice. A worker saw a stored row and so skipped the wait, another worker deleted that row because its nonce was lost, and the first stored a new nonce while another machine's
 request was on its way. It now claims the row that it saw. The test is `the_python_example_does_so_too_if_a_worker_deletes_the_references_row_meanwhile`.
+
+A third check ran `withdraw` against a model of a node, under 3,000 random schedules of six workers with two databases, delayed requests, reorgs, and databases that went back to a backup or to nothing. The version before
+that repair paid a reference twice in 41 of them, and the present one in none. The model is not kept.

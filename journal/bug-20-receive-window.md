@@ -31,3 +31,6 @@ The older test `unfinished_frames_from_admitted_peers_stay_within_the_budget` wa
 in earlier ones. A stream allocated its frame's buffer before the connections that were evicted for it had freed theirs, so the allocator kept both. A stream now waits for that, and
 allocates nothing if its own connection was evicted. The growth was then 146 to 158 MiB in 35 runs on an overloaded machine, and the limit is unchanged.
 `room_comes_once_the_evicted_have_closed_and_never_to_one_of_them` tests the wait.
+
+That wait was attacked on real processes, since every reader waits while an evicted connection closes. 120 strangers each announced a frame of the largest size, and came back under a new name whenever they were evicted. A device that
+no seal could do without went through some 4,400 evictions in one run of ten seconds, had a withdrawal paid in under five, and grew by 152 MiB. The attack is not kept as a test.

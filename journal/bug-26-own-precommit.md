@@ -24,3 +24,6 @@ None beyond that of the roll call.
 ## Checked independently
 
 We read how a word is made from a saved lock, an adopted lock and a later polka, and ran the tests above. We found no way round the fix.
+
+A second check made a device's own word ignore its precommit, and both tests **still passed**. They restart their devices, which then wait to rejoin and answer nothing. The first fails if that wait is removed too. The second
+passed even then, with six devices where a roll call needs eight, so we have not seen it fail. `nor_does_it_when_a_split_leaves_it_with_the_device_that_missed_the_seal` restarts nobody, and fails with the first change alone.

@@ -39,3 +39,5 @@ We read every route for an answer that comes without a roll call. One was wrong:
 had just given. It now skips a status from before its own roll call. The test is `a_stream_does_not_open_with_a_status_older_than_one_that_its_node_has_given`, on real nodes.
 
 A second check found that later `status` events, the lists of blocks and seals, and whatever Basalt makes final could still go back. [Those are fixed too](bug-final-at-one-node-only.md).
+
+With a lease in place of the roll call, the first of the tests above fails, and so does the one on real processes.

@@ -26,4 +26,11 @@ and on real processes `a_stranger_with_no_key_cannot_keep_a_cut_off_node_answeri
 
 We found no way to a false answer, but two by which a stranger kept a node from answering at all, for as long as it liked, although an honest peer was connected. It could slow its answers by degrees,
 so that it was never late. Or it could keep coming back under new names, which had never been late either. Once a roll call has been open for 1.5 s, a node now also asks every peer that claims a lease and that it
-has not asked in the last 8 s. The two tests are in `replica`, and their names end in `cannot_keep_a_node_from_asking_an_honest_peer`.
+has not asked lately. The two tests are in `replica`, and their names end in `cannot_keep_a_node_from_asking_an_honest_peer`.
+
+A second check **broke** that repair, in which "lately" meant 8 s. A crowd of strangers who had each just answered could take turns at keeping silent. The honest peer was then asked once in 8 s. A call waited for 6.8 s, and a node gives up on it after 3 s.
+It now means 1.5 s, so a stuck node asks each peer at most that often. A node also took itself to be stuck over one lost roll call that later ones had overtaken, and asked all its peers for nothing. The tests are
+`nor_can_a_crowd_of_strangers_…` and `a_roll_call_that_a_later_one_has_overtaken_…`, and both fail without the change. We have not tried it with 1,000 nodes.
+
+When a peer's claim was again made enough for a lease, the test on real processes failed, and so did three of the five in the simulation. The two that still passed are those in which
+Basalt or the count of devices gives the stranger away.

@@ -20,8 +20,7 @@ A theft is reported even if the node then fails to answer.
 
 ## Cost
 
-None for a node: the books only list what they find, and no rule reads the list. The audit still does not judge the size of a payout's fee or fee outputs, and it cannot see a payment to a deposit address
-that is taken without the connector, since such an address does not show whose it is.
+None for a node: the books only list what they find, and no rule reads the list.
 
 ## Tests
 
@@ -30,4 +29,25 @@ that is taken without the connector, since such an address does not show whose i
 
 ## Checked independently
 
-The rules were read against extra outputs of a payout, disguised sweeps and forwards, and spends ahead of the baton. No theft that passes was found, beyond the two limits above.
+The rules were read against extra outputs of a payout, disguised sweeps and forwards, and spends ahead of the baton. No theft that passes was found, beyond the two below.
+
+When the audit was made to ignore the books' list of thefts, `a_spend_that_is_no_whole_sweep_is_a_theft_…` failed.
+
+## Theft by a fee
+
+Signers who work with a Basalt miner could take the whole reserve as one payout's fee, or as a fee output that a sweep then burns, and the audit passed. The books now compare each payout with the budget that its signers had.
+
+- A fee beyond what its users paid, or fee outputs, of more than their half of a whole day's limit are a theft, with exit code 3. No honest signer signs that on any branch.
+- More than was left of the daily limit, or more than half of the reserve, ends the audit with code 4. An honest payout can look so if a reorg has undone a top-up, or has moved payouts closer together. The audit allows for what five blocks restore, so that
+  a shallow reorg does not as a rule cost an honest history its pass.
+
+The four tests at the end of `audit/src/tests.rs` fail when these findings are ignored. With a temporary trace in the books, neither the simulation's tests nor those of custody listed an honest payout. The one payout listed was a test's own robbery by both layers.
+
+## What no audit can see
+
+A fee within those budgets may still be far above the market rate, but Basalt keeps no record of what the signers' servers estimated.
+
+A deposit address is a Taproot key that commits to its account and its fee limit, and signers spend it without revealing either. The account of a first deposit is on neither chain. So to everyone but its owner, the theft of such a payment is
+a stranger's spend of a stranger's coin. Nor can an outsider tell whether a forward charged it more than its limit. The owner can see both, and the vault owes nothing for a payment until it is forwarded.
+
+Every audit that passes now lists both under "not covered", and in `not_covered` of its JSON.

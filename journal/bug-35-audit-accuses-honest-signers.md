@@ -40,3 +40,5 @@ test is `an_audit_that_fails_names_the_genesis_that_it_took_from_the_node`.
 
 The test of two undone handovers accepts code 4 whenever the audit speaks of two new devices, so it would not notice if two handovers in one block were read as one again.
 `two_handovers_in_one_block_pass_if_each_changes_one_seat` now would.
+
+That test, `a_seal_that_the_node_withholds_…` and `so_does_an_unsealed_fork_…` were each seen to fail with their part of the fix disabled.
