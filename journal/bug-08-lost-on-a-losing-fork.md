@@ -19,25 +19,31 @@ Approvals of a new device are left out, since their operators may have retracted
 We first shielded such requests inside the mempool. That needed an exception in each of its limits, and a cap on their number, which a miner's junk could use up. The table needs no shared cap.
 The blocks of one ticket may leave at most four blocks' worth of requests, so a miner's twins cannot displace what any other ticket's block held.
 
+A miner could still fill its own ticket's room with four twins, and bury someone's withdrawal in a fifth. So each account now has room too, which only money can buy: one nonce for each 294 sat, the smallest withdrawal, of its sealed balance and of the
+deposits that the lost branch credited to it. That room holds withdrawals, and the account's requests before them. The table `chain/backed` lists those rows, and a node deletes them once the sealed chain shows that the money is gone. Without that, a miner could move one
+coin from account to account and leave rows behind in each.
+
+**One case is still open.** Money from an unsealed transfer buys no room, because a miner can give the same coin to another new account in every twin, and a node that stored those accounts' withdrawals would have [bug 24](bug-24-forks-fill-the-disk.md) again.
+Counting only the first transfer under each nonce would take a second ledger across all branches, and the miner could spend its coin there anew after every seal. We did not build that. An account with under 294 sat for each of its unsealed requests is in the same position.
+
 The simulation's users now stop sending a withdrawal once they have seen it 12 deep, unless that host then loses its disk.
 
 No node can make the sealed chain record a withdrawal whose owner signed a rival, whose account is not funded there, whose nonce follows that of a vote or an approval that has lapsed, or whose maximum fee stays too low, and none can keep a request through the loss of
-every disk that held it. A request that only a miner's own block held is left to the mempool alone if that miner has first used up the ticket's room. None of these is ever reported at depth 12: see
+every disk that held it. A request that only a miner's own block held is left to the mempool alone if that miner has first used up the ticket's room, and its account has none. None of these is ever reported at depth 12: see
 [bug 9](bug-09-depth-12-on-both-sides.md).
 
 ## Cost
 
 The store has a new table, and so version 2. A request that can never be recorded stays on disk for good, and each new block costs a read of up to 1,024 such rows.
+A miner that can bury twins can also make a node store 340,000 requests, or about 70 MB, for each BTC that it holds on the sealed chain or has deposited since, and about twice that until the node has caught up with deleting them.
 A withdrawal that was thought lost can be paid much later, once its account is funded or the price falls. Its owner ends that by using or cancelling the nonce.
 
 ## Tests
 
-`losing_forks::` in `crates/chain/tests/chain/` has the four cases, a second reorg, and two floods by a miner. `losing_forks::` in `testing/sim/tests/network/` plays the restart and the long split on whole networks.
+`losing_forks::` in `crates/chain/tests/chain/` has the four cases, a second reorg, and a miner's floods. Those with `fifth_twin` in their names test the accounts' room, and the one about an unsealed transfer is expected to fail. `a_miners_money_gives_it_no_room_…` tests the bound. `losing_forks::` in `testing/sim/tests/network/` plays the restart and the long split on whole networks.
 
 ## Checked independently
 
 We read the paging, the room of each ticket, and how a kept request meets a cancellation, a higher fee and a wallet's second run with the same reference, and found no way to lose or repeat a withdrawal there.
 
-**The miner's route is real, and is still open.** `it_survives_a_restart_although_its_block_was_a_miners_fifth_twin` shows it, and is expected to fail. A miner can sign any number of twins, each with other valid withdrawals, and a node cannot tell a stranger's
-from the miner's own. So a node that stored them all would have [bug 24](bug-24-forks-fill-the-disk.md) again, and one that dropped the oldest would lose a withdrawal in the first twin instead. A node could refuse to follow a fifth twin, but then the miner
-could show nodes different twins, and keep them from agreeing on a block to seal. We built none of these.
+That check showed the miner's route, with `it_survives_a_restart_although_its_block_was_a_miners_fifth_twin`. The accounts' room answers it, and has not been checked independently.

@@ -10,7 +10,7 @@ use primitives::Slot;
 
 use super::Chain;
 use crate::rules::Admission;
-use crate::state::tables::{KEPT, KeptKey};
+use crate::state::tables::{BACKED, KEPT, KeptKey};
 use crate::types::{Action, Block, CheckedRequest, Request, RequestError, Ticket};
 
 /// How many full blocks of requests one ticket can leave behind. Its owner can sign any number of blocks, and requests that are
@@ -18,7 +18,7 @@ use crate::types::{Action, Block, CheckedRequest, Request, RequestError, Ticket}
 const BLOCKS_PER_TICKET: usize = 4;
 
 /// How many are looked at each time that the tip moves.
-const PAGE: usize = 1_024;
+pub(super) const PAGE: usize = 1_024;
 
 #[derive(Default)]
 pub(super) struct Kept {
@@ -26,6 +26,8 @@ pub(super) struct Kept {
     used: BTreeMap<Ticket, usize>,
     /// Where the next page begins.
     next: KeptKey,
+    /// The same for those that are kept only for their accounts' money.
+    pub(super) next_backed: KeptKey,
 }
 
 impl Kept {
@@ -37,24 +39,32 @@ impl Kept {
 
 impl Chain {
     /// Stores the requests of a block that was 12 deep and has left the best chain. That includes those which the new best
-    /// chain holds too, since it may lose as well.
-    pub(super) fn keep_requests(&mut self, block: &Block) {
+    /// chain holds too, since it may lose as well. Returns those for which its ticket has no room.
+    pub(super) fn keep_requests(&mut self, block: &Block) -> Vec<Request> {
         let room = BLOCKS_PER_TICKET * self.genesis.params.max_block_requests;
-        let used = self.kept.used.entry(block.header.ticket()).or_default();
+        let mut left_over = Vec::new();
         // An operator may retract an approval, and no disk may bring that back. One that stands is signed again.
         for request in block.body.requests.iter().filter(|it| !matches!(it.action, Action::Approve { .. })) {
             let key = key_of(request);
-            let is_kept = match KEPT.get(&*self.store, &key) {
-                // Only its owner can sign a second request for a nonce. The higher maximum fee is the likelier to be recorded.
-                Some(held) => request.action.max_fee() > held.action.max_fee(),
-                None => {
-                    *used = used.saturating_add(1);
-                    *used <= room
+            let used = self.kept.used.entry(block.header.ticket()).or_default();
+            if KEPT.get(&*self.store, &key).is_none() || BACKED.get(&*self.store, &key).is_some() {
+                if *used >= room {
+                    left_over.push(request.clone());
+                    continue;
                 }
-            };
-            if is_kept {
-                KEPT.put(&*self.store, &key, request);
+                *used += 1;
+                BACKED.remove(&*self.store, &key);
             }
+            self.put_kept(request);
+        }
+        left_over
+    }
+
+    /// Only its owner can sign a second request for a nonce. The higher maximum fee is the likelier to be recorded.
+    pub(super) fn put_kept(&self, request: &Request) {
+        let key = key_of(request);
+        if KEPT.get(&*self.store, &key).is_none_or(|held| request.action.max_fee() > held.action.max_fee()) {
+            KEPT.put(&*self.store, &key, request);
         }
     }
 
@@ -88,6 +98,6 @@ impl Chain {
     }
 }
 
-fn key_of(request: &Request) -> KeptKey {
+pub(super) fn key_of(request: &Request) -> KeptKey {
     (request.account.0, request.nonce)
 }
