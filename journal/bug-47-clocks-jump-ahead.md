@@ -16,20 +16,29 @@ A seal cannot be undone, so that case has to be prevented. A node now compares i
 double speed. It mines by the time that it believes, and parks later blocks, so it neither attests, votes for nor pays from them. The sealed chain can therefore get ahead by no more than 10 s and the time for which the clocks were wrong, and
 that is all that it then waits. A node also believes whatever time has been sealed, so one whose slow clock was corrected follows the others' seals at once, and their tip soon after.
 
-**One case is still open.** If both quorums are *started* with the same wrong time, they see just what they would after an outage of that length, when they must go on. They seal blocks from the future, and the chain waits for that time.
-We considered letting the chain's time run ahead of the wall clock from such a seal on. Every other node would then have to take in blocks from the future before it could check their seal, which lets any miner fill its disk, and all would need to agree on the offset
-within seconds. We did not build that.
+That left signers who are all *started* with the same wrong time. They see just what they would after an outage of that length, when they must go on. But going on does not require believing the clock, since a block with an old slot is as valid as any.
+So a producer that starts mines by its wall clock only up to a minute after its tip, and from there catches up at double speed. It moves on to the time of any newer tip, so one producer that has kept running brings all others to the present with its next block.
+What a node accepts is unchanged. However wrong the clocks were, the chain then waits for at most a minute plus the time for which they were wrong, and a minute more for each further start with a wrong clock. Meanwhile each node that holds
+such a seal logs the reason and raises the alarm `clock_behind`. A node whose clock was right all along refuses those blocks, and only says that it is catching up.
+
+The rule guards against accidents. While both quorums' clocks are wrong, a miner that deliberately draws tickets for that time can still have them sealed, so the threat model goes on requiring right clocks for progress.
+
+We weighed two other designs. Basalt's header times may be two hours off, and say nothing while Basalt is stalled, so they could neither bound the wait tightly nor end every outage. And if the chain's time ran ahead of the wall clock after such a seal,
+every node would have to take in blocks from the future before it could check their seal, and all would need to agree on the offset within seconds.
 
 ## Cost
 
 A running node whose clock is corrected forwards by over 10 s lags the tip for about twelve blocks, unless it is restarted. If nothing can be sealed without it, it lags for as long as seals had been stopped, so restart it. If every clock is corrected at once, blocks come twice as fast until the nodes have caught up.
+After an outage of every producer, or a first start long after the time in genesis, blocks come twice as fast and bear old times for as long as the gap lasted. Elections then close twice as often, and do not see the gap.
 A node whose clock is wrongly put far back shows its unsealed requests as `submitted` until the clock is right.
 
 ## Tests
 
-`clocks::` in `testing/sim/tests/network/`. The open case is `the_chain_goes_on_after_every_signer_was_started_with_its_clock_ahead`, which is expected to fail.
+`clocks::` in `testing/sim/tests/network/`. `the_chain_goes_on_after_every_signer_was_started_with_its_clock_ahead` failed before the rule for starts. The two tests with a year in their names play a far worse clock and a real outage.
+`a_node_whose_clock_is_behind_the_sealed_block_says_so_until_it_is_not` shows the alarm on real processes.
 
 ## Checked independently
 
 The fault scenario `skewed-clocks` passed on real processes, in its one run. We added `seals_resume_after_the_slow_clocks_of_half_the_devices_are_put_right`, in which no newer seal can vouch for the corrected time, and it passed as the code stood.
 `Chain::endorse` goes by the wall clock and not by the believed time. We left that: it needs a polka or a payout, which signers who doubt their clocks never make for a block from the future.
+The rule for starts came later, and has not been checked independently.

@@ -5,39 +5,66 @@
 //! speed, and mines and accepts blocks by that time. A wrong clock then gains no more than the time for which it was wrong.
 //!
 //! The jump may have been a correction. The other signers' seals then show that, and the node believes what they have sealed.
+//!
+//! A node that starts cannot tell a wrong clock from a long outage, and need not. It mines on from the time of its tip, again at
+//! double speed, and so neither stops the chain nor takes it far ahead. Any producer that has kept running brings it to the present
+//! with its next block.
 
 use chain::MAX_CLOCK_SKEW;
 use primitives::{Millis, Now};
+
+/// How long after its tip a node can start and still mine by its wall clock at once.
+const SHORT_OUTAGE: Millis = Millis(60_000);
 
 #[derive(Debug)]
 pub(crate) struct Clock {
     /// The latest wall time that the node would believe.
     ceiling: Millis,
-    /// The steady time at which that held.
+    /// The latest wall time that it would mine by, given where its chain ended when it started.
+    mining_ceiling: Millis,
+    /// The steady time at which those held.
     at: Millis,
     is_in_doubt: bool,
+    is_behind_the_seal: bool,
 }
 
 impl Clock {
-    /// A node that starts has nothing to compare its wall clock with.
-    pub(crate) fn new(now: Now) -> Self {
-        Self { ceiling: now.wall + MAX_CLOCK_SKEW, at: now.steady, is_in_doubt: false }
+    /// `tip` is the wall time at which the tip's slot began.
+    pub(crate) fn new(now: Now, tip: Millis) -> Self {
+        Self {
+            ceiling: now.wall + MAX_CLOCK_SKEW,
+            mining_ceiling: tip + SHORT_OUTAGE,
+            at: now.steady,
+            is_in_doubt: false,
+            is_behind_the_seal: false,
+        }
     }
 
-    /// `sealed` is the wall time at which the sealed block's slot began.
-    pub(crate) fn advance(&mut self, now: Now, sealed: Millis) {
-        let most = self.ceiling + now.steady.since(self.at).times(2);
-        self.ceiling = (now.wall + MAX_CLOCK_SKEW).clamp(self.ceiling, most).max(sealed);
+    /// `sealed` and `tip` are the wall times at which those blocks' slots began.
+    pub(crate) fn advance(&mut self, now: Now, sealed: Millis, tip: Millis) {
+        let gain = now.steady.since(self.at).times(2);
+        self.ceiling = (now.wall + MAX_CLOCK_SKEW).clamp(self.ceiling, self.ceiling + gain).max(sealed);
+        self.mining_ceiling = (self.mining_ceiling + gain).max(tip);
         self.at = now.steady;
         let doubt = now.wall.since(self.ceiling);
         let was_in_doubt = std::mem::replace(&mut self.is_in_doubt, doubt > Millis::ZERO);
         if self.is_in_doubt && !was_in_doubt {
             tracing::warn!(%doubt, "the clock has jumped ahead; if it is right now, restart the node");
         }
+        let wait = sealed.since(now.wall);
+        let was_behind = std::mem::replace(&mut self.is_behind_the_seal, wait > MAX_CLOCK_SKEW);
+        if self.is_behind_the_seal && !was_behind {
+            tracing::warn!(%wait, "the sealed block is ahead of the clock, and no block can follow until its time");
+        }
     }
 
     /// `now`, without the part of a jump that is not believed yet.
     pub(crate) fn believed(&self, now: Now) -> Now {
         Now { wall: now.wall.min(self.ceiling), ..now }
+    }
+
+    /// The time whose tickets the node's rigs draw.
+    pub(crate) fn for_mining(&self, now: Now) -> Now {
+        Now { wall: self.believed(now).wall.min(self.mining_ceiling), ..now }
     }
 }

@@ -1,7 +1,7 @@
 //! The node's sync state, the reason why payments are late, and the alarms.
 
 use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, ErrorCode, Sample, Status, SyncState};
-use chain::{BURIED_DEPTH, Header, SAVED_DEPTH};
+use chain::{BURIED_DEPTH, Header, MAX_CLOCK_SKEW, SAVED_DEPTH};
 use p2p::IndependentPeers;
 use primitives::{Millis, Seq};
 
@@ -210,7 +210,18 @@ impl View<'_> {
         // A node that is catching up passes elections that were dealt with long ago.
         let void = elections::warning(self.chain).filter(|_| self.unready_on_larkspur().is_none());
         let void = void.map(|message| alarm("election_void", message, false));
-        [conflict, custody, fees, floor, emergency, void].into_iter().flatten().collect()
+        let clock = self.seal_from_the_future().map(|message| alarm("clock_behind", message, false));
+        [conflict, custody, fees, floor, emergency, void, clock].into_iter().flatten().collect()
+    }
+
+    fn seal_from_the_future(&self) -> Option<String> {
+        let wait = self.genesis.start_of(self.chain.header(self.chain.sealed())?.slot).since(self.now.wall);
+        (wait > MAX_CLOCK_SKEW).then(|| {
+            format!(
+                "the sealed block is {} s ahead of this node's clock; either that clock is slow, or the signers' clocks were ahead and the chain waits that long",
+                wait.0 / 1000
+            )
+        })
     }
 
     /// The header that put withdrawal `seq` at depth 12. A wait is counted from it, so no restart resets one.
