@@ -21,7 +21,7 @@ The usual rate, the votes, the approvals and the 28 days before a third may vote
   epoch. A header shows a payout only once it is buried, so that would have stopped renewals in any busy network whose epoch is shorter than seven Basalt blocks.
 - **The holders could shut later winners out.** [Bug 53](bug-53-winners-that-leave.md) has that rule.
 
-The winners of a slow election still get no seats, and no rule could safely give them any. The README's known issues have the argument.
+The winners of a slow election still get no seats, and no rule could give them control without weakening the bound on theft. The README's known issues have the argument.
 
 ## Cost
 
@@ -49,3 +49,18 @@ The ways to a false `holder` were read through. A block with one is parked, and 
 name earlier holders only if those kept the baton past their deadline, when the devices and a third of their weight could already have taken it.
 
 The changed tests and judges were compared with the old ones. One had a lowered precondition, and asks for over half of the blocks again. Two tests on real processes raced the first election. They now close one election by hand, and stop all rigs until the next is sure to be void.
+
+### The argument that no fix is possible
+
+We read it again in order to refute it, and changed nothing in the election. **It holds for what users would call a fix:** the winners of any slow election take over, and the threat model's bound stays. Every node must compute the same set from the chain. Devices that keep
+all other blocks out can produce, with any small miner, the very chain that would result if all other hashrate had left. So a rule that gives control to the winners in the second case gives it in the first. What a member sees off the chain can tell the two apart, and the votes already use that.
+
+It does not show that winners can get *no* seat. Three rules would give them one, and we judged each on paper to be worse than waiting.
+
+| Rule | Why not |
+|---|---|
+| Seat the winners, and give the weight that the election lacked to the sitting members. | A miner's old and new weight add up. If it can win a share *a* of a valid election, it gets 2*a* − *a*², so a third takes about 14% of the hashrate, before luck, where it took 25%. If such sets build on each other, any miner's share tends to the whole. |
+| Seat the winners, but keep the thresholds at a half and a third of the weight that a valid election needed. | That keeps the bound on theft. But it cannot seat an election at under 3/8 of the usual rate, and just above that it needs every member to sign. The devices could then steer the vault to a set that one absent key stops, and in which a small miner can block the emergency leaf too. |
+| Give newcomers a token weight. | The test would pass, and nobody would have gained a say. In a full committee it would also cost a sitting member its seat, at the devices' choice. |
+
+The second half of the argument holds too. Winners who are kept out could show that they are present only on a chain that the devices and the sitting majority can censor. The test keeps its mark.
