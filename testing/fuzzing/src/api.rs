@@ -110,6 +110,7 @@ fn configure(genesis: &Genesis, secret: &SecretKey, p2p: P2p, api: SocketAddr, b
     let home = http::scratch();
     let (key, file) = (home.join("key"), home.join("genesis.json"));
     keys::write(&key, std::slice::from_ref(secret)).expect("the key is written");
+    node::founding::mark(&key).expect("the mark is written");
     std::fs::write(&file, json!(genesis).to_string()).expect("the genesis file is written");
     let rig = RigConfig { index: 0, target: secret.key(), hashrate: None };
     Config {
