@@ -29,7 +29,7 @@ every node would have to take in blocks from the future before it could check th
 ## Cost
 
 A running node whose clock is corrected forwards by over 10 s lags the tip for about twelve blocks, unless it is restarted. If nothing can be sealed without it, it lags for as long as seals had been stopped, so restart it. If every clock is corrected at once, blocks come twice as fast until the nodes have caught up.
-After an outage of every producer, or a first start long after the time in genesis, blocks come twice as fast and bear old times for as long as the gap lasted. Elections then close twice as often, and do not see the gap.
+After an outage of every producer, or a first start long after the time in genesis, blocks come twice as fast and bear old times for as long as the gap lasted. Elections then close twice as often, and do not see the gap. If they are void meanwhile, members' nodes count the tickets that are still to be drawn as missing, and leave the vote to their operators.
 A node whose clock is wrongly put far back shows its unsealed requests as `submitted` until the clock is right.
 
 ## Tests
