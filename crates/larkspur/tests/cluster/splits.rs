@@ -142,3 +142,29 @@ async fn with_the_devices_on_one_side_and_the_weight_on_the_other_neither_says_s
     heal(&mut stage, &sent_once).await;
     assert_recorded_once(&stage.close().await.evidence, &sent_once);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_missed_a_change_of_office_takes_no_withdrawal_to_the_new_address() {
+    let mut stage = Stage::open(Play { epoch_blocks: 100, ..two_pools() }).await;
+    let outsider = NodeId::Producer(1);
+    let fork = split(&mut stage, &[devices(11..15), vec![outsider]].concat()).await;
+    let known = stage.cluster().genesis().params.epoch_closed_by(fork.plus(SAVED_DEPTH));
+    stage.set_hashrates(&[(0, 1.0)]).await;
+    let newest = async || stage.witness().committees().await.ok()?.pop().filter(|it| it.epoch > known);
+    let address = stage.until("another set takes office", newest).await.script;
+
+    let (network, secret) = (stage.cluster().genesis().hash(), stage.cluster().keyring().bystander());
+    // It does take other requests.
+    send_once(&stage, outsider, 0..1).await;
+    let request = Request::withdraw(network, &secret, 1, address, Sats(1_000));
+    let refusal = stage.api(outsider).submit(&request).await.expect_err("the money would be lost");
+    assert!(refusal.is_transient(), "{refusal}");
+
+    stage.faults().heal().unwrap();
+    let is_refused = async || {
+        let refusal = stage.api(outsider).submit(&request).await.expect_err("the money would be lost");
+        (refusal.code() == Some(ErrorCode::RecipientIsVault)).then_some(())
+    };
+    stage.until("it knows the address", is_refused).await;
+    stage.close().await;
+}

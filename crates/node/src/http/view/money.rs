@@ -14,7 +14,7 @@ use cosign::Address;
 use primitives::{Epoch, Key, Sats};
 use vault::Vault;
 
-use super::View;
+use super::{Unready, View};
 use crate::http::error::HttpError;
 
 /// The dust limit of P2PKH, which is the highest.
@@ -52,24 +52,32 @@ impl View<'_> {
         }
     }
 
-    /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve. Until this node knows
-    /// every office's address, any Taproot address could be one of them.
-    pub(in crate::http) fn check_recipient(&self, script: &Script) -> Result<(), HttpError> {
+    /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve. Any Taproot address could be
+    /// the vault's until this node knows every office's address, and a roll call has shown that it `is_current` and has missed no office.
+    pub(in crate::http) fn check_recipient(
+        &self,
+        script: &Script,
+        is_current: bool,
+    ) -> Result<(), HttpError> {
         let Some(address) = Address::of(script) else { return Ok(()) };
         if self.custody.is_vault(self.chain, address) {
             return Err(HttpError::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
+        }
+        if !is_current {
+            return Err(Unready::no_word().into());
         }
         let knows_all = self.custody.office_addresses(self.chain).len() == self.chain.offices().len();
         knows_all.then_some(()).ok_or_else(HttpError::no_address)
     }
 
+    /// Only for a view that follows a roll call.
     pub(in crate::http) fn quote(&self, amount: Sats, script: Option<ScriptBuf>) -> Result<Quote, HttpError> {
         let minimum = script.as_deref().map_or(Some(ENOUGH_FOR_ANY_RECIPIENT), chain::dust_limit);
         let minimum = minimum.ok_or(RequestError::NonStandardRecipient)?;
         if amount < minimum {
             return Err(RequestError::Dust { amount, least: minimum }.into());
         }
-        script.as_deref().map_or(Ok(()), |script| self.check_recipient(script))?;
+        script.as_deref().map_or(Ok(()), |script| self.check_recipient(script, true))?;
         let largest = ScriptBuf::new().to_p2wsh();
         let (counts, fee) = (self.counts(), self.withdrawal_fee(script.as_ref().unwrap_or(&largest)));
         let (ahead, delay) = (counts.recorded.saturating_sub(counts.paid), self.delay(counts));
