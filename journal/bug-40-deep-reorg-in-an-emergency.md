@@ -55,8 +55,36 @@ A second check tried that rule against a polka, with every node honest. Its thre
 - **Fixed: payments stopped if the reorg also undid a handover.** [The baton stays](../docs/signing-policy.md#an-overdue-withdrawal) while a saved withdrawal is overdue. The device that had settled the withdrawal's block
   wanted it to stay, the wiped one wanted to hand it over, and each refused the other's payouts. In an emergency, a withdrawal that is 12 deep now counts too. That delays only a handover to a set whose own deadline has come.
   The test is `payments_resume_although_the_reorg_also_undid_a_handover`.
-- **Open: a polka for a rival holds the devices that have not settled.** The test is `payments_resume_although_a_device_returns_with_a_polka_that_rivals_an_undone_settlement`, and the same history without that device pays on.
+- **Fixed later, [see below](#evidence-of-the-burial): a polka for a rival holds the devices that have not settled.** The test is `payments_resume_although_a_device_returns_with_a_polka_that_rivals_an_undone_settlement`, and the same history without that device pays on.
   We did not put the settlement first. A node cannot tell a payout that was buried and undone from one that was never broadcast, so a coordinator could then draw the producers away from locked devices, with no reorg at all.
   A cure needs evidence of the burial, such as Basalt's stale blocks.
-- **Not tested: two rival settlements.** By reading, nodes that have settled neither agree on the higher one, until Basalt mines a payout. If others have settled the lower one and a deep reorg has undone it, the two groups stay apart.
+- **Fixed with it: two rival settlements.** By reading, nodes that have settled neither agree on the higher one, until Basalt mines a payout. If others have settled the lower one and a deep reorg has undone it, the two groups stay apart.
   That takes a withheld payout for a rival block, which could also be mined to [halt the nodes](../docs/security.md#halts).
+
+## Evidence of the burial
+
+Both cases had one cause. A node that had not seen the burial could only prefer the block, so a polka or another payout could outrank it, and a device that was locked on the rival stayed locked.
+It now makes the block final, as it would have done had it been running, on either of two kinds of evidence.
+
+- **Its own Basalt server's stale blocks.** A settlement names the block that gave it its sixth confirmation. The node walks down from that block and looks for the payout (`crates/cosign/src/books/burials.rs`).
+  That trusts nobody new, and one honest peer is enough. Each peer has one place in the queue of such walks, so liars only delay an honest claim.
+- **The word of four devices,** for a node whose server is new or was down. Each status names the sender's newest final block. Four lying devices could already make two histories final in an emergency, so the
+  assumption is the same. The payout's signatures are still required, so the devices alone can make nothing final.
+
+Neither counts if the mined baton relies on a rival. Two histories are then final, and the nodes that hold the undone one halt, as before.
+
+We did not let a signed payout alone lift a lock. Its signers' pledges end when Basalt buries another spend of that baton, so an old payout does not show that the rival is unsealed.
+
+**What stays open.** A node may have neither kind of evidence. What it sees is then exactly what it would see if up to three devices lied about a payout that was never mined, and Basalt's simulated headers carry next to no work
+by which a peer could prove the burial. Believing them would let three devices make a fork final. `payments_resume_although_neither_stale_blocks_nor_enough_devices_bear_out_the_settlement` shows it, and is marked as expected to fail.
+
+**Cost.** The peer protocol and the store are at version 3, and a status is 40 bytes longer. The payout is now sent every three seconds to each peer that has not settled its block, and not only to those on another branch.
+Liars can make a node read six blocks from its server twice a second, while it has an unsettled block for which a payout was signed.
+
+**Tests.** `payments_resume_although_a_device_returns_with_a_polka_that_rivals_an_undone_settlement` now passes as it stood. These are new in `locks.rs`, and each fails if a peer's settlement is never made final:
+
+- `a_device_that_is_locked_on_the_rival_of_a_settled_block_pays_again`
+- `a_device_whose_server_lacks_the_stale_blocks_settles_on_the_word_of_enough_devices`, which also checks that one device fewer is not believed
+- `a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed`
+
+`only_six_confirmations_of_the_same_payout_on_a_nodes_own_server_show_its_burial`, in `crates/cosign/tests/custody/emergency.rs`, tries five confirmations, other blocks, a payout that was never mined, and a flood of false claims.

@@ -164,10 +164,15 @@ impl Context {
         let settled = settled.filter(|&block| self.may_follow(polka, block) && !self.chain.is_parked(block));
         let update = self.chain.prefer(settled.or(preferred));
         self.report_update(update);
-        // A settled block that is unknown gets downloaded, and one that conflicts raises custody's alarm.
         if let Some(block) = self.custody.settled().filter(|block| block.height > self.chain.sealed().height)
-            && let Ok(update) = self.chain.settle(block)
         {
+            self.settle(block);
+        }
+    }
+
+    /// See [`Chain::settle`]. A block that is unknown gets downloaded, and one that conflicts raises custody's alarm.
+    pub(crate) fn settle(&mut self, block: BlockId) {
+        if let Ok(update) = self.chain.settle(block) {
             self.report_update(update);
         }
     }

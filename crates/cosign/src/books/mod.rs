@@ -3,6 +3,7 @@
 mod ahead;
 pub(crate) mod alarm;
 pub(crate) mod baton;
+pub(crate) mod burials;
 pub(crate) mod coins;
 pub(crate) mod commitment;
 mod dust;

@@ -5,7 +5,8 @@
 
 use bitcoin::{OutPoint, TxOut, Witness};
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::{BlockHash, BlockId, Height, Sats, codec};
+use chain::BURIED_DEPTH;
+use primitives::{BasaltHeight, BlockHash, BlockId, Height, Sats, codec};
 use store::{Store, Table};
 
 use super::coins::Address;
@@ -13,6 +14,8 @@ use super::commitment::Commitment;
 
 /// By the block that each relies on.
 const SETTLEMENTS: Table<BlockId, Settlement> = Table::new("settlements");
+/// By the height of the block that holds them, until that is buried.
+const UNBURIED: Table<u64, Vec<Settlement>> = Table::new("settlements/unburied");
 
 /// No standard transaction has more inputs by the script, or larger outputs, or a larger witness for one input.
 const MAX_INPUTS: usize = 1_024;
@@ -29,6 +32,9 @@ pub struct Settlement {
     pub(crate) outputs: Vec<TxOut>,
     #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read_at_most::<MAX_BYTES, _, _>")]
     pub(crate) witness: Witness,
+    /// The block that gave it its sixth confirmation, or else the one that holds it. No signature covers this.
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    pub(crate) buried_by: bitcoin::BlockHash,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +53,26 @@ impl Settlement {
     /// About how many signatures' worth of work it is to check.
     pub fn cost(&self) -> usize {
         self.witness.len() + self.inputs.len()
+    }
+
+    /// Keeps those that were `mined` in a newly connected block, and saves those that it buries.
+    pub(crate) fn connect(
+        store: &dyn Store,
+        height: BasaltHeight,
+        block: bitcoin::BlockHash,
+        mined: &[Self],
+    ) {
+        let height = u64::from(height.0);
+        if !mined.is_empty() {
+            UNBURIED.put(store, &height, &mined.to_vec());
+        } else if UNBURIED.get(store, &height).is_some() {
+            UNBURIED.remove(store, &height);
+        }
+        let buried = height.saturating_sub((BURIED_DEPTH - 1).into());
+        if let Some(settlements) = UNBURIED.get(store, &buried) {
+            settlements.into_iter().for_each(|it| Self { buried_by: block, ..it }.save(store));
+            UNBURIED.remove(store, &buried);
+        }
     }
 
     pub(crate) fn save(&self, store: &dyn Store) {

@@ -5,6 +5,7 @@ use vault::{SpendPath, Tier};
 
 use super::Custody;
 use crate::books::settlement::Settlement;
+use crate::deposits::announcement::Sender;
 use crate::tx::spend::Spend;
 
 impl Custody {
@@ -19,13 +20,30 @@ impl Custody {
     ///
     /// Funds are lost if any other address counts. Its keys may have been sold, or its reduced quorum may not be one yet.
     pub fn is_signed(&self, settlement: &Settlement) -> bool {
-        let (Some(books), Some(home)) = (self.follower.books(), self.home()) else { return false };
-        let vault = self.vaults.at(settlement.from).filter(|vault| vault.epoch() >= home.epoch());
-        vault.filter(|vault| books.height() >= vault.signers().deadline()).is_some_and(|vault| {
+        self.spend_of(settlement).is_some_and(|spend| {
+            spend.sighashes().first().is_some_and(|it| spend.leaf().is_satisfied_by(&settlement.witness, it))
+        })
+    }
+
+    /// Whether this node's Basalt server has shown that a [signed](Self::is_signed) `settlement` was once buried. If it has not, it is
+    /// asked, so the answer may differ when `from` shows it again.
+    pub fn was_buried(&mut self, from: Sender, settlement: &Settlement) -> bool {
+        let payout = self.spend_of(settlement).map(|spend| spend.txid);
+        payout.is_some_and(|payout| self.burials.check(from, payout, settlement.buried_by))
+    }
+
+    /// Stores a peer's `settlement` whose block is about to be made final here, so that this node can show it in turn.
+    pub fn keep_settlement(&self, settlement: &Settlement) {
+        self.follower.keep(settlement);
+    }
+
+    fn spend_of(&self, settlement: &Settlement) -> Option<Spend> {
+        let (books, home) = (self.follower.books()?, self.home()?);
+        let vault = self.vaults.at(settlement.from).filter(|vault| vault.epoch() >= home.epoch())?;
+        (books.height() >= vault.signers().deadline()).then(|| {
             let coins = Vec::from_iter(settlement.inputs.iter().map(|it| (it.outpoint, it.amount)));
             let spend_path = SpendPath::Script { tier: Tier::Emergency, members: 0 };
-            let spend = Spend::new(vault, spend_path, &coins, settlement.outputs.clone());
-            spend.sighashes().first().is_some_and(|it| spend.leaf().is_satisfied_by(&settlement.witness, it))
+            Spend::new(vault, spend_path, &coins, settlement.outputs.clone())
         })
     }
 }

@@ -1,15 +1,20 @@
 //! Bringing peers onto a block that Basalt settled, after a deep reorg has undone the payout. See [`Settlement`] for why.
+//!
+//! The payout's signatures only make a node build on the block, since it may never have been mined. The node makes the block final too,
+//! whatever polka or other payout it knows of, once its own Basalt server or enough devices bear out the burial.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cosign::Settlement;
+use chain::Relation;
+use cosign::{Sender, Settlement};
 use primitives::{BlockId, Millis, Now};
 use seal::PreferredPolka;
 
 use crate::PeerId;
 use crate::context::Context;
 use crate::timeouts::SETTLEMENT_INTERVAL;
-use crate::wire::Direct;
+use crate::wire::{Direct, Status};
 
 #[derive(Default)]
 pub(crate) struct SettlementRelay {
@@ -25,7 +30,7 @@ impl SettlementRelay {
         self.received.as_ref()?.block()
     }
 
-    /// Sends it to each peer whose tip does not build on its block.
+    /// Sends this node's own to each peer that has not settled its block, and a peer's to those that do not build on it.
     pub(crate) fn step(&mut self, cx: &mut Context, polka: &PreferredPolka, now: Now) {
         if now.steady < self.send_at {
             return;
@@ -34,12 +39,8 @@ impl SettlementRelay {
         let is_followed =
             |block: BlockId| block.height >= cx.chain.sealed().height && cx.may_follow(polka, block);
         self.received.take_if(|it| !it.block().is_some_and(is_followed));
-        let settlement = self.received.clone().or(cx.custody.undone_settlement(&cx.chain).map(Arc::new));
-        let Some((block, settlement)) = settlement.and_then(|it| Some((it.block()?, it))) else { return };
-        let lacking = cx.peers.ids_where(|_, peer| {
-            peer.status.is_some_and(|status| cx.chain.ancestor(status.tip, block.height) != Some(block))
-        });
-        cx.outbox.send(lacking, &Direct::Settlement(settlement));
+        show(cx, self.received.clone(), |status| status.tip);
+        show(cx, cx.custody.undone_settlement(&cx.chain).map(Arc::new), |status| status.sealed);
     }
 
     /// One that does not check out is no proof of a forgery, since this node may have yet to derive its address.
@@ -53,15 +54,45 @@ impl SettlementRelay {
     ) {
         let Some(block) = settlement.block() else { return };
         cx.want(from, block);
+        if block.height <= cx.chain.sealed().height || !cx.chain.knows(block) {
+            return;
+        }
+        cx.peers.charge(from, settlement.cost(), now);
+        if !cx.custody.is_signed(&settlement) {
+            return;
+        }
+        // If Basalt has since paid from a rival, two histories are final, and the nodes that hold the undone one halt.
+        let agrees = |paid| cx.chain.relation(paid, block) == Relation::Compatible;
+        if cx.custody.preferred().is_some_and(agrees)
+            && (is_final_at_an_honest_device(cx, block) || cx.custody.was_buried(Sender(from.0), &settlement))
+        {
+            cx.custody.keep_settlement(&settlement);
+            return cx.settle(block);
+        }
         let is_better = Some(block) > self.block() && cx.may_follow(polka, block);
         if cx.chain.is_parked(block) || (is_better && !cx.chain.on_best_chain(block)) {
-            cx.peers.charge(from, settlement.cost(), now);
-            if cx.custody.is_signed(&settlement) {
-                cx.endorse(block, now);
-                if is_better {
-                    self.received = Some(settlement);
-                }
+            cx.endorse(block, now);
+            if is_better {
+                self.received = Some(settlement);
             }
         }
     }
+}
+
+/// Sends `settlement` to each peer whose status names no descendant of its block as `reached`.
+fn show(cx: &mut Context, settlement: Option<Arc<Settlement>>, reached: fn(Status) -> BlockId) {
+    let Some((block, settlement)) = settlement.and_then(|it| Some((it.block()?, it))) else { return };
+    let lacks_it = |status| cx.chain.ancestor(reached(status), block.height) != Some(block);
+    let lacking = cx.peers.ids_where(|_, peer| peer.status.is_some_and(lacks_it));
+    cx.outbox.send(lacking, &Direct::Settlement(settlement));
+}
+
+/// Whether as many devices say so as every seal shares with every emergency payout. If that many lied, they could already make two
+/// histories final.
+fn is_final_at_an_honest_device(cx: &Context, block: BlockId) -> bool {
+    let has_it = |status: &Status| cx.chain.ancestor(status.sealed, block.height) == Some(block);
+    let devices = cx.peers.values().filter_map(|peer| peer.status.filter(has_it).and(peer.device));
+    let federation = cx.chain.federation();
+    BTreeSet::from_iter(devices).len() + federation.devices().len()
+        >= federation.threshold() + federation.emergency_threshold()
 }

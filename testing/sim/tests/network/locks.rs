@@ -1,6 +1,6 @@
 //! A fork does not freeze the funds, even if it orphans a block that devices have voted for or paid from.
 
-use chain::testing::producer;
+use chain::testing::{device, producer};
 use chain::{Block, Body, Hashrate, Header, Request};
 use primitives::{BlockId, Millis, Sats, SecretKey, Slot};
 use sim::{Cluster, FederationSize, HostId, LinkConditions, Operators, Topology, Trial};
@@ -9,6 +9,7 @@ use store::MemoryStore;
 use crate::{busy_network, chain, run_until, seconds};
 
 const LOCKED: HostId = HostId(0);
+const WIPED: HostId = HostId(1);
 const DYING: HostId = HostId(2);
 const PRODUCER: HostId = HostId(3);
 
@@ -227,7 +228,14 @@ fn the_polka_of_a_dead_device_does_not_keep_the_survivors_from_paying() {
 /// One device is away, with the only polka for a block. The other two pay from a rival fork, and Basalt settles it. A deep reorg then
 /// undoes those payouts, which are under the market from then on, and one of the two loses its disk.
 fn with_a_settlement_undone_that_rivals_a_polka(epoch_blocks: u64) -> Trial {
-    const WIPED: HostId = HostId(1);
+    let mut trial = with_a_settlement_that_rivals_a_polka(epoch_blocks, true);
+    trial.cluster.swap_disk(WIPED, &MemoryStore::default());
+    trial.cluster.start(WIPED);
+    trial
+}
+
+/// The same with no lost disk, and with the reorg only if it `is_undone`.
+fn with_a_settlement_that_rivals_a_polka(epoch_blocks: u64, is_undone: bool) -> Trial {
     let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
     let mut trial = busy_network(Topology {
         federation,
@@ -260,10 +268,10 @@ fn with_a_settlement_undone_that_rivals_a_polka(epoch_blocks: u64) -> Trial {
     assert!(
         chain(cluster, DYING).sealed().height > block.height && !chain(cluster, DYING).on_best_chain(block)
     );
-    cluster.set_market_rate(5);
-    cluster.reorg_basalt(cluster.ledger().height() - fork);
-    cluster.swap_disk(WIPED, &MemoryStore::default());
-    cluster.start(WIPED);
+    if is_undone {
+        cluster.set_market_rate(5);
+        cluster.reorg_basalt(cluster.ledger().height() - fork);
+    }
     trial.operators = Some(Operators::default());
     trial
 }
@@ -282,11 +290,82 @@ fn a_wiped_device_follows_an_undone_settlement_while_the_rival_polka_is_away() {
     assert_that_payments_resume(with_a_settlement_undone_that_rivals_a_polka(10_000));
 }
 
-/// Fork choice puts a polka before a peer's settlement, so the two devices that have not settled stay on the polka's fork.
+/// Only one device has settled, so the other two need their Basalt servers' stale blocks.
 #[test]
-#[should_panic(expected = "payments have stopped")]
 fn payments_resume_although_a_device_returns_with_a_polka_that_rivals_an_undone_settlement() {
     let mut trial = with_a_settlement_undone_that_rivals_a_polka(10_000);
+    trial.cluster.start(LOCKED);
+    assert_that_payments_resume(trial);
+}
+
+/// The device that returns is needed, and is locked on a block that can never be sealed.
+#[test]
+fn a_device_that_is_locked_on_the_rival_of_a_settled_block_pays_again() {
+    for is_undone in [false, true] {
+        let mut trial = with_a_settlement_that_rivals_a_polka(10_000, is_undone);
+        trial.cluster.crash(WIPED);
+        trial.cluster.start(LOCKED);
+        assert_that_payments_resume(trial);
+    }
+}
+
+fn drop_stale_blocks(cluster: &mut Cluster) {
+    cluster.hosts().for_each(|host| cluster.drop_stale_blocks(host));
+}
+
+/// Two of three devices are as many as a seal shares with an emergency payout.
+#[test]
+fn a_device_whose_server_lacks_the_stale_blocks_settles_on_the_word_of_enough_devices() {
+    let mut trial = with_a_settlement_that_rivals_a_polka(10_000, true);
+    let cluster = &mut trial.cluster;
+    // No new payout can settle anything.
+    cluster.refuse_to_sign(WIPED);
+    cluster.refuse_to_sign(DYING);
+    drop_stale_blocks(cluster);
+    cluster.crash(WIPED);
+    cluster.start(LOCKED);
+    cluster.run_for(seconds(15));
+    let settled = chain(cluster, DYING).sealed();
+    assert!(chain(cluster, LOCKED).sealed().height < settled.height, "one device's word was enough");
+
+    cluster.start(WIPED);
+    run_until(cluster, |cluster| chain(cluster, LOCKED).sealed() == settled);
+}
+
+/// A payout for a higher, rival block was signed and never mined. The wiped device is shown it before it can check the true one.
+#[test]
+fn a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed() {
+    let mut trial = with_a_settlement_undone_that_rivals_a_polka(10_000);
+    let cluster = &mut trial.cluster;
+    drop_stale_blocks(cluster);
+    cluster.crash(DYING);
+    let settled = chain(cluster, PRODUCER).sealed();
+    run_until(cluster, |cluster| chain(cluster, WIPED).on_best_chain(settled));
+    cluster.run_for(seconds(5));
+
+    let (honest, ours) = (cluster.replica(PRODUCER).unwrap().custody(), chain(cluster, WIPED));
+    let rival = heavier_branch(cluster, WIPED, ours.header(ours.sealed()).unwrap(), 0);
+    let block = rival[rival.len() - 5].id();
+    let secrets = Vec::from_iter((0..3).map(device).chain((0..20).map(producer)));
+    let buried = honest.undone_settlement(chain(cluster, PRODUCER)).unwrap();
+    let only_signed = cosign::testing::relying_on(&buried, block, honest.home().unwrap(), &secrets);
+    cluster.run_for(seconds(5));
+    show(cluster, WIPED, &rival);
+    cluster.show_settlement(WIPED, only_signed);
+    cluster.run_for(seconds(10));
+    assert!(block.height > settled.height && chain(cluster, WIPED).on_best_chain(block));
+
+    cluster.restore_stale_blocks();
+    cluster.start(DYING);
+    assert_that_payments_resume(trial);
+}
+
+/// The one device that has settled looks the same as a liar with a payout that was never mined.
+#[test]
+#[should_panic(expected = "payments have stopped")]
+fn payments_resume_although_neither_stale_blocks_nor_enough_devices_bear_out_the_settlement() {
+    let mut trial = with_a_settlement_undone_that_rivals_a_polka(10_000);
+    drop_stale_blocks(&mut trial.cluster);
     trial.cluster.start(LOCKED);
     assert_that_payments_resume(trial);
 }

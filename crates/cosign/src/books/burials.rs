@@ -1,0 +1,79 @@
+//! Asking the node's own Basalt server whether a peer's [settlement](super::settlement) was ever buried.
+//!
+//! A payout's signatures do not show that it was mined, so it may be one that was replaced or kept back. But a server keeps the stale
+//! blocks that it once had. If they buried the payout, the node would have settled its block then, had it been running.
+
+use std::collections::VecDeque;
+
+use bitcoin::{Block, BlockHash, Txid};
+use chain::BURIED_DEPTH;
+use primitives::Millis;
+
+use crate::basalt::Request;
+use crate::deposits::announcement::Sender;
+use crate::timeouts;
+use crate::timer::Timer;
+
+/// More than a node has peers.
+const MAX_SEARCHES: usize = 1_024;
+
+/// A walk down from the block that is said to have buried `payout`.
+struct Search {
+    from: Sender,
+    payout: Txid,
+    next: BlockHash,
+    /// How deep `next` is, counting from that block.
+    depth: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Burials {
+    /// One for each peer, so that a liar cannot keep an honest one from its turn. The first is under way.
+    searches: VecDeque<Search>,
+    is_asking: bool,
+    pause: Timer,
+    /// The last payout that was found to have been buried.
+    found: Option<Txid>,
+}
+
+impl Burials {
+    /// Whether `payout` is known to have been buried. If not, the claim that it was buried `by` that block is checked in its turn.
+    pub(crate) fn check(&mut self, from: Sender, payout: Txid, by: BlockHash) -> bool {
+        let is_found = self.found == Some(payout);
+        if !is_found && self.searches.len() < MAX_SEARCHES && self.searches.iter().all(|it| it.from != from) {
+            self.searches.push_back(Search { from, payout, next: by, depth: 1 });
+        }
+        is_found
+    }
+
+    pub(crate) fn is_asking(&self) -> bool {
+        self.is_asking
+    }
+
+    /// The next request, unless one is outstanding.
+    pub(crate) fn ask(&mut self, now: Millis) -> Option<Request> {
+        let search = self.searches.front().filter(|_| !self.is_asking && !self.pause.is_running(now))?;
+        self.is_asking = true;
+        Some(Request::StaleBlock(search.next))
+    }
+
+    /// Takes Basalt's answer. A search that fails is dropped, since an honest peer repeats its claim.
+    pub(crate) fn handle_block(&mut self, block: Option<&Block>, now: Millis) {
+        self.is_asking = false;
+        let Some(search) = self.searches.pop_front() else { return };
+        match block.filter(|block| block.block_hash() == search.next) {
+            Some(block) if search.depth < BURIED_DEPTH => {
+                self.searches.push_front(Search {
+                    next: block.header.prev_blockhash,
+                    depth: search.depth + 1,
+                    ..search
+                });
+            }
+            Some(block) if block.txdata.iter().any(|tx| tx.compute_txid() == search.payout) => {
+                self.found = Some(search.payout);
+                self.searches.retain(|it| it.payout != search.payout);
+            }
+            _ => self.pause.start(now, timeouts::NEXT_BURIAL_AFTER),
+        }
+    }
+}
