@@ -44,3 +44,18 @@ These tests are in `crates/cosign/tests/custody/`. The first three fail without 
 
 The fix held. In `devices_cannot_make_a_short_vault_fetch_a_top_up_again_and_again`, hostile devices keep the sweep back for 30 blocks, while the market moves and six sets take office. They got one payout, which paid nobody.
 It burned 0.023 BTC of a top-up of over 3 BTC, and the vault with the top-up still held all that it owed.
+
+## Does that payout spend what users are owed?
+
+**Not while the top-up's address has an honest layer and its signers.** The payout takes UTXOs from the baton's address, but it is signed only if the vault's addresses together hold more than is owed, and it may take only that excess.
+`fetching_a_top_up_never_leaves_the_vault_with_less_than_it_owes` checks this after every block, for top-ups that leave a reserve of 1 sat to 0.02 BTC, while the devices pay the highest fees and sweep nothing. It fails if the budget
+ignores that reserve. An undone credit also still halts every payout until both layers have accepted the loss.
+
+**With stolen keys it did, and without end.** A vault is often short because an old address was robbed, and then no operator is asked. The thieves gave it a top-up at that same address. They burned each fee output in what
+looked like a sweep, the vault sent another, and in the end they took the top-up back. In the test the vault made 15 such payouts in 32 blocks, and only the daily limit and the size of the top-up bounded the sum.
+
+The books now count, for each address, the payouts that paid nobody and sent it fee outputs. After four, a short vault no longer counts on that address. The test is
+`old_keys_cannot_drain_a_short_vault_with_a_top_up_that_they_take_back`, which failed before.
+
+Four payouts' fees can still be lost with an address whose keys are stolen or gone. The chains do not show that beforehand, so avoiding it means never fetching a top-up, which is this bug.
+The cost of the limit is that operators must pay again if four such payouts have gone by without their top-up being swept. The stored books have one more field.

@@ -9,7 +9,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 - With thresholds of 3 and 2 of 4, a change of device removes the only overlap until its handover is buried ([bug 14](bug-14-quorums-overlap.md)).
 - Members who need over five minutes for one round of signing are not waited for by quick devices ([bug 42](bug-42-slow-signers.md)).
 - No alarm is raised while an overdue withdrawal holds the baton ([bug 38](bug-38-handover-restarts-timelock.md)).
-- A short vault's one payout for a top-up spends money that users are owed ([bug 43](bug-43-overtaken-top-up.md)).
 
 ## Repairs that have had no attack of their own
 

@@ -24,9 +24,10 @@ pub(crate) fn at(genesis: &Genesis, books: &Books, address: Address) -> Vec<(Out
     books.buried_gifts(address, Planner::as_posted(genesis, books).by_script(1).saturating_mul(COST_DIVISOR))
 }
 
-/// What all of them will add to the reserve.
+/// What those that a short vault may count on will add to the reserve.
 pub(crate) fn total(genesis: &Genesis, books: &Books) -> Sats {
-    books.holdings().flat_map(|(address, _)| at(genesis, books, address)).map(|(_, gift)| gift).sum()
+    let counted = books.holdings().filter(|&(address, _)| books.may_fetch_from(address));
+    counted.flat_map(|(address, _)| at(genesis, books, address)).map(|(_, gift)| gift).sum()
 }
 
 /// The coins at `address` in the order in which sweeps take them: the top-ups, and then the others by size.
@@ -49,14 +50,16 @@ pub(crate) fn budget(view: &View) -> Option<FeeBudget> {
     })
 }
 
-/// One fee output for each address that has a top-up and lacks the means to sweep it by the script, until `budget` is used up.
-pub(crate) fn plan(planner: &Planner, mut budget: Sats) -> Vec<Planned> {
+/// One fee output for each address that has a top-up and lacks the means to sweep it by the script, until `budget` is used up. A vault
+/// that `is_short` gives up on an address after a few.
+pub(crate) fn plan(planner: &Planner, mut budget: Sats, is_short: bool) -> Vec<Planned> {
     let mut planned = Vec::new();
     for (address, holding) in unfunded(planner.books, planner.to) {
         let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
         let amount = planner.by_script(1).max(held.saturating_mul(2));
         if held < planner.by_script(1)
             && amount <= budget
+            && (!is_short || planner.books.may_fetch_from(address))
             && let Some(&(_, moves)) = at(planner.genesis, planner.books, address).first()
         {
             budget = budget.saturating_sub(amount);
