@@ -37,3 +37,17 @@ These were only reasoned through, and held. A seal that is kept back makes the w
 header at an old Basalt height for a week, and one that can do so could already bring the deadline forward. Sweeps go on to the address at which the baton is held, so holding it strands nothing.
 
 The oracle now fails a run in which a handover is mined before the old address's deadline although a withdrawal was overdue at the block that it relies on. It cannot judge more, because the chains do not show when a payout was signed.
+
+## The two later cases
+
+Two cases were added to the rule afterwards: a queue that has [not averaged full speed](bug-long-queue-brings-deadline.md#checked-independently), and a withdrawal that is [deep but unsealed in an emergency](bug-40-deep-reorg-in-an-emergency.md#checked-independently).
+Both were checked independently with these tests in `overdue.rs`, and held.
+
+- `no_rhythm_of_paying_and_refusing_holds_a_long_queue_under_full_speed_with_the_emergency_leaf_shut` lets five devices pay in four rhythms and take every handover that signers allow. It fails without the first case.
+- `an_unsealed_withdrawal_holds_the_baton_only_in_an_emergency_and_only_once_it_can_be_paid` tries the block before the deadline, and depth 11. It fails without the second case.
+- `a_stream_of_unsealed_withdrawals_does_not_keep_the_baton_from_the_set_in_office` tries to turn the second case against the new set.
+
+The oracle now judges the average speed too, and handovers that are mined up to a week after the deadline, whether or not the block that they rely on was sealed. Each has a planted test.
+It does not judge later handovers, since it cannot tell what reserve the signers saw.
+
+A node raises the alarm `withdrawal_overdue` while the baton is held. It names the set whose signers must keep running, and their deadline. A test checks the query behind the alarm, and none reads it through the API.

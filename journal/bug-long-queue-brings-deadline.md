@@ -34,4 +34,6 @@ A week-old withdrawal from before the deadline is now also overdue unless the qu
 `nor_does_a_burst_of_payments_before_the_deadline_make_up_for_weeks_of_refusing`, which failed before. Only the signers' rule changed, and no format. Withdrawals from after the deadline are left out, so that the
 new case cannot keep the baton from [winners who are about to lapse](bug-53-winners-that-leave.md).
 
-The cost is that after an honest outage with a long queue, the baton stays until the queue has caught up, which takes about as long as the outage. The oracle's check of handovers does not know this case, and so would not catch a signer that ignored it.
+The cost is that after an honest outage with a long queue, the baton stays until the queue has caught up, which takes about as long as the outage.
+
+That repair was [checked independently](bug-38-handover-restarts-timelock.md#the-two-later-cases) and held, and the oracle now judges it.

@@ -8,7 +8,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 - A new disk does not inherit a pledge that outlasts the seal which ends an emergency, and a hostile pledge may keep a wiped device from voting in one.
 - With thresholds of 3 and 2 of 4, a change of device removes the only overlap until its handover is buried ([bug 14](bug-14-quorums-overlap.md)).
 - Members who need over five minutes for one round of signing are not waited for by quick devices ([bug 42](bug-42-slow-signers.md)).
-- No alarm is raised while an overdue withdrawal holds the baton ([bug 38](bug-38-handover-restarts-timelock.md)).
 
 ## Repairs that have had no attack of their own
 
@@ -16,7 +15,6 @@ Every first fix was checked independently, although for many that check was a re
 
 - The rules by which a new disk rejoins (b1ff065). The number of disks that it waits for was [lowered](bug-02-empty-disks.md#seven-disks-and-not-eight) after the last check of the promises.
 - Passing payments and undone forwards from node to node ([bug 29](bug-29-wiped-node-denies-deposit.md)), and the room for a listed peer's addresses ([bug 57](bug-57-addresses-die-with-a-disk.md)).
-- The last two changes to when a withdrawal is overdue (43f5b3a and bc148e8). The oracle does not judge either case.
 - The charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
 - The roll call's [two bounds on Basalt's height](bug-final-at-one-node-only.md), and the audit's [budget for fees](bug-34-audit-passes-thefts.md#theft-by-a-fee).
 

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use chain::{BURIED_DEPTH, Params};
+use chain::{BURIED_DEPTH, Params, SAVED_DEPTH};
 use cosign::{PayoutTerms, Refusal, Terms};
 use primitives::{BasaltHeight, Epoch, Key, Millis, Seq, VBytes};
 use vault::Tier;
 
-use crate::bench::{Bench, COIN, devices, members};
+use crate::bench::{Bench, COIN, devices, members, open_script};
 
 const DEADLINE: u32 = 10;
 
@@ -132,9 +132,54 @@ fn the_baton_stays_from_the_block_in_which_a_withdrawal_is_overdue() {
     let overdue_from = overdue_from.plus(bench.chain.genesis().params.overdue_blocks());
     bench.mine(overdue_from.0 - 1 - bench.ledger.height());
     assert_eq!(verdicts(&bench), HANDS_OVER);
+    assert_eq!(bench.witness().held_for_overdue(&bench.chain), None);
 
     bench.mine(1);
     assert_eq!(verdicts(&bench), STAYS);
+    assert_eq!(bench.witness().held_for_overdue(&bench.chain), Some(&bench.vault(0)));
+}
+
+/// A new set has taken office, nobody has signed, and a withdrawal from before the first deadline is `depth` deep with no seal.
+fn with_an_unsealed_withdrawal(depth: u64) -> Bench {
+    let mut bench = with_five_that_only_seal();
+    bench.down = devices(0..7).into_iter().chain(devices(8..15)).collect();
+    bench.mine(BURIED_DEPTH + 4);
+    bench.elect();
+    bench.request(open_script(0).to_p2wsh(), 50_000);
+    bench.grow(depth);
+    let deadline = bench.chain.office().signers.deadline();
+    bench.mine(deadline.0 - 1 - bench.ledger.height());
+    bench
+}
+
+#[test]
+fn an_unsealed_withdrawal_holds_the_baton_only_in_an_emergency_and_only_once_it_can_be_paid() {
+    let is_held = |bench: &Bench| bench.witness().held_for_overdue(&bench.chain).is_some();
+    let (mut deep, mut shallow) =
+        (with_an_unsealed_withdrawal(SAVED_DEPTH), with_an_unsealed_withdrawal(SAVED_DEPTH - 1));
+    assert!(!is_held(&deep));
+
+    deep.mine(1);
+    shallow.mine(1);
+    assert!(is_held(&deep) && !is_held(&shallow));
+    assert_eq!(verdicts(&deep)[0], Err(Refusal::Overdue));
+
+    deep.down = devices(10..15);
+    deep.mine_slowly(4);
+    assert_eq!((deep.paid(), deep.witness().home()), (deep.requested.clone(), Some(&deep.vault(1))));
+}
+
+/// Each payout leaves a newer withdrawal at the head of the queue, and none of them is ever sealed.
+#[test]
+fn a_stream_of_unsealed_withdrawals_does_not_keep_the_baton_from_the_set_in_office() {
+    let mut bench = with_an_unsealed_withdrawal(SAVED_DEPTH);
+    bench.mine(BURIED_DEPTH);
+    bench.down = devices(10..15);
+    for _ in 0..4 {
+        bench.record(&[50_000]);
+        bench.mine_slowly(1);
+    }
+    assert_eq!(bench.witness().home(), Some(&bench.vault(1)));
 }
 
 /// Its UTXOs may be at an address whose signers are gone, and the rest of the vault must not be left to the reduced thresholds for ever.
@@ -231,4 +276,36 @@ fn nor_does_a_burst_of_payments_before_the_deadline_make_up_for_weeks_of_refusin
     let (paid, now) = (Seq(bench.paid().len() as u64), BasaltHeight(bench.ledger.height()));
     assert!(bench.chain.is_paid_at_full_speed(paid, now), "the burst paid only {paid:?} by {now:?}");
     assert_eq!(bench.witness().home().unwrap().epoch(), Epoch::ZERO, "{paid:?} were paid by {now:?}");
+}
+
+/// Five devices sign for `paying` blocks in each `period`, and at any time whatever starts a new timelock.
+#[test]
+fn no_rhythm_of_paying_and_refusing_holds_a_long_queue_under_full_speed_with_the_emergency_leaf_shut() {
+    for (paying, period) in [(1, 10), (1, 4), (5, 20), (10, 35)] {
+        let mut bench = with_a_long_queue();
+        let params = bench.chain.genesis().params.clone();
+        for height in 0..2 * LONG_DEADLINE {
+            bench.down = if height % period < period - paying { devices(10..15) } else { BTreeSet::new() };
+            if height % 5 == 0 {
+                bench.elect();
+            }
+            bench.run(Millis(1_200));
+            let (home, paid) = (bench.witness().home().unwrap(), bench.witness().baton().unwrap().paid);
+            if height >= home.signers().deadline().0 {
+                break;
+            }
+            let is_outgoing = home.epoch() < bench.chain.office().epoch();
+            match bench.signed_for(Terms::Payout(bench.payout_terms())).ok().filter(|_| is_outgoing) {
+                Some(handover) => {
+                    let is_fair = height < params.overdue_blocks() || params.is_full_speed(paid.0, height);
+                    assert!(
+                        is_fair,
+                        "{paying} in {period} paid {paid:?}, and got a timelock at height {height}"
+                    );
+                    bench.ledger.mine_privately([handover]);
+                }
+                None => bench.mine(1),
+            }
+        }
+    }
 }

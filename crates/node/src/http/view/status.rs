@@ -210,8 +210,17 @@ impl View<'_> {
         // A node that is catching up passes elections that were dealt with long ago.
         let void = elections::warning(self.chain).filter(|_| self.unready_on_larkspur().is_none());
         let void = void.map(|message| alarm("election_void", message, false));
+        let overdue = self.custody.held_for_overdue(self.chain).filter(|_| self.knows_why_it_is_late());
+        let overdue = overdue.map(|home| {
+            let (epoch, deadline) = (home.epoch(), home.signers().deadline().0);
+            let message = format!(
+                "a withdrawal is overdue, so the baton stays with {epoch}, whose signers must keep running; \
+                 the reduced thresholds apply there from Basalt height {deadline}"
+            );
+            alarm("withdrawal_overdue", message, false)
+        });
         let clock = self.seal_from_the_future().map(|message| alarm("clock_behind", message, false));
-        [conflict, custody, fees, floor, emergency, void, clock].into_iter().flatten().collect()
+        [conflict, custody, fees, floor, emergency, void, clock, overdue].into_iter().flatten().collect()
     }
 
     fn seal_from_the_future(&self) -> Option<String> {
