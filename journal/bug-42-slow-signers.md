@@ -44,9 +44,27 @@ a fifth of the inputs were signed by the script. We did not rerun it at 200×.
 One attack worked. Five devices kept back their answers to many rounds and sent them six hours later, as the deadline came. Each answer completed a late quorum and multiplied the timeouts by four,
 so the honest devices went on waiting for the five and did not turn to the emergency leaf. Answers that were kept for weeks would have bought weeks.
 
-An answer that is over five minutes late no longer counts, so late answers add at most ten minutes to a timeout. The price is that quick devices do not wait for members that need over five minutes for one round.
+An answer that is over five minutes late no longer counts, so late answers add at most ten minutes to a timeout. The price was that quick devices did not wait for very slow members, [which is fixed since](#members-that-need-minutes).
 A device's own slowness still counts in full. The test is `answers_that_were_kept_back_do_not_put_off_the_emergency_leaf`.
 
 By reading, a hostile device that keeps the processors busy stretches the timeouts only so far, because a signer holds at most 32 jobs for each device. We did not run that case.
 
 A second check read the limit of five minutes and found nothing to reproduce. Five devices can still keep the extra time at ten minutes, by answering just within the limit.
+
+## Members that need minutes
+
+**How it showed.** The limit bit much sooner than we had thought. With quick devices, members that took 60 s for each job had paid nothing after ten minutes and 16,000 proposals. The devices asked again until each member had 32 jobs
+of each in hand, so that every answer was over five minutes late, and every new proposal was refused as `Busy`.
+
+**Fix.** Longer timeouts cannot tell slow signers from ones that keep their answers back, so the signers now say which they are. While a signer has a proposal for the script in hand, it tells the coordinator twice a second that it is
+`Working`. The coordinator keeps that proposal open, across Basalt's blocks, for as long as those who have signed or say so are a quorum, and the other signers that are there are not one on any open leaf. It does not ask again meanwhile.
+Requests for nonces may take only half of a signer's room for a coordinator.
+
+Liars gain nothing, because the wait ends as soon as a quorum can do without them, such as when a signer returns or the deadline comes. A first version let the signers of one old address hold up every other address's sweeps and forwards
+in this way. A spend that waits for slow signers now holds up only its own address.
+
+**Cost.** The peer protocol has one more message. Very slow signers sign by the script, and each device that has stepped in adds a few jobs, so a payout can take as long as some dozens of jobs. A signer that seems to be there and never answers counts
+towards the other quorum. If it and the quick signers would make one, the coordinator gives up as before, so members that need minutes *and* a hung or hostile member can still stall payments. We did not run that case.
+
+**Tests.** `quick_devices_wait_for_members_that_need_minutes_for_each_job` and `they_wait_for_their_sweeps_too` give each job five and a half minutes.
+`signers_that_pretend_to_be_signing_hold_up_only_what_they_could_refuse` guards the fix, and `nor_do_they_hold_up_the_forwards_of_another_address` broke its first version.

@@ -7,7 +7,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 - A device that is wiped while its precommit is still on the way may not learn of that precommit ([bug 2](bug-02-empty-disks.md)).
 - A new disk does not inherit a pledge that outlasts the seal which ends an emergency, and a hostile pledge may keep a wiped device from voting in one.
 - With thresholds of 3 and 2 of 4, a change of device removes the only overlap until its handover is buried ([bug 14](bug-14-quorums-overlap.md)).
-- Members who need over five minutes for one round of signing are not waited for by quick devices ([bug 42](bug-42-slow-signers.md)).
 
 ## Repairs that have had no attack of their own
 

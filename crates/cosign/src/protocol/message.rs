@@ -52,6 +52,12 @@ pub enum Message {
     },
     /// From one device to the others.
     Report(Report),
+    /// From a signer that is slow, again and again: it has approved a proposal for the script, and is still signing it.
+    Working {
+        /// The proposal's transaction.
+        #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+        txid: Txid,
+    },
 }
 
 /// What a device is doing, and what its own Basalt node shows.
