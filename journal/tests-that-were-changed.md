@@ -17,12 +17,12 @@ that no bug's file covers.
 | The golden store's handover, which is now time-locked | As strict. It adds the row of the table `settlements`. Every table that still exists has as many samples as before. |
 | The replica's harness, whose store now has a begun record | As strict. Its devices stand for ones that have kept their disks, as they did before a new disk could be told apart. New disks are tested in the simulation's `lost_disks.rs`. |
 | `every_boundary` in `testing/promises` | Stricter than the version before it, by reading. It excuses a skipped set only from a recorded fault that takes a quorum or Basalt away, and two planted faults show that it can fail. The slack that remains is what [its entry](promise-check.md#the-tighter-check-of-promise-7) says. It also does not judge the run's last epoch, whose handover may still be on the way. |
-| `a_void_election_renews_the_committee`, once `a_run_does_not_wait_for_a_void_election`, and `a_miner_that_wins_while_the_pools_are_silenced_is_not_seated` | As strict, and luck no longer decides them. Both needed the lottery to make an election slow. They now rest every rig until it is too late for a valid one. The accomplice's majority is 68 of 80 blocks by construction. |
+| `a_void_election_renews_the_committee`, once `a_run_does_not_wait_for_a_void_election`, and `a_miner_that_wins_while_the_pools_are_silenced_is_not_seated` | As strict, and luck no longer decides them. Both needed the lottery to make an election slow. They now rest every rig until it is too late for a valid one. The accomplice mines at least 68 of the 80 blocks by construction. |
 
 ## Tests that luck could fail
 
 - **`staged_reorgs_add_about_one_block_each_to_an_election`** ran four pools in real time. On a busy machine a branch lost its race with the next block or seal and was tried again, and the pools orphaned each other. Both added to the count.
-  It now has one rig, which rests during each reorg. The nine reorgs and the limit of 130 blocks are the same, and each reorg must now succeed.
+  It now has one rig, which rests during each reorg. The nine reorgs and the limit of 130 blocks are the same, and each reorg must now succeed. With fresh tickets in the branches it counts 172 blocks, and fails.
 - **`close_with_every_coin_at`** demanded every coin at one epoch's address, while the rigs ran on. If the run took longer than the next epoch, the vault rightly moved again. It now allows the addresses of later elections that have really closed.
   If none has, it asserts what it did.
-- **`crowd_out` in `locks.rs`** passed even if no block was held, because four twins never evict a block that was deep. It now also asks the chain whether it holds the block.
+- **`crowd_out` in `locks.rs`** passed even if no block was held, because four twins never evict a block that was deep. It now also asks the chain whether it holds the block, and both of its tests fail if the replica holds nothing.
