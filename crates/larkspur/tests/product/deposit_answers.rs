@@ -338,3 +338,35 @@ async fn a_payment_to_an_address_that_is_still_good_is_forwarded_after_its_node_
     until("it is credited", async || (saved_balance(&node, account).await > before).then_some(())).await;
     reaches(&node, txid, DepositState::Saved).await;
 }
+
+#[tokio::test]
+async fn a_payment_to_an_address_whose_set_the_baton_skips_after_a_reorg_is_forwarded() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let reads_the_tip = async || {
+        let tip = basalt.rpc("getblockcount", json!([])).await.unwrap();
+        network.until("device-1", "it has read Basalt", |it| it.basalt_height == Some(tip)).await;
+    };
+    reads_the_tip().await;
+    let baton = answer(async || node.vault().await).await.unwrap().baton;
+    let handed_to = async || {
+        let asked = json!([[{"txid": baton.txid, "vout": baton.vout}]]);
+        let spends: Value = basalt.rpc("gettxspendingprevout", asked).await.unwrap();
+        let hex: String =
+            basalt.rpc("getrawtransaction", json!([spends[0].get("spendingtxid")?])).await.ok()?;
+        Some(deserialize_hex::<bitcoin::Transaction>(&hex).unwrap().output.remove(0).script_pubkey)
+    };
+    until("a handover is pending", async || handed_to().await).await;
+    basalt.mine(1).await.unwrap();
+    reads_the_tip().await;
+    let to = address(&node, account, None).await;
+    let key = bitcoin::XOnlyPublicKey::from_slice(&to.internal_key.0).unwrap();
+    let skipped = bitcoin::ScriptBuf::new_p2tr(&primitives::SECP, key, Some(to.merkle_root));
+
+    basalt.reorg(1).await.unwrap();
+    until("the baton goes to a later set", async || handed_to().await.filter(|it| *it != skipped)).await;
+    let txid = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.resume().await.unwrap();
+
+    assert_eq!(reaches(&node, txid, DepositState::Saved).await.epoch, Some(to.epoch));
+}
