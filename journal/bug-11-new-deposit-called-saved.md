@@ -25,3 +25,5 @@ It waits until the node has read the deposit, and accepts no refusal but the one
 ## Checked independently
 
 Every route and the stream get their deposits through the one guarded function, and both `saved` and `credited` compare numbers only in a log that Basalt bears out. This was checked by reading, and the test was run again.
+
+A second check made the test demand that refusal, and saw it fail with the fix disabled.

@@ -43,6 +43,7 @@ The peer protocol and the store are at version 3. Every payment crosses each con
 
 `a_node_with_an_empty_disk_knows_a_payment_that_was_stolen` there was expected to fail. It asserts what it did and more, and a peer now takes part. The tests after it cover old sets, forwarding, reorgs, ten lies and the forged reclaim.
 `payments_that_lie_at_their_address_outlast_the_loss_of_every_disk_in_turn` runs in the simulation, and the test of [bug 33](bug-33-theft-shown-as-reclaim.md) now ends by asking a real node with an empty disk.
+We saw these tests fail with the checking of peers' payments, the check of the vault, the wait for peers or the demand for Taproot disabled, one at a time.
 
 ## Checked independently
 

@@ -30,3 +30,5 @@ In `crates/larkspur/tests/product/deposit_answers.rs`, the three tests with `a_t
 ## Checked independently
 
 Reading the paging, the stream's rounds and the wallet found no way to skip or hide an entry, and the tests were run again. The changed answer broke the rule for `/v1`, which the formats page and the changelog now say.
+
+A second check saw the two added tests fail, one with no next page and the other with a wallet that reports success.

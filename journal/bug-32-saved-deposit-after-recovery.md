@@ -29,6 +29,7 @@ The store has three more tables, which stay empty unless a deep reorg undoes a c
 The two tests that begin with `a_saved_deposit_` in `crates/larkspur/tests/product/deposit_answers.rs` failed before the fix. `crates/cosign/tests/custody/deposit_answers.rs` covers forwards, and
 `a_node_with_an_empty_disk_knows_a_saved_payment_whose_forward_a_deep_reorg_has_undone` there failed before stale blocks were read.
 `a_node_whose_basalt_server_lacks_an_undone_forward_gets_it_from_a_peer` there, and `a_node_that_has_lost_its_disk_and_its_servers_stale_blocks_gets_an_undone_deposit_from_its_peers` in the simulation, cover the peers.
+Both fail if a node ignores what its peers send.
 
 ## Checked independently
 

@@ -25,3 +25,5 @@ A node fetches one whole block for each block that has such an input.
 ## Checked independently
 
 Reading the code found no way to have a theft called a reclaim, or the reverse. The rule was then rewritten for bug 29, and the test's thieves now copy a reclaim's lock time, so that only the witness tells them apart.
+
+A second check saw the test of the witness fail when every spend counts as a reclaim.

@@ -39,3 +39,6 @@ The simulation still expected forwards only from sets that had held the baton, s
 takes a skipped set's connector through the oracle's audit.
 
 The lab's depositors had the old rule too (`basalt_scan.rs`). They neither announced nor waited for a payment to a skipped set, and would have waited in vain for one to a set whose connector a skipped set's had displaced. They now follow the new rule, with a unit test for each case.
+
+A second check staged the first case on real processes. `a_payment_to_an_address_whose_set_the_baton_skips_after_a_reorg_is_forwarded` in `crates/larkspur/tests/product/deposit_answers.rs` passes, and it and the
+simulation's test fail if no connector is asked for. The test of the limit fails without the limit.

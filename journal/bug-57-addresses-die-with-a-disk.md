@@ -40,6 +40,7 @@ A deposit address takes a round trip and a sync at a peer. Each node may store 1
 `a_payment_to_an_address_that_is_still_good_is_forwarded_after_its_node_has_moved_to_a_new_machine` in `crates/larkspur/tests/product/deposit_answers.rs` failed before the fix.
 `an_address_outlasts_the_loss_of_every_disk_in_turn` runs in the simulation, and `a_peer_cannot_make_a_node_watch_an_address_under_the_wrong_account` in `cosign`.
 `two_nodes_that_list_each_other_keep_their_addresses_although_a_stranger_has_filled_every_list_of_copies` runs in the simulation, and `a_node_copies_an_address_although_a_stranger_has_sent_it_500_000` shows what stays open.
+Each of the others fails with its rule disabled.
 Tests that needed a payment that no node knows now derive its address themselves.
 
 ## Checked independently

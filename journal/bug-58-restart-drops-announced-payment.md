@@ -23,3 +23,5 @@ A payment that a reorg has removed for good takes room on the list for up to 864
 ## Checked independently
 
 It held, by reading and by running its tests again. Payments that are off the best chain count against the same bound as the others, and are not announced.
+
+A second check saw the test of the reorg fail when a payment is not recognized by its txid.

@@ -24,3 +24,5 @@ The API has one more optional parameter. Some node that has the chain must still
 ## Checked independently
 
 The code was read, and no fault was found. A node that is behind or lies can only hide addresses, since the wallet derives each one and asks Basalt for the payment.
+
+A second check saw the test fail when the node ignores `even_if_behind`.
