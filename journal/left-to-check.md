@@ -19,5 +19,6 @@ Every first fix was checked independently, although for many that check was a re
 
 ## Tests
 
+- `a_device_with_a_new_disk_takes_on_the_lock_of_the_others` could kill a device that had already decided, and then found no lock to take on. It now waits for an undecided one, and asserts the same. Nobody else has checked that change.
 - The fuzz targets `transport` and `gossip` have had [blind mutation](fuzzing.md), but no run under libFuzzer.
 - The replacements for the [tests that luck could fail](tests-that-were-changed.md#tests-that-luck-could-fail) have not been checked independently.

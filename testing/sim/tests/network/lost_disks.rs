@@ -433,7 +433,10 @@ fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
     let federation = FederationSize { devices: 3, threshold: 3, emergency_threshold: 2 };
     let mut trial = quiet_network(Topology { federation, ..Topology::default() });
     let (cluster, [intact, wiped, dead]) = (&mut trial.cluster, [0, 1, 2].map(HostId));
-    run_until(cluster, |cluster| lock(cluster, intact).is_some() && lock(cluster, dead).is_none());
+    // A device that has already decided has no lock either, and its seal would then release the others'.
+    let is_undecided =
+        |it: &Cluster| chain(it, dead).last_seal_number() <= chain(it, intact).last_seal_number();
+    run_until(cluster, |it| lock(it, intact).is_some() && lock(it, dead).is_none() && is_undecided(it));
     cluster.crash(dead);
     cluster.swap_disk(wiped, &MemoryStore::default());
     cluster.start(wiped);
