@@ -1,7 +1,5 @@
 # Bug 46: eleven hostile devices can give honest nodes different sets in office
 
-This bug is open. The design below has not been built, and has been attacked only on paper.
-
 ## How it showed
 
 Two nodes held the same blocks, with no fork, and were each shown every seal in the end. Every attestation was one that an honest member makes. The nodes still disagreed for good on who had taken office, in three ways.
@@ -10,55 +8,57 @@ Two nodes held the same blocks, with no fork, and were each shown every seal in 
 2. They seated the second election both after the first and in its place.
 3. They gave an earlier seal a number so high that the change of office looked stale.
 
-A node that holds the losing seal accepts no later one, and stays behind until its store is wiped. It takes eleven devices, and it moves no money, since Basalt follows one baton.
+A node that held the losing seal accepted no later one, and stayed behind until its store was wiped. It took eleven devices, and it moved no money, since Basalt follows one baton.
 
 ## Cause
 
-A member attests a block. The office and the seal's number are in the statement that only the devices sign, and a node keeps the first good seal that it sees.
+A member attests a block. The office and the seal's number are in the statement that only the devices sign, and a node kept the first good seal that it saw.
 
 Naming the office in the attestation would not help. A member that attests both staying and seating allows both seals. One that attests only seating stops all seals if the winners never attest, and only the
 devices know whether they did. Two majorities of different committees may also have nothing but hostile weight in common.
 
-## A design
+## Fix
 
-The office must follow from the blocks alone.
+We do not prevent rival seals. We make nodes converge on them. The blocks already say who won each election, and the only open question is whether that set has been seated. The answer can now only change from no to yes.
 
-1. A block may record a *seating*. That is a set of attestations of one of its ancestors, by the newest set that was elected there and by the set that was last recorded.
-2. A seal needs the attestations of the set that was last recorded at its block. A node's offices are those that are recorded up to its last seal.
-3. A seal of a higher block is never stale, whatever its number.
+- **A seating never goes stale.** A node accepts the first seating that it sees of each election, whatever its number and however old its block. The set in office is the newest that has one. Honest devices vote by the same rules as before.
+- **Seals are ordered by office, and then by number.** A late seating can therefore take the numbers back. A device's record of its votes names the office, so it starts afresh, and nothing that it signed before can be sealed after.
+- **A set that has left office makes no block final.** Its keys may have been sold, so its seating counts only on a block that is final here already. If that seating moves the office, its devices may also differ from the present ones in one seat at most.
+- **Basalt frees a node whose office the others went round.** That office attests nothing more, so no seal can make the next seating's block final there. The node settles that block once the buried baton relies on it.
+- **Peers exchange seatings.** A status sums up its sender's offices, and a request for blocks lists the epochs that its sender has not seen seated. A peer holds back a seating that later seals go round until the asker has passed it, and the audit replays them in that order too.
+- **The books leave out a set that the baton passed over.** They list addresses by place, and a seating that arrives after the handover would shift every later place. Custody finds that set by a binary search over derived addresses.
+  A node that lacks a set which Basalt has named still halts, but the alarm now ends when the seating comes.
 
-Nodes with one sealed history then have one list of offices, and any later seal brings a node forward. Members still remember nothing, so none can lock itself out.
+Most of these came from attacking the first rule on paper. Without the last, one late seating would have halted every node for good, and a wipe would not have helped, since any peer would bring it back.
 
-## What is doubtful in it
-
-- **The devices drop out of a seating.** Rule 1 asks only for members, and rule 2 has the new set attest the seal that makes its own seating final. A past committee, whose keys may have been sold, could record a seating
-  on a private fork from its own time. That is harmless only if a node checks each seating on the way from its own last seal, and never takes a seal's word for the set.
-- **One attestation could seat two committees.** The sitting members attest an ancestor, which fixes the winners only if that ancestor is at or above the election's last block. Honest members attest both sides of a fork in turn,
-  so two forks can each record a seating, and each new committee can then seal its own fork without the sitting one. The conflict alarm asks for the attestations of the set in office, and would not go off.
-- **Which devices commit is not said.** Today the outgoing devices commit the seal that retires one of them. If the recorded set's devices commit, a new device votes before any seal has made it one, and the
-  overlap of quorums and pledges has to be argued again.
-- **Producers gain a veto.** A majority of the hashrate can leave seatings out, which today only signers can do, and so bring on the deadline.
-- **A set can be recorded and then vanish** before any seal. Every later block of that chain then needs its attestations, while the baton is still with the old set, and nothing can be sealed until the new set's deadline.
-- **Tendermint's heights are the seal numbers.** If numbers no longer order seals, devices that hold twins must still agree on the next height, and keep their locks across it.
-- **The emergency threshold must apply to seatings too,** and it reads a header's Basalt height, which a parked block can only claim.
+We first designed something else, in which blocks record the seatings. It was checked independently on paper, and not built. It let members and producers seat a set with no device's consent, gave producers a veto, let one attestation
+seat two committees on two forks, and needed a new consensus format.
 
 ## Cost
 
-It is a new consensus format, the model must be extended, and a change of office would take twelve more blocks. We judged that a fault in it, which could stop every seal, would be worse than a bug that needs eleven hostile devices, who can stop every seal anyway.
+The peer protocol and the store change, and the chain's format does not. A status is 40 bytes longer. With honest devices no seal is accepted or refused that was not before.
+
+Eleven hostile devices gain one thing. They could already keep a seating back and choose among the valid elections later, but had to stop seals meanwhile. Now seals can go on, until they seat a newer set.
+After a seating that the baton has passed, each node derives up to nine addresses for a year of history, and signs nothing meanwhile.
+
+## What is left
+
+- Within one office, numbers still order the seals. A node that is shown a seal with a high number refuses lower ones until the next change of office, and answers no client meanwhile. It names the right sets.
+  If the devices do that to five of their own or to half the weight, seals stop, which those devices can bring about anyway.
+- A block that the outgoing set sealed above a late seating stays final at the nodes that have it. A wiped node may hold it as final only from the next seal on.
+- A hostile peer can give a wiped node a seating that the others went round. That node then holds the later blocks unsealed until it reaches the one that the buried baton relies on.
+- A payment to the address of a set that is then passed over never reaches the vault, as was so before. A node gives out an address for deposits only once the baton is mined there, so that takes a sender who derives the address itself, or a reorg and signers who hide a seating that they knew.
+  The simulation's users do pay any set that was in office, and showed that every node would now list such an address. The list of committees leaves it out, and in that test the users do not pay it.
+- The model has one change of office and too few liars for rival seals, so it is unchanged. The simulation's random faults make none either. Only the tests below do.
 
 ## Tests
 
-The three tests of `crates/chain/tests/chain/twin_seals.rs`, and the simulation's `a_member_that_was_shown_a_seal_without_the_change_of_office_catches_up`, are marked as expected to fail.
+The first three tests of `crates/chain/tests/chain/twin_seals.rs`, and the simulation's `a_member_that_was_shown_a_seal_without_the_change_of_office_catches_up`, were expected failures and now pass as they stood.
 
-## Checked independently
+- The rest of `twin_seals.rs` shows five rival seals in all 120 orders, with a restart and a wiped node. It also tries a past committee on a private fork, and retired devices.
+- `stranded.rs` releases a seating whose number is long past to a whole network, and restarts its devices. It also shows one member a seating that the others go round. In both, every withdrawal is paid and the audit passes against a wiped node.
+- `forgetting.rs` has `a_seating_that_comes_after_the_baton_has_passed_it_changes_no_address_and_frees_no_keys`, and the audit has `rival_changes_of_office_accuse_nobody_although_the_node_withholds_the_one_that_basalt_followed`.
 
-The design was attacked on paper only. It should not be built as it stands, for these reasons beside those above.
+We turned off in turn the acceptance of late seatings, the devices' fresh start, the summary in a status, the settling by Basalt and the search for a set that was passed over. A test of `stranded.rs` failed each time.
 
-- **Rule 1 drops the devices' own check on a seating.** Today a set takes office only in a seal that 11 devices commit, and they may seal without it. Under rules 1 and 2 the members and producers alone decide whose attestations every later seal needs.
-  A majority that records a seating and attests nothing else stops seals until the *new* set's deadline, and can record another before that comes. A third of the weight could then never resume seals, and the
-  network would stay in its emergency for ever. The threshold would have to fall at the deadline of the last *sealed* seating.
-- **Rule 3 lets the numbers run out or fall.** An attestation counts only for seal numbers above the last that its member knew. After one seal with the highest number allowed, members who saw it attest for no lower number, and nodes that did not
-  see it go on from a lower one. Attestations would have to name a sealed height instead.
-- **Renewals have the sitting members.** Their routine attestations then meet both halves of rule 1, so any producer can record that seating, also on a fork that the devices never seal. Nothing is gained in weight, but the deadline moves with no device's consent.
-- **The books count offices by place.** A handover lists every skipped office, and nodes match that list against their own. Offices that are recorded and not yet sealed must never be in it, also when an emergency payout settles their block without a seal.
-  Rule 2 does not say whether a settled block seats anyone.
+`a_member_that_the_devices_keep_in_an_old_epoch_falls_silent_once_the_baton_has_left` relied on the bug, since its member had honest peers and stayed behind. That member now reaches only the attacker's nodes, and the test asserts what it did before.

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use chain::{Added, Block, BlockError, Chain, Genesis, OpenError, Relation, Seal, SealError, Update};
+use chain::{Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Relation, Seal, SealError, Update};
 use cosign::Custody;
 use primitives::{BlockId, Key, Now, SecretKey};
 use seal::PreferredPolka;
@@ -117,11 +117,15 @@ impl Context {
     /// Adds a seal to the chain. It is not passed on, unless it conflicts with one of ours.
     pub(crate) fn add_seal(&mut self, seal: Seal) -> Result<(), SealError> {
         let knew_of_conflict = self.chain.conflict().is_some();
-        let office = self.chain.office().epoch();
-        let outcome = self.chain.add_seal(seal).map(|update| self.report_update(update));
+        let offices = self.chain.office_summary();
+        let mut outcome = self.chain.add_seal(seal.clone());
+        if outcome == Err(NotYet::NotFinal(seal.block()).into()) && self.settle_if_paid_from(seal.block()) {
+            outcome = self.chain.add_seal(seal);
+        }
+        let outcome = outcome.map(|update| self.report_update(update));
         // If a power cut took this seal from everyone who had signed the handover, and too few devices came back to
         // decide it again, nobody would know the baton's address, and even the emergency path would be closed.
-        if self.chain.office().epoch() != office {
+        if self.chain.office_summary() != offices {
             self.outbox.hold_for_sync();
             self.assign_seats();
         }
@@ -133,6 +137,14 @@ impl Context {
             }
         }
         outcome
+    }
+
+    /// Makes `block` final if the buried baton relies on it, and says whether it did.
+    ///
+    /// If the others went round the set that is in office here, that set attests nothing more, and only Basalt can vouch for their blocks.
+    fn settle_if_paid_from(&mut self, block: BlockId) -> bool {
+        let paid_from = self.custody.paid_from().and_then(|top| self.chain.ancestor(top, block.height));
+        paid_from == Some(block) && self.chain.settle(block).map(|update| self.report_update(update)).is_ok()
     }
 
     /// Sends the newest seal to those of `peers` that may lack it.

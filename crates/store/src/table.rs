@@ -3,7 +3,9 @@
 use std::marker::PhantomData;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::{BlockHash, BlockId, GenesisHash, Height, RequestId, SealNumber, Seq, Slot, StatementId};
+use primitives::{
+    BlockHash, BlockId, Epoch, GenesisHash, Height, RequestId, SealNumber, Seq, Slot, StatementId,
+};
 
 use crate::{Store, StoreError};
 
@@ -23,6 +25,12 @@ impl TableKey for () {
 impl TableKey for u64 {
     fn to_key_bytes(&self) -> Vec<u8> {
         self.to_be_bytes().to_vec()
+    }
+}
+
+impl TableKey for Epoch {
+    fn to_key_bytes(&self) -> Vec<u8> {
+        self.0.to_be_bytes().to_vec()
     }
 }
 

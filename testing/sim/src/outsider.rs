@@ -3,7 +3,7 @@
 use audit::{Finding, Replay, Report, VaultHistory};
 use chain::Seal;
 use cosign::basalt::BasaltBlock;
-use primitives::{Height, Millis, SealNumber};
+use primitives::{Height, Millis};
 
 use crate::{Cluster, HostId};
 
@@ -19,11 +19,10 @@ impl Cluster {
             Ok(history) => history,
             Err(finding) => return Some(Err(finding)),
         };
-        let numbers = chain.offices().iter().map(|office| office.seal).chain([chain.last_seal_number()]);
-        let mut numbers = Vec::from_iter(numbers.filter(|&number| number > SealNumber::ZERO));
-        numbers.dedup();
-        numbers.truncate(numbers.len().saturating_sub(withheld));
-        let seals = Vec::from_iter(numbers.into_iter().filter_map(|number| chain.seal(number)));
+        let mut wanted = chain.seals_for_audit();
+        wanted.truncate(wanted.len().saturating_sub(withheld));
+        let seals =
+            Vec::from_iter(wanted.into_iter().filter_map(|(office, number)| chain.seal_of(office, number)));
 
         let end = seals.iter().map(Seal::block).fold(history.relies_on(), Ord::max).height;
         let blocks: Vec<_> =

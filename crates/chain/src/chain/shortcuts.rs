@@ -15,7 +15,7 @@ impl Chain {
     /// [`add_seal`](Self::add_seal) for a valid seal in which nobody takes office.
     pub fn add_seal_unchecked(&mut self, seal: Seal) {
         let block = seal.block();
-        self.seals.append(&*self.store, seal, None);
+        self.seals.insert(&*self.store, seal, None);
         self.finalize(block);
     }
 }

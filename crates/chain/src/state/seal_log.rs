@@ -1,32 +1,40 @@
 //! The seals that a node has accepted, and the signer sets that took office in them. All are kept for ever.
+//!
+//! Seals are ordered by the epoch in office after them, and only then by number. With honest devices the numbers alone give that order.
 
 use std::collections::BTreeSet;
 
-use primitives::{Height, SealNumber};
+use primitives::{Epoch, Height, SealNumber};
 use store::{Store, Table};
 use vault::SignerSet;
 
-use crate::types::{Conflict, Office, Seal, Statement};
+use crate::types::{Conflict, Office, OfficeSummary, Seal, SealsHeld, Statement};
 
-const SEALS: Table<SealNumber, Seal> = Table::new("chain/seals");
-const SEAL_AT_HEIGHT: Table<Height, SealNumber> = Table::new("chain/seal-at-height");
-const OFFICES: Table<SealNumber, Office> = Table::new("chain/offices");
+/// The epoch in office after a seal, and its number.
+pub(crate) type SealKey = (Epoch, SealNumber);
+
+const SEALS: Table<SealKey, Seal> = Table::new("chain/seals");
+const SEAL_AT_HEIGHT: Table<Height, SealKey> = Table::new("chain/seal-at-height");
+const OFFICES: Table<Epoch, Office> = Table::new("chain/offices");
 const CONFLICT: Table<(), Conflict> = Table::new("chain/conflict");
 
 /// The part of the log that is in memory. Older seals are read from the store.
 pub(crate) struct SealLog {
     last: Option<Seal>,
-    /// Oldest first, beginning with the set of genesis.
+    /// By ascending epoch, beginning with the set of genesis.
     offices: Vec<Office>,
+    summary: OfficeSummary,
     conflict: Option<Conflict>,
 }
 
 impl SealLog {
     pub(crate) fn load(store: &dyn Store, first_office: Office) -> Self {
-        let later_offices = OFFICES.scan(store, &SealNumber::ZERO, usize::MAX);
+        let later_offices = OFFICES.scan(store, &Epoch::ZERO, usize::MAX);
+        let offices = Vec::from_iter(std::iter::once(first_office).chain(later_offices));
         Self {
-            last: SEALS.floor(store, &SealNumber::MAX),
-            offices: std::iter::once(first_office).chain(later_offices).collect(),
+            last: SEALS.floor(store, &(Epoch(u32::MAX), SealNumber::MAX)),
+            summary: OfficeSummary::of(offices.iter().map(Office::epoch)),
+            offices,
             conflict: CONFLICT.get(store, &()),
         }
     }
@@ -43,35 +51,61 @@ impl SealLog {
         &self.offices
     }
 
+    pub(crate) fn office_of(&self, epoch: Epoch) -> Option<&Office> {
+        self.offices.get(self.offices.binary_search_by_key(&epoch, Office::epoch).ok()?)
+    }
+
+    pub(crate) fn summary(&self) -> OfficeSummary {
+        self.summary
+    }
+
     pub(crate) fn conflict(&self) -> Option<&Conflict> {
         self.conflict.as_ref()
     }
 
-    pub(crate) fn get(store: &dyn Store, number: SealNumber) -> Option<Seal> {
-        SEALS.get(store, &number)
+    pub(crate) fn get(store: &dyn Store, key: SealKey) -> Option<Seal> {
+        SEALS.get(store, &key)
     }
 
-    /// Among the seals of blocks up to `height`, the numbers of the newest and of those in which the office changed.
-    pub(crate) fn needed_up_to(&self, store: &dyn Store, height: Height) -> BTreeSet<SealNumber> {
+    /// Among the seals of blocks up to `height`, those that a peer lacks: the changes of office, and the newest.
+    ///
+    /// A set that a later seal went round is held back until the peer has passed it. The peer would otherwise have it in office, and
+    /// refuse that later seal for lack of its attestations.
+    pub(crate) fn needed(&self, store: &dyn Store, held: &SealsHeld, height: Height) -> BTreeSet<SealKey> {
+        let before = |office: &&Office| self.office_of(office.succeeds?);
+        let line = BTreeSet::from_iter(std::iter::successors(Some(self.office()), before).map(Office::epoch));
+        let is_next = |&key: &SealKey| key > (held.office, held.number) && line.contains(&key.0);
+        let skipped = BTreeSet::from_iter(&held.skipped);
+
         let changes = self.offices.iter().filter(|office| office.block.height <= height);
-        changes.map(|office| office.seal).chain(SEAL_AT_HEIGHT.floor(store, &height)).collect()
+        let changes = changes.map(|office| (office.epoch(), office.seal));
+        let last = self.last().filter(|seal| seal.block().height <= height).map(key_of);
+        let newest = SEAL_AT_HEIGHT.floor(store, &height).into_iter().chain(last);
+        changes.filter(|key| is_next(key) || skipped.contains(&key.0)).chain(newest.filter(is_next)).collect()
     }
 
     /// Records a valid seal. `incoming` is the set that takes office in it, if one does.
-    pub(crate) fn append(&mut self, store: &dyn Store, seal: Seal, incoming: Option<SignerSet>) {
-        let Statement { number, block, basalt_height, .. } = seal.statement;
+    pub(crate) fn insert(&mut self, store: &dyn Store, seal: Seal, incoming: Option<SignerSet>) {
+        let Statement { number, block, basalt_height, sitting, office: epoch, .. } = seal.statement;
         if let Some(signers) = incoming {
-            let office = Office { signers, basalt_height, seal: number, block };
-            OFFICES.put(store, &number, &office);
-            self.offices.push(office);
+            let office = Office { signers, basalt_height, seal: number, block, succeeds: Some(sitting) };
+            OFFICES.put(store, &epoch, &office);
+            self.offices.insert(self.offices.partition_point(|it| it.epoch() < epoch), office);
+            self.summary = OfficeSummary::of(self.offices.iter().map(Office::epoch));
         }
-        SEALS.put(store, &number, &seal);
-        SEAL_AT_HEIGHT.put(store, &block.height, &number);
-        self.last = Some(seal);
+        SEALS.put(store, &key_of(&seal), &seal);
+        if epoch == self.office().epoch() {
+            SEAL_AT_HEIGHT.put(store, &block.height, &key_of(&seal));
+            self.last = Some(seal);
+        }
     }
 
     pub(crate) fn record_conflict(&mut self, store: &dyn Store, conflict: Conflict) {
         CONFLICT.put(store, &(), &conflict);
         self.conflict = Some(conflict);
     }
+}
+
+fn key_of(seal: &Seal) -> SealKey {
+    (seal.statement.office, seal.number())
 }

@@ -30,7 +30,10 @@ pub use reference::{BadReference, Reference};
 pub use request::{Action, CheckedRequest, Replaced, Request, Withdrawal, dust_limit};
 pub use request_error::RequestError;
 pub use rig::{Hashrate, Rig, RigId, Ticket};
-pub use seal::{Attestation, Conflict, MAX_ATTESTATIONS, Office, Seal, Statement, precommit_digest};
+pub use seal::{
+    Attestation, Conflict, MAX_ATTESTATIONS, MAX_SKIPPED, Office, OfficeSummary, Seal, SealsHeld, Statement,
+    precommit_digest,
+};
 pub use seal_error::{Never, NotYet, SealError};
 pub use tariff::Tariff;
 pub use turnout::Turnout;

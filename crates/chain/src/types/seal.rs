@@ -11,6 +11,9 @@ use vault::{MAX_DEVICES, MAX_MEMBERS, SignerSet};
 /// The most attestations in a seal: every sitting member and every incoming one.
 pub const MAX_ATTESTATIONS: usize = 2 * MAX_MEMBERS;
 
+/// The most epochs that [`SealsHeld`] lists as skipped. That is 11 years without a change of office.
+pub const MAX_SKIPPED: usize = 4_096;
+
 /// A member's signed statement that a block was at depth 12 of its best chain. The member may later attest a
 /// conflicting block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -82,6 +85,29 @@ pub struct Office {
     pub seal: SealNumber,
     /// That seal's block.
     pub block: BlockId,
+    /// The epoch that was sitting in that seal. It is the previous office, unless the devices have sealed rival changes.
+    pub succeeds: Option<Epoch>,
+}
+
+/// A node's offices in brief. Of two nodes whose summaries differ, the one with the greater has an office that the other lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct OfficeSummary {
+    /// The epoch in office.
+    pub newest: Epoch,
+    count: u32,
+    digest: Digest,
+}
+
+/// Which seals a node has no need of.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealsHeld {
+    /// The epoch in office.
+    pub office: Epoch,
+    /// The number of its last seal.
+    pub number: SealNumber,
+    /// The earlier epochs that it has not seen take office, newest first.
+    #[borsh(deserialize_with = "codec::bounded::<MAX_SKIPPED, _, _>")]
+    pub skipped: Vec<Epoch>,
 }
 
 /// Evidence that both layers have sealed a block which is neither an ancestor nor a descendant of ours.
@@ -158,6 +184,15 @@ impl Seal {
     /// How many signatures it takes to check it.
     pub fn signatures(&self) -> usize {
         self.commit.len() + self.attestations.len()
+    }
+}
+
+impl OfficeSummary {
+    /// `epochs` are those of all the offices, oldest first.
+    pub fn of(epochs: impl IntoIterator<Item = Epoch>) -> Self {
+        let epochs = Vec::from_iter(epochs);
+        let newest = epochs.last().copied().unwrap_or_default();
+        Self { newest, count: epochs.len() as u32, digest: Digest::of("offices", &epochs) }
     }
 }
 

@@ -15,7 +15,7 @@ pub enum Alarm {
     /// Basalt has paid a different history than the one that is sealed here.
     #[error("the baton relies on Larkspur block {} at height {}, which is off the sealed chain", .0.hash, .0.height.0)]
     BatonOffChain(BlockId),
-    /// The devices have sealed two versions of a change of office, and this node holds the one that Basalt did not follow.
+    /// The devices have sealed two versions of a change of office, and this node lacks the one that Basalt followed. It ends when a peer brings that.
     #[error("the baton has named another address than that of {0}, which took office on the sealed chain")]
     OfficeOffChain(Epoch),
     /// Both layers signed something that no honest signer would.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{Transaction, Txid};
-use chain::{Chain, Credit, Office};
+use chain::{Chain, Credit};
 use primitives::{Epoch, Key};
 
 use super::Custody;
@@ -46,7 +46,7 @@ impl Custody {
         if let Some(vault) = self.vaults.of(epoch) {
             return tree == vault.into();
         }
-        let place = chain.offices().binary_search_by_key(&epoch, Office::epoch).ok();
+        let place = self.vaults.places().place_of(chain, epoch);
         let named = place.zip(tree.address()).zip(self.follower.books());
         named.is_some_and(|((place, address), books)| books.has_at(place, address))
     }
@@ -60,7 +60,7 @@ impl Custody {
         let Some(books) = self.follower.books() else { return self.hearsay = Hearsay::default() };
         for (sighting, payment) in bears_out(&mut self.hearsay, &self.tracker.records, books) {
             self.tracker.sightings.add_tree(payment.announcement.epoch, sighting.tree);
-            self.tracker.track(books, payment, |epoch| forwards(chain, books, epoch));
+            self.tracker.track(books, payment, |epoch| forwards(chain, books, self.vaults.places(), epoch));
             self.announcing.get_or_insert_default();
         }
     }

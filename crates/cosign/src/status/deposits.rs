@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
-use chain::{Chain, Credit, Office, UndoneCredit};
+use chain::{Chain, Credit, UndoneCredit};
 use primitives::{BasaltHeight, Epoch, Key, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
@@ -15,6 +15,7 @@ use crate::deposits::pool::FORWARD_UNTIL_BLOCKS;
 use crate::deposits::records::{self, Arrival, Listed, Payment, Source, Uncredited};
 use crate::deposits::spenders::Reclaim;
 use crate::deposits::tracker::Tracker;
+use crate::view::places::Places;
 
 /// One account's part of one output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,6 +139,7 @@ pub(crate) struct Reader<'a> {
     pub(crate) tracker: &'a Tracker,
     pub(crate) follower: &'a Follower,
     pub(crate) books: &'a Books,
+    pub(crate) places: &'a Places,
     pub(crate) chain: &'a Chain,
 }
 
@@ -257,7 +259,7 @@ impl Reader<'_> {
         let state = match spent.and_then(|it| Some((it, is_reclaim(it)?))) {
             Some((it, true)) => DepositState::Reclaimed { by: it.by, height: it.mined.height },
             Some((it, false)) => DepositState::Stolen { by: it.by, height: it.mined.height },
-            None if is_young && forwards(self.chain, self.books, announcement.epoch) => {
+            None if is_young && forwards(self.chain, self.books, self.places, announcement.epoch) => {
                 DepositState::AwaitingForward { reclaim_from }
             }
             None => DepositState::NotForwarded { reclaim_from },
@@ -301,7 +303,7 @@ impl Reader<'_> {
 }
 
 /// Whether the set of `epoch` forwards, or may once the baton reaches it. It needs no derived address.
-pub(crate) fn forwards(chain: &Chain, books: &Books, epoch: Epoch) -> bool {
-    let place = chain.offices().binary_search_by_key(&epoch, Office::epoch).ok();
-    place.is_none_or(|place| books.may_forward_at(place))
+pub(crate) fn forwards(chain: &Chain, books: &Books, places: &Places, epoch: Epoch) -> bool {
+    places.passed_over(epoch).is_none()
+        && places.place_of(chain, epoch).is_none_or(|place| books.may_forward_at(place))
 }

@@ -2,5 +2,6 @@
 
 pub(crate) mod chains;
 pub(crate) mod mempool;
+pub(crate) mod places;
 pub(crate) mod poller;
 pub(crate) mod vaults;

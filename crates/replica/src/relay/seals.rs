@@ -53,8 +53,8 @@ impl SealRelay {
                 Ok(Verdict::Accept)
             }
             Err(SealError::NotYet(lack)) => {
-                // A valid commit shows that this node really has missed something. That of an unknown epoch was not checked.
-                if !matches!(lack, NotYet::MissedOffice(_)) {
+                // A valid commit shows that this node really has missed something. That of another epoch than ours was not checked.
+                if !matches!(lack, NotYet::MissedOffice(_) | NotYet::NotFinal(_)) {
                     tracker.record_proof_of_lag(now);
                 }
                 cx.peers.entry(from).and_modify(|peer| peer.download.wanted = Some(block));

@@ -27,7 +27,11 @@ fn batch(chain: &Chain, request: &GetBlocks) -> Batch {
     };
     let blocks = blocks_after(chain, shared, top);
     let reached = blocks.last().map_or(shared.height, |block| block.header.height);
-    Batch { echo: request.timestamp, blocks, seals: chain.seals_for_sync(request.seal, reached, BATCH_SEALS) }
+    Batch {
+        echo: request.timestamp,
+        blocks,
+        seals: chain.seals_for_sync(&request.seals, reached, BATCH_SEALS),
+    }
 }
 
 /// The first blocks on the way from `shared` to its descendant `top`.

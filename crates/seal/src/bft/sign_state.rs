@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::SealNumber;
+use primitives::{Epoch, SealNumber};
 use store::{Store, Table};
 
 use crate::message::{Lock, Phase, Proposal, Vote};
@@ -25,6 +25,8 @@ pub fn begin_record(store: &dyn Store) {
 /// an earlier round.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SignState {
+    /// The epoch that was in office.
+    pub(crate) sitting: Epoch,
     pub(crate) number: SealNumber,
     pub(crate) proposal: Option<Arc<Proposal>>,
     pub(crate) prevote: Option<Vote>,
@@ -34,8 +36,13 @@ pub(crate) struct SignState {
 }
 
 impl SignState {
-    pub(crate) fn blank(number: SealNumber) -> Self {
-        Self { number, proposal: None, prevote: None, precommit: None, lock: None }
+    pub(crate) fn blank((sitting, number): (Epoch, SealNumber)) -> Self {
+        Self { sitting, number, proposal: None, prevote: None, precommit: None, lock: None }
+    }
+
+    /// Which decision this is. A seating that comes late can take the numbers back, and nothing signed before it can be sealed after it.
+    pub(crate) fn decision(&self) -> (Epoch, SealNumber) {
+        (self.sitting, self.number)
     }
 
     pub(crate) fn load(store: &dyn Store) -> Option<Self> {

@@ -2,7 +2,7 @@
 
 use api::{Page, PageQuery};
 use chain::{Block, Seal};
-use primitives::{Height, SealNumber};
+use primitives::Height;
 
 use super::View;
 
@@ -28,10 +28,8 @@ impl View<'_> {
 
     /// The seals between these are not needed to check the newest, and a node may never have had them.
     pub(in crate::http) fn seals(&self, page: PageQuery) -> Page<Seal> {
-        let mut numbers: Vec<_> = self.chain.offices().iter().map(|office| office.seal).collect();
-        numbers.push(self.chain.last_seal_number());
-        numbers.dedup();
-        let Page { items, next } = Page::cut(numbers.into_iter().filter(|&it| it > SealNumber::ZERO), page);
-        Page { items: items.into_iter().filter_map(|number| self.chain.seal(number)).collect(), next }
+        let Page { items, next } = Page::cut(self.chain.seals_for_audit().into_iter(), page);
+        let seals = items.into_iter().filter_map(|(office, number)| self.chain.seal_of(office, number));
+        Page { items: seals.collect(), next }
     }
 }
