@@ -22,10 +22,21 @@ The Python checker's own sum of the loss has the same rule.
 ## What is still open
 
 A payment to a *deposit address* of the new set cannot be forwarded while the handover that made its connector is undone. Basalt usually mines that handover again. If it does not, the payment counts as lost, the top-up
-must cover it, and that much ends in the reserve. We considered two cures, and built neither.
+must cover it, and that much ends in the reserve.
 
+**We built one cure, and took it out again.** Halted signers could sign a handover that paid nobody, with a fee of at most 100,000 sat. The marked test then passed: the handover was mined, the payment was forwarded, and the loss fell from 1 BTC to 4,285 sat.
+But the handover took all 100,000 sat from a vault that was 0.95 BTC short, before any operator had agreed, and nothing in the vault stood behind that fee. Signers cannot see from the two chains that such a payment exists, so they would pay it after any
+double-spent deposit that fell with a handover. That breaks two guarantees, that fees never come from what users are owed and that no payout is signed until both layers resume. The bug costs operators a top-up that stays in the reserve, and no user anything, so we kept the bug.
+The payout that [fetches a top-up](bug-43-overtaken-top-up.md) is no precedent, because it comes after the operators' consent and is covered by a UTXO that the vault already has.
+
+The other cures fail for these reasons, and we did not build them.
+
+- **Send the undone handover again.** In the test Basalt has it in its mempool all along, and does not mine it because the market has risen. It is also invalid if it spent the deposit that was double-spent. Where it helps, anyone can do it, and the runbook now says so.
 - **Count the payment where it lies.** Its owner could then reclaim it and keep the advance, and a short vault would have paid withdrawals.
-- **Let halted signers sign a handover that pays nobody.** It would take its fee from a vault that is short, and move the baton without any operator's consent. Both are promised not to happen.
+- **Forward it without a connector.** Such a forward could be kept back until its set is safe to forget, and would then pay deleted keys.
+
+So a forward must spend a UTXO that the books will follow, and the new address has none. That leaves a forward that two sets sign, with the old set's connector, or a connector that the operators pay for and that the books find ahead of the baton.
+Both would keep the guarantees. Both change how forwards are signed, followed and audited, which we judged a greater risk than this case.
 
 ## Cost
 
