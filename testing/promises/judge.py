@@ -3,6 +3,7 @@
 
 import re
 import sys
+import traceback
 from collections import Counter
 from pathlib import Path
 
@@ -43,6 +44,15 @@ def verdict(number, outcomes):
     return "held in part" if number in SEEN_IN_PART else "held"
 
 
+def outcome_or_doubt(record, name, failures):
+    """A record of two sealed histories can defeat a check. That fails the harness, but the other checks must still be heard."""
+    try:
+        return outcome(record, name)
+    except Exception:
+        failures.append(traceback.format_exc())
+        return 1, [Doubt("the check itself failed")]
+
+
 def tally(name, count, complaints):
     return f"{name} {len(complaints)} of {count}" if complaints else f"{name} {count}"
 
@@ -68,7 +78,7 @@ def report(out):
     record, verdicts, lines = Record(out), Counter(), []
     outcomes = {"harness": outcome(record, "harness")}
     for number, title, names in promises():
-        outcomes.update({name: outcome(record, name) for name in names if name not in outcomes})
+        outcomes.update({name: outcome_or_doubt(record, name, outcomes["harness"][1]) for name in names if name not in outcomes})
         found = verdict(number, [outcomes[name] for name in names])
         verdicts[found] += 1
         lines.append(f"{found:13} {number:>2}  {title}  [{', '.join(tally(name, *outcomes[name]) for name in names)}]")

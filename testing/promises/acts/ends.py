@@ -43,6 +43,7 @@ def end(stage):
     heights = [status["sealed"]["height"] if status.get("sync_state") == "ready" else 0 for status in stage.statuses(signers)]
     source = signers[heights.index(max(heights))]
     chains = {"vault": vault(stage), "t": time.time(), "larkspur": larkspur_blocks(source), "basalt": cluster.basalt_blocks()}
+    cluster.note("harness", chains["larkspur"], "no node served its blocks, so the verdicts that need the final chain mean nothing")
     chains["hints"] = audit(cluster, [source, *cluster.devices[:3]])
     (cluster.out / "chains.json").write_text(json.dumps(chains))
     if max(heights):

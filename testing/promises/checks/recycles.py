@@ -10,7 +10,7 @@ STALE_BLOCKS = 7
 
 
 class Doubt(str):
-    """A complaint that other work on the machine may explain. Its promise is then undecided, and neither held nor broken."""
+    """A complaint that need not be the system's fault. Its promise is then undecided, and neither held nor broken."""
 
 
 def one_committee(record):
