@@ -2,18 +2,18 @@
 
 from .attackers import fee_spike, flood, hostile_devices, hostile_minority
 from .basalt import basalt_behind, basalt_down, deep_reorg, reclaim
-from .disks import amnesia, empty_disks, mass_amnesia, old_disks, total_amnesia
+from .disks import amnesia, empty_disks, mass_amnesia, missed_address, old_disks, total_amnesia
 from .elections import hashrate_quits, replace_device, void_election
 from .ends import begin, drop_index, end
-from .links import boundary_fork, even_split, forgetful_split, missed_address, silent_cuts, uneven_split
+from .links import boundary_fork, even_split, forgetful_split, silent_cuts, uneven_split
 from .processes import blackout, churn, clock_jump, outage, power_cut
 from .quorums import emergency, lagging_emergency, no_quorum, refusing_signers
 from .wallets import restored_wallet
 
 SHUFFLED = [
     *(churn, clock_jump, blackout, power_cut, no_quorum),
-    *(boundary_fork, even_split, uneven_split, forgetful_split, missed_address, silent_cuts),
-    *(amnesia, mass_amnesia, empty_disks, old_disks),
+    *(boundary_fork, even_split, uneven_split, forgetful_split, silent_cuts),
+    *(amnesia, mass_amnesia, empty_disks, old_disks, missed_address),
     *(basalt_down, basalt_behind, deep_reorg),
     *(flood, hostile_minority, restored_wallet),
 ]

@@ -2,7 +2,7 @@
 
 import time
 
-from stage import stops_payments
+from stage import stops_payments, until
 
 
 @stops_payments
@@ -35,6 +35,24 @@ def empty_disks(stage):
 def old_disks(stage):
     """As `empty_disks`, but the disks are from before those seals."""
     forget_seals(stage, "old_disk")
+
+
+@stops_payments
+def missed_address(stage):
+    """Four devices miss a change of office, and meet seven with older disks. Guests ask the four for withdrawals to the vault's new address."""
+    cluster, devices = stage.cluster, stage.devices(11)
+    laggards, forgetful = devices[:4], devices[4:] + stage.members(0.6, 0.75)
+    stage.at(-25)
+    epoch = stage.office()["epoch"]
+    cluster.control("pause")
+    cluster.fault("snapshot", forgetful)
+    cluster.split(laggards)
+    until(60, lambda: stage.office()["epoch"] > epoch)
+    script = stage.office()["script"]
+    come_back(cluster, forgetful, "old_disk", laggards + forgetful)
+    for node in laggards:
+        request = stage.crowd.sign(stage.unused_guests.pop(), 0, script=script, amount=50_000)
+        cluster.call(node, "/requests", request.body, timeout=5)
 
 
 def stop_basalt(stage):

@@ -40,19 +40,6 @@ def forgetful_split(stage):
     cluster.restart(side)
 
 
-def missed_address(stage):
-    """Some nodes are cut off before a boundary, with peers enough to take requests. Guests then ask them for withdrawals to the new address of the vault."""
-    cluster = stage.cluster
-    side = stage.devices(4) + cluster.producers[9:] + cluster.followers[:1]
-    stage.at(-20)
-    epoch = stage.office()["epoch"]
-    cluster.split(side)
-    if stage.mine_until(90, lambda: stage.office()["epoch"] > epoch, pause=2):
-        for node in side[::3]:
-            request = stage.crowd.sign(stage.unused_guests.pop(), 0, script=stage.office()["script"], amount=50_000)
-            cluster.call(node, "/requests", request.body, timeout=5)
-
-
 @stops_payments
 def silent_cuts(stage):
     """Packets vanish, so no node is told that it is cut off: first a few nodes, then a third of them, and then half."""
