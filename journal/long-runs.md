@@ -11,8 +11,9 @@ All of these ran on one machine of 32 cores. [promise-check.md](promise-check.md
 | 1,000 nodes at b1ff065, at 20× speed with seed 3202 and shared derivations | The oracle passed it: 1,283 withdrawals were paid once and in order. 104 nodes were killed, 51 of them wiped, and 100 paused. A split cut off 303, and then all 15 devices and the eight largest producers were killed at once. The run had no recycle and no probe. |
 | 26 fault scenarios with `--seed 3201`, and `random-29011`, at 5196542 | 26 passed. **`credit-recovered` failed,** through [a fault of the checker](bug-checker-early-after-deep-reorg.md). |
 | Simulation, seeds 0 to 200, at b1ff065 | All passed. |
+| The other ten fault scenarios with `--seed 3201`, at a4afa75, two at a time on a busy machine | All ten passed, each in its only run. |
 
-We stopped the fault scenarios there to free the machine. Not played with that seed were `fee-limit`, `own-views`, `skewed-clocks`, `withholding`, `rising-recycle`, `changed-minds`, `full-blocks` and the three with pins.
+We stopped the fault scenarios at 5196542 to free the machine. The ten that were played later are `fee-limit`, `own-views`, `skewed-clocks`, `withholding`, `rising-recycle`, `changed-minds`, `full-blocks` and the three with pins.
 No new seeds of the simulation, no larger model and no long fuzzing have been run since the fixes.
 
 ## The check at 3fa6d1a

@@ -19,6 +19,10 @@
 | f77950e | 3710 | `outage`, `replace_device`, `drop_index`, `churn`, `empty_disks`, `amnesia`, `uneven_split`, `no_quorum`, `deep_reorg`, `flood`, `even_split`, `basalt_behind`, `silent_cuts`, `void_election`, `emergency`, `hostile_devices` | 40,491 | None. 57 held, 2 held in part, and 7 were not exercised. |
 | a4afa75 | 3712 | All 26 of a whole run | 76,425 | 28, and 60 by the price of bug 3's fix. Of the others 59 held, 4 held in part, and 53 was not exercised. The checks that were added afterwards also find 16 broken in this record. |
 | a4afa75 | 3713 | `restored_wallet`, `drop_index`, `clock_jump`, `forgetful_split`, `churn`, `empty_disks`, `lagging_emergency` | 20,018 | 7, 15, 16 and 29. Of the others 45 held, 2 held in part, and 15 were not exercised. |
+| a4afa75 | 3714 | `drop_index`, a first `missed_address`, `total_amnesia` | 5,393 | At least 15 to 17, 22, 31 to 34, 59 and 60, by bug 3. No node served its blocks at the end, so the verdicts that need the final chain mean nothing, and two checks failed. |
+| 85895ec, debug build | 3715 | `drop_index`, `restored_wallet`, the first `missed_address`, `empty_disks`, `lagging_emergency` | 13,838 | 7, as with seed 3713. Promises 15, 16 and 29 now held. In all 48 held, 2 held in part, and 15 were not exercised. |
+| a4afa75 | 3716 | `drop_index`, a second `missed_address` | 3,634 | None. In both early versions of that act the nodes that were cut off refused every request, so it showed nothing. |
+| a4afa75 | 3717 | `drop_index`, `missed_address` | 3,467 | 28, five times. Of the others 45 held, 2 held in part, and 18 were not exercised. |
 
 Seed 3712 was the first run to exercise promise 50, which needs a whole run with an even seed. With its record the judge caught all 27 faults of `plant.py`, and with that of seed 3713 all 33. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
 
@@ -47,8 +51,11 @@ nodes had called saved, and said `ready` with up to 823 saved withdrawals missin
 
 **Promise 29, with seed 3713.** A restored wallet with no reference paid twice, both for `withdraw all` after a transfer had arrived, and after 1,000 other requests. That was the known part of bug 5.
 
-**Promise 7, with seed 3713.** A valid election closed in `lagging_emergency`, and emergency payouts settled its block. Its winners never took office, and the next set did once the devices were back. No quorum could have signed a handover in that epoch, so
-nothing was late that could have been on time. But the judge excuses a missing set only after a void election, and we did not change it to pass this run.
+**Bug 3, with seed 3714.** In `total_amnesia` all 15 devices and most of the weight went back 12 s, out of reach of the other nodes. Six seconds after their start they were `ready` without 602 saved withdrawals, and they sealed a rival history. Once the network was
+mended, nodes halted with `conflicting_seals` and `baton_off_chain`, and stayed halted. That is the first of that bug's known cases. But the devices could have told it from a power cut: all that time, Basalt's mempool held a payout that relied on the newest block that they had lost.
+
+**Promise 7, with seeds 3713 and 3715.** A valid election closed in `lagging_emergency`, and emergency payouts settled its block. Its winners never took office, and the next set did once the devices were back. No quorum could have signed a handover in that epoch, so
+nothing was late that could have been on time. But the judge excuses a missing set only after a void election, and we did not change it to pass these runs.
 
 ## Changes to the judge
 
@@ -93,5 +100,7 @@ The new acts are `lagging_emergency`, `restored_wallet`, `missed_address`, `forg
 - **`every_boundary` no longer blames the system for other work on the machine.** The record now holds the share of the cores that other processes took. A skip that only this share explains makes promise 7 `undecided`, never `held`. On a quiet machine the rule of 8 s is as it was.
   The check is stricter in one way: a skip is wrong at any load if a payout was signed during that set's time in office, outside an outage. Two new faults in `plant.py` cover both cases. No real run has yet been `undecided`.
 - **`never_twice` counts a wallet's withdrawals, and not their recipient.** If the wallet signs a second withdrawal, that breaks promise 29 through `wallet_once`, and no longer promises 2, 14, 19 and 24 as well. One withdrawal that is paid twice still breaks them all.
+
+A check that fails on a record no longer stops the others. Its promise is `undecided`, and the run counts as a failure of the harness.
 
 Promise 53 remains unexercised. So does the part of promise 52 in which nodes vote by themselves: in epochs of 80 blocks only a rate that has more than halved is void, and a node never votes for that unasked.
