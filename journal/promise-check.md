@@ -23,6 +23,7 @@
 | 85895ec, debug build | 3715 | `drop_index`, `restored_wallet`, the first `missed_address`, `empty_disks`, `lagging_emergency` | 13,838 | 7, as with seed 3713. Promises 15, 16 and 29 now held. In all 48 held, 2 held in part, and 15 were not exercised. |
 | a4afa75 | 3716 | `drop_index`, a second `missed_address` | 3,634 | None. In both early versions of that act the nodes that were cut off refused every request, so it showed nothing. |
 | a4afa75 | 3717 | `drop_index`, `missed_address` | 3,467 | 28, five times. Of the others 45 held, 2 held in part, and 18 were not exercised. |
+| fa1c3e3, debug build | 3717 | The same, after the fix for promise 28 | 3,832 | None. 46 held, 2 held in part, and 18 were not exercised. |
 
 Seed 3712 was the first run to exercise promise 50, which needs a whole run with an even seed. With its record the judge caught all 27 faults of `plant.py`, and with that of seed 3713 all 33. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
 
