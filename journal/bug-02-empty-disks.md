@@ -26,8 +26,7 @@ The simulation has a new fault, in which all but one of a seal's signers get emp
 
 A start takes one more round trip. A device that has yet to rejoin does not sign payouts either. If fewer than seven disks can be reached and some device is dead, new disks wait for their operators.
 
-Two limits remain. Three liars can mislead new disks. And a device
-recovers its lock but not its other votes, so it can vote twice in one round. By our reasoning that matters only if seven devices lose their disks within that round; no test shows it.
+Two limits remain. Three liars can mislead new disks. And after a deadline a device does not wait for its [votes on their way](#votes-on-their-way).
 
 ## Tests
 
@@ -43,9 +42,6 @@ Two attacks broke the fix, and both are mended.
   The tests are `one_liar_and_six_empty_disks_do_not_undo_a_seal` and `two_liars_and_five_empty_disks_do_not_undo_a_seal`. Those with three and four liars are expected to fail.
 - A new disk whose Basalt server had stalled before the deadline saw no emergency, and voted without the pledges. A device now states its Basalt height with its memory, which counts only once the asker has read as far.
   The test is `a_device_with_a_new_disk_takes_on_the_pledges_though_its_basalt_server_has_yet_to_reach_the_deadline`.
-
-By reading only: a second vote in one round gets no device banned, and an adopted lock needs 11 genuine prevotes. A new disk takes on no pledges once a seal has ended the emergency, although one can outlast that
-seal for a few Basalt blocks. We have no test of that.
 
 ## Seven disks, and not eight
 
@@ -71,3 +67,43 @@ The status and the log say what to do.
 
 `empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one` was expected to fail and now passes. New are `old_disks_from_before_the_first_seal_do_not_found_the_network_again`, the two tests with
 `wiped_before_the_first_seal` in their names, and on real processes `devices_found_a_network_only_once_and_after_that_say_what_their_operators_must_do`.
+The first two keep the payout from Basalt, since a pending one is now [a second witness](bug-03-old-disks.md#the-mempool-as-a-witness) that would hide a fault in this rule.
+
+## Votes on their way
+
+Two suspicions proved true, in a federation of 3 of 4. Two devices voted and were wiped, while their votes waited at a stalled third. That one had no lock to report, so they rejoined with none.
+It then acted on the old votes, and they voted afresh with the fourth. With old precommits that made two seals with one number, and with old prevotes two polkas in one round. Old disks did the same.
+
+Each device now reports its last vote. Every polka includes a voter among the devices that one rejoins from, so their votes bound the last round that can have had a polka: the *frontier* (`replica/src/signing/frontier.rs`).
+A device that has started votes nil, and stays out of roll calls, until as many devices have precommitted in that round or hold its seal. It then takes on their locks again. It also votes nil in the next round and
+in the first of the next seal, where it alone may have prevoted. Nil contradicts nothing and lets rounds end, so a device that the others need does not stall them. The frontier is the lowest that any sufficient set of answers allows,
+so a liar that claims a late round can do no more than by staying silent.
+
+That costs up to three rounds after each start, if the device's vote is needed. And no round ends while fewer than 11 devices are up. Devices that restart in that time stay out of roll calls, and if fewer than five have
+kept running throughout, they all wait as after a power cut. Memories have two more fields, in version 3 of the peer protocol.
+
+**After a deadline the case stays open.** Eight devices can end no round, so a device there signs payouts and gives its word without waiting. We tried making it wait there too, and the test below then gave no wrong answer. But by our reasoning
+any ordinary restart among those eight would then close the emergency path until an operator stepped in, which is worse. Having the others abandon their round on request might work, and is not built: it would let one hostile device abandon every round.
+The same holds for a signature on an emergency payout whose other signers have yet to pledge, although no test shows that. The runbook says to wipe no device in an emergency.
+
+The tests are `devices_that_are_wiped_while_their_precommits_are_on_the_way_make_no_second_seal`, its sibling with old disks, and `devices_that_are_wiped_after_their_prevotes_make_no_second_polka_in_that_round`. All three failed
+without the rule. `after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_does_not_deny_that_seal` is expected to fail.
+
+## Pledges
+
+A seal that was begun before a deadline can end the emergency and leave later pledges open. A new disk took on none of them. It now takes on pledges whenever the deadline has passed at the address where the baton is buried,
+and the next handover releases them. `a_device_with_a_new_disk_takes_on_a_pledge_that_has_outlasted_the_emergency` failed before.
+
+A false pledge does keep a new disk from voting for seals, and we do not count that as a bug. It is taken on only once and only after a deadline, it stops no payout, and the next payout releases it, which anyone can cause with one withdrawal.
+To ignore a pledge that few devices report would instead give up the case in which just one honest signer of the payout can be reached.
+`a_false_pledge_keeps_a_new_disk_from_voting_only_until_a_withdrawal_is_paid` shows seals resume.
+
+## The rules for rejoining, checked again
+
+The rules above were attacked independently with tests, which found the three faults of the last two sections. The number of seven disks held. Five empty disks that come back one by one, and restart, do not count for each other beside
+two liars (`two_liars_and_five_empty_disks_that_come_back_one_by_one_do_not_undo_a_seal`). With four devices dead, five wiped ones wait, and one operator's word is enough for them all
+(`five_empty_disks_wait_for_one_operator_while_four_other_devices_are_dead`).
+
+We also let every device rejoin at once, with no locks or pledges. The tests of seven empty disks, of four after a deadline, of seven and ten old disks, of one and two liars, of all the signers' empty disks,
+of the lock and the pledges, and `devices_with_empty_disks_do_not_help_those_who_missed_a_seal_to_make_another` then failed, as they should. The three tests in which one or two wiped devices must not answer still passed,
+because their six devices are too few for a roll call. So did the two tests in `catching_up.rs` in which all signers return with old disks. `four_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` has the eight that a roll call takes, but was not run in that way.

@@ -25,7 +25,11 @@ The bug is open in two cases, which the README lists.
    see after a power cut just before that seal. A rule that stops one stops the other, so it would need operators after every power cut.
 2. After a deadline, four signers with old disks and the four that missed the seal are eight devices, which is all that the emergency may ask for.
 
-A payout that has been mined exposes both, since it names its block. One that is only in Basalt's mempool is not used as evidence.
+A payout exposes both, since it names its block, and it need only have reached [Basalt's mempool](#the-mempool-as-a-witness).
+
+No rule can close the rest. Take the run in which the seal was made and the disks went back, and the run in which the power failed when those backups were taken, while the nodes now out of reach died for good. Every disk
+that can be reached, every message and all of Basalt are the same in both, so any rule acts alike in both. If it goes on, it undoes the seal in the first. If it waits, one dead follower stops the second for ever, and after a deadline it
+takes away the emergency path. Only a witness outside the disks, such as a counter in each device's hardware, could tell them apart.
 
 ## Cost
 
@@ -44,3 +48,17 @@ On real processes, the acts `amnesia`, `empty_disks` and `old_disks` of `scripts
 
 We read the rules for rejoining, and ran the tests above. The ten old disks are survived only while no device lies: a device with an old disk waits for just five others, of which only one need have signed the seal.
 [The assumptions](../docs/security.md#what-is-assumed) now say so. We did not raise that number, since every ordinary restart would pay for it.
+
+## The mempool as a witness
+
+A payout follows the seal of a withdrawal within moments, and Basalt takes none without both layers' signatures. A device that does not rejoin by the plain rule, with its own disk and from five that kept running,
+now first polls the mempool, and waits until it holds a seal of the block that the newest payout relies on. Knowing the block would not do, since it could still seal a rival. Its status says which seal it lacks.
+
+Nobody short of both layers can use that to hold a device back: only a spend of the mined baton counts, and an old payout that is published late names a block that was sealed. A power cut can take the newest seal from every node,
+so a lock that leads through that block does as well as the seal. A payout by the emergency leaf shows no seal, and is left out. An operator's word overrides the wait.
+
+`the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending` rolls back every node but one follower, and failed before. `devices_go_on_after_a_power_cut_has_taken_the_seal_of_a_pending_payout_from_every_node` fails
+if locks are not accepted. What stays exposed is a seal whose withdrawals no payout covers yet, as when payments are held up, and a seal that holds only transfers or credits.
+
+We looked for other witnesses by reading. Members that hold the seal already are one: an attestation names the last seal that its member knows, and counts for no seal up to that number. They also offer that seal to any device
+that they reach. So the open cases need over half the weight to lack it too, or over a third after a deadline. [Votes that were on their way](bug-02-empty-disks.md#votes-on-their-way) were a further case, which is fixed before a deadline.

@@ -26,4 +26,14 @@ Three tests in `testing/sim/tests/network/founding.rs` split such networks, and 
 
 The shipped thresholds, 3 and 2 of 4, kept one history through an even split beyond the deadline. Their quorums share only one device, and a change of device takes that one away until its handover is buried. We tried to fork
 such a network by splitting it at 20 moments around the seal that seats the new device, in six seeds, and after that seal in three. It did not fork, but we did not hit the moment at which one side has that seal and the other only a lock.
-[The threat model](../docs/security.md#what-is-assumed) counts a new device as faulty, and `deploy/network.toml` now says that its thresholds allow for none after a deadline.
+
+## A change of device
+
+That moment does fork such a network, with nobody at fault. One device precommitted the seal that seats a new one, and was cut off with the retired device before it saw that seal. The other two and the new device went on sealing.
+At the old address's deadline, the two that were cut off paid their own history from it. Fifteen nodes halted.
+
+Where the two quorums may share just one device, a new device now votes nil until the baton is buried at an address that has its key (`awaits_its_handover` in `replica/src/signing/sealing.rs`). Seals until then are by a quorum of the old
+federation, which meets every emergency payout. Refusing such thresholds at genesis would have been simpler, but would have left no federation of four that survives a dead device.
+
+For about an hour after a change, such a federation needs all its remaining devices to seal. The full size, 11 and 8 of 15, is not affected. The wait is waived during a recovery from a deep reorg, which may need a seal before any handover.
+`a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_before_it` failed before.

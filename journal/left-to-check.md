@@ -4,16 +4,13 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Suspected from reading
 
-- A device that is wiped while its precommit is still on the way may not learn of that precommit ([bug 2](bug-02-empty-disks.md)).
-- A new disk does not inherit a pledge that outlasts the seal which ends an emergency, and a hostile pledge may keep a wiped device from voting in one.
-- With thresholds of 3 and 2 of 4, a change of device removes the only overlap until its handover is buried ([bug 14](bug-14-quorums-overlap.md)).
 - Members who need minutes for each job may not be waited for while another member hangs or refuses ([bug 42](bug-42-slow-signers.md#members-that-need-minutes)).
 
 ## Repairs that have had no attack of their own
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
-- The rules by which a new disk rejoins (b1ff065). The number of disks that it waits for was [lowered](bug-02-empty-disks.md#seven-disks-and-not-eight) after the last check of the promises.
+- The founding mark, and the wait for [votes on their way](bug-02-empty-disks.md#votes-on-their-way), for [a pending payout](bug-03-old-disks.md#the-mempool-as-a-witness) and for [a new device's handover](bug-14-quorums-overlap.md#a-change-of-device).
 - Passing payments and undone forwards from node to node ([bug 29](bug-29-wiped-node-denies-deposit.md)), and the room for a listed peer's addresses ([bug 57](bug-57-addresses-die-with-a-disk.md)).
 - The charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
 - The roll call's [two bounds on Basalt's height](bug-final-at-one-node-only.md), and the audit's [budget for fees](bug-34-audit-passes-thefts.md#theft-by-a-fee).

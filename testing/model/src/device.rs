@@ -148,6 +148,7 @@ impl Rules {
         let (seal, must_agree) = (self.fixture.seal(motion), &custody.must_agree(chain));
         let world = seal::World {
             is_derived: &|_| true,
+            may_vote_in: &|_, _| true,
             chain,
             now: Now::default(),
             ready: true,

@@ -44,6 +44,11 @@ impl Poller {
         self.finished >= poll
     }
 
+    /// Whether no poll that was asked for is still to come.
+    pub(crate) fn is_current(&self) -> bool {
+        self.has(self.wanted)
+    }
+
     /// The next request, if a poll is wanted or the last one is older than `every`.
     pub(crate) fn ask(
         &mut self,

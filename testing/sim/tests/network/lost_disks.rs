@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use chain::{Hashrate, RequestStatus};
+use chain::{Chain, Hashrate, RequestStatus};
 use primitives::{BlockId, Millis, RequestId, Sats, SealNumber};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
+use vault::Tier;
 
-use crate::{answers, chain, may_answer, run_until, seconds};
+use crate::{answers, busy_network, chain, may_answer, run_until, seconds};
 
 const AMOUNT: Sats = Sats(50_000);
 
@@ -117,6 +118,18 @@ fn two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past() {
         trial.cluster.swap_disk(host, &MemoryStore::default());
     }
     expect_no_answer_without(id, &[&[teller, other], &absent[..]].concat(), &mut trial.cluster);
+}
+
+/// With the four that missed the seal they are enough for a roll call.
+#[test]
+fn four_devices_that_have_lost_their_disks_do_not_vouch_for_the_past() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let absent = hosts(11..15);
+    trial.cluster.keep_back(1.0);
+    let (_, _, id) = save_without(&mut trial, &absent);
+
+    hosts(0..4).into_iter().for_each(|host| trial.cluster.swap_disk(host, &MemoryStore::default()));
+    expect_no_answer_without(id, &[hosts(0..4), absent].concat(), &mut trial.cluster);
 }
 
 /// The federation of `deploy/network.toml`. No disk is lost.
@@ -299,12 +312,60 @@ fn four_empty_disks_rejoin_by_themselves_while_four_other_devices_are_dead() {
     run_until(cluster, |cluster| hosts(0..11).into_iter().all(|host| cluster.is_ready(host)));
 }
 
+#[test]
+fn five_empty_disks_wait_for_one_operator_while_four_other_devices_are_dead() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    hosts(11..15).into_iter().for_each(|host| cluster.crash(host));
+    for host in hosts(0..5) {
+        cluster.swap_disk(host, &MemoryStore::default());
+        cluster.start(host);
+    }
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.replica(HostId(0)).unwrap().absence().unwrap().new_disks, [0, 1, 2, 3, 4]);
+
+    let newest = cluster
+        .hosts()
+        .filter_map(|host| Some(cluster.replica(host)?.chain().last_seal_number()))
+        .max()
+        .unwrap();
+    cluster.call(HostId(0), |replica, _| replica.vouch_for_seal(newest));
+    run_until(cluster, |cluster| {
+        hosts(0..11).into_iter().all(|host| chain(cluster, host).last_seal_number() > newest)
+    });
+}
+
+/// Each that has rejoined counts as a disk for the next, so none of them may count before it holds the seal.
+#[test]
+fn two_liars_and_five_empty_disks_that_come_back_one_by_one_do_not_undo_a_seal() {
+    let (mut trial, backups) = with_a_seal_that_only_its_devices_know(4_032);
+    let cluster = &mut trial.cluster;
+    hosts(4..6).into_iter().zip(&backups[4..]).for_each(|(host, disk)| cluster.swap_disk(host, disk));
+    hosts(6..11).into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
+    cluster.heal();
+    cluster.cut_off(&hosts(0..4), true);
+    for host in hosts((4..6).chain(11..15)) {
+        cluster.start(host);
+        cluster.call(host, |replica, _| replica.vouch_for_seal(SealNumber(0)));
+    }
+    // At its second start a disk is no longer empty, and must still count as new.
+    for host in hosts((6..11).chain(6..11)) {
+        cluster.crash(host);
+        cluster.start(host);
+        cluster.run_for(seconds(2));
+    }
+    assert!(hosts(6..11).into_iter().all(|host| !cluster.is_ready(host)));
+
+    expect_one_history(trial);
+}
+
 /// Only their founding marks set the network's real first start apart from this.
 #[test]
 fn empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one() {
     let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
     let Trial { cluster, users, .. } = &mut trial;
-    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    // A payout would give the seal away, even in the mempool.
+    cluster.keep_back(1.0);
     run_until(cluster, |cluster| cluster.hosts().all(|host| cluster.is_ready(host)));
     let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
     run_until(cluster, |cluster| is_saved_at(cluster, HostId(0), id));
@@ -317,7 +378,7 @@ fn empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one() 
 fn old_disks_from_before_the_first_seal_do_not_found_the_network_again() {
     let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
     let Trial { cluster, users, .. } = &mut trial;
-    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    cluster.keep_back(1.0);
     run_until(cluster, |cluster| cluster.devices().all(|host| cluster.is_ready(host)));
     assert!(cluster.devices().all(|host| chain(cluster, host).last_seal().is_none()));
     let backups: Vec<_> = hosts(1..4).into_iter().map(|host| (host, cluster.backup(host))).collect();
@@ -365,8 +426,7 @@ fn after_a_power_cut_eleven_devices_say_whom_they_wait_for_and_go_on_when_five_o
     cluster.devices().for_each(|host| cluster.crash(host));
     hosts(0..11).into_iter().for_each(|host| cluster.start(host));
     cluster.run_for(seconds(20));
-    let waiting =
-        replica::Absence { unheard: vec![11, 12, 13, 14], new_disks: vec![], lacks_founding_mark: false };
+    let waiting = replica::Absence { unheard: vec![11, 12, 13, 14], new_disks: vec![], ..Default::default() };
     assert_eq!(cluster.replica(HostId(0)).unwrap().absence(), Some(waiting));
 
     let vouch = |cluster: &mut Cluster, seal| {
@@ -499,4 +559,283 @@ fn after_a_power_cut_three_of_four_devices_go_on_by_themselves() {
     hosts(0..3).into_iter().for_each(|host| cluster.start(host));
     cluster.run_for(seconds(20));
     assert!(cluster.is_ready(HostId(0)), "they wait for their operators");
+}
+
+/// Stalls a device until it is shown Basalt again. It keeps the votes that reach it, and tells others what it has signed so far.
+fn stall(cluster: &mut Cluster, stalled: &[HostId], host: HostId) {
+    cluster.hide_basalt(stalled);
+    cluster.pause(host);
+    cluster.run_for(seconds(6));
+    cluster.resume(host);
+    cluster.run_for(seconds(3));
+}
+
+/// A leader and another device vote, and their votes wait at a stalled device. The fourth is down, and the members stop.
+/// Returns the four in that order, and the seal's number.
+fn leave_votes_on_their_way(cluster: &mut Cluster, have_precommitted: bool) -> ([HostId; 4], SealNumber) {
+    let is_idle = |cluster: &Cluster, host| chain(cluster, host).sealed() == chain(cluster, host).deep();
+    run_until(cluster, |cluster| cluster.hosts().all(|host| is_idle(cluster, host)));
+    let status = cluster.replica(HostId(0)).unwrap().bft_status().unwrap();
+    let devices @ [leader, other, stalled, absent] =
+        [0, 1, 2, 3].map(|place| HostId((status.leader + place) % 4));
+    cluster.crash(absent);
+    if have_precommitted {
+        stall(cluster, &[other], other);
+        stall(cluster, &[other, stalled], stalled);
+        cluster.hide_basalt(&[stalled]);
+        run_until(cluster, |cluster| [leader, other].iter().all(|&host| lock(cluster, host).is_some()));
+        // After 100 ms they would pass the polka on.
+        cluster.run_for(Millis(20));
+    } else {
+        stall(cluster, &[stalled], stalled);
+    }
+    assert!(lock(cluster, stalled).is_none() && chain(cluster, stalled).last_seal_number() < status.number);
+    cluster.producers().for_each(|host| cluster.crash(host));
+    (devices, status.number)
+}
+
+/// The stalled device acts on those votes just as it is cut off.
+fn go_on_unheard(cluster: &mut Cluster, stalled: HostId) {
+    cluster.cut_off(&[stalled], false);
+    cluster.hide_basalt(&[]);
+    run_until(cluster, |cluster| cluster.is_ready(stalled));
+    cluster.cut_off(&[stalled], true);
+    cluster.producers().for_each(|host| cluster.start(host));
+}
+
+/// The two voters come back with another `disk` before the stalled device goes on. Returns that one, the leader and the seal's number.
+fn with_votes_on_their_way(
+    have_precommitted: bool,
+    disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>,
+) -> (Trial, HostId, HostId, SealNumber) {
+    let mut trial = quiet_network(Topology::default());
+    let cluster = &mut trial.cluster;
+    let disks = Vec::from_iter(cluster.devices().map(|host| disk(&cluster.backup(host))));
+    let ([leader, other, stalled, _], number) = leave_votes_on_their_way(cluster, have_precommitted);
+
+    [leader, other].into_iter().for_each(|host| cluster.swap_disk(host, &disks[usize::from(host.0)]));
+    cluster.devices().for_each(|host| cluster.start(host));
+    run_until(cluster, |cluster| [leader, other].iter().all(|&host| cluster.is_ready(host)));
+    go_on_unheard(cluster, stalled);
+    (trial, stalled, leader, number)
+}
+
+/// Bug 2. In an emergency a device cannot wait for a round to end, since there may be too few devices to end one.
+#[test]
+#[should_panic(expected = "answers without a seal that it helped to make")]
+fn after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_does_not_deny_that_seal() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
+    let ([leader, other, stalled, absent], number) = leave_votes_on_their_way(cluster, true);
+
+    cluster.crash(other);
+    cluster.swap_disk(leader, &MemoryStore::default());
+    [leader, absent].into_iter().for_each(|host| cluster.start(host));
+    run_until(cluster, |cluster| [leader, absent].iter().all(|&host| cluster.is_ready(host)));
+    go_on_unheard(cluster, stalled);
+    cluster.run_for(seconds(3));
+    assert_eq!(chain(cluster, stalled).last_seal_number(), number);
+    let is_wrong = answers(cluster, leader) && chain(cluster, leader).last_seal_number() < number;
+    assert!(!is_wrong, "it answers without a seal that it helped to make");
+}
+
+/// The seal with this number, if the host comes to hold it within ten seconds.
+fn await_seal(cluster: &mut Cluster, host: HostId, number: SealNumber) -> Option<chain::Seal> {
+    (0..10_000).find_map(|_| {
+        cluster.run_for(Millis(1));
+        chain(cluster, host).last_seal().filter(|seal| seal.number() == number).cloned()
+    })
+}
+
+#[test]
+fn devices_that_are_wiped_while_their_precommits_are_on_the_way_make_no_second_seal() {
+    expect_no_second_seal(|_| MemoryStore::shared());
+}
+
+#[test]
+fn devices_that_get_old_disks_while_their_precommits_are_on_the_way_make_no_second_seal() {
+    expect_no_second_seal(Arc::clone);
+}
+
+fn expect_no_second_seal(disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>) {
+    let (mut trial, stalled, leader, number) = with_votes_on_their_way(true, disk);
+    let cluster = &mut trial.cluster;
+    let second = await_seal(cluster, leader, number).map(|seal| seal.statement);
+    let first = chain(cluster, stalled).last_seal().unwrap().statement.clone();
+    assert_eq!(first.number, number);
+    assert!(second.is_none_or(|second| second == first), "two seals have one number");
+
+    expect_one_history(trial);
+}
+
+/// Of two polkas in one round, either could later take the place of a lock on the other.
+#[test]
+fn devices_that_are_wiped_after_their_prevotes_make_no_second_polka_in_that_round() {
+    let (mut trial, stalled, leader, number) = with_votes_on_their_way(false, |_| MemoryStore::shared());
+    let cluster = &mut trial.cluster;
+    let seal = await_seal(cluster, leader, number).unwrap();
+    assert!(lock(cluster, stalled).is_some_and(|block| block != seal.block()));
+    assert!(seal.round > 0, "round 0 has two polkas");
+
+    expect_one_history(trial);
+}
+
+fn has_pending_payout(cluster: &Cluster, host: HostId) -> bool {
+    cluster.replica(host).unwrap().custody().pending_baton().is_some()
+}
+
+#[test]
+fn the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending() {
+    let mut trial = quiet_network(Topology::default());
+    let Trial { cluster, users, .. } = &mut trial;
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    let backups = Vec::from_iter(cluster.hosts().map(|host| cluster.backup(host)));
+    let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
+    run_until(cluster, |cluster| cluster.devices().any(|host| has_pending_payout(cluster, host)));
+    let follower = cluster.followers().next().unwrap();
+    run_until(cluster, |cluster| is_saved_at(cluster, follower, id));
+    let side = all_but(cluster, &[follower]);
+    side.iter().for_each(|&host| cluster.swap_disk(host, &backups[usize::from(host.0)]));
+    expect_no_answer_without(id, &side, cluster);
+    let absence = cluster.replica(HostId(0)).unwrap().absence().unwrap().to_string();
+    assert!(absence.contains("a payout on Basalt relies on"), "{absence}");
+
+    cluster.fill_unseen(None);
+    expect_one_history(trial);
+}
+
+/// The devices must decide that seal again from their locks, so they cannot wait for it.
+#[test]
+fn devices_go_on_after_a_power_cut_has_taken_the_seal_of_a_pending_payout_from_every_node() {
+    let Trial { cluster, users, .. } = &mut quiet_network(Topology::default());
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
+    run_until(cluster, |cluster| locked_on(cluster, &hosts(0..4), id).is_some());
+    // A device syncs its precommit, but need not have synced the seal when it signs the payout.
+    let disks = Vec::from_iter(cluster.devices().map(|host| (host, cluster.backup(host))));
+    run_until(cluster, |cluster| cluster.devices().any(|host| has_pending_payout(cluster, host)));
+    cluster.hosts().for_each(|host| cluster.crash(host));
+    disks.iter().for_each(|(host, disk)| cluster.swap_disk(*host, disk));
+    cluster.devices().for_each(|host| cluster.start(host));
+    assert!(!cluster.devices().any(|host| is_saved_at(cluster, host, id)));
+
+    run_until(cluster, |cluster| cluster.devices().all(|host| is_saved_at(cluster, host, id)));
+}
+
+/// Runs until one of the first three devices has precommitted a block at which a set that `is_wanted` can take office.
+fn lock_on_a_change_of_office(
+    cluster: &mut Cluster,
+    is_wanted: fn(&vault::SignerSet, &Chain) -> bool,
+) -> HostId {
+    let locked = |cluster: &Cluster| {
+        hosts(0..3).into_iter().find(|&host| {
+            let chain = chain(cluster, host);
+            let elected = lock(cluster, host).and_then(|block| chain.newest_election(block));
+            elected.is_some_and(|set| set.epoch() > chain.office().epoch() && is_wanted(set, chain))
+        })
+    };
+    run_until(cluster, |cluster| locked(cluster).is_some());
+    locked(cluster).unwrap()
+}
+
+#[test]
+fn a_device_with_a_new_disk_takes_on_a_pledge_that_has_outlasted_the_emergency() {
+    let mut trial = busy_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let pledges =
+        |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().must_agree(chain(cluster, host));
+    let intact = lock_on_a_change_of_office(cluster, |_, _| true);
+    let [wiped, away @ ..] = [1, 2, 3].map(|place| HostId((intact.0 + place) % 4));
+    away.into_iter().for_each(|host| cluster.crash(host));
+    cluster.keep_back(1.0);
+    users.withdraw(cluster, intact, 0, AMOUNT).unwrap();
+    run_until(cluster, |cluster| !pledges(cluster, intact).is_empty() && !pledges(cluster, wiped).is_empty());
+    // The seal that they had begun ends the emergency. With no attestations, none follows it.
+    cluster.producers().for_each(|host| cluster.crash(host));
+    away.into_iter().for_each(|host| cluster.start(host));
+    run_until(cluster, |cluster| !cluster.replica(intact).unwrap().is_emergency());
+
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.start(wiped);
+    run_until(cluster, |cluster| cluster.is_ready(wiped));
+    cluster.run_for(seconds(3));
+    assert!(!pledges(cluster, intact).is_empty());
+    assert_eq!(pledges(cluster, wiped), pledges(cluster, intact));
+}
+
+/// Bug 14. With 3 and 2 of 4, the retired device and one other can pay from the old address, while the new device and the other two seal.
+#[test]
+fn a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_before_it() {
+    let (producers, committee_size) = (vec![1; 8], 8);
+    let mut trial = busy_network(Topology {
+        spare_devices: 1,
+        emergency_delay_blocks: 35,
+        producers,
+        committee_size,
+        ..Topology::default()
+    });
+    trial.takes_deposits = false;
+    let (Trial { cluster, users, .. }, retired) = (&mut trial, HostId(3));
+    cluster.hosts().for_each(|host| cluster.connect_to_all(host));
+    cluster.crash(retired);
+    cluster.approve_spare(retired.0, cluster.hosts());
+    let unaware = lock_on_a_change_of_office(cluster, |set, chain| set.federation() != chain.federation());
+    let old = chain(cluster, unaware).office().signers.clone();
+    let new = chain(cluster, unaware).newest_election(lock(cluster, unaware).unwrap()).unwrap().clone();
+    let has_weight = |hosts: &[HostId], set: &vault::SignerSet, tier| {
+        let members = hosts.iter().filter(|&&host| cluster.producers().any(|it| it == host));
+        let seats = members.flat_map(|&host| cluster.keys(host)).filter_map(|key| set.seat_of(&key));
+        set.weight_of(seats) >= set.weight_needed(tier)
+    };
+    // Enough members to pay in an emergency go with those two, and enough to seal stay.
+    let pick =
+        |bits: u8| cluster.producers().zip(0..).filter(move |(_, bit)| bits >> bit & 1 == 1).map(|it| it.0);
+    let side = (0..=u8::MAX).map(|bits| Vec::from_iter(pick(bits).chain([unaware, retired]))).find(|side| {
+        has_weight(side, &old, Tier::Emergency) && has_weight(&all_but(cluster, side), &new, Tier::Normal)
+    });
+    let side = side.unwrap();
+    cluster.cut_off(&all_but(cluster, &side), false);
+    let others = Vec::from_iter(hosts(0..3).into_iter().filter(|&host| host != unaware));
+    run_until(cluster, |cluster| chain(cluster, others[0]).office().epoch() > old.epoch());
+    cluster.cut_off(&side, true);
+    cluster.start(retired);
+    users.withdraw(cluster, unaware, 0, AMOUNT).unwrap();
+    cluster.run_for(seconds(8));
+
+    // They would hand the baton over at the deadline, and might be first.
+    others.iter().for_each(|&host| cluster.crash(host));
+    let sealed = chain(cluster, unaware).sealed();
+    run_until(cluster, |cluster| chain(cluster, unaware).sealed().height > sealed.height.plus(5));
+    others.iter().for_each(|&host| cluster.start(host));
+    expect_one_history(trial);
+}
+
+/// A new disk cannot check a pledge, so a false one costs its vote. The next payout ends that, and needs no seal.
+#[test]
+fn a_false_pledge_keeps_a_new_disk_from_voting_only_until_a_withdrawal_is_paid() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let (liar, wiped, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
+    hosts(1..4).into_iter().for_each(|host| cluster.crash(host));
+    cluster.cut_off(&[liar, loner], true);
+    let height = chain(cluster, liar).tip().height;
+    run_until(cluster, |cluster| chain(cluster, liar).tip().height > height.plus(1));
+    let fork = chain(cluster, liar).tip();
+    cluster.heal();
+    run_until(cluster, |cluster| cluster.replica(liar).unwrap().is_emergency());
+    assert!(!chain(cluster, liar).on_best_chain(fork));
+    cluster.call(liar, |replica, _| replica.make_up_pledge(fork));
+
+    cluster.producers().for_each(|host| cluster.crash(host));
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.devices().for_each(|host| cluster.start(host));
+    run_until(cluster, |cluster| {
+        cluster.replica(wiped).unwrap().custody().must_agree(chain(cluster, wiped)).contains(&fork)
+    });
+    cluster.crash(liar);
+    cluster.producers().for_each(|host| cluster.start(host));
+    let number = chain(cluster, wiped).last_seal_number();
+    users.withdraw(cluster, wiped, 0, AMOUNT).unwrap();
+    run_until(cluster, |cluster| chain(cluster, wiped).last_seal_number() > number);
 }

@@ -59,7 +59,9 @@ pub(super) async fn health(State(app): State<App>) -> Result<&'static str> {
 /// Succeeds if the node is up to date, and holds the seat that its settings call for.
 pub(super) async fn readiness(State(app): State<App>) -> Result<&'static str> {
     let status = app.current_status().await?;
-    match status.why_not_ready() {
+    // An operator who restarts one device after another must not go on while this one cannot vouch for the next.
+    let absence = app.node.call(|replica, _| replica.absence()).await?.map(|it| format!("this node {it}"));
+    match status.why_not_ready().or(absence.as_deref()) {
         Some(reason) => Err(HttpError::new(ErrorCode::NotReady, reason)),
         None => Ok("ready\n"),
     }
