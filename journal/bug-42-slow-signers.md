@@ -66,5 +66,5 @@ in this way. A spend that waits for slow signers now holds up only its own addre
 **Cost.** The peer protocol has one more message. Very slow signers sign by the script, and each device that has stepped in adds a few jobs, so a payout can take as long as some dozens of jobs. A signer that seems to be there and never answers counts
 towards the other quorum. If it and the quick signers would make one, the coordinator gives up as before, so members that need minutes *and* a hung or hostile member can still stall payments. We did not run that case.
 
-**Tests.** `quick_devices_wait_for_members_that_need_minutes_for_each_job` and `they_wait_for_their_sweeps_too` give each job five and a half minutes.
+**Tests.** `quick_devices_wait_for_members_that_need_minutes_for_each_job` and `they_wait_for_their_sweeps_too` give each job five and a half minutes. Without the wait, both fail because the devices flood the members with proposals.
 `signers_that_pretend_to_be_signing_hold_up_only_what_they_could_refuse` guards the fix, and `nor_do_they_hold_up_the_forwards_of_another_address` broke its first version.
