@@ -11,14 +11,19 @@ A node refuses a withdrawal to any address of the vault that it knows. It took i
 
 ## Fix
 
-A withdrawal to a Taproot address is taken only after a roll call. The node then holds every seal that was decided before the request came, and so knows every address that any node could have given out. If the roll call fails, it answers `not_ready`.
+If a node may have missed an office, it takes a withdrawal to a Taproot address only after a roll call. It then holds every seal that was decided before the request came, and so knows every address that any node could have given out.
+If the roll call fails, it answers `not_ready`.
 
-Waiting only when the node's own tip is near a boundary would not do, since a node that is cut off from the producers has an old tip as well.
+Asking whether the node's own tip is near a boundary would not do, since a node that is cut off from the producers has an old tip as well. But slots rise along a chain, so no chain grows by more than a block a second.
+A node whose last sealed block is 1,000 blocks before the next election therefore knows for 1,000 seconds that there is no new address. The lottery is thirty times slower than that, so only a clock that has lost nearly all the time since that seal could mislead it.
+
+The first version asked for a roll call every time. The stories that record withdrawals while a quorum is away then failed, since no node took the ones to Taproot. We changed the rule and left those tests as they were.
 
 ## Cost
 
-A withdrawal to a Taproot address takes a roll call, and so do the requests after it in the same batch. While fewer than eight devices can be reached, no node takes one. Other kinds of address are taken as before, and a node that already holds the request still says so.
+In about the last eighth of an epoch, and until its winners are in office, a withdrawal to a Taproot address takes a roll call. So do the requests after it in the same batch. While roll calls fail, a node stops taking such withdrawals
+after as many seconds as the epoch had blocks left, which is 48 minutes at most. Other kinds of address are taken as before, and a node that already holds the request still says so.
 
 ## Tests
 
-`a_node_that_missed_a_change_of_office_takes_no_withdrawal_to_the_new_address`, in `crates/larkspur/tests/cluster/splits.rs`, failed before the fix. The act `missed_address` of `scripts/promises` plays the first case on purpose.
+`a_node_that_missed_a_change_of_office_takes_no_withdrawal_to_the_new_address`, in `crates/larkspur/tests/cluster/splits.rs`, failed before the fix. `a_node_may_have_missed_an_office_once_a_block_a_slot_would_have_closed_the_election`, in the chain's `seals.rs`, pins the bound. The act `missed_address` of `scripts/promises` plays the first case on purpose.

@@ -3,7 +3,7 @@
 
 use chain::testing::{FixedPeg, Network, Setup, account, device, federation, producer};
 use chain::{Attestation, Block, Chain, Never, NotYet, Seal, SealError, Statement};
-use primitives::{BasaltHeight, BlockHash, BlockId, Epoch, SealNumber, Weight};
+use primitives::{BasaltHeight, BlockHash, BlockId, Epoch, SealNumber, Slot, Weight};
 use store::{MemoryStore, Store};
 use vault::Tier;
 
@@ -317,4 +317,18 @@ fn the_devices_cannot_jump_to_a_number_that_would_leave_later_seals_none() {
 
     assert_refused(&mut chain, too_high, Never::NumberTooHigh);
     assert_accepted(&mut chain, highest);
+}
+
+#[test]
+fn a_node_may_have_missed_an_office_once_a_block_a_slot_would_have_closed_the_election() {
+    let net = Network::default();
+    let (mut chain, blocks) = grown(&net, 15);
+    let closing = chain.genesis().params.closing_height(Epoch(1));
+    chain.add_seal(net.seal(&chain, blocks[3].id())).unwrap();
+    let sealed = blocks[3].header;
+
+    let earliest = sealed.slot.0 + closing.since(sealed.height);
+    let missed = |slot| chain.may_have_missed_an_office(Slot(slot));
+    assert_eq!([sealed.slot.0, earliest - 1, earliest].map(missed), [false, false, true]);
+    assert!(missed(sealed.slot.0 - 1), "a clock that is behind the seal proves nothing");
 }

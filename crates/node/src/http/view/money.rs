@@ -53,7 +53,7 @@ impl View<'_> {
     }
 
     /// The chain allows a withdrawal to the vault, but its sender would lose the money to the reserve. Any Taproot address could be
-    /// the vault's until this node knows every office's address, and a roll call has shown that it `is_current` and has missed no office.
+    /// the vault's until this node knows every office's address. If it may have missed an office, a roll call must show that it `is_current`.
     pub(in crate::http) fn check_recipient(
         &self,
         script: &Script,
@@ -63,7 +63,7 @@ impl View<'_> {
         if self.custody.is_vault(self.chain, address) {
             return Err(HttpError::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
-        if !is_current {
+        if !is_current && self.chain.may_have_missed_an_office(self.genesis.slot_at(self.now.wall)) {
             return Err(Unready::no_word().into());
         }
         let knows_all = self.custody.office_addresses(self.chain).len() == self.chain.offices().len();
