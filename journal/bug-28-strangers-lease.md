@@ -34,3 +34,5 @@ It now means 1.5 s, so a stuck node asks each peer at most that often. A node al
 
 When a peer's claim was again made enough for a lease, the test on real processes failed, and so did three of the five in the simulation. The two that still passed are those in which
 Basalt or the count of devices gives the stranger away.
+
+A third check read the 1.5 s rule and found no way round it. An honest peer that was asked less than 1.5 s ago has answered, and the node is then not stuck. A stranger can still make every call take up to 1.5 s.

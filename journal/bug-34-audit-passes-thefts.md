@@ -43,6 +43,9 @@ Signers who work with a Basalt miner could take the whole reserve as one payout'
 
 The four tests at the end of `audit/src/tests.rs` fail when these findings are ignored. With a temporary trace in the books, neither the simulation's tests nor those of custody listed an honest payout. The one payout listed was a test's own robbery by both layers.
 
+A second check read these rules against the signers' budgets, those of a short vault included, and found no theft that passes and no honest payout that is called a theft. A payout that overstates its users' fees is found by the replay.
+Code 4 is lasting, however: once a reorg has put an honest payout over its budget, no later audit of that history passes.
+
 ## What no audit can see
 
 A fee within those budgets may still be far above the market rate, but Basalt keeps no record of what the signers' servers estimated.

@@ -45,4 +45,21 @@ A call that arrives after the node has read a Basalt block, and before the devic
 ## Tests
 
 `no_node_denies_a_settlement_that_another_has_reported_however_many_basalt_servers_lag` in `sim/tests/network/stale_basalt.rs` failed before the fix. So did
-`nor_do_they_deny_its_seal_in_their_lists_of_blocks_and_seals_or_on_an_open_stream`, on real processes, for all four of its routes. The scenario `emergency-devices` passed the independent checker in one run. The second roll call and the rule for `nonce_used` have no test of their own.
+`nor_do_they_deny_its_seal_in_their_lists_of_blocks_and_seals_or_on_an_open_stream`, on real processes, for all four of its routes. The scenario `emergency-devices` passed the independent checker in one run.
+
+## Checked independently
+
+The rule held for crashes and lagging servers. On a release build, `lagging_emergency` with seed 3713 gave no stale answer in 28,653 checks, where it had given 417. Promises 12 and 15 held. Only promise 7 was reported, [as before](promise-check.md).
+
+We also tried to make nodes fall silent. In `a_minority_of_devices_that_lag_on_basalt_keeps_no_node_from_answering`, Basalt's blocks come 1.5 s apart on average, hosts take up to 300 ms to fetch each, and the servers of seven devices have stopped.
+A device and a follower answer every call for 20 blocks. A lie about the height does no more than such a server does, since the word is left out.
+
+The second roll call now has unit tests in `node/src/http/roll_call.rs`. The rule for `nonce_used` has `a_nonce_that_only_basalt_has_settled_is_called_used_only_while_eight_devices_bear_that_out`, on real processes. With the two rules taken out, a test of each fails.
+
+### What is still open
+
+Both limits above are real, and each now has an expected failure in `stale_basalt.rs`. The first needs no liar: a device whose machine is restored together with an old Basalt server takes back its height just as well.
+
+No rule closes them while an emergency quorum is enough for answers. Devices A to H tell one node that they have read a block, while the other seven are out of reach. That node must answer, since it cannot tell this from an emergency. Then H and those seven
+tell another node, whose server lags, that the block before is the newest, while A to G are out of reach. That node must answer for the same reason. Even if it does hear A to G, they are only seven, and if their word could stop it, seven liars could stop every answer.
+Of four devices, two are an emergency quorum, so there the two groups need no H. We built nothing for either case.

@@ -27,3 +27,13 @@ after as many seconds as the epoch had blocks left, which is 48 minutes at most.
 ## Tests
 
 `a_node_that_missed_a_change_of_office_takes_no_withdrawal_to_the_new_address`, in `crates/larkspur/tests/cluster/splits.rs`, failed before the fix. `a_node_may_have_missed_an_office_once_a_block_a_slot_would_have_closed_the_election`, in the chain's `seals.rs`, pins the bound. The act `missed_address` of `scripts/promises` plays the first case on purpose.
+
+## Checked independently
+
+We found no other way to have such a withdrawal taken. A quote follows a roll call, and a batch stops at a Taproot recipient until the roll call has ended. No route shows an elected set's address before its seal: the addresses that a node
+derives ahead are kept apart from those that it lists. The wallet reports `not_ready` as not final, and the example client and the lab's users send the same request again. The bound holds for every valid chain, since a block's slot must be above
+its parent's. All of that is from reading. On a release build of the first version, `missed_address` with seed 3713 broke no promise.
+
+We too saw the first version fail a story of a split, and had five stories pay P2WSH in place of Taproot. The bound made that needless, so they have their old workloads back.
+
+The documents still said that a node without a quorum takes every request. They now say otherwise, and that an account's later requests wait behind a refused one.

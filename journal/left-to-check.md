@@ -13,7 +13,6 @@ Every first fix was checked independently, although for many that check was a re
 - The founding mark, and the wait for [votes on their way](bug-02-empty-disks.md#votes-on-their-way), for [a pending payout](bug-03-old-disks.md#the-mempool-as-a-witness) and for [a new device's handover](bug-14-quorums-overlap.md#a-change-of-device).
 - Passing payments and undone forwards from node to node ([bug 29](bug-29-wiped-node-denies-deposit.md)), and the room for a listed peer's addresses ([bug 57](bug-57-addresses-die-with-a-disk.md)).
 - The charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
-- The roll call's [two bounds on Basalt's height](bug-final-at-one-node-only.md), and the audit's [budget for fees](bug-34-audit-passes-thefts.md#theft-by-a-fee).
 - Settling on [evidence of a burial](bug-40-deep-reorg-in-an-emergency.md#evidence-of-the-burial), waiting for [signers that say they are still signing](bug-42-slow-signers.md#members-that-need-minutes), and the limit on [a short vault's payouts](bug-43-overtaken-top-up.md).
 
 ## Tests

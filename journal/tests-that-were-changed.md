@@ -18,6 +18,7 @@ that no bug's file covers.
 | The replica's harness, whose store now has a begun record | As strict. Its devices stand for ones that have kept their disks, as they did before a new disk could be told apart. New disks are tested in the simulation's `lost_disks.rs`. |
 | `every_boundary` in `testing/promises` | Stricter than the version before it, by reading. It excuses a skipped set only from a recorded fault that takes a quorum or Basalt away, and two planted faults show that it can fail. The slack that remains is what [its entry](promise-check.md#the-tighter-check-of-promise-7) says. It also does not judge the run's last epoch, whose handover may still be on the way. |
 | `a_void_election_renews_the_committee`, once `a_run_does_not_wait_for_a_void_election`, and `a_miner_that_wins_while_the_pools_are_silenced_is_not_seated` | As strict, and luck no longer decides them. Both needed the lottery to make an election slow. They now rest every rig until it is too late for a valid one. The accomplice mines at least 68 of the 80 blocks by construction. |
+| The lab, three files of the cluster's tests and `buried_at` in `testing/promises`, which now read blocks with `?even_if_behind=true` | As strict. The parameter gives exactly what those routes gave before, and each caller wants one node's own fork. None of them judges whether a list is fresh; `nor_do_they_deny_its_seal_…` does, without the parameter. |
 
 ## Tests that luck could fail
 

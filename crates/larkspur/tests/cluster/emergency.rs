@@ -1,8 +1,9 @@
 //! A layer stays below quorum until the deadline. No operator does anything in these stories.
 
 use api::DelayCause::{self, CommitteeBelowQuorum, DevicesBelowQuorum};
-use api::{PageQuery, RequestStatus, State};
-use chain::{BURIED_DEPTH, SAVED_DEPTH};
+use api::{ErrorCode, PageQuery, RequestStatus, State};
+use chain::{Action, BURIED_DEPTH, Request, SAVED_DEPTH};
+use lab::scenario::AccountId;
 use primitives::{BasaltHeight, Epoch, Sats};
 
 use crate::stage::{Play, Stage, devices, pools};
@@ -150,5 +151,31 @@ async fn with_both_layers_reduced_payments_go_on_and_with_either_reduced_further
     stage.revive([devices(8..15), pools([0])].concat());
     stage.until_all("seals are made again", |status| status.sealed.height > paid_at).await;
     stage.pays(10).await;
+    stage.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nonce_that_only_basalt_has_settled_is_called_used_only_while_eight_devices_bear_that_out() {
+    let mut stage = Stage::open(three_pools()).await;
+    stage.stop_mining().await;
+    stage.until_all("depth 12 is sealed", |it| it.tip.height.since(it.sealed.height) < SAVED_DEPTH).await;
+    stage.kill(devices(8..15));
+    stage.set_hashrates(&[(0, 1.0)]).await;
+    stage.mine_basalt_to(DEADLINE).await;
+    assert!(stage.pays(1).await.is_emergency());
+    stage.mine_basalt(BURIED_DEPTH).await;
+    let (network, secret) =
+        (stage.cluster().genesis().hash(), stage.cluster().keyring().account(AccountId(0)));
+    let rival = Request::sign(network, &secret, 0, Action::Cancel);
+    let refusal = async |stage: &Stage| stage.witness().submit(&rival).await.err()?.code();
+    stage.until_status("it is saved", |status| status.withdrawals.saved == 1).await;
+    let is_used = async || refusal(&stage).await.filter(|&code| code == ErrorCode::NonceUsed);
+    stage.until("the nonce is called used", is_used).await;
+
+    // The witness's lease lasts for some seconds more.
+    stage.kill(devices([7]));
+    assert_eq!(stage.until("it answers", async || refusal(&stage).await).await, ErrorCode::NotReady);
+
+    stage.revive(devices(7..15));
     stage.close().await;
 }

@@ -121,3 +121,74 @@ fn no_node_denies_a_settlement_that_another_has_reported_however_many_basalt_ser
         assert_ne!(answers_after_a_settlement(stalled), [true, true], "with {stalled} devices behind");
     }
 }
+
+/// Basalt's blocks come 1.5 s apart on average, and hosts take up to 300 ms to fetch each. The servers of seven devices have stopped for good.
+#[test]
+fn a_minority_of_devices_that_lag_on_basalt_keeps_no_node_from_answering() {
+    let mut trial =
+        busy_network(Topology { federation: sim::FederationSize::FIFTEEN, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    let (stalled_at, asked) = (cluster.ledger().height(), [HostId(14), cluster.followers().next().unwrap()]);
+    cluster.devices().take(7).for_each(|host| cluster.hold_server_at(host, Some(stalled_at)));
+    cluster.slow_blocks(&Vec::from_iter(cluster.hosts().map(|host| Millis(u64::from(host.0) * 3 % 7 * 50))));
+
+    let mut calls = 0;
+    while cluster.ledger().height() < stalled_at + 20 {
+        for host in asked {
+            assert!(
+                answers(cluster, host),
+                "{host} gives no answer at {}, after {calls} calls",
+                cluster.now()
+            );
+            cluster.run_for(Millis(50));
+            calls += 1;
+        }
+    }
+}
+
+/// After the deadline, the Basalt servers of a follower and of the first `stalled` devices stop, and the last device then answers that more payments are
+/// confirmed. If it `goes_back`, it next states their height to them, here because its machine is restored from a backup.
+fn expect_no_confirmation_to_be_denied(federation: sim::FederationSize, stalled: usize, goes_back: bool) {
+    let topology =
+        Topology { federation, emergency_delay_blocks: 8, epoch_blocks: 10_000, ..Topology::default() };
+    let mut trial = busy_network(topology);
+    while trial.cluster.ledger().height() <= 8 {
+        trial.work_for(seconds(1)).unwrap();
+    }
+    trial.work_for(seconds(2)).unwrap();
+    let cluster = &mut trial.cluster;
+    let (ahead, behind) = (cluster.devices().last().unwrap(), cluster.followers().next().unwrap());
+    let (height, backup) = (cluster.ledger().height(), cluster.backup(ahead));
+    cluster.devices().take(stalled).chain([behind]).for_each(|it| cluster.hold_server_at(it, Some(height)));
+    cluster.run_for(Millis(500));
+    let confirmed = |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().buried_payments();
+    run_until(cluster, |cluster| confirmed(cluster, ahead) > confirmed(cluster, behind));
+    assert!(answers(cluster, ahead));
+
+    if goes_back {
+        cluster.swap_disk(ahead, &backup);
+        cluster.hold_server_at(ahead, Some(height));
+        cluster.start(ahead);
+    }
+    for _ in 0..10 {
+        assert!(!answers(cluster, behind), "a confirmed payment is called unconfirmed");
+        cluster.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn seven_lagging_devices_do_not_make_a_lagging_node_deny_a_confirmation() {
+    expect_no_confirmation_to_be_denied(sim::FederationSize::FIFTEEN, 7, false);
+}
+
+#[test]
+#[should_panic(expected = "a confirmed payment is called unconfirmed")]
+fn nor_do_seven_lagging_devices_and_one_that_takes_back_its_basalt_height() {
+    expect_no_confirmation_to_be_denied(sim::FederationSize::FIFTEEN, 7, true);
+}
+
+#[test]
+#[should_panic(expected = "a confirmed payment is called unconfirmed")]
+fn nor_do_two_lagging_devices_of_four() {
+    expect_no_confirmation_to_be_denied(sim::FederationSize::FOUR, 2, false);
+}
