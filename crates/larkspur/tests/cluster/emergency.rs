@@ -88,13 +88,8 @@ async fn a_committee_elected_during_the_outage_takes_office_once_the_deadline_is
 async fn with_8_to_10_devices_left_for_good_the_backlog_and_all_later_withdrawals_are_paid_at_full_speed() {
     // More than one transaction can hold.
     const BACKLOG: u64 = 3_500;
-    let mut stage = Stage::open(Play {
-        withdrawals: BACKLOG + 500,
-        amount: Sats(50_000),
-        pays_to_taproot: false,
-        ..three_pools()
-    })
-    .await;
+    let mut stage =
+        Stage::open(Play { withdrawals: BACKLOG + 500, amount: Sats(50_000), ..three_pools() }).await;
     stage.pays(10).await;
     stage.kill(devices(10..13));
     stage.hang(devices(13..15));
@@ -129,7 +124,7 @@ async fn with_8_to_10_devices_left_for_good_the_backlog_and_all_later_withdrawal
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_both_layers_reduced_payments_go_on_and_with_either_reduced_further_nothing_moves() {
-    let mut stage = Stage::open(Play { pays_to_taproot: false, ..three_pools() }).await;
+    let mut stage = Stage::open(three_pools()).await;
     lose_the_heaviest_pool(&mut stage).await;
     stage.kill(devices(8..15));
 

@@ -44,7 +44,7 @@ async fn payments_go_on_without_the_16_lightest_members_and_stop_without_the_3_h
 
 #[tokio::test(flavor = "multi_thread")]
 async fn payments_go_on_without_4_devices_and_stop_without_5_until_one_returns() {
-    let mut stage = Stage::open(Play { pays_to_taproot: false, ..Play::default() }).await;
+    let mut stage = Stage::open(Play::default()).await;
     stage.kill(devices(0..2));
     stage.hang(devices(2..4));
     stage.pays(20).await;

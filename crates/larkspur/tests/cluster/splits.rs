@@ -10,7 +10,7 @@ use crate::stage::{Play, Stage, devices, pools};
 
 /// Pool 0 has 70% of the weight.
 fn two_pools() -> Play {
-    Play { pools: vec![vec![0.07; 10], vec![0.03; 10]], pays_to_taproot: false, ..Play::default() }
+    Play { pools: vec![vec![0.07; 10], vec![0.03; 10]], ..Play::default() }
 }
 
 /// Cuts `side` off, and returns the last height that the two sides share.

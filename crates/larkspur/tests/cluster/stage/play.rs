@@ -27,9 +27,6 @@ pub(crate) struct Play {
     pub(crate) withdrawals: u64,
     /// The smallest of them.
     pub(crate) amount: Sats,
-    /// A node takes a withdrawal to Taproot only after a roll call. A story that has withdrawals recorded while roll calls may fail
-    /// pays those recipients by P2WSH, whose outputs are as large.
-    pub(crate) pays_to_taproot: bool,
 }
 
 impl Default for Play {
@@ -44,7 +41,6 @@ impl Default for Play {
             min_rate_percent: 0,
             withdrawals: 500,
             amount: Sats(100_000),
-            pays_to_taproot: true,
         }
     }
 }
@@ -91,11 +87,7 @@ impl Play {
 
     /// No two are alike, so that two payments which trade places are noticed.
     fn order(&self, number: u64) -> (AccountId, Recipient, Sats) {
-        let kind = match KINDS[number as usize % KINDS.len()] {
-            Kind::P2tr if !self.pays_to_taproot => Kind::P2wsh,
-            kind => kind,
-        };
-        let recipient = Recipient { to: number % 7, kind };
+        let recipient = Recipient { to: number % 7, kind: KINDS[number as usize % KINDS.len()] };
         (AccountId(number % ACCOUNTS), recipient, self.amount + Sats(number))
     }
 
