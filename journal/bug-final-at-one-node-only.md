@@ -54,6 +54,9 @@ The rule held for crashes and lagging servers. On a release build, `lagging_emer
 We also tried to make nodes fall silent. In `a_minority_of_devices_that_lag_on_basalt_keeps_no_node_from_answering`, Basalt's blocks come 1.5 s apart on average, hosts take up to 300 ms to fetch each, and the servers of seven devices have stopped.
 A device and a follower answer every call for 20 blocks. A lie about the height does no more than such a server does, since the word is left out.
 
+On real processes we polled all 23 nodes of `pins-steady` for 65 s at 200 times real speed, on a busy machine. All 11,353 calls were answered, half within 18 ms and the slowest in 0.66 s. In another run of it, one node
+said `not_ready` to 4 of 13,022 submissions, within 51 ms. We did not trace why.
+
 The second roll call now has unit tests in `node/src/http/roll_call.rs`. The rule for `nonce_used` has `a_nonce_that_only_basalt_has_settled_is_called_used_only_while_eight_devices_bear_that_out`, on real processes. With the two rules taken out, a test of each fails.
 
 ### What is still open
