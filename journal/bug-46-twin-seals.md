@@ -25,7 +25,7 @@ We do not prevent rival seals. We make nodes converge on them. The blocks alread
 - **Seals are ordered by office, and then by number.** A late seating can therefore take the numbers back. A device's record of its votes names the office, so it starts afresh, and nothing that it signed before can be sealed after.
 - **A set that has left office makes no block final.** Its keys may have been sold, so its seating counts only on a block that is final here already. If that seating moves the office, its devices may also differ from the present ones in one seat at most.
 - **Basalt frees a node whose office the others went round.** That office attests nothing more, so no seal can make the next seating's block final there. The node settles that block once the buried baton relies on it.
-- **Peers exchange seatings.** A status sums up its sender's offices, and a request for blocks lists the epochs that its sender has not seen seated. A peer holds back a seating that later seals go round until the asker has passed it, and the audit replays them in that order too.
+- **Peers exchange seatings.** A status sums up its sender's offices, and a request for blocks lists the epochs that its sender has not seen seated. A peer sends a seating that later seals go round only after those, and the audit replays them in that order too.
 - **The books leave out a set that the baton passed over.** They list addresses by place, and a seating that arrives after the handover would shift every later place. Custody finds that set by a binary search over derived addresses.
   A node that lacks a set which Basalt has named still halts, but the alarm now ends when the seating comes.
 
@@ -41,15 +41,31 @@ The peer protocol and the store change, and the chain's format does not. A statu
 Eleven hostile devices gain one thing. They could already keep a seating back and choose among the valid elections later, but had to stop seals meanwhile. Now seals can go on, until they seat a newer set.
 After a seating that the baton has passed, each node derives up to nine addresses for a year of history, and signs nothing meanwhile.
 
-## What is left
+## What is still open
 
-- Within one office, numbers still order the seals. A node that is shown a seal with a high number refuses lower ones until the next change of office, and answers no client meanwhile. It names the right sets.
-  If the devices do that to five of their own or to half the weight, seals stop, which those devices can bring about anyway.
-- A block that the outgoing set sealed above a late seating stays final at the nodes that have it. A wiped node may hold it as final only from the next seal on.
-- A hostile peer can give a wiped node a seating that the others went round. That node then holds the later blocks unsealed until it reaches the one that the buried baton relies on.
-- A payment to the address of a set that is then passed over never reaches the vault, as was so before. A node gives out an address for deposits only once the baton is mined there, so that takes a sender who derives the address itself, or a reorg and signers who hide a seating that they knew.
-  The simulation's users do pay any set that was in office, and showed that every node would now list such an address. The list of committees leaves it out, and in that test the users do not pay it.
-- The model has one change of office and too few liars for rival seals, so it is unchanged. The simulation's random faults make none either. Only the tests below do.
+Each of these takes eleven hostile devices, was possible before the fix, and has a test that is expected to fail.
+
+**A high number that most of the weight has seen.** Within one office, numbers still order the seals. A node that is shown a high one refuses lower ones until the next change of office, and answers no client meanwhile.
+Its attestations count only above that number, so if half the weight holds it, nothing is sealed until those members are wiped.
+
+We built the obvious cure, in which a node accepts a committed seal with a higher number even on an older block, so that all go on from the highest. The test then passed. We did not keep it. It gives up the rule that seals only go forward,
+which `seals_only_go_forward_and_may_skip_numbers` and the simulation both check. One old attestation would serve for any number of seals, each of which makes every device drop its lock. And the devices would still have the next way.
+
+**A seating that the others go round, which most of the weight has seen.** Basalt frees such a node only once a handover is buried, and that needs the signatures of these very members. They too must be wiped.
+What they are shown is a block that only a past committee has attested, which is also what a private fork by sold keys looks like. A node could trust that committee for as long as it holds the baton. We did not build that,
+because the devices would then hand the baton on first, and the node could no longer tell the two apart.
+
+**A deposit to a set that is then passed over.** A node gives out an address only once the baton is mined there. So this takes a reorg that undoes that handover, and a second handover whose signers lack the first seating. Both
+have over half the weight, so some member must lose its disk or lie. A payment to a deposit address can be reclaimed by its owner, but one with a memo is lost. A later handover cannot safely name the address,
+because every set before the buried baton's may have been called safe to forget. The vault would then credit coins that nobody can move.
+
+## Limits that break no promise
+
+- A block that the outgoing set sealed above a late seating stays final at the nodes that have it. A wiped node may hold it as final only from the next seal on. Roll calls and `Larkspur-Seen` compare heights, so it gives no older answer meanwhile.
+- A hostile peer can give a wiped node a seating that the others went round. That node then holds the later blocks unsealed until it reaches the one that the buried baton relies on. So does every wiped node, up to that seating,
+  if the devices have used a much older committee to seat a set.
+- Two nodes that hold rival seatings of one election report different values of `in_office_basalt_height`. No rule reads it.
+- The model is unchanged. Its members attest and sign anything, so its properties rest on a quorum of devices that is not hostile, and rival seals need one that is. The simulation's random faults make none either.
 
 ## Tests
 
@@ -62,3 +78,17 @@ The first three tests of `crates/chain/tests/chain/twin_seals.rs`, and the simul
 We turned off in turn the acceptance of late seatings, the devices' fresh start, the summary in a status, the settling by Basalt and the search for a set that was passed over. A test of `stranded.rs` failed each time.
 
 `a_member_that_the_devices_keep_in_an_old_epoch_falls_silent_once_the_baton_has_left` relied on the bug, since its member had honest peers and stayed behind. That member now reaches only the attacker's nodes, and the test asserts what it did before.
+
+## Checked independently
+
+The fix stays. With at most four hostile devices no rival seal exists, outside the open cases of bugs 2 and 3, and we found no genuine seal, in any order, that is accepted now and was not before. That was a reading of the chain, the voter, rejoining, roll calls, vouching
+and the attestation pool. Sold keys seat only the winners of blocks that are final already, and the deadline of such a set comes from those blocks. No code in the node, the audit, the oracle or the checker takes a place in the books for
+an index into the offices. Two things broke, and are fixed.
+
+- **A stranger could make a node settle a block.** A seating was answered with `NotFinal` before any signature was checked, and the node then settled the block that the buried baton relies on. That block is final in truth. But by our reading,
+  a device that has lost its seal would have stopped waiting for it. The commit is now checked first, and all but one of its devices must still be in office. The test is `only_the_present_devices_can_have_a_node_ask_basalt_whether_a_block_is_final`.
+- **A node that synced from honest peers raised `baton_off_chain`.** After a seating by the first committee's keys, peers held back every office in between until a second request, and the node halted for lack of them. They now come in
+  the same batch, if that has room. The test is `a_seating_by_the_sold_keys_of_the_first_committee_strands_no_node_that_was_away_or_is_wiped`.
+
+The three open cases above were reproduced, and `in_both_cases_seals_resume_once_the_members_that_were_misled_are_wiped` shows the way out of two. The deposit of the third is credited if the signers know the seating.
+`Trial::passed_over` changes no judge and one test's workload, and the loss that it steps round now has its own test. The test whose member was cut off still fails with its guard turned off.

@@ -14,6 +14,7 @@ Every first fix was checked independently, although for many that check was a re
 - Passing payments and undone forwards from node to node ([bug 29](bug-29-wiped-node-denies-deposit.md)), and the room for a listed peer's addresses ([bug 57](bug-57-addresses-die-with-a-disk.md)).
 - The charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
 - Settling on [evidence of a burial](bug-40-deep-reorg-in-an-emergency.md#evidence-of-the-burial), waiting for [signers that say they are still signing](bug-42-slow-signers.md#members-that-need-minutes), and the limit on [a short vault's payouts](bug-43-overtaken-top-up.md).
+- Checking a late seating's commit first, and sending the seatings that it goes round in the same batch ([bug 46](bug-46-twin-seals.md#checked-independently)).
 
 ## Tests
 

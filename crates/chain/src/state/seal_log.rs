@@ -69,9 +69,9 @@ impl SealLog {
 
     /// Among the seals of blocks up to `height`, those that a peer lacks: the changes of office, and the newest.
     ///
-    /// A set that a later seal went round is held back until the peer has passed it. The peer would otherwise have it in office, and
-    /// refuse that later seal for lack of its attestations.
-    pub(crate) fn needed(&self, store: &dyn Store, held: &SealsHeld, height: Height) -> BTreeSet<SealKey> {
+    /// A set that a later seal went round comes only after that seal, since the peer would otherwise have it in office and refuse the seal.
+    /// It comes in the same batch, since the peer halts for as long as it lacks a set that the baton has named.
+    pub(crate) fn needed(&self, store: &dyn Store, held: &SealsHeld, height: Height) -> Vec<SealKey> {
         let before = |office: &&Office| self.office_of(office.succeeds?);
         let line = BTreeSet::from_iter(std::iter::successors(Some(self.office()), before).map(Office::epoch));
         let is_next = |&key: &SealKey| key > (held.office, held.number) && line.contains(&key.0);
@@ -81,7 +81,13 @@ impl SealLog {
         let changes = changes.map(|office| (office.epoch(), office.seal));
         let last = self.last().filter(|seal| seal.block().height <= height).map(key_of);
         let newest = SEAL_AT_HEIGHT.floor(store, &height).into_iter().chain(last);
-        changes.filter(|key| is_next(key) || skipped.contains(&key.0)).chain(newest.filter(is_next)).collect()
+        let lacked = changes.clone().filter(|key| is_next(key) || skipped.contains(&key.0));
+        let lacked = BTreeSet::from_iter(lacked.chain(newest.filter(is_next)));
+
+        let reached = lacked.last().map_or(held.office, |key| key.0);
+        let gone_round =
+            changes.filter(|key| held.office < key.0 && key.0 < reached && !line.contains(&key.0));
+        lacked.into_iter().chain(gone_round).collect()
     }
 
     /// Records a valid seal. `incoming` is the set that takes office in it, if one does.

@@ -25,7 +25,7 @@ pub enum NotYet {
     /// Fetch the seals in which the office changed. That epoch's devices are unknown here, so the seal proves nothing.
     #[error("{0} has not taken office here")]
     MissedOffice(Epoch),
-    /// Wait until a seal or Basalt makes the block final. The set that signed for it has left office here, so the seal proves nothing.
+    /// Wait until a seal or Basalt makes the block final. The set that signed for it has left office here, so only its commit has been checked.
     #[error("{0} is not final here")]
     NotFinal(BlockId),
 }

@@ -53,7 +53,7 @@ impl SealRelay {
                 Ok(Verdict::Accept)
             }
             Err(SealError::NotYet(lack)) => {
-                // A valid commit shows that this node really has missed something. That of another epoch than ours was not checked.
+                // A valid commit shows that this node really has missed something. That of another epoch than ours does not.
                 if !matches!(lack, NotYet::MissedOffice(_) | NotYet::NotFinal(_)) {
                     tracker.record_proof_of_lag(now);
                 }
