@@ -47,7 +47,21 @@ as long as a full block. The table shows by how many MiB its peak grew.
 | 310,000 bytes, about the most at the default settings | never read | 313 | 180 |
 | | read everything | 198 | 192 |
 
-So the port could exceed the 256 MiB that its tests allow. The buffer cannot be freed from outside gossipsub. The backlog therefore charges its connection twice the longest frame, less 32 KiB of that frame, until the stream ends.
-`the_buffer_in_which_gossipsub_encoded_a_long_frame_is_charged_until_its_stream_ends` tests the charge. The measurement is not among the tests.
+So the port could exceed the 256 MiB that its tests allow. The buffer cannot be freed from outside gossipsub. The backlog therefore charged its connection twice the longest frame, less 32 KiB of that frame, until the stream ends.
+`the_buffer_in_which_gossipsub_encoded_a_long_frame_is_charged_until_its_stream_ends` tests the charge.
 
-An honest peer that was once sent a crowded block now holds up to 1.2 MB of the budget. If the budget runs out, such a peer can be evicted, and then connects again with no charge. This repair has had no independent attack.
+### Checked independently
+
+That repair broke in three ways, and all three are fixed. No test had measured this attack, so `a_crowd_that_asks_for_full_blocks_stays_within_the_budget` now does, with 250 peers and messages of 620,000 bytes.
+
+- **One stranger could evict honest peers.** Eviction weighs memory by how long it has been held, and the new charge never ended. A peer that was sent a crowded block yesterday thus outweighed a stranger who had just taken the whole budget.
+  The buffer is now a *lasting* charge, whose bytes count as old as the average byte that waits. `a_stranger_who_fills_the_budget_does_not_evict_a_peer_that_was_sent_a_long_frame_yesterday` shows that, and
+  `a_crowd_that_fills_the_budget_with_lasting_memory_does_not_evict_a_slow_peer` shows that it gives a crowd no cover.
+- **The buffer can be four frames long, and not two.** It is reused only once its spent part is as long as the frame so far, and otherwise doubles again. Peers that went on asking took the peak to 286 MiB. The charge is now four times the longest frame, less 32 KiB of that frame.
+- **A node answered peers that it had already evicted.** Gossipsub hears that a connection has closed only after all the frames that came on it. It copied a block for each such question, into a queue that nobody emptied or charged for. Peers that asked three times at once
+  took the peak to 363 MiB. A question from a closed connection is now dropped.
+
+With all three fixes the peak grew by 125 to 129 MiB in twelve runs.
+
+An honest peer that was once sent a full block holds 1.1 MB of the budget at the default settings, and 2.4 MB at the largest. A device's 50 or so peers fit in either case, but at the largest only just. If the budget runs out, the subnet that holds most still loses a connection.
+So an attacker needs about a hundred different /16 networks, or 55 at the largest settings, to evict such a peer, and fewer if several of them share a network. The peer then connects again with no charge. These figures are calculated, and not measured. Nobody else has attacked these three fixes.

@@ -23,13 +23,13 @@ const GOSSIP_DEPOSITS: u8 = 4;
 // The numbers of gossipsub's protobuf fields.
 const SUBSCRIPTION: u8 = 1;
 const PUBLISH: u8 = 2;
-const CONTROL: u8 = 3;
+pub(crate) const CONTROL: u8 = 3;
 const IHAVE: u8 = 1;
 const GRAFT: u8 = 3;
 const PRUNE: u8 = 4;
 
 /// The bytes after their length.
-fn frame(bytes: &[u8]) -> Vec<u8> {
+pub(crate) fn frame(bytes: &[u8]) -> Vec<u8> {
     let (mut length, mut prefix) = (bytes.len(), Vec::new());
     while length >= 0x80 {
         prefix.push(length as u8 | 0x80);
@@ -38,7 +38,7 @@ fn frame(bytes: &[u8]) -> Vec<u8> {
     [&prefix, &[length as u8][..], bytes].concat()
 }
 
-fn field(number: u8, bytes: &[u8]) -> Vec<u8> {
+pub(crate) fn field(number: u8, bytes: &[u8]) -> Vec<u8> {
     [vec![number << 3 | 2], frame(bytes)].concat()
 }
 
@@ -46,7 +46,7 @@ fn prune(topic: &[u8], seconds: &[u8]) -> Vec<u8> {
     field(PRUNE, &[&field(1, topic)[..], &[3 << 3], seconds].concat())
 }
 
-fn subscription() -> Vec<u8> {
+pub(crate) fn subscription() -> Vec<u8> {
     frame(&field(SUBSCRIPTION, &[&[1 << 3, 1][..], &field(2, TOPIC)].concat()))
 }
 

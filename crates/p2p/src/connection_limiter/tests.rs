@@ -67,6 +67,21 @@ async fn a_large_fresh_charge_evicts_smaller_ones_that_linger_and_waits_until_th
     assert!(honest.connection().poll_room(&context).is_ready());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_fills_the_budget_with_lasting_memory_does_not_evict_a_slow_peer() {
+    let limiter = limiter();
+    let slow = call(&limiter, "192.0.2.1");
+    let _unread = slow.connection().charge(100);
+    advance(Duration::from_secs(5)).await;
+
+    let crowd = [(); 5].map(|()| call(&limiter, "198.51.100.1"));
+    let mut buffers = crowd.each_ref().map(|slot| slot.connection().lasting_charge());
+    buffers.iter_mut().for_each(|buffer| buffer.set(200));
+
+    assert!(!is_evicted(&slow));
+    assert_eq!(crowd.iter().filter(|slot| is_evicted(slot)).count(), 1);
+}
+
 #[test]
 fn everything_is_given_back_whether_the_charge_or_the_connection_ends_first() {
     let limiter = limiter();

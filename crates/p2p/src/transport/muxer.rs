@@ -145,7 +145,7 @@ impl AsyncWrite for Substream {
         if let Some(limiter_entry) = self.limiter_entry.take()
             && buffer.windows(GOSSIPSUB.len()).any(|it| it == GOSSIPSUB)
         {
-            lock(&self.state).backlog = Some(Backlog::new(limiter_entry.charge(0)));
+            lock(&self.state).backlog = Some(Backlog::new(&limiter_entry));
         }
         let StreamState { stream, backlog } = &mut *lock(&self.state);
         let Some(backlog) = backlog else { return Pin::new(stream).poll_write(cx, buffer) };

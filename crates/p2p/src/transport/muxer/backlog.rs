@@ -12,7 +12,7 @@ use std::task::{Context, Poll};
 
 use futures::AsyncWrite;
 
-use crate::connection_limiter::Charge;
+use crate::connection_limiter::{Charge, Connection};
 
 /// A frame is dropped if this much is waiting already. Gossip may be lost, and the replica makes up for it.
 pub(super) const MAX_BYTES: usize = 4 << 20;
@@ -24,21 +24,35 @@ const OVERHEAD: usize = 96;
 /// peer is seldom charged while nothing waits for it.
 pub(super) const FREE_FRAME_BYTES: usize = 32 << 10;
 
+/// The buffer is reused only once its spent part is as long as the frame so far. It can therefore be nearly two frames
+/// long when it doubles, and later frames move through all of it.
+const FRAMES_PER_BUFFER: usize = 4;
+
 pub(super) struct Backlog {
     writes: VecDeque<Vec<u8>>,
     /// How much of the first write is gone.
     sent: usize,
     bytes: usize,
-    /// Gossipsub writes its whole buffer at once. That grows by doubling, so it may be twice this long.
+    /// Gossipsub writes its whole buffer at once.
     longest_write: usize,
     /// Whether the frame that is being written is kept. Gossipsub flushes after each frame.
     keeps_frame: Option<bool>,
     charge: Charge,
+    buffer_charge: Charge,
 }
 
 impl Backlog {
-    pub(super) fn new(charge: Charge) -> Self {
-        Self { writes: VecDeque::new(), sent: 0, bytes: 0, longest_write: 0, keeps_frame: None, charge }
+    pub(super) fn new(connection: &Connection) -> Self {
+        let (charge, buffer_charge) = (connection.charge(0), connection.lasting_charge());
+        Self {
+            writes: VecDeque::new(),
+            sent: 0,
+            bytes: 0,
+            longest_write: 0,
+            keeps_frame: None,
+            charge,
+            buffer_charge,
+        }
     }
 
     pub(super) fn write(&mut self, bytes: &[u8]) {
@@ -67,6 +81,7 @@ impl Backlog {
         if self.writes.is_empty() {
             self.writes.shrink_to(16);
         }
-        self.charge.set(self.bytes + 2 * self.longest_write.saturating_sub(FREE_FRAME_BYTES));
+        self.charge.set(self.bytes);
+        self.buffer_charge.set(FRAMES_PER_BUFFER * self.longest_write.saturating_sub(FREE_FRAME_BYTES));
     }
 }

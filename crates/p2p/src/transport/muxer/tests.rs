@@ -116,10 +116,26 @@ fn the_buffer_in_which_gossipsub_encoded_a_long_frame_is_charged_until_its_strea
     // Yamux takes all of these at once, so none waits in the backlog.
     assert_eq!(charge_after(b"\x13/multistream/1.0.0\n\x0f/meshsub/1.2.0\n"), 0);
     assert_eq!(charge_after(&vec![0; backlog::FREE_FRAME_BYTES]), 0);
-    assert_eq!(charge_after(&vec![0; backlog::FREE_FRAME_BYTES + 30_000]), 60_000);
-    assert_eq!(charge_after(b"a PRUNE"), 60_000);
+    assert_eq!(charge_after(&vec![0; backlog::FREE_FRAME_BYTES + 30_000]), 120_000);
+    assert_eq!(charge_after(b"a PRUNE"), 120_000);
     drop(stream);
     assert_eq!(limiter.charged(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_who_fills_the_budget_does_not_evict_a_peer_that_was_sent_a_long_frame_yesterday() {
+    let (mut muxer, limiter, honest) = called_by(&[]);
+    let Poll::Ready(Ok(mut stream)) = muxer.poll_outbound_unpin(&mut context()) else { panic!("no stream") };
+    for frame in [&b"\x13/multistream/1.0.0\n\x0f/meshsub/1.2.0\n"[..], &[0; 100_000]] {
+        stream.write_all(frame).await.and(stream.flush().await).unwrap();
+    }
+    tokio::time::advance(std::time::Duration::from_secs(86_400)).await;
+
+    let stranger = limiter.admit(([198, 51, 100, 1], 1).into());
+    let _hoard = stranger.connection().charge(LIMITS.bytes);
+
+    let is_evicted = |slot: &Slot| slot.connection().poll_evicted(&context()).is_ready();
+    assert_eq!([&honest, &stranger].map(is_evicted), [false, true]);
 }
 
 #[test]
