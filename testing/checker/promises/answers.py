@@ -130,9 +130,16 @@ def judge_statuses(run):
             yield "sealed, then undone", str(line)
         elif line["saved"] != bisect_right(heights, height):
             yield "wrong count of saved", str(line)
-        elif line["sync_state"] == "ready" and line["basalt_height"] not in run.undone:
-            if line["paid"] > paid[bisect_right(mined, line["basalt_height"])]:
+        elif line["sync_state"] == "ready":
+            tip = line["basalt_height"]
+            if line["paid"] > max(paid[bisect_right(mined, tip)], paid_on_a_lost_branch(run, tip)):
                 yield "paid, but not mined", str(line)
+
+
+def paid_on_a_lost_branch(run, tip):
+    """The most withdrawals that were paid up to that height in blocks which a reorg removed, if it removed one of that height."""
+    lost = [block for block in run.disconnected if block["height"] <= tip and tip in run.undone]
+    return max((run.payouts[txid].end for block in lost for txid in block["txids"] if txid in run.payouts), default=0)
 
 
 def judge_balances(run):
