@@ -1,7 +1,7 @@
 //! What goes wrong, drawn at random.
 //!
 //! Faults overlap freely, within the limits of `docs/security.md`: any lost disks that leave one signer of each seal
-//! its memory (one at a time if a deadline is in reach), or else one gang of hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block
+//! its memory (old ones only one at a time if a deadline is in reach), or else one gang of hostile processes with no more devices than a seal can do without, and no Basalt reorg as deep as a buried block
 //! unless the run has no deposits.
 //! Devices that are hostile throughout use up that allowance. Retired devices count in it, since they guard old addresses.
 
@@ -30,6 +30,10 @@ enum Kind {
     OldDisk,
     /// Many devices come back with old or empty disks, cut off from some or all of those that know better.
     Amnesia,
+    /// The same with empty disks only, which must be safe after a deadline too.
+    EmptyDisks,
+    /// Some producers go on attesting and sign nothing, for long. They may have any weight.
+    Refusal,
     Partition,
     Storm,
     Skew,
@@ -109,6 +113,7 @@ enum Repair {
     LowerFees,
     EndHiddenFill,
     StopKeepingBack,
+    Agree(Vec<HostId>),
 }
 
 pub(crate) struct Faults {
@@ -160,6 +165,11 @@ impl Faults {
         self.kinds.push((Kind::DoubleSpend, 12));
     }
 
+    /// Adds members that refuse to sign, and several lost disks at once although a deadline is in reach.
+    pub(crate) fn allow_refusals_and_empty_disks(&mut self) {
+        self.kinds.extend([(Kind::Refusal, 8), (Kind::EmptyDisks, 12)]);
+    }
+
     /// As many devices as the emergency leaf can do without refuse to sign, for good. Those that are hostile throughout are among them.
     pub(crate) fn add_refusers(&mut self, cluster: &mut Cluster) {
         let FederationSize { devices, emergency_threshold, .. } = cluster.topology().federation;
@@ -184,8 +194,11 @@ impl Faults {
         let host = cluster.hosts().choose(&mut self.rng).unwrap_or(HostId(0));
         self.count += 1;
         let repair = self.cause(kind, host, cluster, users);
-        let longest =
-            if kind == Kind::Outage { 45_000 } else { [300, 3_000, 15_000][self.rng.random_range(0..3)] };
+        let longest = if matches!(kind, Kind::Outage | Kind::Refusal) {
+            45_000
+        } else {
+            [300, 3_000, 15_000][self.rng.random_range(0..3)]
+        };
         let until = now + Millis(self.rng.random_range(longest / 4..=longest));
         tracing::info!(at = now.0, ?kind, host = host.0, ?repair, until = until.0, "fault");
         self.repairs.extend(repair.map(|repair| (until, repair)));
@@ -228,7 +241,12 @@ impl Faults {
                 return Some(Repair::Resume(host));
             }
             Kind::Wipe | Kind::OldDisk | Kind::Compromise => return self.unsettle(kind, host, cluster),
-            Kind::Amnesia => return self.cause_amnesia(host, some_hosts, cluster),
+            Kind::Amnesia | Kind::EmptyDisks => return self.cause_amnesia(kind, host, some_hosts, cluster),
+            Kind::Refusal => {
+                let refusers: Vec<_> = cluster.producers().filter(|_| rng.random()).collect();
+                refusers.iter().for_each(|&host| cluster.refuse_to_sign(host));
+                return Some(Repair::Agree(refusers));
+            }
             Kind::Partition => {
                 cluster.cut_off(&some_hosts, rng.random_ratio(2, 3));
                 tracing::info!(?some_hosts, "cut off");
@@ -331,6 +349,7 @@ impl Faults {
 
     fn cause_amnesia(
         &mut self,
+        kind: Kind,
         host: HostId,
         mut side: Vec<HostId>,
         cluster: &mut Cluster,
@@ -340,7 +359,7 @@ impl Faults {
         if !self.unsound.is_empty()
             || is_anyone_hostile
             || !self.permanent.adversaries.is_empty()
-            || cluster.topology().has_deadline_in_reach()
+            || (kind == Kind::Amnesia && cluster.topology().has_deadline_in_reach())
         {
             return None;
         }
@@ -349,7 +368,8 @@ impl Faults {
         side.extend(&self.unsound);
         cluster.cut_off(&side, true);
         for &device in &self.unsound {
-            let backup = self.backups.get(&device).filter(|_| self.rng.random()).cloned();
+            let backup =
+                self.backups.get(&device).filter(|_| kind == Kind::Amnesia && self.rng.random()).cloned();
             cluster.swap_disk(device, &backup.unwrap_or_default());
             cluster.start(device);
         }
@@ -438,6 +458,7 @@ impl Repair {
             Self::SpeedUpBlocks => cluster.slow_blocks(&permanent.block_lags),
             Self::EndHiddenFill => cluster.fill_unseen(None),
             Self::StopKeepingBack => cluster.keep_back(0.0),
+            Self::Agree(hosts) => hosts.into_iter().for_each(|host| cluster.agree_to_sign(host)),
             Self::LowerFees => cluster.set_market_rate(permanent.market_rate),
         }
     }
