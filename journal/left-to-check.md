@@ -12,12 +12,11 @@ Every first fix was checked independently, although for many that check was a re
 
 - The founding mark, and the wait for [votes on their way](bug-02-empty-disks.md#votes-on-their-way), for [a pending payout](bug-03-old-disks.md#the-mempool-as-a-witness) and for [a new device's handover](bug-14-quorums-overlap.md#a-change-of-device).
 - Passing payments and undone forwards from node to node ([bug 29](bug-29-wiped-node-denies-deposit.md)), and the room for a listed peer's addresses ([bug 57](bug-57-addresses-die-with-a-disk.md)).
-- The charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
+- The three repairs of the charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
 - Settling on [evidence of a burial](bug-40-deep-reorg-in-an-emergency.md#evidence-of-the-burial), waiting for [signers that say they are still signing](bug-42-slow-signers.md#members-that-need-minutes), and the limit on [a short vault's payouts](bug-43-overtaken-top-up.md).
 - Checking a late seating's commit first, and sending the seatings that it goes round in the same batch ([bug 46](bug-46-twin-seals.md#checked-independently)).
 
 ## Tests
 
 - `a_device_with_a_new_disk_takes_on_the_lock_of_the_others` could kill a device that had already decided, and then found no lock to take on. It now waits for an undecided one, and asserts the same. Nobody else has checked that change.
-- The fuzz targets `transport` and `gossip` have had [blind mutation](fuzzing.md), but no run under libFuzzer.
-- The replacements for the [tests that luck could fail](tests-that-were-changed.md#tests-that-luck-could-fail) have not been checked independently.
+- The new rule of `every_boundary` for [an election that no quorum could seat](promise-check.md#an-election-that-no-quorum-could-seat) has not been checked independently.

@@ -56,7 +56,7 @@ nodes had called saved, and said `ready` with up to 823 saved withdrawals missin
 mended, nodes halted with `conflicting_seals` and `baton_off_chain`, and stayed halted. That is the first of that bug's known cases. But the devices could have told it from a power cut: all that time, Basalt's mempool held a payout that relied on the newest block that they had lost.
 
 **Promise 7, with seeds 3713 and 3715.** A valid election closed in `lagging_emergency`, and emergency payouts settled its block. Its winners never took office, and the next set did once the devices were back. No quorum could have signed a handover in that epoch, so
-nothing was late that could have been on time. But the judge excuses a missing set only after a void election, and we did not change it to pass these runs.
+nothing was late that could have been on time. The judge excused a missing set only after a void election. Someone else then found that [the judge was wrong](#an-election-that-no-quorum-could-seat).
 
 ## Changes to the judge
 
@@ -96,7 +96,7 @@ had 64 of that set's 126 units of weight. The tighter check has not been reviewe
 ## The judge after seed 3712
 
 A reading of the judge against the list found that it never looked at a `not_found` for a deposit, never asked again about a final one, and took the counts of a `ready` status on trust. `knows_payments`, `stays_final` and `status_fresh` now do.
-The new acts are `lagging_emergency`, `restored_wallet`, `missed_address`, `forgetful_split`, `clock_jump` and `total_amnesia`. Two older checks changed, and nobody else has reviewed that yet.
+The new acts are `lagging_emergency`, `restored_wallet`, `missed_address`, `forgetful_split`, `clock_jump` and `total_amnesia`. Two older checks changed, and both were [checked independently](tests-that-were-changed.md#the-second-review).
 
 - **`every_boundary` no longer blames the system for other work on the machine.** The record now holds the share of the cores that other processes took. A skip that only this share explains makes promise 7 `undecided`, never `held`. On a quiet machine the rule of 8 s is as it was.
   The check is stricter in one way: a skip is wrong at any load if a payout was signed during that set's time in office, outside an outage. Two new faults in `plant.py` cover both cases. No real run has yet been `undecided`.
@@ -105,3 +105,16 @@ The new acts are `lagging_emergency`, `restored_wallet`, `missed_address`, `forg
 A check that fails on a record no longer stops the others. Its promise is `undecided`, and the run counts as a failure of the harness.
 
 Promise 53 remains unexercised. So does the part of promise 52 in which nodes vote by themselves: in epochs of 80 blocks only a rate that has more than halved is void, and a node never votes for that unasked.
+
+## An election that no quorum could seat
+
+With seed 3713, five devices were dead from 17 s to 71 s into `lagging_emergency`. Election 7 closed at 31 s, and election 8 at 53 s. The first seal after the outage seated set 8, which took the baton, and set 7 never took office.
+
+The judge was wrong to call that a breach of promise 7. A recycle takes both layers, and promise 11 allows a delay while one is below its quorum. Nothing could have moved the vault between those two elections, and it moved once the quorum was back.
+To seat set 7 afterwards would only have put the vault in the hands of older winners first.
+
+`every_boundary` now lets a valid election seat nobody in one case: a recorded fault had taken the quorum away before its block was 12 deep, and the nodes were not all ready again until the next election's was. A killed Basalt server, a leap, a halt and devices that refuse to pay excuse nothing here.
+It also judges the elections after the last set that took office, but for the newest. Before, it would have missed a network in which no set ever took office again.
+
+Five new faults in `plant.py` are caught in the record of seed 3713. In four of them a set never takes office while only four devices are dead, while the quorum goes a second too late or returns a second too early, or while devices only refuse to pay. In the fifth, sets stop taking office for good.
+The same plant with five devices dead for the whole term passes. `every_boundary` holds in the records of seeds 3712, 3713, 3715, 3716 and 3717, which were judged again and not played again.

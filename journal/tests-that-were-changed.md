@@ -27,3 +27,20 @@ that no bug's file covers.
 - **`close_with_every_coin_at`** demanded every coin at one epoch's address, while the rigs ran on. If the run took longer than the next epoch, the vault rightly moved again. It now allows the addresses of later elections that have really closed.
   If none has, it asserts what it did.
 - **`crowd_out` in `locks.rs`** passed even if no block was held, because four twins never evict a block that was deep. It now also asks the chain whether it holds the block, and both of its tests fail if the replica holds nothing.
+
+## The second review
+
+Someone who wrote none of them then checked the changes above, and those to the two judges.
+
+| Change | Verdict |
+|---|---|
+| `staged_reorgs_add_about_one_block_each_to_an_election` | As strict for what it names. The limit and the nine reorgs are the same, and a reorg that fails now fails the test. It no longer mixes in the orphans of four pools, which were never its subject. |
+| `close_with_every_coin_at` | As strict, by reading. It is the old assertion unless a later election has really closed, and a coin at an older address always fails it. |
+| The restored tests of an old lease, `crowd_out` and `members_vote_by_themselves…` | Stricter, by reading. |
+| The lab's depositors, in `basalt_scan.rs` | Right, by reading against [the format](../docs/formats.md#deposit-addresses). They wait for more payments than before, and give up only on a set whose connector has really been displaced. |
+| Deep reorgs with dead devices in one seed in twenty | It only adds a second network with its own random stream, so no seed plays less than it did. |
+| The checker's allowances for a reorg, an old baton and a fee | Stricter in all three. |
+| The checker did not judge a status's count of payments at a height that was ever undone | **It could hide a wrong answer, and is tightened.** The count may now be no more than the final chain or the lost blocks had paid by that height. `test_a_status_at_an_undone_height_counts_only_what_the_lost_blocks_paid` plants both sides of that limit. |
+| The checker does not hold fees to the market's band in a run with a `fill`, or before a crowded block | Left as it is. It cannot know the signers' estimates then. That can hide a dear payout but no wrong answer, and the fee cap and the daily limit are still judged. |
+| `every_boundary` under other load | As strict on a quiet machine, and stricter about payouts during a skipped term. **But a run that was `undecided` exited with 0, where it had exited with 1.** It now exits with 3. |
+| `never_twice` for a wallet's withdrawals | Right, since two signed withdrawals are not one that was paid twice, and `wallet_once` still catches them. It counted only recipients, so one of two could have been paid twice in place of the other. It now compares the amounts too. |

@@ -88,7 +88,7 @@ def report(out):
     (out / "verdicts.txt").write_text("\n".join(lines) + "\n")
     (out / "complaints.txt").write_text("".join(f"{name}: {text}\n" for name, (_, complaints) in outcomes.items() for text in complaints))
     print(*lines, sep="\n")
-    return 2 if outcomes["harness"][1] else int(verdicts["BROKEN"] > 0)
+    return 2 if outcomes["harness"][1] else 1 if verdicts["BROKEN"] else 3 if verdicts["undecided"] else 0
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 from basalt_format import SEATS, policy_leaf
 from checks import outcome
-from checks.recycles import Doubt
+from checks.recycles import Doubt, _term
 from record import NEVER, Record
 
 PLANTS = {}
@@ -120,6 +120,51 @@ def nothing_is_signed_for_whole_epochs_on_a_quiet_machine(record):
         script[relies_on : relies_on + 8] = bytes(8)
         tx.outs[1] = (0, script.hex())
     record.lines["starved"] = []
+
+
+def forget_sets(record, epochs):
+    for call in record.replies("/committees.*"):
+        call.reply["items"] = [each for each in call.reply["items"] if each["epoch"] not in epochs]
+
+
+def unseat(record, dead_devices, late=0, early=0):
+    """The first set that was elected never takes office. Devices are dead during its term, but for some seconds at either end."""
+    epoch = min(record.elections.sets.keys() - {0})
+    start, end = _term(record, epoch)
+    devices = [record.names[key] for key in record.elections.sets[0].devices[:dead_devices]]
+    forget_sets(record, [epoch])
+    record.lines["act"].insert(0, SimpleNamespace(t=0, name="no_quorum", stops_payments=True))
+    record.lines["act"] = [act for act in record.lines["act"] if not 0 < act.t <= end]
+    record.lines["fault"] = [SimpleNamespace(t=start + late, do="kill", nodes=devices)] + [
+        fault for fault in record.lines["fault"] if fault.t > record.lines["act"][1].t
+    ]
+    record.lines["ready"] = [SimpleNamespace(t=end - early)] + [ready for ready in record.lines["ready"] if ready.t > end]
+
+
+@caught_by("every_boundary")
+def a_set_never_takes_office_while_only_four_devices_are_dead(record):
+    unseat(record, dead_devices=4)
+
+
+@caught_by("every_boundary")
+def a_set_never_takes_office_although_its_term_began_with_a_quorum(record):
+    unseat(record, dead_devices=5, late=1)
+
+
+@caught_by("every_boundary")
+def a_set_never_takes_office_although_its_term_ended_with_a_quorum(record):
+    unseat(record, dead_devices=5, early=1)
+
+
+@caught_by("every_boundary")
+def a_set_never_takes_office_while_devices_seal_and_refuse_to_pay(record):
+    unseat(record, dead_devices=0)
+    record.lines["refusing"].append(SimpleNamespace(t=1))
+
+
+@caught_by("every_boundary")
+def sets_stop_taking_office_for_good(record):
+    forget_sets(record, record.scripts.keys() - {0})
 
 
 @caught_by("solvent", "fee_limit")

@@ -51,10 +51,10 @@ def depth12_order(record):
 def never_twice(record):
     """A wallet that signs a second withdrawal is the business of `wallet_once`. Each of the two must still be paid only once."""
     asked_of_wallet = {each.script for each in record.lines["wallet"]}
-    withdrawals = Counter(request.script for request in record.ledger.queue if request.script in asked_of_wallet)
+    withdrawals = Counter((request.script, request.amount) for request in record.ledger.queue if request.script in asked_of_wallet)
     for script, values in record.vault.paid_to.items():
         if script not in record.epoch_of and not script.startswith("6a"):
-            yield len(values) <= max(1, withdrawals[script]), f"{script} was paid {values}"
+            yield len(values) == 1 or all(values.count(value) <= withdrawals[script, value] for value in values), f"{script} was paid {values}"
 
 
 def in_order(record):

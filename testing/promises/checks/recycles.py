@@ -29,20 +29,32 @@ def one_committee(record):
 
 def _outages(record):
     """The times from a fault that took a quorum or Basalt away until all nodes were ready again. A reorg counts for an instant."""
+    yield from _until_calm(record, _stops)
+    for fault in record.faults("reorg"):
+        yield fault.t, fault.t
+
+
+def _until_calm(record, moments):
+    """The times from the first of these moments in an act until all nodes were ready again."""
     acts, readies = record.lines["act"], [ready.t for ready in record.lines["ready"]]
     for act, following in zip(acts, acts[1:]):
         if getattr(act, "stops_payments", False):
             calms = [time for time in readies if act.t < time < following.t] or [following.t]
             for since, till in zip([act.t, *calms], calms):
-                if stops := list(_stops(record, since, till)):
+                if stops := list(moments(record, since, till)):
                     yield min(stops), till
-    for fault in record.faults("reorg"):
-        yield fault.t, fault.t
 
 
 def _stops(record, since, till):
     """The moments between two calms at which the harness left the network unable to sign."""
     yield from (line.t for line in record.lines["leap"] + record.lines["refusing"] if since <= line.t < till)
+    yield from (fault.t for fault in record.faults("kill") if since <= fault.t < till and "basalt" in fault.nodes)
+    yield from (fault.t for fault in record.faults("reorg") if since <= fault.t < till and fault.depth >= CREDIT_DEPTH)
+    yield from _losses_of_quorum(record, since, till)
+
+
+def _losses_of_quorum(record, since, till):
+    """Those of them at which it could not even seal."""
     faults = [fault for fault in record.lines["fault"] if since <= fault.t < till]
     away, side = set(), set()
     for fault, lasts_till in zip(faults, [*(fault.t for fault in faults[1:]), till]):
@@ -52,9 +64,7 @@ def _stops(record, since, till):
             away -= set(fault.nodes)
         elif fault.do in ("partition", "silent_cut", "heal"):
             side = set(fault.nodes)
-        kills_basalt = fault.do == "kill" and "basalt" in fault.nodes
-        halts = fault.do == "reorg" and fault.depth >= CREDIT_DEPTH
-        if kills_basalt or halts or not all(_has_quorum(record, each, away, side) for each in _signing(record, fault.t, lasts_till)):
+        if not all(_has_quorum(record, each, away, side) for each in _signing(record, fault.t, lasts_till)):
             yield fault.t
 
 
@@ -75,10 +85,15 @@ def _has_quorum(record, signers, away, side):
     return False
 
 
+def _term(record, epoch):
+    """From when that epoch's election could be sealed until the next one could."""
+    heights = (min(each * record.params.epoch_blocks + SEAL_DEPTH, len(record.blocks)) for each in (epoch, epoch + 1))
+    return [record.time_of(record.blocks[height - 1]) for height in heights]
+
+
 def _chances(record, epoch, starved=()):
     """The Basalt blocks that came while that epoch's set was in office, and had had undisturbed time to sign its handover."""
-    heights = (min(each * record.params.epoch_blocks + SEAL_DEPTH, len(record.blocks)) for each in (epoch, epoch + 1))
-    start, end = (record.time_of(record.blocks[height - 1]) for height in heights)
+    start, end = _term(record, epoch)
     outages, chances = list(_outages(record)), []
     for height, time in _mined_at(record).items():
         since = max([start, *(till for began, till in outages if began <= time)])
@@ -117,17 +132,28 @@ def _skip(record, epoch):
 def every_boundary(record):
     """The baton may skip a set only if no Basalt block could have held its handover, and the next handover names it.
 
-    An epoch may have no set at all only if its election was void and an outage had kept the handover before it from being buried.
+    An epoch may have no set at all only if no quorum could seal during its whole term, or if its election was void and an outage
+    had kept the handover before it from being buried.
     """
-    for epoch in range(1, max(record.scripts)):
+    newest = max(record.scripts)
+    # Otherwise nothing would be missed if sets stopped taking office for good.
+    overtaken = [epoch for epoch in range(newest + 1, len(record.elections.closers)) if epoch in record.elections.sets]
+    for epoch in [*range(1, newest), *overtaken]:
         script = record.scripts.get(epoch)
         if script in record.vault.held:
             yield True, ""
         elif script:
             yield _skip(record, epoch)
+        elif epoch in record.elections.sets:
+            yield _never_had_quorum(record, epoch), f"no set took office for {_describe(record, epoch)}, although a quorum was there"
         else:
-            renews_nobody = record.genesis["version"] >= 2 and epoch not in record.elections.sets
-            yield renews_nobody and _had_outage(record, epoch), f"no set took office for {_describe(record, epoch)}"
+            yield record.genesis["version"] >= 2 and _had_outage(record, epoch), f"no set took office for {_describe(record, epoch)}"
+
+
+def _never_had_quorum(record, epoch):
+    """Only a seal puts a set in office, so a stopped Basalt or signers that refuse to pay are no excuse."""
+    start, end = _term(record, epoch)
+    return any(since <= start and end <= till for since, till in _until_calm(record, _losses_of_quorum))
 
 
 def _had_outage(record, epoch):
