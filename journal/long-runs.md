@@ -2,6 +2,18 @@
 
 These are the results of the longest test runs, newest first. [docs/testing.md](../docs/testing.md) describes the tools.
 
+## Fuzzing after the formats went to version 3
+
+`scripts/fuzz` ran all 13 targets under libFuzzer, on cdca1c3 with the first repairs of [bug 18's charge](bug-18-gossip-memory.md#gossipsubs-write-buffers) under way. **None panicked, hung or broke an oracle.**
+They shared three cores with builds, so the counts are low, and the slow targets were not searched deeply.
+
+| Time for each | Inputs |
+|---|---|
+| 5 minutes | `transport` 73,138 and `gossip` 60,212 |
+| 2 minutes | `replica` 23,499, `policy` 1,416,843, `sessions` 34,754, `books` 462,852, `mempool` 752,348, `api` 50,607, `basalt_rpc` 213,812, `basalt_client` 273,217, `basalt_p2p` 376,654, `decoders` 1,476,642 and `files` 819,330 |
+
+On the same code, the simulation's 24 seeds 1,000,006, 1,000,016 and so on to 1,000,236 all passed. They are the first with members that refuse at random, and with several empty disks while a deadline is in reach.
+
 ## The runs after the first fixes of c5b4744's bugs
 
 All of these ran on one machine of 32 cores. [promise-check.md](promise-check.md) has the runs of the outside check, and [cost-of-the-fixes.md](cost-of-the-fixes.md) the hard hour.

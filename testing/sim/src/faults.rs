@@ -242,11 +242,7 @@ impl Faults {
             }
             Kind::Wipe | Kind::OldDisk | Kind::Compromise => return self.unsettle(kind, host, cluster),
             Kind::Amnesia | Kind::EmptyDisks => return self.cause_amnesia(kind, host, some_hosts, cluster),
-            Kind::Refusal => {
-                let refusers: Vec<_> = cluster.producers().filter(|_| rng.random()).collect();
-                refusers.iter().for_each(|&host| cluster.refuse_to_sign(host));
-                return Some(Repair::Agree(refusers));
-            }
+            Kind::Refusal => return Some(refuse(cluster, rng)),
             Kind::Partition => {
                 cluster.cut_off(&some_hosts, rng.random_ratio(2, 3));
                 tracing::info!(?some_hosts, "cut off");
@@ -293,11 +289,7 @@ impl Faults {
             Kind::Pin => self.pin(cluster, users),
             Kind::Fill | Kind::HiddenFill => return self.fill(kind, cluster, users),
             Kind::ForgeBaton => note(kind, users.forge_baton(cluster)),
-            Kind::Steer => {
-                let (throttle, target) =
-                    (rng.random_range(0.1..0.6), cluster.keys(host).choose(rng).copied());
-                cluster.steer(host, Some(Hashrate::from_share(throttle)), target);
-            }
+            Kind::Steer => steer(cluster, host, rng),
         }
         None
     }
@@ -438,6 +430,17 @@ fn double_spend(cluster: &mut Cluster, users: &Users, rng: &mut SeededRng) {
     let depth = rng.random_range(BURIED_DEPTH..4 * BURIED_DEPTH);
     cluster.reorg_basalt(depth.min(cluster.ledger().height().saturating_sub(1)));
     users.double_spend(cluster, rng.random_range(0..4));
+}
+
+fn steer(cluster: &mut Cluster, host: HostId, rng: &mut SeededRng) {
+    let (throttle, target) = (rng.random_range(0.1..0.6), cluster.keys(host).choose(rng).copied());
+    cluster.steer(host, Some(Hashrate::from_share(throttle)), target);
+}
+
+fn refuse(cluster: &mut Cluster, rng: &mut SeededRng) -> Repair {
+    let refusers: Vec<_> = cluster.producers().filter(|_| rng.random()).collect();
+    refusers.iter().for_each(|&host| cluster.refuse_to_sign(host));
+    Repair::Agree(refusers)
 }
 
 fn crash(cluster: &mut Cluster, hosts: Vec<HostId>) -> Repair {
