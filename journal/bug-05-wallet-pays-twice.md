@@ -32,22 +32,22 @@ At first the wallet searched only the last 960 nonces, knew of `withdraw all` on
 
 - Every node keeps the table `chain/terms`, which finds a request without a reference by what it asks for, and a withdrawal also by its recipient alone. So the search has no age limit.
 - `withdraw all` fails and names any withdrawal to the same address that this wallet has neither made nor shown as ended, since a request does not say that it was for `all`.
-- A payment takes the account's first unsaved nonce, which a run that this node has not seen would have taken too. A wallet goes beyond it only if it signed the last saved request and all since.
+- A payment takes the account's first unsaved nonce, which a run that this node has not seen would have taken too. The argument for references then holds without one too.
 
-**One case is still open,** and the exception in the last rule causes it. One machine queues the payment under nonce n + 1, and another, whose node has seen neither that nor nonce n, signs it under n. The chain then records both.
-The second machine sees just what it would if nothing had been sent, so no rule of its own can help. Without the exception there is no such case, by the argument for references. But every wallet could then make only one payment in six minutes, and
-none while one waits for its fee. We kept the exception, since anyone who wants that rule gets it with a reference. Two other designs would close the case, and neither is built. A request could name the one before it, which changes the chain's format and every account's state.
-Or wallets could queue only within fixed runs of nonces, and a newcomer cancel the rest of the run first, which charges fees that nobody asked for and kills the other machine's payments.
+At first a wallet could go beyond that nonce while it was its account's only signer. One machine could then queue the payment under nonce n + 1, and another, whose node had seen neither that nor nonce n, sign it under n. The chain recorded both.
+The second machine saw just what it would if nothing had been sent, so only the first could prevent it. Paying twice is worse than waiting, and the exception is gone. The command now waits for the seal, and says why.
+It fails instead only if the earlier request is held up, since that wait may never end. An explicit `--nonce` still queues.
 
 `resend`, `reprice` and `cancel` fetch a request that the outbox lacks from the node, and check its signature.
 
 ## Cost
 
-- An account can make one referenced payment through the wallet for each twelve blocks, about six minutes, and none while an earlier request waits. An exchange that hands out nonces from its own database has no such limit.
+- An account can make one payment through the wallet for each twelve blocks, about six minutes, and none while an earlier request is held up or seals have stopped. That does not limit a payment with `--nonce` and no reference, or an exchange that hands out nonces from its own database.
+- Two different commands that wait at once can take the same nonce. Only one is paid, and the other must be run again.
 - A second, identical payment without a reference needs the first to have been shown as saved.
 - The store is version 2, with one more row for each reference. Each command makes up to three more calls.
 - The store is now version 3, with two more rows for each withdrawal without a reference, and one for any other request without one.
-- A wallet that is new to its account, or shares it, waits for a seal before it pays behind an unsaved request. `withdraw all` makes one call for each withdrawal to that address since its last run, and a restored wallet needs a reference for it, or must first look each of them up.
+- `withdraw all` makes one call for each withdrawal to that address since its last run, and a restored wallet needs a reference for it, or must first look each of them up.
 
 ## Tests
 
@@ -56,7 +56,7 @@ In `product/reruns.rs`, these failed before the fix: `a_withdrawal_that_came_to_
 The chain's `a_reference_finds_the_accounts_first_request_…` follows the new table through reorgs.
 
 For the three later rules there are `withdrawing_all_is_one_withdrawal_although_a_deposit_arrives_and_a_restored_wallet_…`, `withdrawing_all_names_another_wallets_…`, `a_restored_wallet_recognizes_…`,
-`a_restored_wallet_does_not_sign_behind_…` and the chain's `terms_find_…`. The open case is `a_restored_wallet_does_not_repeat_an_unseen_withdrawal_that_was_queued_behind_another`, which is expected to fail.
+`a_restored_wallet_does_not_sign_behind_…` and the chain's `terms_find_…`. `a_restored_wallet_does_not_repeat_an_unseen_withdrawal_that_was_queued_behind_another` and `a_payment_says_that_it_waits_…` failed while the exception stood.
 
 One older test expected a paid reference to be paid again. It now expects the first payment.
 
@@ -65,6 +65,8 @@ One older test expected a paid reference to be paid again. It now expects the fi
 The rule for references was read against lost requests, forks, `--nonce`, `withdraw all`, cancellations and two commands at once, and no way to a second payment was found. The older test that expected a paid
 reference to be paid again asked for the very thing that must not happen, so its change is right.
 
-Without a reference, a restored wallet was shown to repeat `withdraw all` after a deposit. The three later rules answer that, and have not been checked independently.
+Without a reference, a restored wallet was shown to repeat `withdraw all` after a deposit. The three later rules answer that. They were then read against cancelled, repriced and dead requests of another machine, stale nodes and reorgs, and only the queued payment was found to be paid twice.
+Its test used to sign the queued request by hand, which no wallet could have made pass. It now has the first wallet run the command, and sends whatever that signed. Its assertion is unchanged.
+One older test queued a second withdrawal behind one that was held up, and now gives `--nonce` for that. The removal of the exception has not been checked independently.
 
 The chain's test `a_reference_finds_the_accounts_first_request_…` was seen to fail when references were not stored, when a reorg did not remove them, and when a later request replaced the first.

@@ -7,7 +7,7 @@ Each bug's file states its own cost. This page adds them up. Nothing was tuned.
 - After a power cut that leaves fewer than five devices running, the rest wait for all 15, for five operators or for the deadline ([bug 3](bug-03-old-disks.md)). Eleven used to go on by themselves.
 - An answer needs the fresh word of eight devices, and a Basalt server that is as far as theirs ([bug 27](bug-27-just-cut-off.md), [bug 1](bug-01-stale-basalt-server.md)).
 - An operator approves a new device again after a restart ([bug 13](bug-13-retracted-approval.md)).
-- The wallet makes one payment with a reference for each account in 12 blocks ([bug 5](bug-05-wallet-pays-twice.md)).
+- The wallet makes one payment for each account in 12 blocks, unless it is given the nonces ([bug 5](bug-05-wallet-pays-twice.md)).
 - Payments resume five Basalt blocks later after a shortfall ([bug 45](bug-45-unburied-top-up.md)).
 
 ## Formats

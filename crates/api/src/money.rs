@@ -24,6 +24,8 @@ pub struct Account {
     /// The nonce for a new request, past those that wait in this node's mempool. Other nodes may hold requests that this
     /// one has not seen, and asking reserves nothing.
     pub next_nonce: u64,
+    /// Whether its next request waits in this node's mempool and no block could record it now, as when its fee is too low.
+    pub held_up: bool,
 }
 
 /// An account at one block.

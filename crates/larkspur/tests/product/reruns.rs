@@ -9,7 +9,7 @@ use serde_json::{Value, from_value, json};
 
 use crate::backup::restore;
 use crate::http::{answer, recipient};
-use crate::network::{Network, Process, RECIPIENT, until};
+use crate::network::{NODES, Network, Process, RECIPIENT, until};
 
 const COIN: Sats = Sats(100_000_000);
 const MINERS: [&str; 3] = ["producer-1", "producer-2", "producer-3"];
@@ -173,18 +173,43 @@ async fn a_restored_wallet_does_not_sign_behind_a_nonce_that_an_unseen_run_may_h
     assert!(refusal.message.contains(&unseen.id().to_string()), "{refusal:?}");
 }
 
-/// Bug 5. The first machine queued it behind another request, and this node has seen neither. No wallet can know its nonce.
+/// The first machine runs it while another request of its own is unsaved, and the second machine's node has seen neither.
 #[tokio::test]
-#[should_panic(expected = "made a second withdrawal")]
 async fn a_restored_wallet_does_not_repeat_an_unseen_withdrawal_that_was_queued_behind_another() {
-    let network = Network::running().await;
+    let mut network = Network::running().await;
     restore_elsewhere(&network).await;
-    let unseen = unseen_withdrawal(&network, 1).await;
+    network.run(&["wallet", "withdraw", "2btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    _ = network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await;
+    NODES.into_iter().for_each(|node| network.kill(node));
+    NODES.into_iter().for_each(|node| network.start(node));
+    let node = network.client("device-1");
+    answer(async || node.vault().await).await.unwrap();
 
-    _ = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--key", "restored.key"]).await;
-    answer(async || network.client("device-1").submit(&unseen).await).await.unwrap();
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--key", "restored.key", "--wait"]).await.unwrap();
+    for file in fs::read_dir(network.path("wallet.key.outbox")).unwrap() {
+        if let Ok(unseen) = serde_json::from_slice::<Request>(&fs::read(file.unwrap().path()).unwrap()) {
+            _ = answer(async || node.submit(&unseen).await).await;
+        }
+    }
 
     assert!(requests_made(&network).await < 2, "the restored wallet made a second withdrawal");
+}
+
+#[tokio::test]
+async fn a_payment_says_that_it_waits_for_the_one_before_it_and_is_made_once_that_is_saved() {
+    let mut network = Network::running().await;
+    MINERS.into_iter().for_each(|miner| network.kill(miner));
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap();
+
+    let mut command = network.command(&["wallet", "withdraw", "2btc", RECIPIENT]);
+    let mut second = Process::start(&mut command, &network.path("second.log"));
+
+    until("it says why", async || network.read("second.log").contains("0 is not saved yet").then_some(()))
+        .await;
+    assert_eq!(requests_made(&network).await, 1);
+    MINERS.into_iter().for_each(|miner| network.start(miner));
+    assert!(second.succeeds().await, "{}", network.read("second.log"));
+    assert_eq!(requests_made(&network).await, 2);
 }
 
 #[tokio::test]

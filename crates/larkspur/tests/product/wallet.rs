@@ -140,8 +140,9 @@ async fn a_withdrawal_that_offers_too_little_waits_says_so_and_can_be_repriced_o
     let network = Network::running().await;
     let wallet = async |arguments: &[&str]| network.run(&[&["wallet"], arguments].concat()).await;
     let mut ids = Vec::new();
-    for amount in ["1btc", "2btc"] {
-        let waiting = wallet(&["withdraw", amount, RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    for (amount, queued) in [("1btc", &[][..]), ("2btc", &["--nonce", "1"])] {
+        let withdraw = ["withdraw", amount, RECIPIENT, "--max-fee", "1sat"];
+        let waiting = wallet(&[&withdraw, queued].concat()).await.unwrap();
         assert_eq!(
             (&waiting["state"], &waiting["waiting"]["cause"]),
             (&json!("submitted"), &json!("fee_too_low"))

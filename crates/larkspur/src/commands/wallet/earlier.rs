@@ -100,23 +100,13 @@ impl Wallet {
                 return Ok((account, unfinished.or(last)));
             }
             let earlier = self.open_run(order, sample, last).await?;
-            if earlier.is_some() || !order.is_payment() || self.may_sign_next(&account).await? {
+            // Money is lost if a payment takes any but the first nonce that is not saved. Another machine may run the same command
+            // at a node that has heard nothing of this one, and only their common nonce then keeps both from being paid.
+            if earlier.is_some() || !order.is_payment() || account.next_nonce <= account.saved.nonce {
                 return Ok((account, earlier));
             }
-            wait_to_sign(&account, "what was signed elsewhere", options, &mut progress).await?;
+            wait_to_sign(&account, "that it was not signed elsewhere", options, &mut progress).await?;
         }
-    }
-
-    /// Whether a new payment can have the account's next nonce.
-    ///
-    /// Another machine may have run the same command at a node that this one has not heard from. It then took the first nonce
-    /// that is not saved, and only one request can have that. So a wallet goes beyond that nonce only while it is the account's
-    /// one signer: it signed the last saved request, and all since.
-    async fn may_sign_next(&self, account: &Account) -> anyhow::Result<bool> {
-        let outbox = self.outbox().await?;
-        let mut lately = account.saved.nonce.saturating_sub(1)..account.next_nonce;
-        Ok(account.next_nonce <= account.saved.nonce
-            || lately.all(|nonce| outbox.has_used(account.key, nonce)))
     }
 
     /// The request of an earlier run that this one is to go on with. `last` is what the command last made from this wallet.
@@ -209,21 +199,26 @@ impl Wallet {
     }
 }
 
-/// Lets a moment pass if the owner asked to wait, and otherwise fails. `unknown` is what only a seal can show.
+/// Lets a moment pass. Without `--wait` it fails instead if the wait may never end. `unknown` is what only a seal can show.
 async fn wait_to_sign(
     account: &Account,
     unknown: &str,
     options: &Options,
-    progress: &mut Option<Progress<()>>,
+    progress: &mut Option<Progress<bool>>,
 ) -> anyhow::Result<()> {
-    let problem = format!("the account's request number {} is not saved yet", account.saved.nonce);
-    if !options.wait {
+    let problem = if account.held_up {
+        format!("the account's request number {} is held up, and not saved yet", account.latest.nonce)
+    } else {
+        format!("the account's request number {} is not saved yet", account.saved.nonce)
+    };
+    if account.held_up && !options.wait {
         let advice = format!(
-            "Nothing was signed, since only a seal can show {unknown}. Run the command again later, or add --wait."
+            "Nothing was signed, since only a seal can show {unknown}. Reprice or cancel that request, or add --wait."
         );
         return Err(advise(problem, advice).into());
     }
-    progress.get_or_insert_with(Progress::new).show((), format!("waiting to sign: {problem}"));
+    let line = format!("waiting to sign: {problem}, and only a seal can show {unknown}");
+    progress.get_or_insert_with(Progress::new).show(account.held_up, line);
     tokio::time::sleep(POLL).await;
     Ok(())
 }

@@ -49,6 +49,7 @@ impl View<'_> {
             advance: self.chain.advance(key),
             advertised: self.chain.candidacy(key).is_some(),
             next_nonce: self.chain.next_nonce(key),
+            held_up: self.chain.is_held_up(key),
         }
     }
 
