@@ -23,8 +23,7 @@ A miner could still fill its own ticket's room with four twins, and bury someone
 deposits that the lost branch credited to it. That room holds withdrawals, and the account's requests before them. The table `chain/backed` lists those rows, and a node deletes them once the sealed chain shows that the money is gone. Without that, a miner could move one
 coin from account to account and leave rows behind in each.
 
-**One case is still open.** Money from an unsealed transfer buys no room, because a miner can give the same coin to another new account in every twin, and a node that stored those accounts' withdrawals would have [bug 24](bug-24-forks-fill-the-disk.md) again.
-Counting only the first transfer under each nonce would take a second ledger across all branches, and the miner could spend its coin there anew after every seal. We did not build that. An account with under 294 sat for each of its unsealed requests is in the same position.
+All accounts together have room for 100 blocks' worth. A request that finds it full displaces none.
 
 The simulation's users now stop sending a withdrawal once they have seen it 12 deep, unless that host then loses its disk.
 
@@ -32,18 +31,29 @@ No node can make the sealed chain record a withdrawal whose owner signed a rival
 every disk that held it. A request that only a miner's own block held is left to the mempool alone if that miner has first used up the ticket's room, and its account has none. None of these is ever reported at depth 12: see
 [bug 9](bug-09-depth-12-on-both-sides.md).
 
+## No bounded store keeps them all
+
+A miner with one ticket and one coin can sign any number of twins. In each it transfers the coin to a new account, which then withdraws it, and it buries each twin in turn. All those withdrawals are valid and were 12 deep, and each has a
+signature that the node cannot make again. So a node whose disk is bounded must forget one, and the miner can afterwards have the transfer to just that account sealed. Nothing on either chain told that account from the others beforehand.
+The only way out is never to follow such a twin, and then a miner could show nodes different twins, and keep them from agreeing on a block to seal. So the choice is between this case and [bug 24](bug-24-forks-fill-the-disk.md), and a full disk stops the node for everyone.
+
+A node therefore gives no room to an account that only an unsealed transfer has funded, or that has under 294 sat for each of its unsealed requests. A miner that holds 0.294 BTC and buries a hundred more full twins can take the others' room too.
+
 ## Cost
 
 The store has a new table, and so version 2. A request that can never be recorded stays on disk for good, and each new block costs a read of up to 1,024 such rows.
-A miner that can bury twins can also make a node store 340,000 requests, or about 70 MB, for each BTC that it holds on the sealed chain or has deposited since, and about twice that until the node has caught up with deleting them.
+A miner that can bury twins can also make a node store 100,000 requests, or 30 to 40 MB, and count them at each reorg that overflows a ticket's room.
 A withdrawal that was thought lost can be paid much later, once its account is funded or the price falls. Its owner ends that by using or cancelling the nonce.
 
 ## Tests
 
-`losing_forks::` in `crates/chain/tests/chain/` has the four cases, a second reorg, and a miner's floods. Those with `fifth_twin` in their names test the accounts' room, and the one about an unsealed transfer is expected to fail. `a_miners_money_gives_it_no_room_…` tests the bound. `losing_forks::` in `testing/sim/tests/network/` plays the restart and the long split on whole networks.
+`losing_forks::` in `crates/chain/tests/chain/` has the four cases, a second reorg, and a miner's floods. Those with `fifth_twin` in their names test the accounts' room, and the one about an unsealed transfer is expected to fail. `a_miners_money_gives_it_no_room_…` and `however_rich_a_miner_is_…` measure the bounds. `losing_forks::` in `testing/sim/tests/network/` plays the restart and the long split on whole networks.
 
 ## Checked independently
 
 We read the paging, the room of each ticket, and how a kept request meets a cancellation, a higher fee and a wallet's second run with the same reference, and found no way to lose or repeat a withdrawal there.
 
-That check showed the miner's route, with `it_survives_a_restart_although_its_block_was_a_miners_fifth_twin`. The accounts' room answers it, and has not been checked independently.
+That check showed the miner's route, with `it_survives_a_restart_although_its_block_was_a_miners_fifth_twin`. The accounts' room answers it.
+
+A later check found that room worse than the bug as it stood. It had no cap, so each BTC that a miner held bought 70 MB of every node's disk, to protect requests that nobody had been told were saved.
+`however_rich_a_miner_is_…` failed, and the cap is its fix. With the cap the room is worth keeping, since it makes a free attack cost money and a hundred twins. The cap has not been checked independently.

@@ -2,7 +2,7 @@
 //!
 //! A miner can sign any number of twins and make up any number of accounts in them, but it cannot make up a sealed balance or a
 //! deposit. So those alone count, and the room goes when the money does. Otherwise one coin could be moved from account to
-//! account, and fill a disk.
+//! account, and use up the room that all accounts share.
 
 use std::collections::BTreeMap;
 
@@ -10,31 +10,40 @@ use primitives::{BlockId, Key, Sats};
 
 use super::Chain;
 use super::kept::{PAGE, key_of};
-use crate::state::tables::{self, BACKED, BLOCKS, Backing, KEPT};
+use crate::state::tables::{self, BACKED, BLOCKS, Backing, KEPT, KeptKey};
 use crate::types::Request;
 
 /// What an account must have for each request. It is the smallest withdrawal, so an account that only withdraws never lacks room.
 const PER_REQUEST: Sats = Sats(294);
 
+/// How many full blocks of requests all accounts together can leave. A rich miner could otherwise fill a disk.
+const MAX_BLOCKS: usize = 100;
+
 impl Chain {
     /// Stores the withdrawals among `requests` that money backs, and the earlier requests of their accounts, without which they
     /// could never be recorded. `requests` are in the order of their blocks, which are ancestors of `branch`.
     pub(super) fn keep_backed(&mut self, requests: &[Request], branch: BlockId) {
-        let credits = if requests.is_empty() { BTreeMap::new() } else { self.unsealed_credits(branch) };
-        let store = &*self.store;
+        // Looking at twice as many as may be added keeps those that have lost their backing from taking up the room.
+        self.drop_unbacked(PAGE + 2 * requests.len());
+        if requests.is_empty() {
+            return;
+        }
+        let (store, credits) = (&*self.store, self.unsealed_credits(branch));
+        let most = MAX_BLOCKS * self.genesis.params.max_block_requests;
+        let mut rows = BACKED.scan(store, &KeptKey::default(), most).len();
         for request in requests.iter().rev() {
             let Request { account, nonce, .. } = *request;
             let (credited, until_credit) = credits.get(&account).copied().unwrap_or_default();
             let backing = Backing { account, nonce, credited, until_credit };
             let is_needed =
                 request.is_withdrawal() || KEPT.get(store, &(account.0, nonce.saturating_add(1))).is_some();
-            if is_needed && self.is_backed(&backing) {
+            let is_new = BACKED.get(store, &key_of(request)).is_none();
+            if is_needed && self.is_backed(&backing) && (rows < most || !is_new) {
+                rows += usize::from(is_new);
                 self.put_kept(request);
                 BACKED.put(store, &key_of(request), &backing);
             }
         }
-        // Looking at twice as many as were added keeps those that have lost their backing from piling up.
-        self.drop_unbacked(PAGE + 2 * requests.len());
     }
 
     /// Looks at the next `count` requests that are kept only for their accounts' money.
