@@ -18,18 +18,24 @@ that is all that it then waits. A node also believes whatever time has been seal
 
 That left signers who are all *started* with the same wrong time. They see just what they would after an outage of that length, when they must go on. But going on does not require believing the clock, since a block with an old slot is as valid as any.
 So a producer that starts mines by its wall clock only up to a minute after its tip, and from there catches up at double speed. It moves on to the time of any newer tip, so one producer that has kept running brings all others to the present with its next block.
-What a node accepts is unchanged. However wrong the clocks were, the chain then waits for at most a minute plus the time for which they were wrong, and a minute more for each further start with a wrong clock. Meanwhile each node that holds
+It also moves on by ten minutes for each Basalt block beyond the sixth that has been buried since its first tip, so a real outage leaves the chain about an hour behind, however long it was.
+What a node accepts is unchanged. However wrong the clocks were, the chain then waits for at most a minute plus the time for which they were wrong, and a minute more for each further start with a wrong clock. If Basalt ran fast since a producer's first tip, which for an empty disk is genesis, that lead adds to the wait. Meanwhile each node that holds
 such a seal logs the reason and raises the alarm `clock_behind`. A node whose clock was right all along refuses those blocks, and only says that it is catching up.
 
-The rule guards against accidents. While both quorums' clocks are wrong, a miner that deliberately draws tickets for that time can still have them sealed, so the threat model goes on requiring right clocks for progress.
+**One case is still open.** While both quorums' clocks are wrong, a miner that deliberately draws tickets for that time can still have them sealed. Tickets cost no work to draw early, so the signers see just what they would if they and Basalt
+had been down for that long while the miner ran. They could accept blocks only as fast as they mine them. But then every such outage would last twice as long, and every outage of the devices alone up to an hour longer or more, with all clocks right and nobody hostile.
+That is worse than a case which needs two quorums' clocks wrong at their start and a miner that is ready for it.
 
-We weighed two other designs. Basalt's header times may be two hours off, and say nothing while Basalt is stalled, so they could neither bound the wait tightly nor end every outage. And if the chain's time ran ahead of the wall clock after such a seal,
+We weighed two other designs. Basalt's header times may be two hours off, and say nothing while Basalt is stalled, so alone they could neither bound the wait tightly nor end every outage. And if the chain's time ran ahead of the wall clock after such a seal,
 every node would have to take in blocks from the future before it could check their seal, and all would need to agree on the offset within seconds.
 
 ## Cost
 
 A running node whose clock is corrected forwards by over 10 s lags the tip for about twelve blocks, unless it is restarted. If nothing can be sealed without it, it lags for as long as seals had been stopped, so restart it. If every clock is corrected at once, blocks come twice as fast until the nodes have caught up.
-After an outage of every producer, or a first start long after the time in genesis, blocks come twice as fast and bear old times for as long as the gap lasted. Elections then close twice as often, and do not see the gap. If they are void meanwhile, members' nodes count the tickets that are still to be drawn as missing, and leave the vote to their operators.
+After an outage of every producer, or a first start long after the time in genesis, the chain's time lags by the part of the gap that Basalt's blocks do not account for. That is about an hour, give or take five hours after a week by Basalt's luck, and the whole gap if Basalt stood still too.
+Blocks come twice as fast and bear old times for that long. Withdrawals look that much older, and a change of device that is approved meanwhile can be due that much sooner.
+Any miner can skip the others' tickets within the lag by publishing its own early. It could always have a whole outage to itself, and rates are measured in slots, so [the election's bound](../docs/security.md#the-election) is unchanged.
+If elections are void meanwhile, members' nodes count the tickets that are still to be drawn as missing, and leave the vote to their operators.
 A node whose clock is wrongly put far back shows its unsealed requests as `submitted` until the clock is right.
 
 ## Tests
@@ -41,4 +47,7 @@ A node whose clock is wrongly put far back shows its unsealed requests as `submi
 
 The fault scenario `skewed-clocks` passed on real processes, in its one run. We added `seals_resume_after_the_slow_clocks_of_half_the_devices_are_put_right`, in which no newer seal can vouch for the corrected time, and it passed as the code stood.
 `Chain::endorse` goes by the wall clock and not by the believed time. We left that: it needs a polka or a payout, which signers who doubt their clocks never make for a block from the future.
-The rule for starts came later, and has not been checked independently.
+
+The rule for starts was checked later. Producers that come back one by one, one with an empty disk, all get their tickets onto the chain (`producers_that_come_back_one_by_one_…`). We read that elections' rates are counted in slots, and the rules
+for overdue withdrawals in Basalt blocks, so double speed changes neither. But the chain lagged for as long as the outage had lasted, which after a week would have let one miner end the public delay of a device's change at once.
+`after_a_long_outage_of_every_producer_…` showed the lag, and counting Basalt's blocks is its fix, which has not been checked independently. The open case was reproduced as `the_chain_goes_on_although_a_miner_drew_…`, which is expected to fail.

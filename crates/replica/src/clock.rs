@@ -8,13 +8,17 @@
 //!
 //! A node that starts cannot tell a wrong clock from a long outage, and need not. It mines on from the time of its tip, again at
 //! double speed, and so neither stops the chain nor takes it far ahead. Any producer that has kept running brings it to the present
-//! with its next block.
+//! with its next block. So does Basalt, roughly, if it has grown meanwhile. That keeps the chain's time from lagging by days, in which
+//! any miner could skip the others' tickets, and a delay that is counted in slots would pass too soon.
 
-use chain::MAX_CLOCK_SKEW;
-use primitives::{Millis, Now};
+use chain::{Genesis, Header, MAX_CLOCK_SKEW};
+use primitives::{BasaltHeight, Millis, Now};
 
 /// How long after its tip a node can start and still mine by its wall clock at once.
 const SHORT_OUTAGE: Millis = Millis(60_000);
+
+/// So many Basalt blocks can come in quick succession, and are no sign of an outage.
+const LUCKY_BASALT_BLOCKS: u32 = 6;
 
 #[derive(Debug)]
 pub(crate) struct Clock {
@@ -22,18 +26,20 @@ pub(crate) struct Clock {
     ceiling: Millis,
     /// The latest wall time that it would mine by, given where its chain ended when it started.
     mining_ceiling: Millis,
-    /// The steady time at which those held.
+    /// The tip when it started.
+    first_tip: Header,
+    /// The steady time at which the ceilings held.
     at: Millis,
     is_in_doubt: bool,
     is_behind_the_seal: bool,
 }
 
 impl Clock {
-    /// `tip` is the wall time at which the tip's slot began.
-    pub(crate) fn new(now: Now, tip: Millis) -> Self {
+    pub(crate) fn new(now: Now, genesis: &Genesis, tip: Header) -> Self {
         Self {
             ceiling: now.wall + MAX_CLOCK_SKEW,
-            mining_ceiling: tip + SHORT_OUTAGE,
+            mining_ceiling: genesis.start_of(tip.slot) + SHORT_OUTAGE,
+            first_tip: tip,
             at: now.steady,
             is_in_doubt: false,
             is_behind_the_seal: false,
@@ -56,6 +62,14 @@ impl Clock {
         if self.is_behind_the_seal && !was_behind {
             tracing::warn!(%wait, "the sealed block is ahead of the clock, and no block can follow until its time");
         }
+    }
+
+    /// Lets the node mine as far ahead as Basalt usually takes to reach `buried` from where it was at the first tip.
+    pub(crate) fn follow_basalt(&mut self, genesis: &Genesis, buried: BasaltHeight) {
+        let blocks = buried.0.saturating_sub(self.first_tip.basalt_height.plus(LUCKY_BASALT_BLOCKS).0);
+        let slot =
+            self.first_tip.slot.plus(genesis.params.basalt_block_seconds.saturating_mul(blocks.into()));
+        self.mining_ceiling = self.mining_ceiling.max(genesis.start_of(slot));
     }
 
     /// `now`, without the part of a jump that is not believed yet.
