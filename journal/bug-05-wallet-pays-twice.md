@@ -68,5 +68,6 @@ reference to be paid again asked for the very thing that must not happen, so its
 Without a reference, a restored wallet was shown to repeat `withdraw all` after a deposit. The three later rules answer that. They were then read against cancelled, repriced and dead requests of another machine, stale nodes and reorgs, and only the queued payment was found to be paid twice.
 Its test used to sign the queued request by hand, which no wallet could have made pass. It now has the first wallet run the command, and sends whatever that signed. Its assertion is unchanged.
 One older test queued a second withdrawal behind one that was held up, and now gives `--nonce` for that. The removal of the exception has not been checked independently.
+With it, `scripts/promises --seed 3713 --acts restored_wallet`, which had shown the restored wallet's second payments, broke no promise on a release build.
 
 The chain's test `a_reference_finds_the_accounts_first_request_…` was seen to fail when references were not stored, when a reorg did not remove them, and when a later request replaced the first.

@@ -51,3 +51,4 @@ The fault scenario `skewed-clocks` passed on real processes, in its one run. We 
 The rule for starts was checked later. Producers that come back one by one, one with an empty disk, all get their tickets onto the chain (`producers_that_come_back_one_by_one_…`). We read that elections' rates are counted in slots, and the rules
 for overdue withdrawals in Basalt blocks, so double speed changes neither. But the chain lagged for as long as the outage had lasted, which after a week would have let one miner end the public delay of a device's change at once.
 `after_a_long_outage_of_every_producer_…` showed the lag, and counting Basalt's blocks is its fix, which has not been checked independently. The open case was reproduced as `the_chain_goes_on_although_a_miner_drew_…`, which is expected to fail.
+`scripts/promises --seed 3713 --acts clock_jump` broke no promise on a release build with that fix.

@@ -15,6 +15,7 @@ Every first fix was checked independently, although for many that check was a re
 - The three repairs of the charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
 - Settling on [evidence of a burial](bug-40-deep-reorg-in-an-emergency.md#evidence-of-the-burial), waiting for [signers that say they are still signing](bug-42-slow-signers.md#members-that-need-minutes), and the limit on [a short vault's payouts](bug-43-overtaken-top-up.md).
 - Checking a late seating's commit first, and sending the seatings that it goes round in the same batch ([bug 46](bug-46-twin-seals.md#checked-independently)).
+- The wallet's wait before every payment ([bug 5](bug-05-wallet-pays-twice.md)), the cap on the accounts' room ([bug 8](bug-08-lost-on-a-losing-fork.md)), and counting Basalt's blocks after an outage ([bug 47](bug-47-clocks-jump-ahead.md)).
 
 ## Tests
 
