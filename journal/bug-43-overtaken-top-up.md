@@ -1,5 +1,7 @@
 # Bug 43: a top-up that a handover overtook did not count
 
+This is fixed but for [one case](#the-limit-checked-independently), which the README lists.
+
 ## How it showed
 
 `scripts/faults --seed 2901 credit-recovered` never resumed. Its operators paid the address that the halted nodes showed, and Basalt mined their payment together with a handover that the reorg had undone.
@@ -59,3 +61,20 @@ The books now count, for each address, the payouts that paid nobody and sent it 
 
 Four payouts' fees can still be lost with an address whose keys are stolen or gone. The chains do not show that beforehand, so avoiding it means never fetching a top-up, which is this bug.
 The cost of the limit is that operators must pay again if four such payouts have gone by without their top-up being swept. The stored books have one more field.
+
+## The limit, checked independently
+
+`credit-recovered` with seed 2901 passed as it stands in a release build, which had the limit and not the repair below.
+
+**The limit can make honest operators pay twice, with no attacker.** The books cannot tell a payout that fetches a top-up from any other that pays nobody. A recycle in a rising market makes four of those. If a deep reorg undoes them and Basalt mines
+them again just as the operators pay, the address's four are gone before the first fetch. In the test the operators were asked for 0.32 BTC more. By reading, a hostile device that makes a recycle need more fee outputs makes this likelier.
+
+- **Fixed if a fee output is left,** as when the sweep fell with the double-spent deposit. The sweep then needs no payout, so a recovery counts the top-up. Nothing more is spent against it, and withdrawals still wait until it has arrived.
+  The test is `a_top_up_is_enough_although_a_recycles_fee_outputs_overtake_it`, which failed before.
+- **Open if the sweeps are mined again too.** That breaks the runbook's promise that one payment is enough. `a_top_up_is_enough_although_a_whole_recycle_overtakes_it` shows it, and is marked as expected to fail. No user loses anything.
+
+We did not build these cures for the open case. Counting only the payouts that are mined while a top-up lies there fails, because thieves can take it back just ahead of each. Counting only while the books alone are short fails,
+because the books do not know of a loss, so the drain would return after any deep reorg. Giving each recovery four new payouts looks sound. It needs the height of the last sealed rewind in the chain's state, and each payout's block in the books, which changes the store.
+
+**The four fees that can be lost break no promise.** The vault's addresses together hold what is owed until the top-up is stolen, and both layers of an address that is not safe to forget are assumed not to steal. If its signers are only gone, the top-up is still there,
+frozen like any UTXO at that address.

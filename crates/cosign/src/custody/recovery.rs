@@ -55,7 +55,7 @@ impl Recovery {
         };
         let (books, loss) = (follower.books(), follower.loss(chain));
         // They count here, since only signing can fetch them. Withdrawals still wait until it has.
-        let overtaken = books.map_or(Sats::ZERO, |books| top_ups::total(chain.genesis(), books));
+        let overtaken = books.map_or(Sats::ZERO, |books| top_ups::within_reach(chain.genesis(), books));
         let awaits = if !follower.backs(chain) {
             Awaits::Rewind
         } else if books.is_none_or(|books| books.spendable_reserve_with(overtaken, loss) == Sats::ZERO) {

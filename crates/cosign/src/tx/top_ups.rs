@@ -24,9 +24,15 @@ pub(crate) fn at(genesis: &Genesis, books: &Books, address: Address) -> Vec<(Out
     books.buried_gifts(address, Planner::as_posted(genesis, books).by_script(1).saturating_mul(COST_DIVISOR))
 }
 
-/// What those that a short vault may count on will add to the reserve.
-pub(crate) fn total(genesis: &Genesis, books: &Books) -> Sats {
-    let counted = books.holdings().filter(|&(address, _)| books.may_fetch_from(address));
+/// What those that a short vault can still get will add to the reserve. It may fund their sweep, or that is funded already.
+pub(crate) fn within_reach(genesis: &Genesis, books: &Books) -> Sats {
+    let needed = Planner::as_posted(genesis, books).by_script(1);
+    let is_funded = |address| books.at(address).fee_outputs.values().any(|&(amount, _)| amount >= needed);
+    total(genesis, books, |address| books.may_fetch_from(address) || is_funded(address))
+}
+
+fn total(genesis: &Genesis, books: &Books, counts: impl Fn(Address) -> bool) -> Sats {
+    let counted = books.holdings().filter(|&(address, _)| counts(address));
     counted.flat_map(|(address, _)| at(genesis, books, address)).map(|(_, gift)| gift).sum()
 }
 
@@ -40,7 +46,8 @@ pub(crate) fn first(genesis: &Genesis, books: &Books, address: Address) -> Vec<(
 
 /// What a vault that is short may spend on fetching them. There is nothing unless they make it whole.
 pub(crate) fn budget(view: &View) -> Option<FeeBudget> {
-    let (total, limit) = (total(view.genesis, view.books), view.books.limit());
+    let total = total(view.genesis, view.books, |address| view.books.may_fetch_from(address));
+    let limit = view.books.limit();
     let most = half(view.books.spendable_reserve_with(total, view.loss)).min(Sats(total.0 / COST_DIVISOR));
     (most > Sats::ZERO).then(|| FeeBudget {
         fee: most.min(limit.left_for_payouts()),
