@@ -64,7 +64,19 @@ Liars gain nothing, because the wait ends as soon as a quorum can do without the
 in this way. A spend that waits for slow signers now holds up only its own address.
 
 **Cost.** The peer protocol has one more message. Very slow signers sign by the script, and each device that has stepped in adds a few jobs, so a payout can take as long as some dozens of jobs. A signer that seems to be there and never answers counts
-towards the other quorum. If it and the quick signers would make one, the coordinator gives up as before, so members that need minutes *and* a hung or hostile member can still stall payments. We did not run that case.
+towards the other quorum. If it and the quick signers would make one, the coordinator gives up as before, so members that need minutes *and* a hung or hostile member can still [stall payments](#that-wait-checked-independently).
 
 **Tests.** `quick_devices_wait_for_members_that_need_minutes_for_each_job` and `they_wait_for_their_sweeps_too` give each job five and a half minutes. Without the wait, both fail because the devices flood the members with proposals.
 `signers_that_pretend_to_be_signing_hold_up_only_what_they_could_refuse` guards the fix, and `nor_do_they_hold_up_the_forwards_of_another_address` broke its first version.
+
+## That wait, checked independently
+
+**Liars gain nothing, by reading.** The wait needs the live signers that do not say `Working` to lack a quorum on every open leaf. An honest signer says it only until its job is done, and counts again from then on, even if it refused
+or never got the proposal. So an honest quorum always ends the wait. A waiting sweep holds up only spends that need the same signers.
+
+**Very slow members beside one that hangs are still flooded.** On the bench, with one member hung and another quick, members that took 10, 30 and 60 s for each job signed a payout after 201, 781 and 61 s. At 330 s it took over three hours and
+22,000 proposals. No new seal changed the transaction meanwhile, so old answers still fitted, and a busy network could do worse. A member that refuses counts in the same way, which we did not run.
+`they_do_so_beside_a_member_that_hangs` shows the flood, and is marked as expected to fail.
+
+We built the plain cure, by which only signers that have signed count towards the other quorum. The marked test then passed, but `signers_that_pretend_to_be_signing_hold_up_only_what_they_could_refuse` failed: one honest device that had missed
+the proposal let liars hold up an honest quorum. That is worse than the bug, so we took it out. A cure must keep the slow round open and ask the other signers again beside it, without leaving the slow ones at work on different proposals. We did not build that.
