@@ -36,7 +36,16 @@ The other cures fail for these reasons, and we did not build them.
 - **Forward it without a connector.** Such a forward could be kept back until its set is safe to forget, and would then pay deleted keys.
 
 So a forward must spend a UTXO that the books will follow, and the new address has none. That leaves a forward that two sets sign, with the old set's connector, or a connector that the operators pay for and that the books find ahead of the baton.
-Both would keep the guarantees. Both change how forwards are signed, followed and audited, which we judged a greater risk than this case.
+A second reading worked through both. **Neither was built, and neither is shown to be impossible.** This is why each is worse than the bug as it stands.
+
+- **A forward that two sets sign.** Every spend has one vault, from the builder through the MuSig2 session and the collection of signatures to the proposal on the wire, so this is a second signing protocol that runs only after a deep reorg.
+  It needs the old set's quorum, whose members have left office and may have gone, and the old connector, which the undone forwards also spend. It must pay the old address, the only one that the books follow. So new deposits would go to a set that
+  is out of office, on a signature that can be kept back, and the rule for when a set is safe to forget would have to be argued again. A mistake there loses users' money, while the bug loses none.
+- **A connector that the operators pay for.** The books follow nothing at an address until the baton arrives, and then take its connector from the handover. A forward on any other connector is not killed when the set stops forwarding, so it could be kept back
+  and then pay deleted keys, which is the third cure above. To be safe, the books must adopt such a connector from blocks before the handover, choose one among any that strangers send, and have a later payout spend it, even if the baton skips that address.
+  That changes the books, the payouts, the audit and both judges. The operators would still have to pay, and to wait for two more burials.
+
+The bug needs a deep reorg that undoes a handover, and a Basalt that does not mine it again. If the handover is only under the market, waiting or paying a miner for it avoids the top-up. Otherwise the operators' payment stays in the reserve, where it pays later fees.
 
 ## Cost
 
