@@ -117,6 +117,33 @@ async fn a_market_above_the_cap_delays_payments_until_it_falls() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_alarm_says_that_an_overdue_withdrawal_keeps_the_baton_from_the_set_in_office() {
+    // A withdrawal is overdue after a quarter of the blocks until the deadline.
+    let federation = lab::scenario::FederationSize { n: 4, m: 3 };
+    let play =
+        Play { federation, epoch_blocks: Play::SHORT_EPOCH, emergency_delay_blocks: 80, ..Play::default() };
+    let mut stage = Stage::open(play).await;
+    let overdue = |status: &Status| status.alarms.iter().find(|it| it.name == "withdrawal_overdue").cloned();
+    stage.set_market(1_200).await;
+    stage.holds(5, DelayCause::FeesTooHigh).await;
+    stage.mine_basalt(20).await;
+    assert_eq!(overdue(&stage.status().await), None, "no other set is in office yet");
+
+    let epoch = stage.elect(&stage.keys_of(1), 1).await;
+    stage.until_all("every node raises the alarm", |status| overdue(status).is_some()).await;
+    let status = stage.until_status("the witness raises it", |status| overdue(status).is_some()).await;
+    let alarm = overdue(&status).unwrap();
+    assert!(!alarm.stops_signing && alarm.message.contains("Basalt height 80"), "{alarm:?}");
+    assert!(status.office == epoch && stage.deposit_epoch().await < epoch);
+
+    stage.set_market(5).await;
+    stage.pays_in_the_next_block().await;
+    stage.hand_over(epoch).await;
+    stage.until_all("the alarm ends", |status| overdue(status).is_none()).await;
+    stage.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_pin_holds_later_withdrawals_for_one_block_and_in_a_rising_market_until_the_allowance_pays_for_it()
 {
     let mut stage = Stage::open(Play { amount: Sats(10_000_000), withdrawals: 100, ..Play::default() }).await;
