@@ -64,19 +64,17 @@ A second check tried that rule against a polka, with every node honest. Its thre
 ## Evidence of the burial
 
 Both cases had one cause. A node that had not seen the burial could only prefer the block, so a polka or another payout could outrank it, and a device that was locked on the rival stayed locked.
-It now makes the block final, as it would have done had it been running, on either of two kinds of evidence.
+It now makes the block final, as it would have done had it been running, if its own Basalt server's stale blocks bear out the burial.
 
-- **Its own Basalt server's stale blocks.** A settlement names the block that gave it its sixth confirmation. The node walks down from that block and looks for the payout (`crates/cosign/src/books/burials.rs`).
-  That trusts nobody new, and one honest peer is enough. Each peer has one place in the queue of such walks, so liars only delay an honest claim.
-- **The word of four devices,** for a node whose server is new or was down. Each status names the sender's newest final block. Four lying devices could already make two histories final in an emergency, so the
-  assumption is the same. The payout's signatures are still required, so the devices alone can make nothing final.
+A settlement names the block that gave it its sixth confirmation. The node walks down from that block and looks for the payout (`crates/cosign/src/books/burials.rs`).
+That trusts nobody new, and one honest peer is enough. Each peer has one place in the queue of such walks, so liars only delay an honest claim.
 
-Neither counts if the mined baton relies on a rival. Two histories are then final, and the nodes that hold the undone one halt, as before.
+The evidence does not count if the mined baton relies on a rival. Two histories are then final, and the nodes that hold the undone one halt, as before.
 
 We did not let a signed payout alone lift a lock. Its signers' pledges end when Basalt buries another spend of that baton, so an old payout does not show that the rival is unsealed.
 
-**What stays open.** A node may have neither kind of evidence. What it sees is then exactly what it would see if up to three devices lied about a payout that was never mined, and Basalt's simulated headers carry next to no work
-by which a peer could prove the burial. Believing them would let three devices make a fork final. `payments_resume_although_neither_stale_blocks_nor_enough_devices_bear_out_the_settlement` shows it, and is marked as expected to fail.
+**What stays open.** A node's server may lack those blocks. What the node sees is then exactly what it would see if the devices lied about a payout that was never mined, and Basalt's simulated headers carry next to no work
+by which a peer could prove the burial. Believing them would let them make a fork final. `payments_resume_although_no_stale_blocks_bear_out_the_settlement` shows it, and is marked as expected to fail.
 
 **Cost.** The peer protocol and the store are at version 3, and a status is 40 bytes longer. The payout is now sent every three seconds to each peer that has not settled its block, and not only to those on another branch.
 Liars can make a node read six blocks from its server twice a second, while it has an unsettled block for which a payout was signed.
@@ -84,7 +82,23 @@ Liars can make a node read six blocks from its server twice a second, while it h
 **Tests.** `payments_resume_although_a_device_returns_with_a_polka_that_rivals_an_undone_settlement` now passes as it stood. These are new in `locks.rs`, and each fails if a peer's settlement is never made final:
 
 - `a_device_that_is_locked_on_the_rival_of_a_settled_block_pays_again`
-- `a_device_whose_server_lacks_the_stale_blocks_settles_on_the_word_of_enough_devices`, which also checks that one device fewer is not believed
+- `a_device_settles_an_undone_block_only_once_its_server_has_the_stale_blocks`
 - `a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed`
 
 `only_six_confirmations_of_the_same_payout_on_a_nodes_own_server_show_its_burial`, in `crates/cosign/tests/custody/emergency.rs`, tries five confirmations, other blocks, a payout that was never mined, and a flood of false claims.
+
+## The evidence, checked independently
+
+Four things broke, and all are fixed.
+
+- **Devices could make a fork final that Basalt never settled.** The first version also took the word of four devices, on the grounds that four liars could already make two histories final. But that takes a seal, and in an emergency there is
+  often no quorum for one. With this rule, a payout that was kept back for a fork was enough, with no reorg of Basalt, and with 3 and 2 of 4 one device could do it. The node would report that fork as saved, and halt when Basalt paid the rival.
+  We removed the rule. The test is `a_device_cannot_make_a_fork_final_with_a_payout_that_it_kept_back`. The test that expected the devices to be believed now expects the opposite.
+- **A node that was still reading a past emergency believed payouts from that address.** Its keys may have been sold since. By reading, their buyer could bury a "payout" of a UTXO of its own on Basalt's best chain, and so make any block final at such a node.
+  A node now believes no payout until it has read Basalt to its tip. The test is `a_node_that_is_still_reading_a_past_emergency_believes_no_payout_from_its_address`.
+- **Any block that the server had stored counted.** Basalt stores only blocks that were once its best chain, but Bitcoin Core also serves side chains that it never validated. A node now calls `getblockstats` first, which needs the undo data
+  that Core writes when it connects a block. We know that from Core's source, and have not run it. `a_stale_block_shows_a_burial_only_if_the_server_once_connected_it` plays Core's refusal.
+- **A stranger could choose the block that a node stored with the payout,** once an honest peer's claim had been found true. The node's own peers could then not have checked it. The block is now part of what was found, and
+  `only_six_confirmations_of_the_same_payout_on_a_nodes_own_server_show_its_burial` checks that.
+
+**Cost.** The open case is larger. A node whose server lacks the stale blocks no longer settles, however many devices have, and follows a rival if there is one. No format changed.

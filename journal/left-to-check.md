@@ -2,10 +2,6 @@
 
 The README's [known issues](../README.md#known-issues) are the bugs that a test shows. This page lists what nobody has yet reproduced, attacked or run.
 
-## Suspected from reading
-
-- Members who need minutes for each job may not be waited for while another member hangs or refuses ([bug 42](bug-42-slow-signers.md#members-that-need-minutes)).
-
 ## Repairs that have had no attack of their own
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
@@ -13,9 +9,9 @@ Every first fix was checked independently, although for many that check was a re
 - The founding mark, and the wait for [votes on their way](bug-02-empty-disks.md#votes-on-their-way), for [a pending payout](bug-03-old-disks.md#the-mempool-as-a-witness) and for [a new device's handover](bug-14-quorums-overlap.md#a-change-of-device).
 - Passing payments and undone forwards from node to node ([bug 29](bug-29-wiped-node-denies-deposit.md)), and the room for a listed peer's addresses ([bug 57](bug-57-addresses-die-with-a-disk.md)).
 - The three repairs of the charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
-- Settling on [evidence of a burial](bug-40-deep-reorg-in-an-emergency.md#evidence-of-the-burial), waiting for [signers that say they are still signing](bug-42-slow-signers.md#members-that-need-minutes), and the limit on [a short vault's payouts](bug-43-overtaken-top-up.md).
 - Checking a late seating's commit first, and sending the seatings that it goes round in the same batch ([bug 46](bug-46-twin-seals.md#checked-independently)).
 - The wallet's wait before every payment ([bug 5](bug-05-wallet-pays-twice.md)), the cap on the accounts' room ([bug 8](bug-08-lost-on-a-losing-fork.md)), and counting Basalt's blocks after an outage ([bug 47](bug-47-clocks-jump-ahead.md)).
+- The stricter [evidence of a burial](bug-40-deep-reorg-in-an-emergency.md#the-evidence-checked-independently), and counting [a top-up whose sweep is already funded](bug-43-overtaken-top-up.md#the-limit-checked-independently).
 
 ## Tests
 

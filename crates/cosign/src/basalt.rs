@@ -45,6 +45,8 @@ pub enum Request {
     Witnesses(BasaltHeight),
     /// A block that a reorg has undone (`getblock`).
     StaleBlock(bitcoin::BlockHash),
+    /// A block that is or was once on the server's best chain (`getblockstats`, `getblock`). One that it only stored may be invalid.
+    ConnectedBlock(bitcoin::BlockHash),
     /// Submit a signed transaction (`sendrawtransaction`). One that Basalt already has counts as accepted.
     Broadcast(Arc<Transaction>),
 }
@@ -66,6 +68,8 @@ pub enum Reply {
     Witnesses(Option<Witnesses>),
     /// The same.
     StaleBlock(Option<Arc<bitcoin::Block>>),
+    /// The same.
+    ConnectedBlock(Option<Arc<bitcoin::Block>>),
     /// Whether the transaction is in the mempool now.
     Broadcast {
         /// The transaction.

@@ -1,7 +1,7 @@
 //! Asking the node's own Basalt server whether a peer's [settlement](super::settlement) was ever buried.
 //!
 //! A payout's signatures do not show that it was mined, so it may be one that was replaced or kept back. But a server keeps the stale
-//! blocks that it once had. If they buried the payout, the node would have settled its block then, had it been running.
+//! blocks that were once its best chain. If they buried the payout, the node would have settled its block then, had it been running.
 
 use std::collections::VecDeque;
 
@@ -17,10 +17,13 @@ use crate::timer::Timer;
 /// More than a node has peers.
 const MAX_SEARCHES: usize = 1_024;
 
-/// A walk down from the block that is said to have buried `payout`.
+/// A payout, and the block that is said to have buried it.
+type Claim = (Txid, BlockHash);
+
+/// A walk down from the block that a claim names.
 struct Search {
     from: Sender,
-    payout: Txid,
+    claim: Claim,
     next: BlockHash,
     /// How deep `next` is, counting from that block.
     depth: u32,
@@ -32,29 +35,25 @@ pub(crate) struct Burials {
     searches: VecDeque<Search>,
     is_asking: bool,
     pause: Timer,
-    /// The last payout that was found to have been buried.
-    found: Option<Txid>,
+    /// The last claim that was found true. The block counts too, since this node will name it to its own peers.
+    found: Option<Claim>,
 }
 
 impl Burials {
-    /// Whether `payout` is known to have been buried. If not, the claim that it was buried `by` that block is checked in its turn.
+    /// Whether `payout` is known to have been buried `by` that block. If not, the claim is checked in its turn.
     pub(crate) fn check(&mut self, from: Sender, payout: Txid, by: BlockHash) -> bool {
-        let is_found = self.found == Some(payout);
+        let is_found = self.found == Some((payout, by));
         if !is_found && self.searches.len() < MAX_SEARCHES && self.searches.iter().all(|it| it.from != from) {
-            self.searches.push_back(Search { from, payout, next: by, depth: 1 });
+            self.searches.push_back(Search { from, claim: (payout, by), next: by, depth: 1 });
         }
         is_found
-    }
-
-    pub(crate) fn is_asking(&self) -> bool {
-        self.is_asking
     }
 
     /// The next request, unless one is outstanding.
     pub(crate) fn ask(&mut self, now: Millis) -> Option<Request> {
         let search = self.searches.front().filter(|_| !self.is_asking && !self.pause.is_running(now))?;
         self.is_asking = true;
-        Some(Request::StaleBlock(search.next))
+        Some(Request::ConnectedBlock(search.next))
     }
 
     /// Takes Basalt's answer. A search that fails is dropped, since an honest peer repeats its claim.
@@ -69,9 +68,9 @@ impl Burials {
                     ..search
                 });
             }
-            Some(block) if block.txdata.iter().any(|tx| tx.compute_txid() == search.payout) => {
-                self.found = Some(search.payout);
-                self.searches.retain(|it| it.payout != search.payout);
+            Some(block) if block.txdata.iter().any(|tx| tx.compute_txid() == search.claim.0) => {
+                self.found = Some(search.claim);
+                self.searches.retain(|it| it.claim != search.claim);
             }
             _ => self.pause.start(now, timeouts::NEXT_BURIAL_AFTER),
         }

@@ -1,6 +1,7 @@
 //! Showing and checking the payouts that settled a block before a deep reorg undid them.
 
 use chain::Chain;
+use primitives::Now;
 use vault::{SpendPath, Tier};
 
 use super::Custody;
@@ -18,9 +19,11 @@ impl Custody {
 
     /// Whether both layers have signed `settlement`, at an address whose deadline has passed and that the baton has not left.
     ///
-    /// Funds are lost if any other address counts. Its keys may have been sold, or its reduced quorum may not be one yet.
-    pub fn is_signed(&self, settlement: &Settlement) -> bool {
-        self.spend_of(settlement).is_some_and(|spend| {
+    /// Funds are lost if any other address counts. Its keys may have been sold, or its reduced quorum may not be one yet. So a node
+    /// that has yet to read Basalt to its tip believes none.
+    pub fn is_signed(&self, settlement: &Settlement, now: Now) -> bool {
+        let spend = self.follower.current(now.steady).and_then(|_| self.spend_of(settlement));
+        spend.is_some_and(|spend| {
             spend.sighashes().first().is_some_and(|it| spend.leaf().is_satisfied_by(&settlement.witness, it))
         })
     }

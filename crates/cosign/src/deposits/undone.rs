@@ -114,10 +114,6 @@ impl Undone {
         }
     }
 
-    pub(crate) fn is_asking(&self) -> bool {
-        self.asked.is_some()
-    }
-
     /// The next request, unless one is outstanding.
     pub(crate) fn ask(&mut self, now: Millis) -> Option<Request> {
         let is_due = |search: &Search| search.retry.as_ref().is_none_or(|it| !it.is_running(now));

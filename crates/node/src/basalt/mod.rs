@@ -93,6 +93,11 @@ impl Client {
                 let block = block.inspect_err(|error| debug!(%error, "could not read a stale block"));
                 Reply::StaleBlock(block.ok().map(Arc::new))
             }
+            Request::ConnectedBlock(hash) => {
+                let block = self.connected_block(hash).await;
+                let block = block.inspect_err(|error| debug!(%error, "could not check a burial"));
+                Reply::ConnectedBlock(block.ok().map(Arc::new))
+            }
             Request::Broadcast(tx) => {
                 let outcome = self.broadcast(&tx).await.map_err(|error| error.to_string());
                 Reply::Broadcast { txid: tx.compute_txid(), outcome }
@@ -104,6 +109,14 @@ impl Client {
     pub async fn whole_block(&self, height: BasaltHeight) -> Result<Block, Error> {
         let [hash] = self.rpc.calls([("getblockhash", json!([height]))]).await?;
         self.block_by_hash(hash.parse()?).await
+    }
+
+    /// Core also serves the blocks of a side chain that it never validated. It has statistics only for those that it once connected,
+    /// because they come from a block's undo data.
+    async fn connected_block(&self, hash: BlockHash) -> Result<Block, Error> {
+        let [stats] = self.rpc.calls([("getblockstats", json!([hash, ["height"]]))]).await?;
+        stats.parse::<serde_json::Value>()?;
+        self.block_by_hash(hash).await
     }
 
     async fn block_by_hash(&self, hash: BlockHash) -> Result<Block, Error> {

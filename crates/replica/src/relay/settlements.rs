@@ -1,9 +1,9 @@
 //! Bringing peers onto a block that Basalt settled, after a deep reorg has undone the payout. See [`Settlement`] for why.
 //!
 //! The payout's signatures only make a node build on the block, since it may never have been mined. The node makes the block final too,
-//! whatever polka or other payout it knows of, once its own Basalt server or enough devices bear out the burial.
+//! whatever polka or other payout it knows of, once its own Basalt server bears out the burial. No device's word counts, since liars
+//! could have kept the payout back while Basalt pays from a rival.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chain::Relation;
@@ -58,14 +58,12 @@ impl SettlementRelay {
             return;
         }
         cx.peers.charge(from, settlement.cost(), now);
-        if !cx.custody.is_signed(&settlement) {
+        if !cx.custody.is_signed(&settlement, now) {
             return;
         }
         // If Basalt has since paid from a rival, two histories are final, and the nodes that hold the undone one halt.
         let agrees = |paid| cx.chain.relation(paid, block) == Relation::Compatible;
-        if cx.custody.preferred().is_some_and(agrees)
-            && (is_final_at_an_honest_device(cx, block) || cx.custody.was_buried(Sender(from.0), &settlement))
-        {
+        if cx.custody.preferred().is_some_and(agrees) && cx.custody.was_buried(Sender(from.0), &settlement) {
             cx.custody.keep_settlement(&settlement);
             return cx.settle(block);
         }
@@ -85,14 +83,4 @@ fn show(cx: &mut Context, settlement: Option<Arc<Settlement>>, reached: fn(Statu
     let lacks_it = |status| cx.chain.ancestor(reached(status), block.height) != Some(block);
     let lacking = cx.peers.ids_where(|_, peer| peer.status.is_some_and(lacks_it));
     cx.outbox.send(lacking, &Direct::Settlement(settlement));
-}
-
-/// Whether as many devices say so as every seal shares with every emergency payout. If that many lied, they could already make two
-/// histories final.
-fn is_final_at_an_honest_device(cx: &Context, block: BlockId) -> bool {
-    let has_it = |status: &Status| cx.chain.ancestor(status.sealed, block.height) == Some(block);
-    let devices = cx.peers.values().filter_map(|peer| peer.status.filter(has_it).and(peer.device));
-    let federation = cx.chain.federation();
-    BTreeSet::from_iter(devices).len() + federation.devices().len()
-        >= federation.threshold() + federation.emergency_threshold()
 }

@@ -313,23 +313,50 @@ fn drop_stale_blocks(cluster: &mut Cluster) {
     cluster.hosts().for_each(|host| cluster.drop_stale_blocks(host));
 }
 
-/// Two of three devices are as many as a seal shares with an emergency payout.
+/// Both other devices have settled, and their word is not enough.
 #[test]
-fn a_device_whose_server_lacks_the_stale_blocks_settles_on_the_word_of_enough_devices() {
+fn a_device_settles_an_undone_block_only_once_its_server_has_the_stale_blocks() {
     let mut trial = with_a_settlement_that_rivals_a_polka(10_000, true);
     let cluster = &mut trial.cluster;
     // No new payout can settle anything.
     cluster.refuse_to_sign(WIPED);
     cluster.refuse_to_sign(DYING);
     drop_stale_blocks(cluster);
-    cluster.crash(WIPED);
     cluster.start(LOCKED);
     cluster.run_for(seconds(15));
     let settled = chain(cluster, DYING).sealed();
-    assert!(chain(cluster, LOCKED).sealed().height < settled.height, "one device's word was enough");
+    assert!(chain(cluster, LOCKED).sealed().height < settled.height, "the devices' word was enough");
 
-    cluster.start(WIPED);
+    cluster.restore_stale_blocks();
     run_until(cluster, |cluster| chain(cluster, LOCKED).sealed() == settled);
+}
+
+/// Three of four devices are down until after the deadline. The fourth has a payout for a fork that was once 12 deep, and lies about it.
+#[test]
+fn a_device_cannot_make_a_fork_final_with_a_payout_that_it_kept_back() {
+    let federation = FederationSize { devices: 4, threshold: 3, emergency_threshold: 2 };
+    let mut trial = busy_network(Topology { federation, emergency_delay_blocks: 10, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    let (liar, victim) = (HostId(0), cluster.producers().next().unwrap());
+    cluster.devices().skip(1).for_each(|host| cluster.crash(host));
+    let deadline = chain(cluster, victim).office().signers.deadline();
+    run_until(cluster, |cluster| cluster.ledger().height() > deadline.0 + 1);
+
+    let ours = chain(cluster, victim);
+    let (sealed, home) = (ours.sealed(), cluster.replica(victim).unwrap().custody().home().unwrap());
+    let fork = heavier_branch(cluster, victim, ours.header(sealed).unwrap(), 0);
+    let secrets = Vec::from_iter((0..4).map(device).chain((0..20).map(producer)));
+    let payout = cosign::testing::withheld_payout(fork[0].id(), home, &secrets);
+    show(cluster, victim, &fork);
+    cluster.claim_final(liar, fork[0].id());
+    for _ in 0..3 {
+        cluster.run_for(seconds(2));
+        cluster.show_settlement(victim, payout.clone());
+    }
+    cluster.run_for(seconds(1));
+
+    assert!(chain(cluster, victim).on_best_chain(fork[0].id()), "the payout was not taken as signed");
+    assert_eq!(chain(cluster, victim).sealed(), sealed, "a block that Basalt never settled is final");
 }
 
 /// A payout for a higher, rival block was signed and never mined. The wiped device is shown it before it can check the true one.
@@ -363,7 +390,7 @@ fn a_settlement_that_was_buried_wins_against_a_higher_one_that_was_only_signed()
 /// The one device that has settled looks the same as a liar with a payout that was never mined.
 #[test]
 #[should_panic(expected = "payments have stopped")]
-fn payments_resume_although_neither_stale_blocks_nor_enough_devices_bear_out_the_settlement() {
+fn payments_resume_although_no_stale_blocks_bear_out_the_settlement() {
     let mut trial = with_a_settlement_undone_that_rivals_a_polka(10_000);
     drop_stale_blocks(&mut trial.cluster);
     trial.cluster.start(LOCKED);

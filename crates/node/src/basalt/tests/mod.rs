@@ -78,6 +78,29 @@ async fn it_follows_the_chain_through_a_reorg() {
 }
 
 #[tokio::test]
+async fn a_stale_block_shows_a_burial_only_if_the_server_once_connected_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, _) = start(&directory).await;
+    let stale = block(&client, 2, None).await.hash;
+    controls.reorg(1).await.unwrap();
+    let Reply::ConnectedBlock(Some(block)) = client.serve(Request::ConnectedBlock(stale)).await else {
+        panic!()
+    };
+    assert_eq!(block.block_hash(), stale);
+
+    // This is what Core answers for a block that it only stored.
+    let answer = async move |call: String| match call.contains("getblockstats") {
+        true => json!([{"id": 0, "error": {"code": -1, "message": "Undo data not available"}}]).to_string(),
+        false => json!([{"id": 0, "result": bitcoin::consensus::encode::serialize_hex(&*block)}]).to_string(),
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    assert!(matches!(client.serve(Request::StaleBlock(stale)).await, Reply::StaleBlock(Some(_))));
+    assert!(matches!(client.serve(Request::ConnectedBlock(stale)).await, Reply::ConnectedBlock(None)));
+}
+
+#[tokio::test]
 async fn a_basalt_that_offers_nothing_but_the_rpc_can_be_followed() {
     let directory = tempfile::tempdir().unwrap();
     let config = Config { data_dir: directory.path().into(), ..Config::default() };

@@ -69,6 +69,13 @@ pub(super) async fn block(service: &Arc<Service>, params: Params<'_>) -> Answer 
     Ok(described.await?)
 }
 
+/// Only the height, and only by hash. Core refuses a block that it never connected, and Basalt knows of no such block.
+pub(super) async fn stats(service: &Service, params: Params<'_>) -> Answer {
+    let hash = params.required(0)?;
+    let ledger = service.ledger().await;
+    Ok(json!({ "height": ledger.known_block(&hash).ok_or_else(not_found)?.height }))
+}
+
 /// `GET /rest/block/<hash>.bin`
 pub(in crate::server) async fn rest_block(
     State(service): State<Arc<Service>>,

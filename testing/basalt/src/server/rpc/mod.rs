@@ -111,6 +111,7 @@ async fn dispatch(
         "getblockhash" => blocks::hash_at(service, params).await,
         "getblockheader" => blocks::header(service, params).await,
         "getblock" => blocks::block(service, params).await,
+        "getblockstats" => blocks::stats(service, params).await,
         "waitfornewblock" => blocks::wait_for_new_block(service, params).await,
         "waitforblockheight" => blocks::wait_for_height(service, params).await,
         "sendrawtransaction" => transactions::send(service, client, params).await,
