@@ -12,7 +12,9 @@ They shared three cores with builds, so the counts are low, and the slow targets
 | 5 minutes | `transport` 73,138 and `gossip` 60,212 |
 | 2 minutes | `replica` 23,499, `policy` 1,416,843, `sessions` 34,754, `books` 462,852, `mempool` 752,348, `api` 50,607, `basalt_rpc` 213,812, `basalt_client` 273,217, `basalt_p2p` 376,654, `decoders` 1,476,642 and `files` 819,330 |
 
-On the same code, the simulation's 24 seeds 1,000,006, 1,000,016 and so on to 1,000,236 all passed. They are the first with members that refuse at random, and with several empty disks while a deadline is in reach.
+At fe827a39, with those repairs complete, `transport`, `gossip` and `replica` ran for three more minutes, and passed 58,664, 39,017 and 45,443 inputs.
+
+On the earlier code, the simulation's 24 seeds 1,000,006, 1,000,016 and so on to 1,000,236 all passed. They are the first with members that refuse at random, and with several empty disks while a deadline is in reach. The next 41 such seeds passed shortly before fe827a39.
 
 ## The runs after the first fixes of c5b4744's bugs
 
@@ -26,7 +28,7 @@ All of these ran on one machine of 32 cores. [promise-check.md](promise-check.md
 | The other ten fault scenarios with `--seed 3201`, at a4afa75, two at a time on a busy machine | All ten passed, each in its only run. |
 
 We stopped the fault scenarios at 5196542 to free the machine. The ten that were played later are `fee-limit`, `own-views`, `skewed-clocks`, `withholding`, `rising-recycle`, `changed-minds`, `full-blocks` and the three with pins.
-No new seeds of the simulation, no larger model and no long fuzzing have been run since the fixes.
+No larger model has been run since the fixes. The newer seeds and the fuzzing are above.
 
 ## The check at 3fa6d1a
 
