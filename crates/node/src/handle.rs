@@ -9,7 +9,7 @@ use chain::{Hashrate, RigId};
 use p2p::inbox::{Call, Inbox, Input, Priority};
 use p2p::queue_limit::{Capacity, QueueLimit};
 use p2p::{Network, Traffic};
-use primitives::Now;
+use primitives::{Height, Now};
 use replica::{Replica, Report, Ticket};
 use tokio::sync::{broadcast, oneshot, watch};
 
@@ -32,6 +32,8 @@ pub(crate) struct Handle {
     pub(crate) reports: broadcast::Sender<Report>,
     /// The node's progress on both chains, which is at least as far as any answer that it has given.
     pub(crate) seen: watch::Sender<Seen>,
+    /// The height of the sealed block, while no seal shows that it is final.
+    pub(crate) settled: watch::Sender<Option<Height>>,
     /// The newest ticket that a roll call of the devices has confirmed.
     pub(crate) confirmed: watch::Sender<Ticket>,
     pub(crate) network: Network,

@@ -2,7 +2,6 @@
 //! one after it, if need be, that no other node will say less.
 
 use api::{Status, SyncState};
-use primitives::BasaltHeight;
 
 use super::error::Result;
 use super::view::Unready;
@@ -26,23 +25,24 @@ async fn reach_basalts_tip(node: &Handle) -> bool {
 /// Runs `read` after a roll call, and tells it whether that has succeeded. Returns its answer, and whether that is *current*: no node
 /// has said more before, and none will say less afterwards.
 ///
-/// A roll call shows that the devices have read Basalt as far as the node had when it began. An answer from a newer block waits for another.
+/// A roll call shows that the devices have read Basalt as far as the node had when it began. An answer from another block, or from a
+/// newer settlement, waits for a second one.
 pub(super) async fn around<T, F: Future<Output = Result<T>>>(
     node: &Handle,
     read: impl FnOnce(bool) -> F,
 ) -> Result<(T, bool)> {
-    around_with(|| node.seen.borrow().basalt, || catch_up(node), read).await
+    around_with(|| (node.seen.borrow().basalt, *node.settled.borrow()), || catch_up(node), read).await
 }
 
-async fn around_with<T, C: Future<Output = Result<bool>>, F: Future<Output = Result<T>>>(
-    basalt: impl Fn() -> BasaltHeight,
+async fn around_with<T, B: PartialEq, C: Future<Output = Result<bool>>, F: Future<Output = Result<T>>>(
+    basalt: impl Fn() -> B,
     catch_up: impl Fn() -> C,
     read: impl FnOnce(bool) -> F,
 ) -> Result<(T, bool)> {
     let before = basalt();
     let has_caught_up = catch_up().await?;
     let answer = read(has_caught_up).await?;
-    Ok((answer, has_caught_up && (basalt() <= before || catch_up().await?)))
+    Ok((answer, has_caught_up && (basalt() == before || catch_up().await?)))
 }
 
 /// The status that `read` gives, which then says `ready` only if it is current.
@@ -61,6 +61,8 @@ pub(super) async fn current_status(
 mod tests {
     use std::cell::Cell;
     use std::future::ready;
+
+    use primitives::BasaltHeight;
 
     use super::*;
 

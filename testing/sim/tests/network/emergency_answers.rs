@@ -1,0 +1,102 @@
+//! Roll calls in an emergency, where they meet the devices' locks and Basalt's reorgs.
+
+use primitives::{Millis, Sats};
+use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+
+use crate::{answers, busy_network, chain, run_until, seconds};
+
+const SURVIVORS: usize = 8;
+
+fn fifteen_devices() -> Trial {
+    let federation = FederationSize::FIFTEEN;
+    let mut trial = busy_network(Topology {
+        federation,
+        emergency_delay_blocks: 20,
+        epoch_blocks: 10_000,
+        ..Topology::default()
+    });
+    trial.takes_deposits = false;
+    trial
+}
+
+fn is_locked(cluster: &Cluster, host: HostId) -> bool {
+    cluster.replica(host).unwrap().lock().is_some()
+}
+
+/// Only a follower's Basalt server sees the block that buries a payout. A reorg then brings all servers to one height.
+#[test]
+fn a_node_does_not_report_a_settlement_that_a_reorg_has_kept_from_the_devices() {
+    let mut trial = fifteen_devices();
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
+    let (witness, other) = (cluster.followers().next().unwrap(), HostId(0));
+    let has_unsettled_payout = |cluster: &Cluster| {
+        let baton = cluster.replica(other).unwrap().custody().baton();
+        baton.is_some_and(|it| it.by_emergency && it.relies_on.height > chain(cluster, other).sealed().height)
+    };
+    while !has_unsettled_payout(&trial.cluster) {
+        assert!(trial.cluster.now() < seconds(600), "no emergency payout was mined");
+        trial.work_for(Millis(100)).unwrap();
+    }
+
+    let cluster = &mut trial.cluster;
+    let (height, rest) =
+        (cluster.ledger().height(), Vec::from_iter(cluster.hosts().filter(|&it| it != witness)));
+    rest.iter().for_each(|&host| cluster.hold_server_at(host, Some(height)));
+    rest.iter().for_each(|&host| cluster.drop_stale_blocks(host));
+    let is_ahead = |it: &Cluster| chain(it, witness).sealed().height > chain(it, other).sealed().height;
+    run_until(cluster, is_ahead);
+    cluster.reorg_basalt(cluster.ledger().height() - height + 1);
+    rest.iter().for_each(|&host| cluster.hold_server_at(host, None));
+
+    let mut calls = 0;
+    while is_ahead(cluster) {
+        assert!(cluster.now() < seconds(600), "the devices never settled that block");
+        let both_answer = answers(cluster, witness) && answers(cluster, other);
+        assert!(!(both_answer && is_ahead(cluster)), "a saved withdrawal is called unsaved");
+        cluster.run_for(Millis(100));
+        calls += 1;
+    }
+    assert!(calls > 0);
+    cluster.run_for(seconds(5));
+    assert!(answers(cluster, witness) && answers(cluster, other));
+}
+
+/// The queue is empty. Seven devices die for good as the others precommit a seal, and the deadline passes.
+fn with_the_survivors_locked() -> Trial {
+    let mut trial = fifteen_devices();
+    trial.finish().unwrap();
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    run_until(cluster, |cluster| cluster.devices().any(|host| is_locked(cluster, host)));
+    let dying = Vec::from_iter(cluster.devices().filter(|&it| !is_locked(cluster, it)).take(15 - SURVIVORS));
+    dying.iter().for_each(|&host| cluster.crash(host));
+    let follower = cluster.followers().next().unwrap();
+    let deadline = chain(cluster, follower).office().signers.deadline();
+    while cluster.ledger().height() < deadline.0 + 12 {
+        cluster.run_for(seconds(1));
+    }
+    let locked = cluster.devices().filter(|host| !dying.contains(host) && is_locked(cluster, *host));
+    assert_eq!(locked.count(), SURVIVORS);
+    trial
+}
+
+/// The wallet asks for a quote and a nonce before it signs, so it cannot make the withdrawal that would end this.
+#[test]
+#[should_panic(expected = "no node answers")]
+fn nodes_answer_after_the_deadline_although_the_survivors_are_locked_and_nobody_withdraws() {
+    let cluster = &mut with_the_survivors_locked().cluster;
+    assert!(answers(cluster, cluster.followers().next().unwrap()), "no node answers");
+}
+
+#[test]
+fn one_withdrawal_that_is_sent_without_asking_first_makes_them_answer_again() {
+    let Trial { cluster, users, .. } = &mut with_the_survivors_locked();
+    let follower = cluster.followers().next().unwrap();
+    let before = chain(cluster, follower).sealed();
+    users.withdraw(cluster, follower, 0, Sats(50_000)).unwrap();
+    run_until(cluster, |cluster| chain(cluster, follower).sealed() != before);
+    cluster.run_for(seconds(5));
+    assert!(answers(cluster, follower));
+}
