@@ -1,6 +1,6 @@
 //! Roll calls in an emergency, where they meet the devices' locks and Basalt's reorgs.
 
-use primitives::{Millis, Sats};
+use primitives::Millis;
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 
 use crate::{answers, busy_network, chain, run_until, seconds};
@@ -63,8 +63,10 @@ fn a_node_does_not_report_a_settlement_that_a_reorg_has_kept_from_the_devices() 
     assert!(answers(cluster, witness) && answers(cluster, other));
 }
 
-/// The queue is empty. Seven devices die for good as the others precommit a seal, and the deadline passes.
-fn with_the_survivors_locked() -> Trial {
+/// The queue is empty, and seven devices die for good as the others precommit a seal. No node can answer until that block is final, and a
+/// wallet asks for a quote and a nonce before it signs.
+#[test]
+fn nodes_answer_after_the_deadline_although_the_survivors_are_locked_and_nobody_withdraws() {
     let mut trial = fifteen_devices();
     trial.finish().unwrap();
     let cluster = &mut trial.cluster;
@@ -72,31 +74,16 @@ fn with_the_survivors_locked() -> Trial {
     run_until(cluster, |cluster| cluster.devices().any(|host| is_locked(cluster, host)));
     let dying = Vec::from_iter(cluster.devices().filter(|&it| !is_locked(cluster, it)).take(15 - SURVIVORS));
     dying.iter().for_each(|&host| cluster.crash(host));
-    let follower = cluster.followers().next().unwrap();
-    let deadline = chain(cluster, follower).office().signers.deadline();
-    while cluster.ledger().height() < deadline.0 + 12 {
-        cluster.run_for(seconds(1));
-    }
+    cluster.run_for(seconds(1));
     let locked = cluster.devices().filter(|host| !dying.contains(host) && is_locked(cluster, *host));
     assert_eq!(locked.count(), SURVIVORS);
-    trial
-}
 
-/// The wallet asks for a quote and a nonce before it signs, so it cannot make the withdrawal that would end this.
-#[test]
-#[should_panic(expected = "no node answers")]
-fn nodes_answer_after_the_deadline_although_the_survivors_are_locked_and_nobody_withdraws() {
-    let cluster = &mut with_the_survivors_locked().cluster;
-    assert!(answers(cluster, cluster.followers().next().unwrap()), "no node answers");
-}
-
-#[test]
-fn one_withdrawal_that_is_sent_without_asking_first_makes_them_answer_again() {
-    let Trial { cluster, users, .. } = &mut with_the_survivors_locked();
     let follower = cluster.followers().next().unwrap();
-    let before = chain(cluster, follower).sealed();
-    users.withdraw(cluster, follower, 0, Sats(50_000)).unwrap();
-    run_until(cluster, |cluster| chain(cluster, follower).sealed() != before);
-    cluster.run_for(seconds(5));
-    assert!(answers(cluster, follower));
+    let payouts = |cluster: &Cluster| cluster.replica(follower).unwrap().custody().baton().unwrap().number;
+    let (before, deadline) = (payouts(cluster), chain(cluster, follower).office().signers.deadline());
+    while cluster.ledger().height() < deadline.0 + 30 {
+        cluster.run_for(seconds(1));
+    }
+    assert!(answers(cluster, follower), "no node answers");
+    assert_eq!(payouts(cluster), before + 1, "one payout is enough to end the locks");
 }
