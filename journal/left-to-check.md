@@ -12,6 +12,7 @@ Every first fix was checked independently, although for many that check was a re
 - Checking a late seating's commit first, and sending the seatings that it goes round in the same batch ([bug 46](bug-46-twin-seals.md#checked-independently)).
 - The wallet's wait before every payment ([bug 5](bug-05-wallet-pays-twice.md)), the cap on the accounts' room ([bug 8](bug-08-lost-on-a-losing-fork.md)), and counting Basalt's blocks after an outage ([bug 47](bug-47-clocks-jump-ahead.md)).
 - The stricter [evidence of a burial](bug-40-deep-reorg-in-an-emergency.md#the-evidence-checked-independently), and counting [a top-up whose sweep is already funded](bug-43-overtaken-top-up.md#the-limit-checked-independently).
+- The roll call's [bound on settlements](bug-settled-at-one-node-after-a-reorg.md), and the [payout that only ends a lock](bug-locked-survivors-silence-the-emergency.md).
 
 ## Tests
 

@@ -63,6 +63,39 @@ fn a_node_does_not_report_a_settlement_that_a_reorg_has_kept_from_the_devices() 
     assert!(answers(cluster, witness) && answers(cluster, other));
 }
 
+/// Eight devices settle a block, and a reorg undoes that. Five others then return, and they and a follower reach only three of the eight.
+#[test]
+#[should_panic(expected = "a saved withdrawal is called unsaved")]
+fn nor_does_one_deny_an_undone_settlement_when_five_devices_return_without_it() {
+    let mut trial = fifteen_devices();
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    let (witness, other) = (HostId(7), cluster.followers().next().unwrap());
+    let returning = Vec::from_iter(cluster.devices().skip(SURVIVORS).take(5).chain([other]));
+    cluster.devices().skip(SURVIVORS).chain([other]).for_each(|host| cluster.crash(host));
+    while chain(&trial.cluster, witness).settled_height().is_none() {
+        assert!(trial.cluster.now() < seconds(600), "nothing was settled");
+        trial.work_for(Millis(100)).unwrap();
+    }
+    let cluster = &mut trial.cluster;
+    let saved = chain(cluster, witness).sealed().height;
+    assert!(answers(cluster, witness));
+
+    cluster.keep_back(1.0);
+    cluster.set_market_rate(5);
+    cluster.reorg_basalt(chain::BURIED_DEPTH + 2);
+    cluster.cut_off(&Vec::from_iter(cluster.devices().take(SURVIVORS).skip(3)), true);
+    for host in returning {
+        cluster.drop_stale_blocks(host);
+        cluster.start(host);
+    }
+    for _ in 0..100 {
+        cluster.run_for(Millis(200));
+        let denies = answers(cluster, other) && chain(cluster, other).sealed().height < saved;
+        assert!(!denies, "a saved withdrawal is called unsaved");
+    }
+}
+
 /// The queue is empty, and seven devices die for good as the others precommit a seal. No node can answer until that block is final, and a
 /// wallet asks for a quote and a nonce before it signs.
 #[test]
