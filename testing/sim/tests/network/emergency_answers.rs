@@ -63,16 +63,16 @@ fn a_node_does_not_report_a_settlement_that_a_reorg_has_kept_from_the_devices() 
     assert!(answers(cluster, witness) && answers(cluster, other));
 }
 
-/// Eight devices settle a block, and a reorg undoes that. Five others then return, and they and a follower reach only three of the eight.
+/// Eight devices settle a block, and a reorg undoes that. Five others then return, and reach only three of the eight.
 #[test]
 #[should_panic(expected = "a saved withdrawal is called unsaved")]
 fn nor_does_one_deny_an_undone_settlement_when_five_devices_return_without_it() {
     let mut trial = fifteen_devices();
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
-    let (witness, other) = (HostId(7), cluster.followers().next().unwrap());
-    let returning = Vec::from_iter(cluster.devices().skip(SURVIVORS).take(5).chain([other]));
-    cluster.devices().skip(SURVIVORS).chain([other]).for_each(|host| cluster.crash(host));
+    let (witness, other) = (HostId(7), HostId(8));
+    let returning = Vec::from_iter(cluster.devices().skip(SURVIVORS).take(5));
+    cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
     while chain(&trial.cluster, witness).settled_height().is_none() {
         assert!(trial.cluster.now() < seconds(600), "nothing was settled");
         trial.work_for(Millis(100)).unwrap();
@@ -89,8 +89,8 @@ fn nor_does_one_deny_an_undone_settlement_when_five_devices_return_without_it() 
         cluster.drop_stale_blocks(host);
         cluster.start(host);
     }
-    for _ in 0..100 {
-        cluster.run_for(Millis(200));
+    for _ in 0..60 {
+        cluster.run_for(seconds(1));
         let denies = answers(cluster, other) && chain(cluster, other).sealed().height < saved;
         assert!(!denies, "a saved withdrawal is called unsaved");
     }
