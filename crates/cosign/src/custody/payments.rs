@@ -20,6 +20,11 @@ impl Custody {
         self.follower.books().map_or((Vec::new(), from, false), |it| self.tracker.sightings(it, from, limit))
     }
 
+    /// How long that list is.
+    pub fn sightings_len(&self) -> u64 {
+        self.tracker.sightings.len()
+    }
+
     /// Whether this node has a payment on its best chain. It then sees for itself what becomes of it.
     pub fn has_seen(&self, sighting: &Sighting) -> bool {
         let records = &self.tracker.records;
@@ -46,7 +51,10 @@ impl Custody {
         if let Some(vault) = self.vaults.of(epoch) {
             return tree == vault.into();
         }
-        let place = self.vaults.places().place_of(chain, epoch);
+        if let Some(address) = self.vaults.places().passed_over(epoch) {
+            return tree.address() == Some(address);
+        }
+        let place = self.vaults.places().place_of(chain, epoch).filter(|_| !self.vaults.is_searching());
         let named = place.zip(tree.address()).zip(self.follower.books());
         named.is_some_and(|((place, address), books)| books.has_at(place, address))
     }

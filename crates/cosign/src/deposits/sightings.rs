@@ -3,6 +3,8 @@
 //! A forward or a reclaim names the account. A payment that still lies at its address, or was stolen from it, is known only to the nodes
 //! that watched the address when it was mined. Each such payment has one place in a list, and moves to the end whenever it changes.
 
+use std::cell::Cell;
+
 use bitcoin::hashes::Hash;
 use bitcoin::key::XOnlyPublicKey;
 use bitcoin::{OutPoint, ScriptBuf, TapNodeHash, TxOut};
@@ -70,11 +72,18 @@ pub(crate) struct Sightings {
     store: SharedStore,
     /// The place after the last.
     end: u64,
+    /// How many places are taken.
+    len: Cell<u64>,
 }
 
 impl Sightings {
     pub(super) fn open(store: SharedStore) -> Self {
-        Self { end: LIST.floor(&*store, &u64::MAX).map_or(0, |(last, _)| last + 1), store }
+        const PAGE: usize = 4_096;
+        let (mut end, mut len) = (0, 0);
+        while let page @ [.., (last, _)] = &LIST.scan(&*store, &end, PAGE)[..] {
+            (end, len) = (last + 1, len + page.len() as u64);
+        }
+        Self { store, end, len: len.into() }
     }
 
     pub(super) fn add(&mut self, announcement: Announcement) {
@@ -83,12 +92,14 @@ impl Sightings {
         LIST.put(&*self.store, &self.end, &(self.end, announcement));
         PLACES.put(&*self.store, &output_key(outpoint), &self.end);
         self.end += 1;
+        self.len.set(self.len() + 1);
     }
 
     pub(super) fn remove(&self, outpoint: OutPoint) {
         if let Some(place) = PLACES.get(&*self.store, &output_key(outpoint)) {
             LIST.remove(&*self.store, &place);
             PLACES.remove(&*self.store, &output_key(outpoint));
+            self.len.set(self.len().saturating_sub(1));
         }
     }
 
@@ -97,6 +108,10 @@ impl Sightings {
         let rows = if from < self.end { LIST.scan(&*self.store, &from, limit) } else { Vec::new() };
         let next = rows.last().filter(|_| rows.len() == limit).map_or(self.end, |(last, _)| last + 1);
         (rows.into_iter().map(|(_, announcement)| announcement).collect(), next)
+    }
+
+    pub(crate) fn len(&self) -> u64 {
+        self.len.get()
     }
 
     pub(super) fn end(&self) -> u64 {

@@ -12,7 +12,7 @@ use primitives::{BasaltHeight, Epoch, Key, Millis, Sats};
 use store::MemoryStore;
 use vault::{DepositAddress, RECLAIM_AFTER_BLOCKS};
 
-use crate::bench::{Bench, COIN, open_script};
+use crate::bench::{Bench, COIN, EPOCH_BLOCKS, open_script};
 use crate::deposits::{sign_as_old_signers, spend_as_old_signers};
 use crate::forgetting::outlast_forwarding;
 use crate::forwarding::{LIMIT, mine, pay, reclaim, shop, state};
@@ -282,6 +282,46 @@ fn a_node_checks_a_payment_to_a_set_whose_vault_it_has_not_derived() {
     pass_on(&mut bench, peer(), shop());
 
     assert!(matches!(state(&bench, &deposit), DepositState::NotForwarded { .. }));
+}
+
+/// A node that was shown that set's seating in time could watch its addresses. Its peers would never get past such a payment in its list.
+#[test]
+fn a_node_checks_a_payment_to_a_set_that_the_baton_has_passed_over() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.elect();
+    finish(&mut bench);
+    bench.grow(EPOCH_BLOCKS);
+    let kept_back = bench.network.seal(&bench.chain, bench.chain.deep());
+    bench.elect();
+    finish(&mut bench);
+    bench.chain.add_seal(kept_back).unwrap();
+    let (vault, account, amount) = (bench.vault(2), account(1).key(), Sats(400_000));
+    let outpoint = bench.send(&[vault.deposit_address(account, LIMIT).output(amount)]);
+    bench.mine(1);
+    bench.run(Millis(1_000));
+    assert!(bench.nodes[&shop()].is_passed_over(Epoch(2)));
+
+    let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT };
+    let announcement = cosign::Announcement { epoch: Epoch(2), deposit };
+    assert!(tell_of(&mut bench, shop(), &[Sighting { announcement, tree: (&vault).into(), spent: None }]));
+    assert!(matches!(state(&bench, &deposit), DepositState::NotForwarded { .. }));
+}
+
+/// Both nodes that saw it lose their disks, the second after it has passed on the address and before it has passed on the payment.
+#[test]
+#[should_panic(expected = "it has forgotten the payment")]
+fn a_payment_outlasts_the_loss_of_every_disk_that_knew_of_it() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    let deposit = pay(&mut bench, 0, 1, 400_000, Sats(256));
+    bench.mine(1);
+    let address = Address::of(deposit.address(&bench.vault(0)).script_pubkey()).unwrap();
+    let copies = [(address, bench.nodes[&shop()].watched(address).unwrap())];
+    wipe_the_shop(&mut bench);
+
+    assert_eq!(bench.nodes.get_mut(&shop()).unwrap().watch_copies(&bench.chain, &copies), Copied::All);
+    mine(&mut bench, 2);
+
+    assert!(!statuses(&bench, &deposit).is_empty(), "it has forgotten the payment");
 }
 
 /// The address comes back only after its block was read, and the one node that saw the payment announces nothing.

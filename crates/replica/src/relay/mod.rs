@@ -17,7 +17,7 @@ mod settlements;
 pub use addresses::Copies;
 pub(crate) use addresses::{AddressRelay, PeerAddresses};
 pub(crate) use blocks::BlockRelay;
-pub(crate) use payments::{PaymentRelay, PeerPayments, has_caught_up};
+pub(crate) use payments::{PaymentRelay, PeerPayments};
 pub(crate) use polkas::PolkaRelay;
 pub(crate) use requests::RequestRelay;
 pub(crate) use route::Route;

@@ -15,11 +15,17 @@ use crate::PeerId;
 use crate::context::Context;
 use crate::peers::Peer;
 use crate::sync;
-use crate::timeouts::{ADDRESS_BATCH_INTERVAL, ADDRESS_BATCH_TIMEOUT, STRANGERS_CHECK_PAUSE, WANT_INTERVAL};
+use crate::timeouts::{
+    ADDRESS_BATCH_INTERVAL, ADDRESS_BATCH_TIMEOUT, FALSE_BATCH_PAUSE, LIST_PATIENCE,
+    LIST_PATIENCE_PER_PAYMENT, TICK, WANT_INTERVAL,
+};
 use crate::wire::{Direct, MAX_SIGHTINGS, MAX_WANTED, Payments, Progress, Wanted};
 
 /// A peer is charged a signature check for this many bytes of a transaction that it asks for.
 const BYTES_PER_UNIT: usize = 256;
+
+/// A device has hundreds of peers, which all want its whole list when it starts. Signing waits while a batch is read.
+const BATCHES_PER_STEP: usize = 8;
 
 /// How far we and one peer have got through each other's lists.
 #[derive(Debug, Default)]
@@ -33,6 +39,11 @@ pub(crate) struct PeerPayments {
     unchecked: Option<Batch>,
     /// What it said with the last batch that we have all of.
     heard: Progress,
+    /// Whether it has sent any batch.
+    has_begun: bool,
+    /// Whether the last batch that had to be checked was true.
+    was_right: bool,
+    next_check_at: Millis,
 }
 
 #[derive(Debug)]
@@ -50,30 +61,67 @@ pub(crate) struct PaymentRelay {
     batches: u64,
     /// The peer and the batch that custody is checking.
     checking: Option<(PeerId, Batch)>,
-    /// No stranger's batch is checked until then. Identities are free, so the pause after a false one is for all of them.
+    /// Identities are free, so the pause after a stranger's false batch is for all strangers, except those that were right.
     strangers_wait_until: Millis,
+    /// How long this node has had [a word](word) that it has all payments. Time in which it was behind, or checking, does not count.
+    waited: Millis,
+    last_step: Millis,
+    /// The peer at which the last step ran out of room.
+    next_to_serve: Option<PeerId>,
     next_want_at: Millis,
     /// The last transaction that the peers were asked for.
     last_wanted: Option<Txid>,
 }
 
-/// Whether this node has the payments that other nodes know. Until then it must not say that there is no such deposit.
-///
-/// A device has heard from as many devices as a roll call needs. Any other node has heard from a peer that has caught up itself. It
-/// takes a stranger's word for that only after it has heard from all the peers that it knows.
-pub(crate) fn has_caught_up(cx: &Context) -> bool {
+/// Who has told this node that it has all payments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Word {
+    OfKnownPeers,
+    OfStranger,
+}
+
+/// A device needs the whole lists of as many devices as a roll call needs. Any other node needs that of a peer that has caught up itself.
+/// It takes a stranger's word for that only after it has heard from all the peers that it knows.
+fn word(cx: &Context) -> Option<Word> {
     let has_told_all = |peer: &&Peer| peer.payments.heard >= Progress::AllOfMine;
     if cx.keys.is_device() {
         let devices = cx.peers.values().filter(has_told_all).filter_map(|peer| peer.device);
-        return BTreeSet::from_iter(devices.chain(cx.keys.device())).len() >= sync::words_needed(cx);
+        let devices = BTreeSet::from_iter(devices.chain(cx.keys.device()));
+        return (devices.len() >= sync::words_needed(cx)).then_some(Word::OfKnownPeers);
     }
-    let strangers_count = cx.peers.values().filter(|peer| peer.is_known()).all(|peer| has_told_all(&peer));
-    cx.peers.values().any(|peer| peer.payments.heard == Progress::All && (peer.is_known() || strangers_count))
+    let known = || cx.peers.values().filter(|peer| peer.is_known());
+    let has_caught_up = |peer: &Peer| peer.payments.heard == Progress::All;
+    if known().any(has_caught_up) {
+        return Some(Word::OfKnownPeers);
+    }
+    (known().all(|peer| has_told_all(&peer)) && cx.peers.values().any(has_caught_up))
+        .then_some(Word::OfStranger)
 }
 
 impl PaymentRelay {
+    /// Whether this node has the payments that other nodes know. Until then it must not say that there is no such deposit.
+    ///
+    /// An empty list ends first, so a [`word`] is not enough while a peer that is as good is in the middle of its list. That peer may be the
+    /// liar, so the wait has an end.
+    pub(crate) fn has_caught_up(&self, cx: &Context) -> bool {
+        let patience = LIST_PATIENCE + LIST_PATIENCE_PER_PAYMENT.times(cx.custody.sightings_len());
+        word(cx).is_some_and(|word| {
+            let mut rivals = cx.peers.values().filter(|peer| peer.is_known() || word == Word::OfStranger);
+            self.waited >= patience
+                || !rivals.any(|peer| peer.payments.has_begun && peer.payments.heard == Progress::Some)
+        })
+    }
+
+    /// Whether a batch that has yet to be checked names this transaction.
+    pub(crate) fn has_yet_to_check(&self, cx: &Context, txid: Txid) -> bool {
+        let waiting = cx.peers.values().filter_map(|peer| peer.payments.unchecked.as_ref());
+        let mut sightings = waiting.chain(self.checking.iter().map(|it| &it.1)).flat_map(|it| &it.sightings);
+        sightings.any(|it| it.announcement.deposit.outpoint.txid == txid)
+    }
+
     pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, message: Payments, now: Now) {
         let Some(peer) = cx.peers.get_mut(&from) else { return };
+        peer.payments.has_begun |= matches!(message, Payments::Seen { .. });
         match message {
             Payments::Checked { number } => {
                 if let Some((_, acknowledged)) = peer.payments.sent.take_if(|it| it.0 == number) {
@@ -110,7 +158,13 @@ impl PaymentRelay {
         }
     }
 
-    pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
+    pub(crate) fn step(&mut self, cx: &mut Context, has_read_both_chains: bool, now: Now) {
+        let elapsed = now.steady.since(std::mem::replace(&mut self.last_step, now.steady)).min(TICK);
+        if word(cx).is_none() {
+            self.waited = Millis::ZERO;
+        } else if has_read_both_chains && cx.custody.follows_basalt(now) && self.checking.is_none() {
+            self.waited += elapsed;
+        }
         if cx.custody.follows_basalt(now) {
             self.check(cx, now);
             self.send(cx, now);
@@ -124,15 +178,23 @@ impl PaymentRelay {
             return;
         }
         // A batch that fails is sent again after its timeout. One of the two nodes may only have been a block behind.
-        if let Some((id, batch)) = self.checking.take()
-            && acknowledge(cx, id, batch).is_err()
-            && !cx.peers.get(&id).is_some_and(Peer::is_known)
-        {
-            self.strangers_wait_until = now.steady + STRANGERS_CHECK_PAUSE;
+        if let Some((id, batch)) = self.checking.take() {
+            let was_right = acknowledge(cx, id, batch).is_ok();
+            let next_check_at = now.steady + if was_right { Millis::ZERO } else { FALSE_BATCH_PAUSE };
+            if let Some(peer) = cx.peers.get_mut(&id) {
+                (peer.payments.was_right, peer.payments.next_check_at) = (was_right, next_check_at);
+            }
+            if !was_right && !cx.peers.get(&id).is_some_and(Peer::is_known) {
+                self.strangers_wait_until = next_check_at;
+            }
         }
-        let waiting = cx.peers.iter_mut().filter(|(_, peer)| peer.payments.unchecked.is_some());
+        let waiting = cx.peers.iter_mut().filter(|(_, peer)| {
+            peer.payments.unchecked.is_some() && now.steady >= peer.payments.next_check_at
+        });
         let next = waiting
-            .filter(|(_, peer)| peer.is_known() || now.steady >= self.strangers_wait_until)
+            .filter(|(_, peer)| {
+                peer.is_known() || peer.payments.was_right || now.steady >= self.strangers_wait_until
+            })
             .min_by_key(|(_, peer)| (!peer.is_known(), peer.payments.unchecked.as_ref().map(|it| it.since)));
         self.checking = next.and_then(|(&id, peer)| Some((id, peer.payments.unchecked.take()?)));
         if let Some((_, batch)) = &self.checking {
@@ -140,15 +202,24 @@ impl PaymentRelay {
         }
     }
 
-    /// Sends the next batch to each peer that is due for one.
+    /// Sends the next batch to the peers that are due for one, in turn.
     fn send(&mut self, cx: &mut Context, now: Now) {
-        let at_the_end = if has_caught_up(cx) { Progress::All } else { Progress::AllOfMine };
+        let at_the_end = if self.has_caught_up(cx) { Progress::All } else { Progress::AllOfMine };
         let Context { peers, custody, outbox, .. } = cx;
-        for (&id, peer) in peers.iter_mut().filter(|(_, peer)| now.steady >= peer.payments.next_batch_at) {
+        let mut due = Vec::from_iter(peers.iter_mut().filter(|it| now.steady >= it.1.payments.next_batch_at));
+        let first = self.next_to_serve.take();
+        due.sort_by_key(|&(&id, _)| Some(id) < first);
+        let mut room = BATCHES_PER_STEP * MAX_SIGHTINGS;
+        for (&id, peer) in due {
+            if room == 0 {
+                self.next_to_serve = Some(id);
+                break;
+            }
             let (from, told) = peer.payments.acknowledged;
             let (sightings, next, is_end) = custody.sightings(from, MAX_SIGHTINGS);
-            // What is added after the end was reached, the peer has as a rule seen in the same block.
-            let progress = if is_end || told > Progress::Some { at_the_end } else { Progress::Some };
+            room = room.saturating_sub(sightings.len());
+            // What is added after this node has caught up, the peer has as a rule seen in the same block.
+            let progress = if is_end || told == Progress::All { at_the_end } else { Progress::Some };
             if sightings.is_empty() && progress == told {
                 (peer.payments.acknowledged.0, peer.payments.sent) = (next, None);
                 continue;

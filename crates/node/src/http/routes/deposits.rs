@@ -110,7 +110,7 @@ pub(super) async fn deposits(
         // A peer may have told of it since, and that may be why the node no longer doubts.
         let found = app.read(move |view| {
             let mined = view.deposits()?.mined(txid)?;
-            if mined.is_empty() { Err(view.no_deposit()) } else { Ok(mined) }
+            if mined.is_empty() { Err(view.no_deposit(txid)) } else { Ok(mined) }
         });
         deposits = found.await??;
     }
