@@ -26,15 +26,25 @@ That is also how a node finds what was paid to an address before it got that add
 A node says `not_found`, or lists an account's deposits, only once it has caught up on these lists. A device needs the whole lists of as many devices as a roll call needs, its own included. Any other node needs that of one peer
 which has caught up itself, and takes a stranger's word for that only after the lists of all the devices and listed peers to which it is connected.
 
-Two limits follow from where the knowledge lies. A payment is lost to the nodes if every node that saw it loses its disk before a peer has its list, and must then be announced. And the peer on whose word a node has caught up
-can hide a payment until an honest peer's list arrives. No peer can add or alter one.
+An empty list ends first. So the node also waits for each device and listed peer that is in the middle of its list, and for each stranger too if it has only a stranger's word. The liar may be the one that never ends, so this
+wait lasts 30 s, plus 5 ms for each payment that the node has. Time that it spends on checks does not count. Later on, it still does not deny a transaction that an unchecked batch names.
+
+## What stays open
+
+No peer can add or alter a payment, but two cases still end in a false `not_found`.
+
+- **No honest peer's list arrives in that time.** A payment can be proved and its absence cannot, since a deposit address looks like any other. So a network in which nobody has paid, and one in which every honest peer is out of
+  reach, look the same to the node. We tried refusing every stranger's word. Most nodes of a large network have no device or listed peer, so in a simulated ring only 2 of 40 followers caught up, against all 40.
+  The rest would never have listed an account's deposits, which is worse. Devices could sign a digest of their lists, which would move the trust to them, and that has not been tried. The same holds for the moments in which a payment that only one node knows is on its way to the others.
+- **Every disk that knew of the payment is lost.** If the address is lost too, nothing in the network says whose the output is. If the address survives, only a search of Basalt's whole UTXO set could find the payment,
+  which takes Bitcoin Core minutes, and no search would find a stolen one short of reading every block again. A stranger could demand either for each free address.
 
 ## Cost
 
 Signers now store a few rows for each deposit too. Anyone can make every node fetch a block twice, by putting an input with that lock time in it. Each reclaim takes one more call, which Bitcoin Core answers from version 25 on.
 
 The peer protocol and the store are at version 3. Every payment crosses each connection once, and those that were never forwarded or reclaimed cross it again after each reconnection, at up to 512 a second. A node answers
-`not_ready` for unknown transactions and for lists until that is done, so 100,000 outputs of dust at deposit addresses delay those answers by over three minutes after a start. [The threat model](../docs/security.md) bounds what lies cost.
+`not_ready` for unknown transactions and for lists until that is done, so 100,000 outputs of dust at deposit addresses delay those answers by over three minutes after a start. A peer that stops in the middle of its list can add 30 s. [The threat model](../docs/security.md) bounds what lies cost.
 
 ## Tests
 
@@ -51,4 +61,16 @@ The first fix held for saved deposits. It had left reclaims open, in the belief 
 It tested a reclaim that a reorg undoes, and one from another network's address.
 
 A second check attacked that part, and found that a witness was believed whatever it spent. `a_reclaims_witness_on_an_output_that_is_not_taproot_is_no_reclaim` shows it on a scripted chain, since our Basalt mines only what it relays.
-The passing on of payments came with that check, and has had none of its own.
+The passing on of payments came with that check.
+
+A third check attacked the passing on. By reading, no sighting can give a false payment, amount or account, and a reorg leaves no false one behind. These broke, and each has a test that failed before its repair.
+All but the last are in `crates/replica/src/replica/tests/payments.rs`.
+
+- One empty message from a stranger, or from one listed peer, made a node deny payments while an honest peer was still sending them.
+- With no attacker, a node that had just caught up told a peer so with the first batch of its backlog, and that peer denied the rest.
+- A device or listed peer could send false batches without a pause, and strangers' false batches held up every honest stranger's list.
+- A node read a batch for all its new peers in one step, which for a device means hundreds. It now reads about eight.
+- A payment to a set that the baton had passed over could not be checked, so a list that held one never ended.
+
+By reading, a node that had been cut off for a moment also denied a payment whose batch was waiting to be checked. A test covers the repair. An account's list can still lack the payment for that moment.
+No run had 1,000 nodes or more than 256 such payments.

@@ -38,3 +38,5 @@ One gap was only written down in the API's guide: if other deposits repay the ad
 
 A second check found that a node without the stale block still gave a wrong answer: it showed a saved payment that had been mined again as waiting, or with another amount. It now refuses, and asks its peers. By reading, a search that
 had moved on to an earlier block could also miss a credit that a later seal undid, so it now starts over. No test shows that case.
+
+A third check read the exchange of undone transactions. A peer can supply only what a sealed txid names, and is charged for what it asks. No test covers the API's refusal for one account, only the question to `cosign` that decides it.

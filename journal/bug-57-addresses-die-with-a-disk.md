@@ -21,12 +21,16 @@ their addresses whatever strangers do. Nothing in that list comes from a third n
 
 ## What stays open
 
-A node that nobody lists has no such room. Its peers see a fresh peer id, and an account with no history, since a first deposit comes before any balance. An attacker can send the very same messages, under as many ids
-as it likes, so any rule that stores that node's address stores the attacker's too, and a bounded disk must refuse one of them. We weighed these rules, and built none of them:
+A node that nobody lists has no such room, and no rule can give it one. Suppose that some rule had a peer store the address of every such node. The attacker then runs our own program, under fresh peer ids and for fresh
+accounts. A first deposit comes before any balance, so nothing on either chain tells those nodes from an honest one, and the rule stores their addresses too. Each holds a random key that the peer must be able to give back for
+a week, so each takes at least 32 bytes for that long. A bounded disk must therefore refuse or drop one, and that one may be the honest node's.
+
+All that a rule can do is to set the price of the flood, and the attacker pays for each address no more than an honest node does. So we built none of these:
 
 - A share for each peer id, or evicting the largest source, fails because ids are free. Eviction would also break the word that `copied` gave. Shares by subnet fail because honest nodes relay the flood.
 - Room for accounts with a balance does nothing for a first deposit, and anyone can ask for addresses of another's account.
-- Work for each address costs the attacker what it costs an exchange. At a whole second for each, one core keeps the list full, as an address is good for about a week. A node's public API would also do that work for anyone.
+- Work for each address costs the attacker what it costs an exchange. A client waits two seconds for a copy. If the work took all of that, 500,000 addresses that are good for a week would take 1.7 cores, and ten times the disk would take 17. A node's public API would also do that work for anyone.
+- A node could refuse to give out an address that has no copy. The same flood would then stop its deposits for a week. A client that wants this can treat `"copied": false` as a refusal.
 - Room for the addresses of any member or device would help only the operators who can list each other anyway, and the threat model has them serve the public from a node without keys.
 
 Recording addresses on Larkspur was the alternative. It would have needed a fee from users who have no balance yet, and six minutes for the seal.
@@ -51,4 +55,6 @@ neighbour among its peers now takes only their word. `a_strangers_word_that_it_h
 By reading, messages, memory and disk are bounded, and each derivation and sync is charged to its sender. But the rate limit lets one peer fill a list in about two minutes, and the list then spreads.
 
 A second check broke the first one's rule. A peer counted as a neighbour if either side had listed the other, and any stranger can say that it has. Only a node's own settings count now.
-`a_peer_that_lists_a_node_is_its_neighbour_but_is_not_listed_by_it` in `p2p` and the end of the test in `replica` show that. The room for listed peers came with that check, and has had none of its own.
+`a_peer_that_lists_a_node_is_its_neighbour_but_is_not_listed_by_it` in `p2p` and the end of the test in `replica` show that. The room for listed peers came with that check.
+
+A third check read that room, and found no way for a third node to fill it or to push an address out of it. Listed peers are named by their keys, so their number bounds the disk. It also wrote out why the rest cannot be fixed.

@@ -7,7 +7,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - The founding mark, and the wait for [votes on their way](bug-02-empty-disks.md#votes-on-their-way), for [a pending payout](bug-03-old-disks.md#the-mempool-as-a-witness) and for [a new device's handover](bug-14-quorums-overlap.md#a-change-of-device).
-- Passing payments and undone forwards from node to node ([bug 29](bug-29-wiped-node-denies-deposit.md)), and the room for a listed peer's addresses ([bug 57](bug-57-addresses-die-with-a-disk.md)).
+- The wait for peers that are in the middle of their lists of payments ([bug 29](bug-29-wiped-node-denies-deposit.md)).
 - The three repairs of the charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
 - Checking a late seating's commit first, and sending the seatings that it goes round in the same batch ([bug 46](bug-46-twin-seals.md#checked-independently)).
 - The wallet's wait before every payment ([bug 5](bug-05-wallet-pays-twice.md)), the cap on the accounts' room ([bug 8](bug-08-lost-on-a-losing-fork.md)), and counting Basalt's blocks after an outage ([bug 47](bug-47-clocks-jump-ahead.md)).
@@ -16,5 +16,4 @@ Every first fix was checked independently, although for many that check was a re
 
 ## Tests
 
-- `a_device_with_a_new_disk_takes_on_the_lock_of_the_others` could kill a device that had already decided, and then found no lock to take on. It now waits for an undecided one, and asserts the same. Nobody else has checked that change.
 - The new rule of `every_boundary` for [an election that no quorum could seat](promise-check.md#an-election-that-no-quorum-could-seat) has not been checked independently.

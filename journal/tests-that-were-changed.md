@@ -19,6 +19,8 @@ that no bug's file covers.
 | `every_boundary` in `testing/promises` | Stricter than the version before it, by reading. It excuses a skipped set only from a recorded fault that takes a quorum or Basalt away, and two planted faults show that it can fail. The slack that remains is what [its entry](promise-check.md#the-tighter-check-of-promise-7) says. It also does not judge the run's last epoch, whose handover may still be on the way. |
 | `a_void_election_renews_the_committee`, once `a_run_does_not_wait_for_a_void_election`, and `a_miner_that_wins_while_the_pools_are_silenced_is_not_seated` | As strict, and luck no longer decides them. Both needed the lottery to make an election slow. They now rest every rig until it is too late for a valid one. The accomplice mines at least 68 of the 80 blocks by construction. |
 | The lab, three files of the cluster's tests and `buried_at` in `testing/promises`, which now read blocks with `?even_if_behind=true` | As strict. The parameter gives exactly what those routes gave before, and each caller wants one node's own fork. None of them judges whether a list is fresh; `nor_do_they_deny_its_seal_…` does, without the parameter. |
+| `a_device_with_a_new_disk_takes_on_the_lock_of_the_others` (cdca1c3) | As strict. It took a device without a lock for one that had not precommitted, but one that has decided has none either, and its seal rightly releases the others' locks. It now starts only from the state that it meant, asserts what it did, and fails if locks are not taken on. The old failure was not seen again, since the old condition now picks the same moment. |
+| The test of a stolen payment, once expected to fail, and those of [bugs 11](bug-11-new-deposit-called-saved.md), [33](bug-33-theft-shown-as-reclaim.md) and [57](bug-57-addresses-die-with-a-disk.md) (9f36896) | As strict or stricter, by reading. The first now has a peer that keeps its disk, so the case without one has an expected failure of its own. Bug 11's judges one answer where it took fifty, but it is sure to get that one, and the old test passed on any refusal. |
 
 ## Tests that luck could fail
 
