@@ -80,3 +80,17 @@ or never got the proposal. So an honest quorum always ends the wait. A waiting s
 
 We built the plain cure, by which only signers that have signed count towards the other quorum. The marked test then passed, but `signers_that_pretend_to_be_signing_hold_up_only_what_they_could_refuse` failed: one honest device that had missed
 the proposal let liars hold up an honest quorum. That is worse than the bug, so we took it out. A cure must keep the slow round open and ask the other signers again beside it, without leaving the slow ones at work on different proposals. We did not build that.
+
+## The first case, run again
+
+**On two cores it no longer finishes.** Nothing was paid wrongly in any of these runs. They used release builds, on a machine whose other cores were busy.
+
+| Build | Speed | Forwarded, of 4,500 | Outcome |
+|---|---|---|---|
+| An hour's commits earlier, before `Working` | 100× | 4,500 | Every promise held, in seven minutes. |
+| With `Working` | 100× | 177 | The run gave up after five minutes. Seals fell over 100 blocks behind. |
+| With `Working` | 200× | 1,555 | The run gave up after four minutes. |
+
+Two more runs of the later build, which shared their cores with a compiler, forwarded 177 and 1,088. We did not bisect. In that build the replica's thread took two thirds of the processors' time in the first minute, and the signing threads almost none.
+The largest parts of a short profile were checking the signatures of roll calls, and looking up the [payments that peers pass on](bug-29-wiped-node-denies-deposit.md). Both grew in that hour. So the likely cause is that 23 nodes no longer fit on two cores
+at that speed, and not the coordinators' timeouts.

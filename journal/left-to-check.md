@@ -16,4 +16,5 @@ Every first fix was checked independently, although for many that check was a re
 
 ## Tests
 
+- Bug 42's backlog of 4,500 deposits [no longer finishes on two cores](bug-42-slow-signers.md#the-first-case-run-again). Nobody has found the commit, and no test shows it.
 - The new rule of `every_boundary` for [an election that no quorum could seat](promise-check.md#an-election-that-no-quorum-could-seat) has not been checked independently.
