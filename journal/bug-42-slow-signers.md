@@ -91,6 +91,8 @@ the proposal let liars hold up an honest quorum. That is worse than the bug, so 
 | With `Working` | 100× | 177 | The run gave up after five minutes. Seals fell over 100 blocks behind. |
 | With `Working` | 200× | 1,555 | The run gave up after four minutes. |
 
-Two more runs of the later build, which shared their cores with a compiler, forwarded 177 and 1,088. We did not bisect. In that build the replica's thread took two thirds of the processors' time in the first minute, and the signing threads almost none.
+On four shared cores at 100×, the later build forwarded all 4,500 in seven minutes, and every promise held.
+
+Two more runs of that build, which shared their two cores with a compiler, forwarded 177 and 1,088. We did not bisect. In that build the replica's thread took two thirds of the processors' time in the first minute, and the signing threads almost none.
 The largest parts of a short profile were checking the signatures of roll calls, and looking up the [payments that peers pass on](bug-29-wiped-node-denies-deposit.md). Both grew in that hour. So the likely cause is that 23 nodes no longer fit on two cores
 at that speed, and not the coordinators' timeouts.
