@@ -42,7 +42,7 @@ In `sim/tests/network/lost_disks.rs`: `seven_old_disks_do_not_undo_a_seal`, `ten
 `after_a_power_cut_eleven_devices_say_whom_they_wait_for_and_go_on_when_five_operators_vouch`. Two are expected to fail:
 `the_old_disks_of_all_its_signers_do_not_undo_a_seal_that_one_follower_holds` and `four_old_disks_do_not_undo_a_seal_after_the_deadline`.
 
-On real processes, the acts `amnesia`, `empty_disks` and `old_disks` of `scripts/promises` (seed 11) gave no wrong answer after the fix. We did not run `mass_amnesia`, which is the first case above.
+On real processes, the acts `amnesia`, `empty_disks` and `old_disks` of `scripts/promises` (seed 11) gave no wrong answer after the fix. `mass_amnesia` and `total_amnesia` were [run later](#the-mempool-as-a-witness).
 
 ## Checked independently
 
@@ -62,3 +62,5 @@ if locks are not accepted. What stays exposed is a seal whose withdrawals no pay
 
 We looked for other witnesses by reading. Members that hold the seal already are one: an attestation names the last seal that its member knows, and counts for no seal up to that number. They also offer that seal to any device
 that they reach. So the open cases need over half the weight to lack it too, or over a third after a deadline. [Votes that were on their way](bug-02-empty-disks.md#votes-on-their-way) were a further case, which is fixed before a deadline.
+
+That wait was checked independently, by reading and on real processes. The act `total_amnesia` with seed 3714 had lost 602 saved withdrawals at a4afa75. With the wait it broke no promise, and neither did `mass_amnesia` ([the runs](promise-check.md#runs)).

@@ -24,6 +24,8 @@
 | a4afa75 | 3716 | `drop_index`, a second `missed_address` | 3,634 | None. In both early versions of that act the nodes that were cut off refused every request, so it showed nothing. |
 | a4afa75 | 3717 | `drop_index`, `missed_address` | 3,467 | 28, five times. Of the others 45 held, 2 held in part, and 18 were not exercised. |
 | fa1c3e3, debug build | 3717 | The same, after the fix for promise 28 | 3,832 | None. 46 held, 2 held in part, and 18 were not exercised. |
+| d4784a2 | 3714 | `total_amnesia` alone, after the wait for a pending payout's seal | 3,489 | None. 48 held, 2 held in part, and 16 were not exercised. The device whose log we read waited 26 s before it rejoined. |
+| d4784a2 | 3714 | `mass_amnesia` alone | 2,613 | None. 46 held, 2 held in part, and 18 were not exercised. |
 
 Seed 3712 was the first run to exercise promise 50, which needs a whole run with an even seed. With its record the judge caught all 27 faults of `plant.py`, and with that of seed 3713 all 33. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
 
@@ -53,7 +55,7 @@ nodes had called saved, and said `ready` with up to 823 saved withdrawals missin
 **Promise 29, with seed 3713.** A restored wallet with no reference paid twice, both for `withdraw all` after a transfer had arrived, and after 1,000 other requests. That was the known part of bug 5.
 
 **Bug 3, with seed 3714.** In `total_amnesia` all 15 devices and most of the weight went back 12 s, out of reach of the other nodes. Six seconds after their start they were `ready` without 602 saved withdrawals, and they sealed a rival history. Once the network was
-mended, nodes halted with `conflicting_seals` and `baton_off_chain`, and stayed halted. That is the first of that bug's known cases. But the devices could have told it from a power cut: all that time, Basalt's mempool held a payout that relied on the newest block that they had lost.
+mended, nodes halted with `conflicting_seals` and `baton_off_chain`, and stayed halted. That is the first of that bug's known cases. But the devices could have told it from a power cut: all that time, Basalt's mempool held a payout that relied on the newest block that they had lost. They now [wait for that seal](bug-03-old-disks.md#the-mempool-as-a-witness), and the act broke nothing at d4784a2.
 
 **Promise 7, with seeds 3713 and 3715.** A valid election closed in `lagging_emergency`, and emergency payouts settled its block. Its winners never took office, and the next set did once the devices were back. No quorum could have signed a handover in that epoch, so
 nothing was late that could have been on time. The judge excused a missing set only after a void election. Someone else then found that [the judge was wrong](#an-election-that-no-quorum-could-seat).
