@@ -18,7 +18,7 @@ A device with a new disk must also hear seven that have kept theirs, so that two
 Failing that it needs all 15, of which five must have kept their disks, so that one signer of every seal has. If 11 disks are new, only the operators can say what the newest seal is.
 A first start needs 11 devices with no seal at any of them or their peers, no payout on Basalt, and [a founding mark](#the-false-first-start).
 
-After a deadline, a device with a new disk votes only once it has the pledges of eight others, which include a signer of every emergency payout. It may sign payouts before that.
+After a deadline, a device with a new disk votes only once it has the pledges of eight others, which include a signer of every emergency payout. It may sign payouts before that, once [its last round has ended](#after-a-deadline).
 
 The simulation has a new fault, in which all but one of a seal's signers get empty or old disks at once and start behind a partition.
 
@@ -26,7 +26,7 @@ The simulation has a new fault, in which all but one of a seal's signers get emp
 
 A start takes one more round trip. A device that has yet to rejoin does not sign payouts either. If fewer than seven disks can be reached and some device is dead, new disks wait for their operators.
 
-Two limits remain. Three liars can mislead new disks. And after a deadline a device does not wait for its [votes on their way](#votes-on-their-way).
+Two limits remain. Three liars can mislead new disks. And after a deadline a wiped device may forget [a payout's signature on its way](#after-a-deadline).
 
 ## Tests
 
@@ -59,10 +59,10 @@ Until a payout had been mined, 11 empty devices that could reach no seal took th
 showed just what they had shown at the real first start, so the difference has to come from outside those three.
 
 `larkspur keygen` now leaves a founding mark beside each key (`node/src/founding.rs`). The rule for a first start applies only to a device that has its mark, and the node deletes the mark when the device
-first rejoins, before any vote or answer leaves. The mark is not in the data directory, so neither an empty nor an old one brings it back, and founders have no new step. The other conditions of a first start stay, so a mark that
-someone restores by mistake makes matters no worse than they were.
+first rejoins, before any vote or answer leaves. The mark is not in the data directory, so neither an empty nor an old one brings it back, and founders have no new step. The other conditions of a first start stay, and a mark
+names its own inode and time of birth, so that a copy does not count.
 
-It costs a step where a key is moved without its mark or lies in a read-only directory, as under the service: the operator vouches for seal 0. A power cut before the first seal is now treated like any other.
+It costs a step where a key is moved to another disk or lies in a read-only directory, as under the service: the operator vouches for seal 0. A power cut before the first seal is now treated like any other.
 The status and the log say what to do.
 
 `empty_devices_do_not_take_a_network_that_has_mined_no_payout_for_a_new_one` was expected to fail and now passes. New are `old_disks_from_before_the_first_seal_do_not_found_the_network_again`, the two tests with
@@ -79,15 +79,26 @@ A device that has started votes nil, and stays out of roll calls, until as many 
 in the first of the next seal, where it alone may have prevoted. Nil contradicts nothing and lets rounds end, so a device that the others need does not stall them. The frontier is the lowest that any sufficient set of answers allows,
 so a liar that claims a late round can do no more than by staying silent.
 
-That costs up to three rounds after each start, if the device's vote is needed. And no round ends while fewer than 11 devices are up. Devices that restart in that time stay out of roll calls, and if fewer than five have
-kept running throughout, they all wait as after a power cut. Memories have two more fields, in version 3 of the peer protocol.
-
-**After a deadline the case stays open.** Eight devices can end no round, so a device there signs payouts and gives its word without waiting. We tried making it wait there too, and the test below then gave no wrong answer. But by our reasoning
-any ordinary restart among those eight would then close the emergency path until an operator stepped in, which is worse. Having the others abandon their round on request might work, and is not built: it would let one hostile device abandon every round.
-The same holds for a signature on an emergency payout whose other signers have yet to pledge, although no test shows that. The runbook says to wipe no device in an emergency.
+That costs up to three rounds after each start, if the device's vote is needed. If fewer than five devices have passed their frontiers, the others wait as after a power cut. Memories have three more fields, in version 3 of the peer protocol.
 
 The tests are `devices_that_are_wiped_while_their_precommits_are_on_the_way_make_no_second_seal`, its sibling with old disks, and `devices_that_are_wiped_after_their_prevotes_make_no_second_polka_in_that_round`. All three failed
-without the rule. `after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_does_not_deny_that_seal` is expected to fail.
+without the rule.
+
+## After a deadline
+
+Eight devices can end no round, so at first no device waited for its frontier in an emergency. One that was wiped while its precommit was on the way then denied the seal that came of it, and signed emergency payouts without regard to it.
+
+Now a device with a new disk gives no word and signs no emergency payout until it has passed its frontier. The others make that possible. A device that has prevoted, and has been asked for its memory for five seconds in the same round,
+stops waiting for a quorum and precommits nil. Tendermint allows that at any time. A hostile device can ask too, but the wait outlasts the round's other timeouts, so it ends only rounds that would have failed.
+Five nil precommits now end a round only once 11 devices have prevoted in it. Otherwise a minority could run many rounds ahead, and the frontier allows for only one.
+A device that has kept its disk still does not wait in an emergency, which leaves [bug 3's second case](bug-03-old-disks.md#what-remains) as it was.
+
+It costs a wiped device about five seconds. If the others have stopped in different rounds, or some have not voted, the wait may need an operator's word.
+
+`after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_does_not_deny_that_seal` was expected to fail and now passes. It, `nor_does_it_sign_an_emergency_payout_that_could_contradict_that_seal` and
+`after_the_deadline_one_of_the_last_eight_devices_is_wiped_and_they_pay_with_no_operator` each fail with their part of the rule disabled.
+
+By reasoning, a wiped device can still forget its signature on an emergency payout whose other signers have yet to pledge. No test shows that. The runbook says to wipe no device in an emergency.
 
 ## Pledges
 
@@ -106,4 +117,25 @@ two liars (`two_liars_and_five_empty_disks_that_come_back_one_by_one_do_not_undo
 
 We also let every device rejoin at once, with no locks or pledges. The tests of seven empty disks, of four after a deadline, of seven and ten old disks, of one and two liars, of all the signers' empty disks,
 of the lock and the pledges, and `devices_with_empty_disks_do_not_help_those_who_missed_a_seal_to_make_another` then failed, as they should. The three tests in which one or two wiped devices must not answer still passed,
-because their six devices are too few for a roll call. So did the two tests in `catching_up.rs` in which all signers return with old disks. `four_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` has the eight that a roll call takes, but was not run in that way.
+because their six devices are too few for a roll call. So did the two tests in `catching_up.rs` in which all signers return with old disks. `four_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` has the eight that a roll call takes, and fails in that way.
+
+## The mark and the frontier, checked independently
+
+Both were attacked with tests. These five faults were found and mended, besides [the one after a deadline](#after-a-deadline). Each test was seen to fail without its rule.
+
+- **A device that had never run counted as a lost disk.** Simulation seeds 401190 and 401488 at a4afa75 wiped two more of four, and all waited for ever. When every device is heard, one with its mark now counts as having lost nothing.
+  The test is `a_device_that_has_never_begun_does_not_count_as_a_lost_disk`.
+- **A device deleted its mark before its record began,** if it first joined in the middle of a round. A crash then made it a lost disk. An unused key has no votes on their way, so it no longer waits for a frontier
+  (`nor_does_one_that_crashes_just_after_it_has_first_joined_in_the_middle_of_a_round`).
+- **A wiped device was `ready` while its disk still counted as lost,** so that wiping two more stopped the network. Before a deadline it is now `catching_up` until then (`a_wiped_device_is_not_ready_before_its_disk_counts_as_kept`).
+  Two older tests waited for `ready` to catch the moment at which such a device rejoins. They now wait for that moment itself, and assert the same.
+- **Restarts while the quorum was lost stopped 11 honest devices for good.** Six of ten restarted one by one, no round could end, and only four could vouch for the eleventh. Devices now give up a stuck round before a deadline as well
+  (`devices_that_restart_in_turn_while_the_quorum_is_lost_go_on_when_the_eleventh_returns`).
+- **A mark came back with a backup of the keys,** which is naturally taken before the first start. A copy no longer counts, on the same machine or another (`a_mark_that_comes_back_from_a_backup_does_not_count`).
+  A snapshot of a whole disk still brings it back, and so does a backup of a mark that was made by hand. Such a device is one with [an old disk](bug-03-old-disks.md).
+
+Devices that claim a late round hold nobody up once five honest ones have answered (`devices_that_claim_a_late_round_hold_up_one_that_has_started_only_until_five_others_answer`). Three devices of four can restart in turn under load
+(`three_devices_of_four_restart_in_turn_as_soon_as_the_last_is_back`). Both tests of the false first start fail if the mark is not asked for.
+
+A device that has kept its disk still says `ready` before its frontier is passed, since it can answer clients. The runbook's restarts wait for `/readyz`, which fails until then.
+We only read how the frontier follows seal numbers that go back: the next answers lower it. We also only read the case of a key directory that cannot be written. Its mark is ignored and stays, so the operator must delete it, as the runbook says.

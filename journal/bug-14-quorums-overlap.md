@@ -37,3 +37,5 @@ federation, which meets every emergency payout. Refusing such thresholds at gene
 
 For about an hour after a change, such a federation needs all its remaining devices to seal. The full size, 11 and 8 of 15, is not affected. The wait is waived during a recovery from a deep reorg, which may need a seal before any handover.
 `a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_before_it` failed before.
+
+That wait was checked independently, by reading alone. We found no way to prolong it: the handover that ends it needs three of the old address's devices, and those three can seal without the new one.

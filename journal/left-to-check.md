@@ -2,11 +2,15 @@
 
 The README's [known issues](../README.md#known-issues) are the bugs that a test shows. This page lists what nobody has yet reproduced, attacked or run.
 
+## Suspected from reading
+
+- A wiped device may forget its signature on an emergency payout whose other signers have yet to pledge ([bug 2](bug-02-empty-disks.md#after-a-deadline)).
+
 ## Repairs that have had no attack of their own
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
-- The founding mark, and the wait for [votes on their way](bug-02-empty-disks.md#votes-on-their-way), for [a pending payout](bug-03-old-disks.md#the-mempool-as-a-witness) and for [a new device's handover](bug-14-quorums-overlap.md#a-change-of-device).
+- Giving up [a round that has no quorum](bug-02-empty-disks.md#after-a-deadline), and the [repairs to the founding mark and the frontier](bug-02-empty-disks.md#the-mark-and-the-frontier-checked-independently).
 - The wait for peers that are in the middle of their lists of payments ([bug 29](bug-29-wiped-node-denies-deposit.md)).
 - The three repairs of the charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
 - Checking a late seating's commit first, and sending the seatings that it goes round in the same batch ([bug 46](bug-46-twin-seals.md#checked-independently)).

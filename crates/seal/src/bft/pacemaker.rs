@@ -1,4 +1,5 @@
-//! When to stop waiting, and which round to be in. None of this affects safety.
+//! When to stop waiting, and which round to be in. None of this affects safety, as long as no device is first to leave a round
+//! before a quorum has prevoted in it. One that has lost its disk relies on that to tell how far it may have voted.
 //!
 //! Textbook Tendermint starts a timer when it has a quorum of this round's votes, and relies on gossip to bring
 //! every vote to everyone. We lose messages, so a device that has moved *past* a vote counts as having cast it.
@@ -30,16 +31,23 @@ pub(crate) struct Pacemaker {
     round: u32,
     leader: u8,
     since: [Option<Millis>; 3],
+    /// Whether we no longer hope for a quorum of this round's prevotes.
+    is_abandoned: bool,
 }
 
 impl Pacemaker {
     pub(crate) fn new(validators: &Validators, round: u32, leader: u8) -> Self {
         let (reached, quorum, veto) = (vec![None; validators.len()], validators.quorum(), validators.veto());
-        Self { reached, quorum, veto, round, leader, since: [None; 3] }
+        Self { reached, quorum, veto, round, leader, since: [None; 3], is_abandoned: false }
     }
 
     pub(crate) fn enter(&mut self, round: u32, leader: u8) {
         (self.round, self.leader, self.since) = (round, leader, [None; 3]);
+        self.is_abandoned = false;
+    }
+
+    pub(crate) fn abandon_round(&mut self) {
+        self.is_abandoned = true;
     }
 
     pub(crate) fn note(&mut self, vote: &Vote) {
@@ -53,6 +61,11 @@ impl Pacemaker {
         matches!(self.reached.get(usize::from(device)), Some(&Some((reached, _))) if reached >= round)
     }
 
+    /// How many devices have cast this round's vote of `phase`, or have gone further.
+    pub(crate) fn past(&self, phase: Phase) -> usize {
+        self.reached.iter().filter(|&&reached| reached >= Some((self.round, phase))).count()
+    }
+
     /// A later round that an honest device has reached, if so many have left this round that it cannot succeed.
     pub(crate) fn round_to_join(&self) -> Option<u32> {
         let mut rounds: Vec<u32> = self.reached.iter().flatten().map(|&(round, _)| round).collect();
@@ -64,11 +77,11 @@ impl Pacemaker {
     ///
     /// The propose timeout runs only while this device, or some honest one, has something to seal.
     pub(crate) fn watch(&mut self, waiting_to_vote: Option<Phase>, has_work: bool, now: Millis) {
-        let past =
-            |phase| self.reached.iter().filter(|&&reached| reached >= Some((self.round, phase))).count();
+        let past = |phase| self.past(phase);
         let running = [
             waiting_to_vote == Some(Phase::Prevote) && (has_work || past(Phase::Prevote) >= self.veto),
-            waiting_to_vote == Some(Phase::Precommit) && past(Phase::Prevote) >= self.quorum,
+            waiting_to_vote == Some(Phase::Precommit)
+                && (self.is_abandoned || past(Phase::Prevote) >= self.quorum),
             past(Phase::Precommit) >= self.quorum,
         ];
         for (since, running) in self.since.iter_mut().zip(running) {

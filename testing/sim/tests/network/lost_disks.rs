@@ -28,6 +28,22 @@ fn lock(cluster: &Cluster, host: HostId) -> Option<BlockId> {
     cluster.replica(host)?.lock()
 }
 
+fn has_rejoined(cluster: &Cluster, host: HostId) -> bool {
+    cluster.replica(host).unwrap().has_rejoined()
+}
+
+/// Whether the device would pass `/readyz`.
+fn is_back(cluster: &Cluster, host: HostId) -> bool {
+    cluster.is_ready(host) && cluster.replica(host).unwrap().absence().is_none()
+}
+
+fn expect_another_seal(cluster: &mut Cluster, devices: &[HostId]) {
+    let newest = devices.iter().map(|&host| chain(cluster, host).last_seal_number()).max().unwrap();
+    run_until(cluster, |it| {
+        devices.iter().all(|&host| is_back(it, host) && chain(it, host).last_seal_number() > newest.next())
+    });
+}
+
 /// The first of `devices` to have precommitted a block that records the request.
 fn locked_on(cluster: &Cluster, devices: &[HostId], id: RequestId) -> Option<HostId> {
     devices.iter().copied().find(|&host| match chain(cluster, host).request_status(id) {
@@ -417,6 +433,79 @@ fn devices_that_are_all_wiped_before_the_first_seal_say_what_their_operators_mus
     run_until(cluster, |cluster| cluster.hosts().all(|host| chain(cluster, host).last_seal().is_some()));
 }
 
+/// Devices 0 to 2 have made seals, and device 3 has never run.
+fn founded_without_one_device() -> Trial {
+    let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
+    trial.cluster.crash(HostId(3));
+    expect_another_seal(&mut trial.cluster, &hosts(0..3));
+    trial
+}
+
+fn expect_all_to_go_on_after_two_are_wiped(cluster: &mut Cluster) {
+    hosts(1..3).into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
+    hosts(0..4).into_iter().for_each(|host| cluster.start(host));
+    expect_another_seal(cluster, &hosts(0..4));
+}
+
+#[test]
+fn a_device_that_has_never_begun_does_not_count_as_a_lost_disk() {
+    expect_all_to_go_on_after_two_are_wiped(&mut founded_without_one_device().cluster);
+}
+
+/// Its mark is gone by then, so its record must have begun.
+#[test]
+fn nor_does_one_that_crashes_just_after_it_has_first_joined_in_the_middle_of_a_round() {
+    let (cluster, late) = (&mut founded_without_one_device().cluster, HostId(3));
+    cluster.crash(HostId(2));
+    cluster.run_for(seconds(5));
+    cluster.start(late);
+    run_until(cluster, |cluster| has_rejoined(cluster, late));
+    cluster.crash(late);
+    expect_all_to_go_on_after_two_are_wiped(cluster);
+}
+
+#[test]
+fn a_wiped_device_is_not_ready_before_its_disk_counts_as_kept() {
+    let (cluster, wiped) = (&mut quiet_network(Topology::default()).cluster, HostId(0));
+    cluster.crash(HostId(3));
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.run_for(seconds(5));
+    cluster.start(wiped);
+    run_until(cluster, |cluster| cluster.is_ready(wiped));
+    cluster.crash(wiped);
+    expect_all_to_go_on_after_two_are_wiped(cluster);
+}
+
+/// Every vote is needed, so each restart comes in the middle of a round that cannot end without it.
+#[test]
+fn three_devices_of_four_restart_in_turn_as_soon_as_the_last_is_back() {
+    let mut trial = busy_network(Topology::default());
+    trial.cluster.crash(HostId(3));
+    for (turn, host) in (0..12).zip(hosts(0..3).into_iter().cycle()) {
+        trial.cluster.crash(host);
+        trial.work_for(Millis(turn * 150)).unwrap();
+        trial.cluster.start(host);
+        run_until(&mut trial.cluster, |cluster| is_back(cluster, host));
+    }
+    expect_another_seal(&mut trial.cluster, &hosts(0..3));
+}
+
+/// Only four keep running throughout, so the others must be able to vouch for a round that has no quorum.
+#[test]
+fn devices_that_restart_in_turn_while_the_quorum_is_lost_go_on_when_the_eleventh_returns() {
+    let mut trial = quiet_network(Topology { federation: FederationSize::FIFTEEN, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    hosts(10..15).into_iter().for_each(|host| cluster.crash(host));
+    for host in hosts(0..6) {
+        cluster.run_for(seconds(8));
+        cluster.crash(host);
+        cluster.start(host);
+    }
+    cluster.run_for(seconds(8));
+    cluster.start(HostId(10));
+    expect_another_seal(cluster, &hosts(0..11));
+}
+
 /// No disk is old, but these eleven devices cannot tell that from seven old disks and four that missed a seal.
 #[test]
 fn after_a_power_cut_eleven_devices_say_whom_they_wait_for_and_go_on_when_five_operators_vouch() {
@@ -501,7 +590,7 @@ fn a_device_with_a_new_disk_takes_on_the_lock_of_the_others() {
     cluster.swap_disk(wiped, &MemoryStore::default());
     cluster.start(wiped);
 
-    run_until(cluster, |cluster| cluster.is_ready(wiped));
+    run_until(cluster, |cluster| has_rejoined(cluster, wiped));
     assert!(lock(cluster, wiped).is_some() && lock(cluster, wiped) == lock(cluster, intact));
 
     cluster.start(dead);
@@ -615,15 +704,13 @@ fn with_votes_on_their_way(
 
     [leader, other].into_iter().for_each(|host| cluster.swap_disk(host, &disks[usize::from(host.0)]));
     cluster.devices().for_each(|host| cluster.start(host));
-    run_until(cluster, |cluster| [leader, other].iter().all(|&host| cluster.is_ready(host)));
+    run_until(cluster, |cluster| [leader, other].iter().all(|&host| has_rejoined(cluster, host)));
     go_on_unheard(cluster, stalled);
     (trial, stalled, leader, number)
 }
 
-/// Bug 2. In an emergency a device cannot wait for a round to end, since there may be too few devices to end one.
-#[test]
-#[should_panic(expected = "answers without a seal that it helped to make")]
-fn after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_does_not_deny_that_seal() {
+/// Returns the wiped device, and the number of the seal that has come of its precommit out of its reach.
+fn wiped_after_the_deadline_with_its_precommit_on_the_way() -> (Trial, HostId, SealNumber) {
     let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
@@ -636,8 +723,48 @@ fn after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_d
     go_on_unheard(cluster, stalled);
     cluster.run_for(seconds(3));
     assert_eq!(chain(cluster, stalled).last_seal_number(), number);
+    (trial, leader, number)
+}
+
+#[test]
+fn after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_does_not_deny_that_seal() {
+    let (mut trial, leader, number) = wiped_after_the_deadline_with_its_precommit_on_the_way();
+    let cluster = &mut trial.cluster;
     let is_wrong = answers(cluster, leader) && chain(cluster, leader).last_seal_number() < number;
     assert!(!is_wrong, "it answers without a seal that it helped to make");
+}
+
+#[test]
+fn nor_does_it_sign_an_emergency_payout_that_could_contradict_that_seal() {
+    let (mut trial, leader, number) = wiped_after_the_deadline_with_its_precommit_on_the_way();
+    let Trial { cluster, users, .. } = &mut trial;
+    cluster.keep_back(1.0);
+    users.withdraw(cluster, leader, 0, AMOUNT).unwrap();
+    cluster.run_for(seconds(15));
+    assert!(chain(cluster, leader).last_seal_number() < number);
+    assert_eq!(cluster.replica(leader).unwrap().custody().must_agree(chain(cluster, leader)), []);
+}
+
+/// Eight devices can end no round, so the other seven must give theirs up.
+#[test]
+fn after_the_deadline_one_of_the_last_eight_devices_is_wiped_and_they_pay_with_no_operator() {
+    let federation = FederationSize::FIFTEEN;
+    let mut trial = quiet_network(Topology { federation, emergency_delay_blocks: 20, ..Topology::default() });
+    let (Trial { cluster, users, .. }, wiped) = (&mut trial, HostId(1));
+    hosts(8..15).into_iter().for_each(|host| cluster.crash(host));
+    cluster.run_for(seconds(5));
+    run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.start(wiped);
+
+    run_until(cluster, |cluster| is_back(cluster, wiped));
+    // The frontier assumes that no device gets more than one round ahead of every quorum.
+    let round = |cluster: &Cluster| cluster.replica(HostId(0)).unwrap().bft_status().unwrap().round;
+    let given_up = round(cluster);
+    let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
+    cluster.run_for(seconds(15));
+    run_until(cluster, |cluster| is_saved_at(cluster, wiped, id));
+    assert_eq!(round(cluster), given_up, "rounds go on without a quorum");
 }
 
 /// The seal with this number, if the host comes to hold it within ten seconds.
