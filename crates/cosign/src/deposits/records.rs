@@ -17,8 +17,10 @@ use crate::basalt::{BasaltBlock, BasaltTx};
 use crate::books::coins::Coin;
 use crate::books::ledger::{Books, Entries};
 
-/// The hash of each block, and the transactions whose deposits it changed.
-const BLOCKS: Table<u64, BlockRow> = Table::new("deposits/blocks");
+/// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
+const HASHES: Table<u64, [u8; 32]> = Table::new("deposits/hashes");
+/// The transactions whose deposits each block changed.
+const CHANGED: Table<u64, Vec<[u8; 32]>> = Table::new("deposits/changed");
 const PAYMENTS: Table<OutputKey, Payment> = Table::new("deposits/payments");
 /// By output, account and the transaction that brought it to the vault. After a reorg, another forward may have done that again.
 const ARRIVALS: Table<ArrivalKey, Arrival> = Table::new("deposits/arrivals");
@@ -59,12 +61,6 @@ impl Listed {
 
 pub(super) fn output_key(outpoint: OutPoint) -> OutputKey {
     (outpoint.txid.to_byte_array(), outpoint.vout.into())
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct BlockRow {
-    hash: [u8; 32],
-    changed: Vec<[u8; 32]>,
 }
 
 /// The block that a row was read from.
@@ -137,8 +133,8 @@ impl Records {
 
     /// The block at `height` on the best chain.
     pub(crate) fn source_at(&self, books: &Books, height: BasaltHeight) -> Option<Source> {
-        let row = BLOCKS.get(&*self.store, &height.0.into()).filter(|_| height <= books.height())?;
-        Some(Source { height, block: BlockHash::from_byte_array(row.hash) })
+        let hash = HASHES.get(&*self.store, &height.0.into()).filter(|_| height <= books.height())?;
+        Some(Source { height, block: BlockHash::from_byte_array(hash) })
     }
 
     /// The block of the best chain that has this many confirmations.
@@ -151,9 +147,9 @@ impl Records {
     }
 
     pub(super) fn add_block(&self, source: Source, changed: impl IntoIterator<Item = Txid>) {
-        let changed = changed.into_iter().map(Txid::to_byte_array).collect();
-        let row = BlockRow { hash: source.block.to_byte_array(), changed };
-        BLOCKS.put(&*self.store, &source.height.0.into(), &row);
+        let height = source.height.0.into();
+        HASHES.put(&*self.store, &height, &source.block.to_byte_array());
+        CHANGED.put(&*self.store, &height, &changed.into_iter().map(Txid::to_byte_array).collect());
     }
 
     pub(super) fn add_payment(&self, payment: &Payment) {
@@ -255,7 +251,7 @@ impl Records {
 
     /// The transactions whose deposits the block at `height` has made, forwarded or reclaimed.
     pub(crate) fn changed_at(&self, height: BasaltHeight) -> Vec<Txid> {
-        let changed = BLOCKS.get(&*self.store, &height.0.into()).map(|row| row.changed);
+        let changed = CHANGED.get(&*self.store, &height.0.into());
         changed.into_iter().flatten().map(Txid::from_byte_array).collect()
     }
 

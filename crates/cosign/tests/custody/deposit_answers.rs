@@ -245,6 +245,22 @@ fn a_node_with_an_empty_disk_knows_a_payment_that_was_stolen() {
     assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, deposit.account, None, 10).0, before);
 }
 
+/// A node does this for each payment and each peer, so a block of thousands would otherwise keep it from everything else.
+#[test]
+fn passing_on_a_payment_takes_no_more_work_if_its_block_holds_many() {
+    let work_for_one = |payments: u64| {
+        let mut bench = Bench::with_connector(&[COIN; 5]);
+        (0..payments).for_each(|more| _ = pay(&mut bench, 0, 1, 400_000 + more, Sats(256)));
+        bench.mine(1);
+        let (node, store) = (&bench.nodes[&shop()], &bench.stores[&shop()]);
+        assert_eq!(node.sightings_len(), payments);
+        let before = store.bytes_got();
+        assert!(node.has_seen(&node.sightings(0, 1).0[0]));
+        store.bytes_got() - before
+    };
+    assert_eq!(work_for_one(20), work_for_one(1));
+}
+
 /// It watches no address, and the payment is too old to be announced.
 #[test]
 fn a_node_that_was_told_of_an_old_payment_sees_its_theft() {
