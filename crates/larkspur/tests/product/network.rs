@@ -105,6 +105,9 @@ impl Network {
             &network.path("basalt.log"),
         );
         network.processes.insert("basalt", process);
+        let height =
+            async || network.basalt().rpc::<u32>("getblockcount", Value::Array(Vec::new())).await.ok();
+        until("Basalt answers", height).await;
         network
     }
 
