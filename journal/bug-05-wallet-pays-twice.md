@@ -36,7 +36,7 @@ At first the wallet searched only the last 960 nonces, knew of `withdraw all` on
 
 At first a wallet could go beyond that nonce while it was its account's only signer. One machine could then queue the payment under nonce n + 1, and another, whose node had seen neither that nor nonce n, sign it under n. The chain recorded both.
 The second machine saw just what it would if nothing had been sent, so only the first could prevent it. Paying twice is worse than waiting, and the exception is gone. The command now waits for the seal, and says why.
-It fails instead only if the earlier request is held up, since that wait may never end. An explicit `--nonce` still queues.
+It fails instead only if the earlier request is held up or missing, since that wait may never end. An explicit `--nonce` still queues.
 
 `resend`, `reprice` and `cancel` fetch a request that the outbox lacks from the node, and check its signature.
 
@@ -67,7 +67,13 @@ reference to be paid again asked for the very thing that must not happen, so its
 
 Without a reference, a restored wallet was shown to repeat `withdraw all` after a deposit. The three later rules answer that. They were then read against cancelled, repriced and dead requests of another machine, stale nodes and reorgs, and only the queued payment was found to be paid twice.
 Its test used to sign the queued request by hand, which no wallet could have made pass. It now has the first wallet run the command, and sends whatever that signed. Its assertion is unchanged.
-One older test queued a second withdrawal behind one that was held up, and now gives `--nonce` for that. The removal of the exception has not been checked independently.
+One older test queued a second withdrawal behind one that was held up, and now gives `--nonce` for that.
+
+The removal of the exception was checked later. We read it against two commands that wait at once, dead and unfinished requests, and `withdraw all`, and found no second payment. Both changed tests are right and as strict: the first sends
+everything that the first wallet signed, and the second asserts what it did about the same two nonces. The wait itself broke in two ways, and both are fixed.
+
+- One answer of `not_ready` ended the command, even after minutes of waiting. It now tries for a minute, as other commands do (`a_payment_waits_for_a_node_that_is_not_ready_…`).
+- A reference with a `--nonce` beyond the next one waited for ever, for a request that nobody had made. It now fails, unless `--wait` is given (`a_reference_does_not_wait_unasked_…`).
 With it, `scripts/promises --seed 3713 --acts restored_wallet`, which had shown the restored wallet's second payments, broke no promise on a release build.
 
 The chain's test `a_reference_finds_the_accounts_first_request_…` was seen to fail when references were not stored, when a reorg did not remove them, and when a later request replaced the first.

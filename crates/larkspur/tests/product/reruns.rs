@@ -213,6 +213,30 @@ async fn a_payment_says_that_it_waits_for_the_one_before_it_and_is_made_once_tha
 }
 
 #[tokio::test]
+async fn a_payment_waits_for_a_node_that_is_not_ready_to_show_the_account() {
+    let mut network = Network::founded().await;
+    network.start(NODES[0]);
+    network.until(NODES[0], "anything", |_| true).await;
+    let payee = network.run(&["wallet", "new", "--key", "payee.key"]).await.unwrap()["account"].take();
+    let mut command = network.command(&["wallet", "transfer", "1btc", payee.as_str().unwrap()]);
+    let _transfer = Process::start(&mut command, &network.path("transfer.log"));
+
+    until("it says something", async || network.read("transfer.log").contains('\n').then_some(())).await;
+
+    assert!(network.read("transfer.log").contains("still trying"), "{}", network.read("transfer.log"));
+}
+
+#[tokio::test]
+async fn a_reference_does_not_wait_unasked_for_a_request_that_nobody_has_made() {
+    let network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent", "--nonce", "1"];
+
+    let refusal = network.run(&withdraw).await.expect_err("it signed behind an open nonce");
+
+    assert!(refusal.message.contains("no request number 0"), "{refusal:?}");
+}
+
+#[tokio::test]
 async fn a_waiting_withdrawal_that_is_run_again_by_a_restored_wallet_is_paid_once() {
     let network = Network::running().await;
     let node = network.client("device-1");

@@ -60,7 +60,7 @@ impl Wallet {
         let mut progress = None;
         loop {
             // The account is read first, so the search covers every nonce that it calls saved.
-            let account = self.node.account(sample.account).await?;
+            let account = with_retries(async || self.node.account(sample.account).await).await?;
             if let Some(earlier) = self.signed_at_node(sample.account, &query).await? {
                 let id = earlier.id();
                 if (Request { nonce: earlier.nonce, action: order.repeating(&earlier), ..sample.clone() })
@@ -74,8 +74,15 @@ impl Wallet {
                 }
                 return Ok((account, Some(earlier)));
             }
-            if options.nonce.unwrap_or(account.next_nonce) <= account.saved.nonce {
+            let nonce = options.nonce.unwrap_or(account.next_nonce);
+            if nonce <= account.saved.nonce {
                 return Ok((account, None));
+            }
+            if nonce > account.next_nonce && !options.wait {
+                let problem =
+                    format!("the node knows no request number {} of this account", account.next_nonce);
+                let advice = "Nothing was signed, since a reference waits until all earlier numbers are saved. Leave out --nonce, or add --wait.";
+                return Err(advise(problem, advice).into());
             }
             wait_to_sign(&account, "that the reference is unused", options, &mut progress).await?;
         }
@@ -94,7 +101,7 @@ impl Wallet {
         let mut progress = None;
         loop {
             // The account is read first, so the search covers every nonce that it calls saved.
-            let account = self.node.account(sample.account).await?;
+            let account = with_retries(async || self.node.account(sample.account).await).await?;
             let (unfinished, last) = (command.unfinished()?, command.last()?);
             if unfinished.is_some() || options.nonce.is_some() {
                 return Ok((account, unfinished.or(last)));
@@ -179,13 +186,7 @@ impl Wallet {
         query: &RequestQuery,
     ) -> anyhow::Result<Option<Request>> {
         let find = async || self.node.signed_request(account, query).await;
-        // Only a search by terms goes on for long enough to use up the rate limit.
-        let found = if query.last_nonce.is_some_and(|it| it < u64::MAX) {
-            with_retries(find).await
-        } else {
-            find().await
-        };
-        let Some(request) = found? else { return Ok(None) };
+        let Some(request) = with_retries(find).await? else { return Ok(None) };
         let is_genuine = request.account == account
             && query.id.is_none_or(|id| id == request.id())
             && query.like.is_none_or(|terms| request.terms().contains(&terms))
