@@ -22,7 +22,7 @@ It also moves on by ten minutes for each Basalt block beyond the sixth that has 
 What a node accepts is unchanged. However wrong the clocks were, the chain then waits for at most a minute plus the time for which they were wrong, and a minute more for each further start with a wrong clock. If Basalt ran fast since a producer's first tip, which for an empty disk is genesis, that lead adds to the wait. Meanwhile each node that holds
 such a seal logs the reason and raises the alarm `clock_behind`. A node whose clock was right all along refuses those blocks, and only says that it is catching up.
 
-**One case is still open.** While both quorums' clocks are wrong, a miner that deliberately draws tickets for that time can still have them sealed. Tickets cost no work to draw early, so the signers see just what they would if they and Basalt
+**Two cases are still open.** That lead is the first. The second needs a hostile miner. While both quorums' clocks are wrong, a miner that deliberately draws tickets for that time can still have them sealed. Tickets cost no work to draw early, so the signers see just what they would if they and Basalt
 had been down for that long while the miner ran. They could accept blocks only as fast as they mine them. But then every such outage would last twice as long, and every outage of the devices alone up to an hour longer or more, with all clocks right and nobody hostile.
 That is worse than a case which needs two quorums' clocks wrong at their start and a miner that is ready for it.
 
@@ -50,5 +50,12 @@ The fault scenario `skewed-clocks` passed on real processes, in its one run. We 
 
 The rule for starts was checked later. Producers that come back one by one, one with an empty disk, all get their tickets onto the chain (`producers_that_come_back_one_by_one_…`). We read that elections' rates are counted in slots, and the rules
 for overdue withdrawals in Basalt blocks, so double speed changes neither. But the chain lagged for as long as the outage had lasted, which after a week would have let one miner end the public delay of a device's change at once.
-`after_a_long_outage_of_every_producer_…` showed the lag, and counting Basalt's blocks is its fix, which has not been checked independently. The open case was reproduced as `the_chain_goes_on_although_a_miner_drew_…`, which is expected to fail.
+`after_a_long_outage_of_every_producer_…` showed the lag, and counting Basalt's blocks is its fix. The open case was reproduced as `the_chain_goes_on_although_a_miner_drew_…`, which is expected to fail.
 `scripts/promises --seed 3713 --acts clock_jump` broke no promise on a release build with that fix.
+
+The count of Basalt's blocks was then checked in its turn. By reading, it only ever raises a limit that lies on top of the believed time, so no reorg, resyncing server or quick block can stop a producer or take it past its own clock.
+Quick blocks before a start give wrong clocks no lead (`quick_basalt_blocks_before_a_start_…`), unless a producer's disk is from before them. Then 200 quick blocks stopped the chain for longer than the test waits
+(`quick_basalt_blocks_give_wrong_clocks_no_lead_although_…`, which is expected to fail). Bitcoin has usually run some days a year ahead of its pace, so one empty disk can undo the rule for starts.
+We built no repair. Counting from a later tip is not enough, since a producer must mine even before it has caught up, and its own block would carry the lead. The count stays, because the lag that it prevents needs no wrong clock.
+
+By reading, skipping others' tickets within the lag does to an election just what silencing them does, so the stated bound covers it. But any miner can do it, without the devices, and can void an election for each quarter of an epoch of lag that it skips. No test plays that.
