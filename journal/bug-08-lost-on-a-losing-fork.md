@@ -56,4 +56,7 @@ We read the paging, the room of each ticket, and how a kept request meets a canc
 That check showed the miner's route, with `it_survives_a_restart_although_its_block_was_a_miners_fifth_twin`. The accounts' room answers it.
 
 A later check found that room worse than the bug as it stood. It had no cap, so each BTC that a miner held bought 70 MB of every node's disk, to protect requests that nobody had been told were saved.
-`however_rich_a_miner_is_…` failed, and the cap is its fix. With the cap the room is worth keeping, since it makes a free attack cost money and a hundred twins. The cap has not been checked independently.
+`however_rich_a_miner_is_…` failed, and the cap is its fix. With the cap the room is worth keeping, since it makes a free attack cost money and a hundred twins.
+
+The cap was then read by someone else, and held. It refuses only requests for which their ticket had no room, and a request that a ticket's room takes leaves `chain/backed`, so nothing there can delete it.
+At the cap an account may keep its later requests without an earlier one. They then wait until that one is sent again.

@@ -120,3 +120,6 @@ It also judges the elections after the last set that took office, but for the ne
 
 Five new faults in `plant.py` are caught in the record of seed 3713. In four of them a set never takes office while only four devices are dead, while the quorum goes a second too late or returns a second too early, or while devices only refuse to pay. In the fifth, sets stop taking office for good.
 The same plant with five devices dead for the whole term passes. `every_boundary` holds in the records of seeds 3712, 3713, 3715, 3716 and 3717, which were judged again and not played again.
+
+The rule was then checked independently. The old one did ask for what no network could do, and the five faults are caught. But the new one counted the quorum as gone until all nodes were ready, and that time is up to the nodes.
+It passed a planted record in which the devices were started again one second into the term. Such a record is now `undecided`, and only a term with no quorum from end to end passes. The records of seeds 3712, 3713, 3715 and 3717 still do.

@@ -55,6 +55,11 @@ def _stops(record, since, till):
 
 def _losses_of_quorum(record, since, till):
     """Those of them at which it could not even seal."""
+    return [began for began, _ in _spans_without_quorum(record, since, till)]
+
+
+def _spans_without_quorum(record, since, till):
+    """From each fault that left no quorum until the next fault."""
     faults = [fault for fault in record.lines["fault"] if since <= fault.t < till]
     away, side = set(), set()
     for fault, lasts_till in zip(faults, [*(fault.t for fault in faults[1:]), till]):
@@ -65,7 +70,7 @@ def _losses_of_quorum(record, since, till):
         elif fault.do in ("partition", "silent_cut", "heal"):
             side = set(fault.nodes)
         if not all(_has_quorum(record, each, away, side) for each in _signing(record, fault.t, lasts_till)):
-            yield fault.t
+            yield fault.t, lasts_till
 
 
 def _signing(record, since, till):
@@ -145,15 +150,24 @@ def every_boundary(record):
         elif script:
             yield _skip(record, epoch)
         elif epoch in record.elections.sets:
-            yield _never_had_quorum(record, epoch), f"no set took office for {_describe(record, epoch)}, although a quorum was there"
+            yield _unseated(record, epoch)
         else:
             yield record.genesis["version"] >= 2 and _had_outage(record, epoch), f"no set took office for {_describe(record, epoch)}"
 
 
-def _never_had_quorum(record, epoch):
+def _unseated(record, epoch):
     """Only a seal puts a set in office, so a stopped Basalt or signers that refuse to pay are no excuse."""
     start, end = _term(record, epoch)
-    return any(since <= start and end <= till for since, till in _until_calm(record, _losses_of_quorum))
+    unseated = f"no set took office for {_describe(record, epoch)}"
+    if not any(since <= start and end <= till for since, till in _until_calm(record, _losses_of_quorum)):
+        return False, f"{unseated}, although a quorum was there"
+    # How long they take to be ready is up to the nodes.
+    calm = max((ready.t for ready in record.lines["ready"] if ready.t <= start), default=0)
+    known_until = start
+    for began, till in _spans_without_quorum(record, calm, end):
+        if began <= known_until:
+            known_until = max(known_until, till)
+    return known_until == end, Doubt(f"{unseated}, while a quorum was back and not all nodes were ready")
 
 
 def _had_outage(record, epoch):
