@@ -64,4 +64,8 @@ That repair broke in three ways, and all three are fixed. No test had measured t
 With all three fixes the peak grew by 125 to 129 MiB in twelve runs.
 
 An honest peer that was once sent a full block holds 1.1 MB of the budget at the default settings, and 2.4 MB at the largest. A device's 50 or so peers fit in either case, but at the largest only just. If the budget runs out, the subnet that holds most still loses a connection.
-So an attacker needs about a hundred different /16 networks, or 55 at the largest settings, to evict such a peer, and fewer if several of them share a network. The peer then connects again with no charge. These figures are calculated, and not measured. Nobody else has attacked these three fixes.
+So an attacker needs about a hundred different /16 networks, or 55 at the largest settings, to evict such a peer, and fewer if several of them share a network. The peer then connects again with no charge. These figures are calculated, and not measured.
+
+A second check ran that test with three copies on each core, and it failed 5 times in 36. The fault was the node's. A connection with more than a few frames waiting for gossipsub cannot close until its turn has come again. So it kept its memory
+after it was evicted, while the node answered all the others. Peers that asked twenty times at once took the peak to 855 MiB in every run, and the test now asks that often. A node now drops a question while evicted connections keep it over its budget.
+The peak was then 144 to 157 MiB in 54 such runs, and at most 168 MiB with 200 questions. The cost is that an honest peer's question can be dropped during a flood, as any gossip can. Nobody else has attacked this last rule.

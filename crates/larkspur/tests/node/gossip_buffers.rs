@@ -3,12 +3,13 @@
 //! A small network makes no full blocks. So the victim is only a node's network thread, which this test runs in a second process.
 
 use std::io::{BufRead, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use bitcoin::hashes::{Hash, sha256};
 use futures::AsyncReadExt;
+use lab::cluster::Ports;
 use node::Usage;
 use p2p::Purpose;
 use primitives::SecretKey;
@@ -45,7 +46,8 @@ fn a_crowd_that_asks_for_full_blocks_stays_within_the_budget() {
     if let Ok(listen) = std::env::var(LISTEN) {
         return be_the_victim(listen.parse().unwrap());
     }
-    let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut ports = Ports::default();
+    let listen = ports.take().unwrap();
     let mut victim = Command::new(std::env::current_exe().unwrap())
         .arg("a_crowd_that_asks_for_full_blocks_stays_within_the_budget")
         .env(LISTEN, listen.to_string())
@@ -88,8 +90,8 @@ async fn ask_for_blocks(listen: SocketAddr, publisher: &mut impl Write) {
         writeln!(publisher).unwrap();
         tokio::time::sleep(Duration::from_millis(500)).await;
         let id = sha256::Hash::hash(&message(number));
-        // Gossipsub answers three times. The later questions may still be waiting when their peer is evicted.
-        let questions = frame(&field(CONTROL, &field(IWANT, &field(1, id.as_ref())))).repeat(3);
+        // Gossipsub answers three times. The later questions keep their connection's task waiting when it is evicted.
+        let questions = frame(&field(CONTROL, &field(IWANT, &field(1, id.as_ref())))).repeat(20);
         for peer in &mut peers {
             peer.write(&questions).await;
         }
