@@ -12,13 +12,11 @@ Every first fix was checked independently, although for many that check was a re
 
 - Giving up [a round that has no quorum](bug-02-empty-disks.md#after-a-deadline), and the [repairs to the founding mark and the frontier](bug-02-empty-disks.md#the-mark-and-the-frontier-checked-independently).
 - The wait for peers that are in the middle of their lists of payments ([bug 29](bug-29-wiped-node-denies-deposit.md)).
-- The three repairs of the charge for gossipsub's write buffers ([bug 18](bug-18-gossip-memory.md)).
+- Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Checking a late seating's commit first, and sending the seatings that it goes round in the same batch ([bug 46](bug-46-twin-seals.md#checked-independently)).
-- The wallet's wait before every payment ([bug 5](bug-05-wallet-pays-twice.md)), the cap on the accounts' room ([bug 8](bug-08-lost-on-a-losing-fork.md)), and counting Basalt's blocks after an outage ([bug 47](bug-47-clocks-jump-ahead.md)).
 - The stricter [evidence of a burial](bug-40-deep-reorg-in-an-emergency.md#the-evidence-checked-independently), and counting [a top-up whose sweep is already funded](bug-43-overtaken-top-up.md#the-limit-checked-independently).
 - The roll call's [bound on settlements](bug-settled-at-one-node-after-a-reorg.md), and the [payout that only ends a lock](bug-locked-survivors-silence-the-emergency.md).
 
 ## Tests
 
 - Bug 42's backlog of 4,500 deposits [no longer finishes on two cores](bug-42-slow-signers.md#the-first-case-run-again). Nobody has found the commit, and no test shows it.
-- The new rule of `every_boundary` for [an election that no quorum could seat](promise-check.md#an-election-that-no-quorum-could-seat) has not been checked independently.
