@@ -69,6 +69,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [baseline](baseline.md): the first version that did the whole job.
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
+- [where-the-fixes-meet](where-the-fixes-meet.md) and [tests-that-were-changed](tests-that-were-changed.md): independent reviews of the fixes together, and of each test that they changed.
 - [left-to-check](left-to-check.md): what is suspected, and what has not been attacked or run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since c5b4744 cost in availability, formats and speed.
 - [bugs](bugs.md): what tests, runs and reading found.
@@ -137,6 +138,12 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [Bug 60](bug-60-dust-rides-on-late-deposits.md): late deposits made the reserve pay for dust beyond the dust budget.
 - [address-good-for-six-days](bug-address-good-for-six-days.md): an address was said to be good for six days, however fast blocks came.
 - [checker-early-after-deep-reorg](bug-checker-early-after-deep-reorg.md): the checker called payouts early after a deep reorg of Basalt.
+- [final-at-one-node-only](bug-final-at-one-node-only.md): what was final at one node was not yet final at the next.
 - [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.
+- [locked-survivors-silence-the-emergency](bug-locked-survivors-silence-the-emergency.md): locked survivors kept every wallet from the emergency path.
 - [long-queue-brings-deadline](bug-long-queue-brings-deadline.md): anyone could bring on the deadline by paying for a long queue.
+- [payments-read-their-whole-block](bug-payments-read-their-whole-block.md): passing on a payment read the list of all payments in its block.
+- [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.
 - [small-faults-of-the-api-and-the-wallet](bug-small-faults-of-the-api-and-the-wallet.md): six small faults of the API and the wallet.
+- [test-raced-basalts-start](bug-test-raced-basalts-start.md): a test of the wallet raced the start of Basalt.
+- [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.

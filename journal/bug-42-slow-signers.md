@@ -83,16 +83,15 @@ the proposal let liars hold up an honest quorum. That is worse than the bug, so 
 
 ## The first case, run again
 
-**On two cores it no longer finishes.** Nothing was paid wrongly in any of these runs. They used release builds, on a machine whose other cores were busy.
+**For a while it did not finish on two cores,** through [another fix's fault](bug-payments-read-their-whole-block.md), which is mended. Nothing was paid wrongly in any of these runs. They used release builds, on a machine whose other cores were busy.
 
 | Build | Speed | Forwarded, of 4,500 | Outcome |
 |---|---|---|---|
 | An hour's commits earlier, before `Working` | 100× | 4,500 | Every promise held, in seven minutes. |
 | With `Working` | 100× | 177 | The run gave up after five minutes. Seals fell over 100 blocks behind. |
 | With `Working` | 200× | 1,555 | The run gave up after four minutes. |
+| With that fault mended | 100× | 4,500 | Every promise held, in nine minutes, on two cores that it shared with other tests. |
 
 On four shared cores at 100×, the later build forwarded all 4,500 in seven minutes, and every promise held.
 
-Two more runs of that build, which shared their two cores with a compiler, forwarded 177 and 1,088. We did not bisect. In that build the replica's thread took two thirds of the processors' time in the first minute, and the signing threads almost none.
-The largest parts of a short profile were checking the signatures of roll calls, and looking up the [payments that peers pass on](bug-29-wiped-node-denies-deposit.md). Both grew in that hour. So the likely cause is that 23 nodes no longer fit on two cores
-at that speed, and not the coordinators' timeouts.
+Two more runs of that build, which shared their two cores with a compiler, forwarded 177 and 1,088. The mended build has not been run at 200×.

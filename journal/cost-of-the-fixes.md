@@ -8,11 +8,16 @@ Each bug's file states its own cost. This page adds them up. Nothing was tuned.
 - An answer needs the fresh word of eight devices, and a Basalt server that is as far as theirs ([bug 27](bug-27-just-cut-off.md), [bug 1](bug-01-stale-basalt-server.md)).
 - An operator approves a new device again after a restart ([bug 13](bug-13-retracted-approval.md)).
 - The wallet makes one payment for each account in 12 blocks, unless it is given the nonces ([bug 5](bug-05-wallet-pays-twice.md)).
+- In an emergency, too, an answer needs eight devices, where five used to do ([a final answer at one node only](bug-final-at-one-node-only.md)).
+- Near a boundary, or long after its last seal, a node takes a withdrawal to a Taproot address only while roll calls succeed ([a missed address](bug-withdrawal-to-a-missed-address.md)).
+- A device that starts votes nil for up to three rounds, and a first start needs the marks that `larkspur keygen` leaves, or the operators' word ([bug 2](bug-02-empty-disks.md)).
+- A node that starts denies no deposit until its peers have passed on their payments ([bug 29](bug-29-wiped-node-denies-deposit.md)).
+- After an outage of all producers, blocks come twice as fast until the chain's time has caught up ([bug 47](bug-47-clocks-jump-ahead.md)).
 - Payments resume five Basalt blocks later after a shortfall ([bug 45](bug-45-unburied-top-up.md)).
 
 ## Formats
 
-The chain, the peer protocol, the store and the wallet's outbox are at version 2, so this build needs a new network. [The changelog](../CHANGELOG.md#formats-that-the-fixes-changed) has the details.
+The chain and the wallet's outbox are at version 2, and the peer protocol and the store at version 3, so this build needs a new network. [The changelog](../CHANGELOG.md#formats-that-the-fixes-changed) has the details.
 
 ## Speed
 

@@ -16,6 +16,11 @@ At fe827a39, with those repairs complete, `transport`, `gossip` and `replica` ra
 
 On the earlier code, the simulation's 24 seeds 1,000,006, 1,000,016 and so on to 1,000,236 all passed. They are the first with members that refuse at random, and with several empty disks while a deadline is in reach. The next 41 such seeds passed shortly before fe827a39.
 
+## 2,000 new seeds at a4afa75
+
+Of the simulation's seeds 400,000 to 401,999, **two failed**, with no wrong payment or answer. In 401190 and 401488 all four devices were up and waited for ever, because one that had never begun counted as a third lost disk.
+That is [mended](bug-02-empty-disks.md#the-mark-and-the-frontier-checked-independently). The other 1,998 paid 284,581 withdrawals through 67,327 faults.
+
 ## The runs after the first fixes of c5b4744's bugs
 
 All of these ran on one machine of 32 cores. [promise-check.md](promise-check.md) has the runs of the outside check, and [cost-of-the-fixes.md](cost-of-the-fixes.md) the hard hour.

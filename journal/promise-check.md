@@ -27,6 +27,9 @@
 | d4784a2 | 3714 | `total_amnesia` alone, after the wait for a pending payout's seal | 3,489 | None. 48 held, 2 held in part, and 16 were not exercised. The device whose log we read waited 26 s before it rejoined. |
 | d4784a2 | 3714 | `mass_amnesia` alone | 2,613 | None. 46 held, 2 held in part, and 18 were not exercised. |
 
+Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
+that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.
+
 Seed 3712 was the first run to exercise promise 50, which needs a whole run with an even seed. With its record the judge caught all 27 faults of `plant.py`, and with that of seed 3713 all 33. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
 
 Seed 3710 was played once, with the tighter check of promise 7 that is described [below](#the-tighter-check-of-promise-7). It did not exercise promises 44, 49, 50, 52, 53, 60 and 65. It left out `blackout`, `power_cut`, `boundary_fork`,
