@@ -78,3 +78,11 @@ because the books do not know of a loss, so the drain would return after any dee
 
 **The four fees that can be lost break no promise.** The vault's addresses together hold what is owed until the top-up is stolen, and both layers of an address that is not safe to forget are assumed not to steal. If its signers are only gone, the top-up is still there,
 frozen like any UTXO at that address.
+
+## The repair, checked independently
+
+**It counted a fee output that could not sweep the top-up.** Only an address's newest fee outputs move UTXOs, and only if they were made for the baton's address. When a second handover was mined again too, the recovery asked for no more money
+and was ready for its operator, although the top-up was out of reach. The withdrawal that followed was not paid. The recovery now applies the sweeps' own rule, and asks for the deficit, so this belongs to the open case above.
+`a_recovery_does_not_count_a_top_up_that_the_waiting_fee_outputs_cannot_sweep` shows it, and its scenario failed before. By reading, no money was at risk, because no payout's budget reads this count.
+
+By reading, one such fee output still counts for all the top-ups at its address, although it may pay for moving only the largest.

@@ -27,7 +27,14 @@ pub(crate) fn at(genesis: &Genesis, books: &Books, address: Address) -> Vec<(Out
 /// What those that a short vault can still get will add to the reserve. It may fund their sweep, or that is funded already.
 pub(crate) fn within_reach(genesis: &Genesis, books: &Books) -> Sats {
     let needed = Planner::as_posted(genesis, books).by_script(1);
-    let is_funded = |address| books.at(address).fee_outputs.values().any(|&(amount, _)| amount >= needed);
+    let is_funded = |address| {
+        // Only the newest fee outputs move coins, and only if they were made for the baton's address.
+        let outputs = || books.at(address).fee_outputs.values();
+        let newest = outputs().map(|(_, output)| output.height).max();
+        outputs().any(|&(amount, output)| {
+            amount >= needed && Some(output.height) == newest && output.made_for == books.baton().address
+        })
+    };
     total(genesis, books, |address| books.may_fetch_from(address) || is_funded(address))
 }
 
