@@ -44,7 +44,7 @@ No peer can add or alter a payment, but two cases still end in a false `not_foun
 Signers now store a few rows for each deposit too. Anyone can make every node fetch a block twice, by putting an input with that lock time in it. Each reclaim takes one more call, which Bitcoin Core answers from version 25 on.
 
 The peer protocol and the store are at version 3. Every payment crosses each connection once, and those that were never forwarded or reclaimed cross it again after each reconnection, at up to 512 a second. A node answers
-`not_ready` for unknown transactions and for lists until that is done, so 100,000 outputs of dust at deposit addresses delay those answers by over three minutes after a start. A peer that stops in the middle of its list can add 30 s. [The threat model](../docs/security.md) bounds what lies cost.
+`not_ready` for unknown transactions and for lists until that is done, so 100,000 outputs of dust at deposit addresses delay those answers by over three minutes after a start. A peer that stops in the middle of its list can add 30 s, and [several can add more](#the-wait-checked-independently). [The threat model](../docs/security.md) bounds what lies cost.
 
 ## Tests
 
@@ -74,3 +74,12 @@ All but the last are in `crates/replica/src/replica/tests/payments.rs`.
 
 By reading, a node that had been cut off for a moment also denied a payment whose batch was waiting to be checked. A test covers the repair. An account's list can still lack the payment for that moment.
 No run had 1,000 nodes or more than 256 such payments.
+
+## The wait, checked independently
+
+By reading, a liar cannot shorten the wait, since the clock runs no faster than real time and stands still while a batch is checked. An honest peer is also allowed more time for each payment than its batches take.
+
+**Several liars can prolong it without end, and that is open.** Each device or listed peer has its own pause of a second after a false batch. If a check takes 400 ms, four of them keep one running at all times, and the clock never moves.
+`so_do_four_listed_peers_that_take_turns_to_lie` still gets no answer after five minutes, and is marked as expected to fail. With quicker checks the wait ended. A node whose wait has already run out is not affected while it keeps its peers' word.
+
+We built no cure. Counting the time that liars' batches take would use up the wait while an honest list queues behind them, and so trade `not_ready` for a false `not_found`. One pause for all the peers whose last batch was false looks sound.

@@ -102,3 +102,9 @@ Four things broke, and all are fixed.
   `only_six_confirmations_of_the_same_payout_on_a_nodes_own_server_show_its_burial` checks that.
 
 **Cost.** The open case is larger. A node whose server lacks the stale blocks no longer settles, however many devices have, and follows a rival if there is one. No format changed.
+
+A second check read these repairs and broke none. In two public copies or forks of Core's `rpc/blockchain.cpp`, `getblockstats` reads the undo data whichever statistics are asked for, and looks a hash up without regard to the best chain. Core was still not run.
+`is_signed` is asked again each time that a claim is shown, so a burial that was found earlier does not get round the condition on the tip.
+
+The reversed test was wrong before, since it required the rule that lets liars make a fork final. Its replacement refuses the word of two devices where it refused one, and still requires the settlement in the end.
+It had stopped showing that the second device has settled, and now asserts that.

@@ -92,3 +92,5 @@ an index into the offices. Two things broke, and are fixed.
 
 The three open cases above were reproduced, and `in_both_cases_seals_resume_once_the_members_that_were_misled_are_wiped` shows the way out of two. The deposit of the third is credited if the signers know the seating.
 `Trial::passed_over` changes no judge and one test's workload, and the loss that it steps round now has its own test. The test whose member was cut off still fails with its guard turned off.
+
+A second check read both repairs and found nothing. `NotFinal` now needs a commit by devices of which at most one has left, and an honest peer whose seating is refused with `NotSitting` is not taken for a forger. It added no test.

@@ -23,3 +23,12 @@ If a withdrawal waits and cannot be paid, nodes stay silent until it can. No for
 
 `nodes_answer_after_the_deadline_although_the_survivors_are_locked_and_nobody_withdraws`, in `sim/tests/network/emergency_answers.rs`, got no answer before the fix. It also requires that there is just one such payout.
 `an_emergency_payout_that_pays_nobody_before_the_last_one_has_settled_its_block`, in `cosign/tests/custody/refusing.rs`, pins the signers' rule.
+
+## Checked independently
+
+The rule held. `a_payout_that_only_settles_before_the_deadline_or_from_a_short_vault_or_past_a_withdrawal` shows that signers refuse such a payout in those three cases. The rest is from reading.
+
+- It can leave out only a withdrawal of the last few blocks that it could rely on, like any payout, and it cannot be repeated until its block is final.
+- It moves no deadline and does not touch the overdue rule. It hands nothing over, and the count of paid withdrawals stays the same.
+- Its fee has the same allowance, share of the reserve and daily limit as any other. What is new is that a hostile device no longer needs even a small withdrawal to spend them.
+- The oracle, the checker and the audit have no rule that a payout must do something, so they needed no change. Their limits on fees cover it. The checker was not run on such a payout.

@@ -28,3 +28,8 @@ Asking for all eight words should close this, and costs less now that [a payout 
 ## Tests
 
 `a_node_does_not_report_a_settlement_that_a_reorg_has_kept_from_the_devices`, in `sim/tests/network/emergency_answers.rs`, failed before the fix. The second roll call for a settlement shares its code with the one for a Basalt block, and has no test of its own.
+
+## Checked independently
+
+A reading found nothing beyond the open case, and both tests were run again. The driver publishes the settled height before it releases any answer of the same step, and a node applies its own bound to the words that a peer relays.
+A word's height may be that of the device's lock, so a device that is only locked on the settled block counts too. Its word is just as high in the next roll call, for as long as it holds the lock.

@@ -325,6 +325,7 @@ fn a_device_settles_an_undone_block_only_once_its_server_has_the_stale_blocks() 
     cluster.start(LOCKED);
     cluster.run_for(seconds(15));
     let settled = chain(cluster, DYING).sealed();
+    assert_eq!(chain(cluster, WIPED).sealed(), settled);
     assert!(chain(cluster, LOCKED).sealed().height < settled.height, "the devices' word was enough");
 
     cluster.restore_stale_blocks();

@@ -183,6 +183,31 @@ fn a_stranger_that_never_ends_its_list_keeps_a_node_waiting_only_for_a_while() {
     assert!(node.would_deny());
 }
 
+/// Basalt takes 400 ms for a lookup, so the first liar's pause is over before the fourth has been found out.
+#[test]
+#[should_panic(expected = "it is still waiting")]
+fn so_do_four_listed_peers_that_take_turns_to_lie() {
+    let mut node = Wiped::new();
+    node.harness.replica.handle(Event::Listed(PEER), node.harness.now);
+    node.learn_all();
+    let liars = [10, 11, 12, 13].map(|it| PeerId([it; 32]));
+    for event in liars.into_iter().flat_map(|liar| [Event::Connected(liar), Event::Listed(liar)]) {
+        node.harness.replica.handle(event, node.harness.now);
+    }
+    let end = node.harness.now.steady + Millis(300_000);
+    while node.harness.now.steady < end {
+        liars.into_iter().for_each(|liar| node.lie(liar));
+        node.tick();
+        let lookups = Vec::from_iter(node.polls.extract_if(.., |it| matches!(it, Request::Unspent(_))));
+        if !lookups.is_empty() {
+            node.run(Millis(300));
+        }
+        node.polls.extend(lookups);
+    }
+    assert!(node.harness.replica.custody().follows_basalt(node.harness.now));
+    assert!(node.would_deny(), "it is still waiting after five minutes");
+}
+
 #[test]
 fn a_node_that_has_just_caught_up_tells_a_peer_so_only_with_the_last_of_its_payments() {
     let mut node = Wiped::new();
