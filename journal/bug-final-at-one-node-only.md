@@ -66,3 +66,6 @@ Both limits above are real, and each now has an expected failure in `stale_basal
 No rule closes them while an emergency quorum is enough for answers. Devices A to H tell one node that they have read a block, while the other seven are out of reach. That node must answer, since it cannot tell this from an emergency. Then H and those seven
 tell another node, whose server lags, that the block before is the newest, while A to G are out of reach. That node must answer for the same reason. Even if it does hear A to G, they are only seven, and if their word could stop it, seven liars could stop every answer.
 Of four devices, two are an emergency quorum, so there the two groups need no H. We built nothing for either case.
+
+Those tests at first depended on the order of messages. A poll that was already open brought one more block to some of the stalled hosts and not to others, so that in two of twelve shifted runs they stopped at different heights and nobody answered.
+They now all stop at the next block. With the same assertions, the three tests that share this staging gave their expected results at each of eight starting times.

@@ -158,8 +158,14 @@ fn expect_no_confirmation_to_be_denied(federation: sim::FederationSize, stalled:
     trial.work_for(seconds(2)).unwrap();
     let cluster = &mut trial.cluster;
     let (ahead, behind) = (cluster.devices().last().unwrap(), cluster.followers().next().unwrap());
-    let (height, backup) = (cluster.ledger().height(), cluster.backup(ahead));
-    cluster.devices().take(stalled).chain([behind]).for_each(|it| cluster.hold_server_at(it, Some(height)));
+    // A poll that is already open still brings the next block, so only there do they all stop at one height.
+    let (height, backup) = (cluster.ledger().height() + 1, cluster.backup(ahead));
+    let lagging = Vec::from_iter(cluster.devices().take(stalled).chain([behind]));
+    lagging.iter().for_each(|&host| cluster.hold_server_at(host, Some(height)));
+    let read = |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().basalt_height();
+    run_until(cluster, |cluster| {
+        lagging.iter().all(|&host| read(cluster, host).is_some_and(|it| it.0 == height))
+    });
     cluster.run_for(Millis(500));
     let confirmed = |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().buried_payments();
     run_until(cluster, |cluster| confirmed(cluster, ahead) > confirmed(cluster, behind));
