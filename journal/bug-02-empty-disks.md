@@ -125,7 +125,7 @@ Both were attacked with tests. These five faults were found and mended, besides 
 
 - **A device that had never run counted as a lost disk.** Simulation seeds 401190 and 401488 at a4afa75 wiped two more of four, and all waited for ever. When every device is heard, one with its mark now counts as having lost nothing.
   The test is `a_device_that_has_never_begun_does_not_count_as_a_lost_disk`.
-- **A device deleted its mark before its record began,** if it first joined in the middle of a round. A crash then made it a lost disk. An unused key has no votes on their way, so it no longer waits for a frontier
+- **A device deleted its mark before its record began,** if it first joined in the middle of a round. A crash then made it a lost disk. Its record now begins as it rejoins
   (`nor_does_one_that_crashes_just_after_it_has_first_joined_in_the_middle_of_a_round`).
 - **A wiped device was `ready` while its disk still counted as lost,** so that wiping two more stopped the network. Before a deadline it is now `catching_up` until then (`a_wiped_device_is_not_ready_before_its_disk_counts_as_kept`).
   Two older tests waited for `ready` to catch the moment at which such a device rejoins. They now wait for that moment itself, and assert the same.
@@ -139,3 +139,21 @@ Devices that claim a late round hold nobody up once five honest ones have answer
 
 A device that has kept its disk still says `ready` before its frontier is passed, since it can answer clients. The runbook's restarts wait for `/readyz`, which fails until then.
 We only read how the frontier follows seal numbers that go back: the next answers lower it. We also only read the case of a key directory that cannot be written. Its mark is ignored and stays, so the operator must delete it, as the runbook says.
+
+## Giving up rounds, checked independently
+
+**One repair broke.** A device with a founding mark had been excused from its frontier, since an unused key has no votes on their way. But a snapshot of a whole machine brings the mark back. Two devices of four that were restored
+in that way while their precommits were on the way made two seals with one number. Once there is a seal, a device with a mark now waits for its frontier like one with an old disk. Its record still begins as it rejoins, which is all that the repair needed.
+That costs a new device up to three rounds of nil votes, as after any start. `devices_that_go_back_to_before_their_first_start_make_no_second_seal` failed before this change. Nobody else has attacked the change.
+
+**The same case stays open during the network's first seal,** and `nor_do_they_while_the_first_seal_is_being_decided` is expected to fail. The restored devices and those that missed the round are then a quorum with marks or disks
+that show no vote. That is just what a real first start looks like, so only a first start that waited for every device could refuse it.
+
+We read the giving up of rounds and the change to the veto for a second vote, a lost lock and a roll call that misses a seal, and found none. A round is given up through the usual timeout, so the nil precommit is checked against the record and stored
+before it is sent, and it leaves the lock alone. A device leaves a round only after a quorum has prevoted in it, or to follow five others, one of which is honest.
+
+Nor did we find a way for a hostile device to keep rounds failing. An honest device precommits nil no sooner than five seconds and one vote timeout after its prevote, which is longer than the wait for a proposal in every round.
+In a trial that we did not keep, one device of four never voted and asked the others every 100 ms. The three went on sealing with delays of up to 1.5 s, with a tenth of the messages lost, and after one of them was paused for 15 s.
+
+Seeds 401190 and 401488 fail at a4afa75 and pass at e42aa271, although the changes between the two may have altered what they play. The two waits that went from `is_ready` to `has_rejoined` are as strict as before: they end at the same
+moment as they used to or sooner, and the assertions are unchanged. One of them stages the test that showed the second seal above. The copied mark was only read.

@@ -19,7 +19,7 @@ We considered letting 11 devices go on by themselves after some hours. That woul
 
 ## What remains
 
-The bug is open in two cases, which the README lists.
+The bug is open in two cases, which the README lists, and in a third [during a network's first seal](bug-02-empty-disks.md#giving-up-rounds-checked-independently).
 
 1. All 11 signers of a seal come back with old or empty disks, no more than ten of them empty, and every node that holds the seal is out of reach. The 15 devices then see exactly what they
    see after a power cut just before that seal. A rule that stops one stops the other, so it would need operators after every power cut.

@@ -11,7 +11,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
-- Giving up [a round that has no quorum](bug-02-empty-disks.md#after-a-deadline), and the [repairs to the founding mark and the frontier](bug-02-empty-disks.md#the-mark-and-the-frontier-checked-independently).
+- Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Counting only the fee outputs that can sweep a top-up ([bug 43](bug-43-overtaken-top-up.md#the-repair-checked-independently)).
 

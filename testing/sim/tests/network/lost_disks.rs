@@ -694,16 +694,20 @@ fn go_on_unheard(cluster: &mut Cluster, stalled: HostId) {
 
 /// The two voters come back with another `disk` before the stalled device goes on. Returns that one, the leader and the seal's number.
 fn with_votes_on_their_way(
+    mut trial: Trial,
     have_precommitted: bool,
     disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>,
+    have_marks: bool,
 ) -> (Trial, HostId, HostId, SealNumber) {
-    let mut trial = quiet_network(Topology::default());
     let cluster = &mut trial.cluster;
     let disks = Vec::from_iter(cluster.devices().map(|host| disk(&cluster.backup(host))));
     let ([leader, other, stalled, _], number) = leave_votes_on_their_way(cluster, have_precommitted);
 
     [leader, other].into_iter().for_each(|host| cluster.swap_disk(host, &disks[usize::from(host.0)]));
     cluster.devices().for_each(|host| cluster.start(host));
+    for host in [leader, other].into_iter().filter(|_| have_marks) {
+        cluster.call(host, |replica, _| replica.allow_founding()).unwrap();
+    }
     run_until(cluster, |cluster| [leader, other].iter().all(|&host| has_rejoined(cluster, host)));
     go_on_unheard(cluster, stalled);
     (trial, stalled, leader, number)
@@ -777,16 +781,34 @@ fn await_seal(cluster: &mut Cluster, host: HostId, number: SealNumber) -> Option
 
 #[test]
 fn devices_that_are_wiped_while_their_precommits_are_on_the_way_make_no_second_seal() {
-    expect_no_second_seal(|_| MemoryStore::shared());
+    expect_no_second_seal(quiet_network(Topology::default()), |_| MemoryStore::shared(), false);
 }
 
 #[test]
 fn devices_that_get_old_disks_while_their_precommits_are_on_the_way_make_no_second_seal() {
-    expect_no_second_seal(Arc::clone);
+    expect_no_second_seal(quiet_network(Topology::default()), Arc::clone, false);
 }
 
-fn expect_no_second_seal(disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>) {
-    let (mut trial, stalled, leader, number) = with_votes_on_their_way(true, disk);
+/// A snapshot of the whole machine brings the founding mark back.
+#[test]
+fn devices_that_go_back_to_before_their_first_start_make_no_second_seal() {
+    expect_no_second_seal(quiet_network(Topology::default()), |_| MemoryStore::shared(), true);
+}
+
+/// Bug 3. With their marks and no seal anywhere, they take this for the first start, at which nobody has voted.
+#[test]
+#[should_panic(expected = "two seals have one number")]
+fn nor_do_they_while_the_first_seal_is_being_decided() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
+    let cluster = &mut trial.cluster;
+    cluster.hosts().for_each(|host| cluster.connect_to_all(host));
+    run_until(cluster, |cluster| cluster.devices().all(|host| is_back(cluster, host)));
+    assert!(cluster.devices().all(|host| chain(cluster, host).last_seal().is_none()));
+    expect_no_second_seal(trial, |_| MemoryStore::shared(), true);
+}
+
+fn expect_no_second_seal(trial: Trial, disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>, have_marks: bool) {
+    let (mut trial, stalled, leader, number) = with_votes_on_their_way(trial, true, disk, have_marks);
     let cluster = &mut trial.cluster;
     let second = await_seal(cluster, leader, number).map(|seal| seal.statement);
     let first = chain(cluster, stalled).last_seal().unwrap().statement.clone();
@@ -799,7 +821,8 @@ fn expect_no_second_seal(disk: fn(&Arc<MemoryStore>) -> Arc<MemoryStore>) {
 /// Of two polkas in one round, either could later take the place of a lock on the other.
 #[test]
 fn devices_that_are_wiped_after_their_prevotes_make_no_second_polka_in_that_round() {
-    let (mut trial, stalled, leader, number) = with_votes_on_their_way(false, |_| MemoryStore::shared());
+    let (mut trial, stalled, leader, number) =
+        with_votes_on_their_way(quiet_network(Topology::default()), false, |_| MemoryStore::shared(), false);
     let cluster = &mut trial.cluster;
     let seal = await_seal(cluster, leader, number).unwrap();
     assert!(lock(cluster, stalled).is_some_and(|block| block != seal.block()));
