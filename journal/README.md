@@ -146,4 +146,5 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.
 - [small-faults-of-the-api-and-the-wallet](bug-small-faults-of-the-api-and-the-wallet.md): six small faults of the API and the wallet.
 - [test-raced-basalts-start](bug-test-raced-basalts-start.md): a test of the wallet raced the start of Basalt.
+- [wiped-device-ready-in-an-emergency](bug-wiped-device-ready-in-an-emergency.md): in an emergency, a wiped device was ready while its disk still counted as lost.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.

@@ -127,7 +127,7 @@ Both were attacked with tests. These five faults were found and mended, besides 
   The test is `a_device_that_has_never_begun_does_not_count_as_a_lost_disk`.
 - **A device deleted its mark before its record began,** if it first joined in the middle of a round. A crash then made it a lost disk. Its record now begins as it rejoins
   (`nor_does_one_that_crashes_just_after_it_has_first_joined_in_the_middle_of_a_round`).
-- **A wiped device was `ready` while its disk still counted as lost,** so that wiping two more stopped the network. Before a deadline it is now `catching_up` until then (`a_wiped_device_is_not_ready_before_its_disk_counts_as_kept`).
+- **A wiped device was `ready` while its disk still counted as lost,** so that wiping two more stopped the network. It is now `catching_up` until then (`a_wiped_device_is_not_ready_before_its_disk_counts_as_kept`), and [after a deadline too](bug-wiped-device-ready-in-an-emergency.md).
   Two older tests waited for `ready` to catch the moment at which such a device rejoins. They now wait for that moment itself, and assert the same.
 - **Restarts while the quorum was lost stopped 11 honest devices for good.** Six of ten restarted one by one, no round could end, and only four could vouch for the eleventh. Devices now give up a stuck round before a deadline as well
   (`devices_that_restart_in_turn_while_the_quorum_is_lost_go_on_when_the_eleventh_returns`).

@@ -46,3 +46,5 @@ Someone who wrote none of them then checked the changes above, and those to the 
 | The checker does not hold fees to the market's band in a run with a `fill`, or before a crowded block | Left as it is. It cannot know the signers' estimates then. That can hide a dear payout but no wrong answer, and the fee cap and the daily limit are still judged. |
 | `every_boundary` under other load | As strict on a quiet machine, and stricter about payouts during a skipped term. **But a run that was `undecided` exited with 0, where it had exited with 1.** It now exits with 3. |
 | `never_twice` for a wallet's withdrawals | Right, since two signed withdrawals are not one that was paid twice, and `wallet_once` still catches them. It counted only recipients, so one of two could have been paid twice in place of the other. It now compares the amounts too. |
+
+Three tests in `stale_basalt.rs` let an open poll decide where their lagging servers stopped, so one expected failure depended on the order of messages. They now stop at one height (67d6b9c4). That was checked independently, by reading: only the staging changed, and they assert what they did before.

@@ -723,7 +723,7 @@ fn wiped_after_the_deadline_with_its_precommit_on_the_way() -> (Trial, HostId, S
     cluster.crash(other);
     cluster.swap_disk(leader, &MemoryStore::default());
     [leader, absent].into_iter().for_each(|host| cluster.start(host));
-    run_until(cluster, |cluster| [leader, absent].iter().all(|&host| cluster.is_ready(host)));
+    run_until(cluster, |cluster| has_rejoined(cluster, leader) && cluster.is_ready(absent));
     go_on_unheard(cluster, stalled);
     cluster.run_for(seconds(3));
     assert_eq!(chain(cluster, stalled).last_seal_number(), number);
@@ -734,8 +734,19 @@ fn wiped_after_the_deadline_with_its_precommit_on_the_way() -> (Trial, HostId, S
 fn after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_does_not_deny_that_seal() {
     let (mut trial, leader, number) = wiped_after_the_deadline_with_its_precommit_on_the_way();
     let cluster = &mut trial.cluster;
-    let is_wrong = answers(cluster, leader) && chain(cluster, leader).last_seal_number() < number;
-    assert!(!is_wrong, "it answers without a seal that it helped to make");
+    // It is not ready, which alone keeps it from answering. But other nodes would rely on its word too.
+    let ticket = cluster.call(leader, |replica, now| replica.call_roll(now)).unwrap();
+    cluster.run_for(replica::ROLL_CALL_PATIENCE);
+    assert!(chain(cluster, leader).last_seal_number() < number);
+    let is_confirmed = cluster.replica(leader).unwrap().confirmed() >= ticket;
+    assert!(!is_confirmed, "its roll call succeeds without a seal that it helped to make");
+}
+
+/// An operator who took it for ready would wipe the next device, and too few disks would be left.
+#[test]
+fn nor_is_it_ready_while_its_disk_counts_as_lost() {
+    let (trial, leader, _) = wiped_after_the_deadline_with_its_precommit_on_the_way();
+    assert!(!trial.cluster.is_ready(leader));
 }
 
 #[test]
