@@ -29,6 +29,7 @@
 
 Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
 that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.
+| e42aa271 | 3719 | All 31 of a whole run | 78,733 | 7, by the price of bug 38's fix, and 60 by that of bug 3's. Of the others 57 held, 3 held in part, and 49, 50, 52 and 53 were not exercised. |
 
 Seed 3712 was the first run to exercise promise 50, which needs a whole run with an even seed. With its record the judge caught all 27 faults of `plant.py`, and with that of seed 3713 all 33. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
 
@@ -36,6 +37,9 @@ Seed 3710 was played once, with the tighter check of promise 7 that is described
 `mass_amnesia`, `old_disks`, `basalt_down`, `hostile_minority`, `fee_spike`, `reclaim`, `refusing_signers`, `hashrate_quits` and the emergency without members. Nothing suggests that `power_cut` would no longer break promise 60.
 
 In that run the baton skipped one set, that of epoch 2, and the judge excused it. The set was in office for 19 s of `churn`, which reorganized Basalt five times meanwhile. Every Basalt block of that time came in the set's first 8 s or within 8 s of a reorg.
+
+Seed 3719 was played once, with a release build, and is the first whole run with the acts and checks that were added after seed 3712. It took 18 minutes. Promises 15, 16, 28 and 29, which earlier runs had broken, held. Promises 50 and 52 need an even seed.
+Promise 49 counts only above a quarter of the daily limit, and `fee_spike` reached 1.15 of 5 BTC. `plant.py` was not run on this record, and the run says nothing of later commits.
 
 ## What broke
 
@@ -62,6 +66,12 @@ mended, nodes halted with `conflicting_seals` and `baton_off_chain`, and stayed 
 
 **Promise 7, with seeds 3713 and 3715.** A valid election closed in `lagging_emergency`, and emergency payouts settled its block. Its winners never took office, and the next set did once the devices were back. No quorum could have signed a handover in that epoch, so
 nothing was late that could have been on time. The judge excused a missing set only after a void election. Someone else then found that [the judge was wrong](#an-election-that-no-quorum-could-seat).
+
+**Promise 7, with seed 3719.** The baton skipped the set of epoch 36, which was in office from 13 s to 38 s into `refusing_signers`. The next handover named it, and nothing was lost or stranded. The judge excuses the time until 32 s, while six devices refused or restarted.
+But two ordinary payouts were signed and mined after that, and neither was a handover. The cause is [bug 38's fix](bug-38-handover-restarts-timelock.md#cost), which keeps the baton where it is until every withdrawal from before the deadline is paid.
+A header states a Basalt height that has six confirmations, so withdrawals still count as from before the deadline for five blocks after it. The deadline was at height 1905, the backlog was paid at 1907, and the handover came at 1913.
+The nodes followed their signing policy, and raised `withdrawal_overdue` meanwhile. Those six blocks would be an hour at full length, and here they outlasted the set. The judge assumes that any payout could have been the handover, which is no longer so.
+But a quorum did sign while the vault did not move, and the frozen promise makes no exception for that. So the verdict stands, and the judge is unchanged.
 
 ## Changes to the judge
 
