@@ -2,6 +2,12 @@
 
 The README's [known issues](../README.md#known-issues) are the bugs that a test shows. This page lists what nobody has yet reproduced, attacked or run.
 
+## Fixes that are left to try
+
+- A roll call in an emergency could ask that the node has reached eight words, and not five ([an undone settlement](bug-settled-at-one-node-after-a-reorg.md#what-is-still-open)).
+- Devices could sign a digest of their payments, so that a node needs no honest peer to know that its list is whole ([bug 29](bug-29-wiped-node-denies-deposit.md)).
+- Nothing has been built for a deposit to a set that is passed over ([bug 46](bug-46-twin-seals.md#what-is-still-open)), for two designs of [bug 44](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open), or for the late handover of [bug 38](bug-38-handover-restarts-timelock.md#cost).
+
 ## Suspected from reading
 
 - A wiped device may forget its signature on an emergency payout whose other signers have yet to pledge ([bug 2](bug-02-empty-disks.md#after-a-deadline)).
@@ -13,6 +19,7 @@ Every first fix was checked independently, although for many that check was a re
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
+- Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Counting only the fee outputs that can sweep a top-up ([bug 43](bug-43-overtaken-top-up.md#the-repair-checked-independently)).
 
 ## Tests

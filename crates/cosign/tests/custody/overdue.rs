@@ -139,6 +139,23 @@ fn the_baton_stays_from_the_block_in_which_a_withdrawal_is_overdue() {
     assert_eq!(bench.witness().held_for_overdue(&bench.chain), Some(&bench.vault(0)));
 }
 
+/// A header names the Basalt height that is buried, so for five more blocks a new withdrawal seems to be from before the deadline.
+#[test]
+#[should_panic(expected = "a new withdrawal holds the baton")]
+fn a_withdrawal_that_is_recorded_just_after_the_deadline_holds_up_no_handover() {
+    let recorded_at = |height: u32| {
+        let mut bench = with_five_that_only_seal();
+        bench.down = devices(0..7).into_iter().chain(devices(8..15)).collect();
+        bench.mine(height - bench.ledger.height());
+        bench.elect();
+        bench.save(&[50_000]);
+        bench.run(Millis(600));
+        verdicts(&bench)
+    };
+    assert_eq!(recorded_at(LONG_DEADLINE + BURIED_DEPTH), HANDS_OVER);
+    assert_eq!(recorded_at(LONG_DEADLINE + 1), HANDS_OVER, "a new withdrawal holds the baton");
+}
+
 /// A new set has taken office, nobody has signed, and a withdrawal from before the first deadline is `depth` deep with no seal.
 fn with_an_unsealed_withdrawal(depth: u64) -> Bench {
     let mut bench = with_five_that_only_seal();
