@@ -35,3 +35,18 @@ Every promise held in all six runs.
 | CPU of the whole run, s | 1,432, 1,394, 1,363 | 1,600, 1,636, 1,585 |
 
 Withdrawals wait as long as before. The median run takes 15% more CPU, and 29% more at the devices, which now sign a word for each roll call. We did not measure how much of that the roll calls explain.
+
+We played the same again with e42aa271, which has the later fixes but for three small repairs. Every promise held in these six runs too.
+
+| | c5b4744 | e42aa271 |
+|---|---|---|
+| p99 wait, Basalt blocks | 2, 2, 1 | 1, 2, 2 |
+| Mean signing wait, ms | 42, 40, 40 | 45, 43, 42 |
+| p99 signing wait, ms | 173, 101, 68 | 119, 129, 111 |
+| Longest signing wait, ms | 208, 110, 434 | 149, 241, 555 |
+| Recycle, Basalt blocks | 5, 5, 4 | 5, 5, 4 |
+| vB for a swept UTXO | 245, 245, 245 | 248, 247, 243 |
+| The devices' CPU, s | 348, 362, 344 | 486, 483, 466 |
+| CPU of the whole run, s | 1,380, 1,445, 1,364 | 1,755, 1,748, 1,651 |
+
+The median run now takes **27% more CPU, and 39% more at the devices.** It also lasts 270 s instead of 253 s, which may explain some of that. We did not look into why.

@@ -16,6 +16,11 @@ At fe827a39, with those repairs complete, `transport`, `gossip` and `replica` ra
 
 On the earlier code, the simulation's 24 seeds 1,000,006, 1,000,016 and so on to 1,000,236 all passed. They are the first with members that refuse at random, and with several empty disks while a deadline is in reach. The next 41 such seeds passed shortly before fe827a39.
 
+## Nine fault scenarios at ee307282
+
+With `--seed 3301`, four at a time on twelve cores, these passed the lab and the checker, each in its only run: `old-disks`, `wipes`, `emergency-committee`, `emergency-devices`, `island`, `cut-off`, `silent-cuts`, `credit-recovered` and `device-replaced`.
+We then stopped the campaign, with four more under way, because the machine was needed.
+
 ## 700 new seeds at e42aa271
 
 We ran 700 of the seeds from 1,002,000 to 1,003,999 before the machine was needed. **Five failed,** with no wrong payment or answer, through [a wiped device that said `ready` too early](bug-wiped-device-ready-in-an-emergency.md). They pass with its fix.
