@@ -23,6 +23,8 @@ def judge(check, run):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dir", metavar="DIR", help="the output of `larkspur scenario`, or of probe.py --collect")
+    # It lets a run end with withdrawals unpaid; there is no gain to measure. It is off because a halt fails any other run.
+    # Turn it on for a scenario that must halt, such as credit-undone. No journal entry covers it.
     parser.add_argument("--halted", action="store_true", help="the run must have stopped with an alarm, wronging nobody")
     arguments = parser.parse_args()
     try:

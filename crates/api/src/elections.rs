@@ -83,6 +83,9 @@ pub struct CastVote {
     /// The oldest election to keep. The usual rate becomes the greatest from that one on.
     pub keep: Epoch,
     /// Whether to vote even if the node objects, as it does when its own blocks are missing from the chain.
+    // It overrules the node; there is no gain to measure. It is off because a node that objects may have been silenced, and its
+    // vote would then give the attacker weight. Set it only when you know why the node's blocks are missing. See
+    // journal/election.md.
     #[serde(default)]
     pub force: bool,
 }

@@ -10,6 +10,8 @@ use serde::Serialize;
 #[derive(Clone, Copy, clap::Args)]
 pub(crate) struct Output {
     /// Print JSON, for programs. An error is printed in the API's format.
+    // It gives a program a fixed format; there is no gain to measure. It is off because people read the output. Turn it on in
+    // scripts. No journal entry covers it.
     #[arg(long, global = true)]
     pub(crate) json: bool,
 }

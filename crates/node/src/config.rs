@@ -23,9 +23,14 @@ pub struct Config {
     /// Where the node keeps its store and its cookie. Never restore a device's from a backup: an empty one is safer.
     pub data_dir: PathBuf,
     /// Opens the fault controls to whoever has the node's cookie, and lifts the API's limits. `larkspurd` refuses it.
+    // It lets a test inject faults and ask at any rate; no gain in speed was measured. It is off because whoever has the cookie
+    // could then make the node sign anything. Turn it on only where no real money is held. See journal/daemon.md.
     #[serde(default)]
     pub testing: bool,
     /// The keys of devices whose proposals this node will not sign. The status names those that ask for costly payouts.
+    // Listing a device stops it from wasting the reserve with this node's signature; the saving was not measured. The list is
+    // empty because each entry leaves one coordinator fewer. Add a device that keeps overpaying, as docs/runbook.md says. See
+    // journal/operators.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub refuse_coordinators: Vec<Bech32Key>,
     /// What to call each device. A name goes with a key, so it never passes to the next holder of a seat.
@@ -51,6 +56,8 @@ pub struct Config {
     /// The node's own source of Basalt's blocks and mempool.
     pub basalt: Basalt,
     /// Faults that apply from startup. They need `testing`.
+    // Each of these harms the node on purpose, so all are off, and only a test should set one. They gain a test its fault, and no
+    // speed but for `share_derivations_in`, whose gain was not measured. See journal/daemon.md and journal/deriving-addresses.md.
     #[cfg(feature = "faults")]
     #[serde(default, skip_serializing_if = "Faults::is_none")]
     pub faults: Faults,
@@ -108,8 +115,14 @@ pub struct Api {
     /// What one client address may ask in a second. A node with `testing = true` has no such limit.
     pub calls_per_second: NonZeroU32,
     /// The origins whose web pages may call the API, such as `https://wallet.example`, or `*` for all.
+    // It lets a wallet in a browser call the node; there is no gain to measure. It is empty so that a page which the operator
+    // happens to visit cannot read the node. List the origin of a web wallet that you serve. No journal entry covers it; see
+    // docs/api.md.
     pub cors_origins: Vec<String>,
     /// Whether to keep the index for searches and accounts' histories. A signer does not need it.
+    // It adds searches and histories. Neither its speed nor its size on a long chain was measured. It is off because it takes
+    // disk and work on the node that signs. Turn it on, at any time, at a node that serves an exchange. See
+    // journal/search-index.md.
     pub index: bool,
 }
 
@@ -120,6 +133,9 @@ pub struct Operator {
     /// Where to serve it.
     pub listen: SocketAddr,
     /// The names by which it may be called, besides IP addresses and `localhost`.
+    // It lets monitoring call the port by name; there is no gain to measure. It is empty so that a web page cannot reach the port
+    // by rebinding a name of its own. List a name that your monitoring uses. See
+    // journal/bug-small-faults-of-the-api-and-the-wallet.md.
     pub hosts: Vec<String>,
 }
 
@@ -130,6 +146,9 @@ pub struct Basalt {
     /// The RPC URL, such as `http://127.0.0.1:8332`. It may include `user:password@`.
     pub url: String,
     /// The same server's port for peers. Blocks are fetched there without their witnesses, which is far quicker.
+    // With sites 80 ms apart, it cut a full block's fetch from 397-584 ms to 82-84 ms, and the p99 signing wait from 943-1,198 ms
+    // to 489-633 ms. The wait in blocks did not improve. It is off because it needs a second port, and has never met a real
+    // Bitcoin Core. Set it, as deploy/node.toml does, above all if the server is far away. See journal/three-sites.md.
     pub p2p: Option<SocketAddr>,
 }
 

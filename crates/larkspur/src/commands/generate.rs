@@ -55,6 +55,8 @@ pub(super) struct Size {
     #[arg(long, default_value_t = Scale::default().load, value_parser = load)]
     load: f64,
     /// Gives the 20 pools equal hashrates, in place of shares like those of Bitcoin's.
+    // It gives the harder case for the vault's keys: with equal weights and 3% of the seats down, an input took 88.6 vB against
+    // 75.5. It is off because real pools are unequal. Turn it on to test that case. See journal/aggregate-keys.md.
     #[arg(long)]
     flat: bool,
     /// Each node's fee estimates are off by a factor of its own, within 1 ± this.

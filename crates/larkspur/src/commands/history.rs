@@ -38,6 +38,8 @@ enum Command {
         #[arg(long, value_name = "N", default_value_t = 300)]
         blocks: u64,
         /// Leave out the empty node, which takes longest.
+        // It saves that node's 17 minutes on a year of history. It is off because the report then lacks the time to catch up.
+        // Turn it on when you need only the other figures. See journal/history.md.
         #[arg(long)]
         no_sync: bool,
     },

@@ -49,9 +49,14 @@ pub(super) struct Setup {
     #[arg(long, value_name = "FILE", conflicts_with = "node_binary")]
     larkspurd: Option<PathBuf>,
     /// Let one node of each machine derive each address for all, unless they are `larkspurd`. It saves CPU time, so figures no longer compare with other runs'.
+    // It saves each node a derivation of 0.59 to 0.97 s for each address; the gain over a whole run was not measured. It is off
+    // because real nodes each derive their own. Turn it on for hundreds of nodes on one machine. See
+    // journal/deriving-addresses.md and, for the times, journal/aggregate-keys.md.
     #[arg(long)]
     share_derivations: bool,
     /// Make each address but the first take this much longer to derive, in real time.
+    // It shows whether payouts go on while signers derive: with 60 s, all 10,033 withdrawals of a peak were paid in the first
+    // block. It is off because it only slows the nodes. Set it to test a change to seating. See journal/deriving-addresses.md.
     #[arg(long, value_name = "SECONDS", conflicts_with = "larkspurd")]
     derive_seconds: Option<u64>,
 }

@@ -16,6 +16,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "A..B", default_value = "0..100", value_parser = parse_seeds)]
     seeds: Range<u64>,
     /// Print a line for each seed that passes, too.
+    // It shows progress; there is no gain to measure. It is off so that failures stand out. Turn it on for a long run that you
+    // may have to stop. No journal entry covers it.
     #[arg(long)]
     each: bool,
     /// Show what happens: `info` for faults and Basalt, `debug` for blocks and seals. Best with one seed.

@@ -49,6 +49,8 @@ pub struct Config {
     /// The mean time between blocks. With none, blocks are mined only on request.
     pub block_interval_ms: Option<u64>,
     /// Whether automatic mining waits to be resumed. This applies at every start.
+    // It lets a test set the chain up before blocks come; there is no gain to measure. It is off because a paused Basalt pays
+    // nobody. Turn it on when the test itself resumes the miner. No journal entry covers it.
     pub start_paused: bool,
     /// Seeds the times between blocks, and the clients' views.
     pub seed: u64,

@@ -27,9 +27,13 @@ pub(super) struct Args {
     #[arg(long, value_name = "AMOUNT", conflicts_with = "memo")]
     max_fee: Option<Amount>,
     /// Then wait for a payment, and follow it until it is saved.
+    // The comment on `Command` in mod.rs says why every `--wait` is off.
     #[arg(long)]
     wait: bool,
     /// Pay the vault directly instead, from a wallet that can add an OP_RETURN. It needs the amount.
+    // It skips the forward and its share of the fee; that gain was not measured. It is off because a payment whose memo is
+    // missing or wrong is lost. Use it only with a wallet that keeps both the memo and the amount. See journal/memo.md and
+    // journal/forwards.md.
     #[arg(long, requires = "how_much")]
     memo: bool,
     /// On a test network: have Basalt's faucet pay this much, and follow the payment.
