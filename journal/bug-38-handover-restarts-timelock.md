@@ -21,10 +21,9 @@ deadline in any case, but a reduced quorum that came later than that paid one pa
 ## Cost
 
 A queue that has been stuck for a week, whoever is at fault, now also stops the recycle, and the members that hold the baton must stay online although they are out of office. If the withdrawal can never be paid, the vault spends one week in
-five at the reduced thresholds. After an emergency the handover comes up to six blocks later, since the queue goes first. The peer protocol has a new refusal, `Overdue`.
+five at the reduced thresholds. After a deadline the handover waits until the queue from before it is paid, so a set whose term ends first is skipped. The peer protocol has a new refusal, `Overdue`.
 
-Five of those blocks are needless. A header names the Basalt height that is buried, so withdrawals that are recorded just after the deadline seem to be from before it, and hold the baton too. In the short epochs of
-[the check with seed 3719](promise-check.md), that made the baton skip a set, which breaks promise 7. No cure has been tried yet. `a_withdrawal_that_is_recorded_just_after_the_deadline_holds_up_no_handover` shows it, and is expected to fail.
+At first, withdrawals from the five blocks after the deadline held the baton too. That was [a bug of its own](bug-new-withdrawals-hold-the-baton.md).
 
 ## Tests
 

@@ -6,7 +6,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 - A roll call in an emergency could ask that the node has reached eight words, and not five ([an undone settlement](bug-settled-at-one-node-after-a-reorg.md#what-is-still-open)).
 - Devices could sign a digest of their payments, so that a node needs no honest peer to know that its list is whole ([bug 29](bug-29-wiped-node-denies-deposit.md)).
-- Nothing has been built for a deposit to a set that is passed over ([bug 46](bug-46-twin-seals.md#what-is-still-open)), for two designs of [bug 44](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open), or for the late handover of [bug 38](bug-38-handover-restarts-timelock.md#cost).
+- Nothing has been built for a deposit to a set that is passed over ([bug 46](bug-46-twin-seals.md#what-is-still-open)), or for two designs of [bug 44](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open).
 
 ## Suspected from reading
 

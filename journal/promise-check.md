@@ -71,7 +71,7 @@ nothing was late that could have been on time. The judge excused a missing set o
 But two ordinary payouts were signed and mined after that, and neither was a handover. The cause is [bug 38's fix](bug-38-handover-restarts-timelock.md#cost), which keeps the baton where it is until every withdrawal from before the deadline is paid.
 A header states a Basalt height that has six confirmations, so withdrawals still count as from before the deadline for five blocks after it. The deadline was at height 1905, the backlog was paid at 1907, and the handover came at 1913.
 The nodes followed their signing policy, and raised `withdrawal_overdue` meanwhile. Those six blocks would be an hour at full length, and here they outlasted the set. The judge assumes that any payout could have been the handover, which is no longer so.
-But a quorum did sign while the vault did not move, and the frozen promise makes no exception for that. So the verdict stands, and the judge is unchanged.
+But a quorum did sign while the vault did not move, and the frozen promise makes no exception for that. So the verdict stands, and the judge is unchanged. The five blocks have since been [fixed](bug-new-withdrawals-hold-the-baton.md).
 
 ## Changes to the judge
 

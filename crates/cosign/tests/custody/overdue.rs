@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use chain::{BURIED_DEPTH, Params, SAVED_DEPTH};
+use chain::testing::device;
+use chain::{BURIED_DEPTH, Body, Header, Params, SAVED_DEPTH};
 use cosign::{PayoutTerms, Refusal, Terms};
-use primitives::{BasaltHeight, Epoch, Key, Millis, Seq, VBytes};
+use primitives::{BasaltHeight, Epoch, Key, Millis, Sats, Seq, VBytes};
 use vault::Tier;
 
 use crate::bench::{Bench, COIN, devices, members, open_script};
@@ -139,21 +140,51 @@ fn the_baton_stays_from_the_block_in_which_a_withdrawal_is_overdue() {
     assert_eq!(bench.witness().held_for_overdue(&bench.chain), Some(&bench.vault(0)));
 }
 
-/// A header names the Basalt height that is buried, so for five more blocks a new withdrawal seems to be from before the deadline.
+/// Nobody has signed, a new set has taken office, and Basalt is at `height`.
+fn with_an_empty_queue_at(height: u32) -> Bench {
+    let mut bench = with_five_that_only_seal();
+    bench.down = devices(0..7).into_iter().chain(devices(8..15)).collect();
+    bench.mine(height - bench.ledger.height());
+    bench.elect();
+    bench
+}
+
+/// The verdicts once the deadline has come, if the only withdrawal was recorded while Basalt was at `height`.
+fn verdicts_if_recorded_at(height: u32) -> [Result<(), Refusal>; 2] {
+    let mut bench = with_an_empty_queue_at(height);
+    bench.save(&[50_000]);
+    bench.mine(LONG_DEADLINE.saturating_sub(height));
+    bench.run(Millis(600));
+    verdicts(&bench)
+}
+
+/// A header names the Basalt height that is buried, which stays under the deadline for five more blocks.
 #[test]
-#[should_panic(expected = "a new withdrawal holds the baton")]
 fn a_withdrawal_that_is_recorded_just_after_the_deadline_holds_up_no_handover() {
-    let recorded_at = |height: u32| {
-        let mut bench = with_five_that_only_seal();
-        bench.down = devices(0..7).into_iter().chain(devices(8..15)).collect();
-        bench.mine(height - bench.ledger.height());
-        bench.elect();
-        bench.save(&[50_000]);
-        bench.run(Millis(600));
-        verdicts(&bench)
-    };
-    assert_eq!(recorded_at(LONG_DEADLINE + BURIED_DEPTH), HANDS_OVER);
-    assert_eq!(recorded_at(LONG_DEADLINE + 1), HANDS_OVER, "a new withdrawal holds the baton");
+    for height in [LONG_DEADLINE + BURIED_DEPTH, LONG_DEADLINE + 1, LONG_DEADLINE] {
+        assert_eq!(verdicts_if_recorded_at(height), HANDS_OVER, "one from height {height} holds the baton");
+    }
+}
+
+#[test]
+fn one_that_is_recorded_in_the_last_block_before_the_deadline_still_does() {
+    assert_eq!(verdicts_if_recorded_at(LONG_DEADLINE - 1), STAYS);
+}
+
+/// Its block would say that the deadline had come, so that five devices could have a new timelock without paying the withdrawal.
+#[test]
+fn a_miner_cannot_date_a_withdrawal_after_a_deadline_that_has_not_come() {
+    let mut bench = with_an_empty_queue_at(LONG_DEADLINE - 1);
+    let body = Body { requests: vec![bench.network.withdrawal(0, 0, Sats(50_000))], ..Body::default() };
+    let honest = bench.network.block(&bench.chain.tip_header(), 0, body);
+    let basalt_height = honest.header.basalt_height.plus(1);
+    let dated = bench.network.sign(Header { basalt_height, ..honest.header }, honest.body.clone());
+
+    for (block, recorded) in [(dated, 0), (honest, 1)] {
+        let (now, peg) = (bench.network.time_of(block.header.slot), bench.nodes[&device(7).key()].peg());
+        bench.chain.add_block(block, now, peg).unwrap();
+        assert_eq!(bench.chain.tip_header().withdrawals, Seq(recorded));
+    }
 }
 
 /// A new set has taken office, nobody has signed, and a withdrawal from before the first deadline is `depth` deep with no seal.
