@@ -12,7 +12,7 @@ A single lock can also spread, since every device that restarts takes it on.
 
 ## Fix
 
-Signers accept an emergency payout that pays nobody, if no withdrawal waits, its block is not final, and the last payout's block is. An honest coordinator proposes one only while it holds a lock that the payout would end.
+Signers accept an emergency payout that pays nobody, if no withdrawal waits, its block is not final, and the last payout's block is. An honest coordinator proposes one only while it holds a lock that the payout would end, or [a settlement that a reorg has undone](bug-settled-at-one-node-after-a-reorg.md#the-other-direction).
 
 ## Cost
 

@@ -4,13 +4,13 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Fixes that are left to try
 
-- A roll call in an emergency could ask that the node has reached eight words, and not five ([an undone settlement](bug-settled-at-one-node-after-a-reorg.md#what-is-still-open)).
 - Devices could sign a digest of their payments, so that a node needs no honest peer to know that its list is whole ([bug 29](bug-29-wiped-node-denies-deposit.md)).
 - Nothing has been built for a deposit to a set that is passed over ([bug 46](bug-46-twin-seals.md#what-is-still-open)), or for two designs of [bug 44](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open).
 
 ## Suspected from reading
 
 - A wiped device may forget its signature on an emergency payout whose other signers have yet to pledge ([bug 2](bug-02-empty-disks.md#after-a-deadline)).
+- A device that lies or loses its disk may take back an undone settlement that only seven others have ([the limit](bug-settled-at-one-node-after-a-reorg.md#the-other-direction)).
 - A recovery may count several top-ups at an address although the waiting fee output pays for moving only one ([bug 43](bug-43-overtaken-top-up.md#the-repair-checked-independently)).
 
 ## Repairs that have had no attack of their own
@@ -18,6 +18,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
+- Having a node reach [what is final at all eight devices](bug-settled-at-one-node-after-a-reorg.md#the-other-direction) of a roll call.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Counting only the fee outputs that can sweep a top-up ([bug 43](bug-43-overtaken-top-up.md#the-repair-checked-independently)).

@@ -184,8 +184,13 @@ impl Context {
 
     /// See [`Chain::settle`]. A block that is unknown gets downloaded, and one that conflicts raises custody's alarm.
     pub(crate) fn settle(&mut self, block: BlockId) {
+        let is_new = block.height > self.chain.sealed().height;
         if let Ok(update) = self.chain.settle(block) {
             self.report_update(update);
+            // A device gives its word on the settlement, and after a deep reorg it could not read it from Basalt again.
+            if is_new && self.keys.is_device() {
+                self.outbox.hold_for_sync();
+            }
         }
     }
 

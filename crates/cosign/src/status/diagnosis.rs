@@ -24,7 +24,7 @@ pub(crate) fn diagnose(view: &View, mempool: &MempoolView, relies_on: BlockId) -
     let plan = || match plan::best(
         view,
         mempool,
-        plan::Task { relies_on, refused: 0, ends_lock: false },
+        plan::Task { relies_on, refused: 0, ends_silence: false },
         SpendPath::KeyPath,
     ) {
         Ok(plan) => plan.delay.filter(|_| plan.paid <= mempool.newest_baton.paid),

@@ -65,7 +65,6 @@ fn a_node_does_not_report_a_settlement_that_a_reorg_has_kept_from_the_devices() 
 
 /// Eight devices settle a block, and a reorg undoes that. Five others then return, and reach only three of the eight.
 #[test]
-#[should_panic(expected = "a saved withdrawal is called unsaved")]
 fn nor_does_one_deny_an_undone_settlement_when_five_devices_return_without_it() {
     let mut trial = fifteen_devices();
     let cluster = &mut trial.cluster;
@@ -94,6 +93,28 @@ fn nor_does_one_deny_an_undone_settlement_when_five_devices_return_without_it() 
         let denies = answers(cluster, other) && chain(cluster, other).sealed().height < saved;
         assert!(!denies, "a saved withdrawal is called unsaved");
     }
+}
+
+/// Its word on the settlement may have left by then. If a reorg followed, nothing would bring the settlement back.
+#[test]
+fn a_device_that_crashes_just_after_a_settlement_still_has_it() {
+    let mut trial = fifteen_devices();
+    let (cluster, device) = (&mut trial.cluster, HostId(7));
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
+    while !trial.cluster.replica(device).unwrap().custody().baton().is_some_and(|it| it.by_emergency) {
+        assert!(trial.cluster.now() < seconds(600), "no emergency payout was mined");
+        trial.work_for(Millis(100)).unwrap();
+    }
+    let cluster = &mut trial.cluster;
+    while chain(cluster, device).settled_height().is_none() {
+        assert!(cluster.now() < seconds(600), "nothing was settled");
+        cluster.run_for(Millis(1));
+    }
+    let settled = chain(cluster, device).sealed();
+    cluster.crash(device);
+    cluster.start(device);
+    assert_eq!(chain(cluster, device).sealed(), settled);
 }
 
 /// The queue is empty, and seven devices die for good as the others precommit a seal. No node can answer until that block is final, and a
