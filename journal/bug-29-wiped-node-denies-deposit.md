@@ -44,7 +44,7 @@ No peer can add or alter a payment, but two cases still end in a false `not_foun
 Signers now store a few rows for each deposit too. Anyone can make every node fetch a block twice, by putting an input with that lock time in it. Each reclaim takes one more call, which Bitcoin Core answers from version 25 on.
 
 The peer protocol and the store are at version 3. Every payment crosses each connection once, and those that were never forwarded or reclaimed cross it again after each reconnection, at up to 512 a second. A node answers
-`not_ready` for unknown transactions and for lists until that is done, so 100,000 outputs of dust at deposit addresses delay those answers by over three minutes after a start. A peer that stops in the middle of its list can add 30 s, and [several can add more](#the-wait-checked-independently). [The threat model](../docs/security.md) bounds what lies cost.
+`not_ready` for unknown transactions and for lists until that is done, so 100,000 outputs of dust at deposit addresses delay those answers by over three minutes after a start. A peer that stops in the middle of its list can add 30 s, and the time that its false batches take to check. [The threat model](../docs/security.md) bounds what lies cost.
 
 ## Tests
 
@@ -79,7 +79,17 @@ No run had 1,000 nodes or more than 256 such payments.
 
 By reading, a liar cannot shorten the wait, since the clock runs no faster than real time and stands still while a batch is checked. An honest peer is also allowed more time for each payment than its batches take.
 
-**Several liars can prolong it without end, and that is open.** Each device or listed peer has its own pause of a second after a false batch. If a check takes 400 ms, four of them keep one running at all times, and the clock never moves.
-`so_do_four_listed_peers_that_take_turns_to_lie` still gets no answer after five minutes, and is marked as expected to fail. With quicker checks the wait ended. A node whose wait has already run out is not affected while it keeps its peers' word.
+**Several liars could prolong it without end.** Each device or listed peer had its own pause of a second after a false batch. If a check took 400 ms, four of them kept one running at all times, and the clock never moved.
+`so_do_four_listed_peers_that_take_turns_to_lie` got no answer in five minutes.
 
-We built no cure. Counting the time that liars' batches take would use up the wait while an honest list queues behind them, and so trade `not_ready` for a false `not_found`. One pause for all the peers whose last batch was false looks sound.
+## One pause for all
+
+After any false batch, a node now checks nothing for a second, except the batches of peers whose last one was true. So the clock gains a second for each lie, however many liars there are and however slow Basalt is.
+The pause also holds for a peer that has had no batch checked, since a liar would otherwise connect anew. A liar can skip it only by bringing a true payment that the node lacked.
+
+Devices and listed peers still go first, but not right after a false batch from one of them. The longest wait then decides, so an honest stranger gets its turn too.
+
+We did not count the time that false batches take. That would use up the wait while an honest list queues behind them, and so trade `not_ready` for a false `not_found`.
+
+The cost is that an honest peer's first batch waits a second for each liar ahead of it, and so does its next one after a batch that failed. Those seconds count towards the 30.
+The test above failed before the fix. So did `liars_that_reconnect_neither_prolong_the_wait_nor_use_it_up_before_an_honest_list_is_read`, in which a lookup takes longer than the pause.

@@ -43,7 +43,6 @@ pub(crate) struct PeerPayments {
     has_begun: bool,
     /// Whether the last batch that had to be checked was true.
     was_right: bool,
-    next_check_at: Millis,
 }
 
 #[derive(Debug)]
@@ -61,8 +60,13 @@ pub(crate) struct PaymentRelay {
     batches: u64,
     /// The peer and the batch that custody is checking.
     checking: Option<(PeerId, Batch)>,
-    /// Identities are free, so the pause after a stranger's false batch is for all strangers, except those that were right.
-    strangers_wait_until: Millis,
+    /// Whether this node knows that peer, which may be gone by the end of the check.
+    checks_known_peer: bool,
+    /// The pause after a false batch is for all peers but those that were right. Liars could otherwise take turns, or connect anew, and
+    /// keep a check running at all times.
+    paused_until: Millis,
+    /// Whether the last false batch came from a peer that this node knows.
+    known_peer_was_wrong: bool,
     /// How long this node has had [a word](word) that it has all payments. Time in which it was behind, or checking, does not count.
     waited: Millis,
     last_step: Millis,
@@ -172,7 +176,8 @@ impl PaymentRelay {
         }
     }
 
-    /// Peers that this node knows go first, and then whoever has waited longest.
+    /// Peers that this node knows go first, and then whoever has waited longest. After a false batch of theirs they queue like the rest, or
+    /// a stranger would never get a turn.
     fn check(&mut self, cx: &mut Context, now: Now) {
         if cx.custody.is_checking() {
             return;
@@ -180,22 +185,20 @@ impl PaymentRelay {
         // A batch that fails is sent again after its timeout. One of the two nodes may only have been a block behind.
         if let Some((id, batch)) = self.checking.take() {
             let was_right = acknowledge(cx, id, batch).is_ok();
-            let next_check_at = now.steady + if was_right { Millis::ZERO } else { FALSE_BATCH_PAUSE };
-            if let Some(peer) = cx.peers.get_mut(&id) {
-                (peer.payments.was_right, peer.payments.next_check_at) = (was_right, next_check_at);
-            }
-            if !was_right && !cx.peers.get(&id).is_some_and(Peer::is_known) {
-                self.strangers_wait_until = next_check_at;
+            cx.peers.entry(id).and_modify(|peer| peer.payments.was_right = was_right);
+            if !was_right {
+                self.paused_until = now.steady + FALSE_BATCH_PAUSE;
+                self.known_peer_was_wrong = self.checks_known_peer;
             }
         }
         let waiting = cx.peers.iter_mut().filter(|(_, peer)| {
-            peer.payments.unchecked.is_some() && now.steady >= peer.payments.next_check_at
+            peer.payments.unchecked.is_some() && (peer.payments.was_right || now.steady >= self.paused_until)
         });
-        let next = waiting
-            .filter(|(_, peer)| {
-                peer.is_known() || peer.payments.was_right || now.steady >= self.strangers_wait_until
-            })
-            .min_by_key(|(_, peer)| (!peer.is_known(), peer.payments.unchecked.as_ref().map(|it| it.since)));
+        let next = waiting.min_by_key(|(_, peer)| {
+            let goes_first = peer.is_known() && (peer.payments.was_right || !self.known_peer_was_wrong);
+            (!goes_first, peer.payments.unchecked.as_ref().map(|it| it.since))
+        });
+        self.checks_known_peer = next.as_ref().is_some_and(|(_, peer)| peer.is_known());
         self.checking = next.and_then(|(&id, peer)| Some((id, peer.payments.unchecked.take()?)));
         if let Some((_, batch)) = &self.checking {
             cx.custody.check(&cx.chain, &batch.sightings);

@@ -185,7 +185,6 @@ fn a_stranger_that_never_ends_its_list_keeps_a_node_waiting_only_for_a_while() {
 
 /// Basalt takes 400 ms for a lookup, so the first liar's pause is over before the fourth has been found out.
 #[test]
-#[should_panic(expected = "it is still waiting")]
 fn so_do_four_listed_peers_that_take_turns_to_lie() {
     let mut node = Wiped::new();
     node.harness.replica.handle(Event::Listed(PEER), node.harness.now);
@@ -206,6 +205,45 @@ fn so_do_four_listed_peers_that_take_turns_to_lie() {
     }
     assert!(node.harness.replica.custody().follows_basalt(node.harness.now));
     assert!(node.would_deny(), "it is still waiting after five minutes");
+}
+
+/// For two minutes, four listed peers and a stranger lie on ever new connections, and a lookup takes 1.2 s. `PEER` sends its list meanwhile.
+fn is_heard_among_liars(is_listed: bool) {
+    let mut node = Wiped::new();
+    if is_listed {
+        node.harness.replica.handle(Event::Listed(PEER), node.harness.now);
+    }
+    node.harness.replica.handle(Event::Listed(OTHER_PEER), node.harness.now);
+    node.tell(OTHER_PEER, vec![], Progress::All);
+    let mut batches = vec![(node.batch(1), Progress::All), (node.batch(0), Progress::Some)];
+    let end = node.harness.now.steady + Millis(120_000);
+    while node.harness.now.steady < end {
+        for name in 10..15 {
+            let liar = PeerId([name; 32]);
+            node.harness.replica.handle(Event::Connected(liar), node.harness.now);
+            if name > 10 {
+                node.harness.replica.handle(Event::Listed(liar), node.harness.now);
+            }
+            node.lie(liar);
+        }
+        batches.pop_if(|(batch, _)| node.harness.replica.custody().has_seen(&batch[0]));
+        if let Some((batch, progress)) = batches.last().cloned() {
+            node.tell(PEER, batch, progress);
+        }
+        node.tick();
+        let lookups = Vec::from_iter(node.polls.extract_if(.., |it| matches!(it, Request::Unspent(_))));
+        if !lookups.is_empty() {
+            node.run(Millis(1_100));
+        }
+        node.polls.extend(lookups);
+        assert!(node.has_all() || !node.would_deny(), "it would deny payments");
+    }
+    assert!(node.would_deny(), "it is still waiting");
+}
+
+#[test]
+fn liars_that_reconnect_neither_prolong_the_wait_nor_use_it_up_before_an_honest_list_is_read() {
+    [true, false].into_iter().for_each(is_heard_among_liars);
 }
 
 #[test]
