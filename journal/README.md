@@ -138,6 +138,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [Bug 60](bug-60-dust-rides-on-late-deposits.md): late deposits made the reserve pay for dust beyond the dust budget.
 - [address-good-for-six-days](bug-address-good-for-six-days.md): an address was said to be good for six days, however fast blocks came.
 - [checker-early-after-deep-reorg](bug-checker-early-after-deep-reorg.md): the checker called payouts early after a deep reorg of Basalt.
+- [dust-silences-a-stream](bug-dust-silences-a-stream.md): two transactions of dust silenced every event stream of an account.
 - [final-at-one-node-only](bug-final-at-one-node-only.md): what was final at one node was not yet final at the next.
 - [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.
 - [locked-survivors-silence-the-emergency](bug-locked-survivors-silence-the-emergency.md): locked survivors kept every wallet from the emergency path.

@@ -198,7 +198,8 @@ impl Reader<'_> {
 
     /// The deposits of `rows`. One has a row at each height that changed it, and `counts` says at which it is listed.
     ///
-    /// A page ends only between two positions, so that the next one misses and repeats nothing.
+    /// A page ends only between two positions, so that the next one misses and repeats nothing. It is over `limit` only if one
+    /// position alone is.
     pub(crate) fn page(
         &self,
         account: Key,
@@ -206,13 +207,19 @@ impl Reader<'_> {
         limit: usize,
         counts: impl Fn(&DepositStatus, BasaltHeight) -> bool,
     ) -> DepositPage {
-        let (mut page, mut last) = (Vec::new(), None);
+        let (mut page, mut last, mut earlier) = (Vec::new(), None, 0);
         for (read, row) in rows.enumerate() {
-            let is_full = page.len() >= limit || read >= MOST_ROWS_FOR_A_PAGE;
-            if last.replace(row.position) != Some(row.position) && is_full {
-                return (page, Some(row.position));
+            if last.replace(row.position) != Some(row.position) {
+                if page.len() >= limit || read >= MOST_ROWS_FOR_A_PAGE {
+                    return (page, Some(row.position));
+                }
+                earlier = page.len();
             }
             page.extend(self.of_output(row.outpoint, account).filter(|it| counts(it, row.height())));
+            if page.len() > limit && earlier > 0 {
+                page.truncate(earlier);
+                return (page, Some(row.position));
+            }
         }
         (page, None)
     }

@@ -1,10 +1,15 @@
 //! What a node has said of a deposit stays so: after a wipe, a recovery, or any number of later payments.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use api::{Awaits, Client, Deposit, DepositState, Event, EventStream, MAX_PAGE, PageQuery, Recovery};
+use bitcoin::absolute::LockTime;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
-use bitcoin::{OutPoint, TxOut, Txid};
+use bitcoin::hashes::Hash;
+use bitcoin::script::Builder;
+use bitcoin::transaction::Version;
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness};
 use primitives::{Epoch, Sats, SecretKey};
 use serde_json::{Value, from_value, json};
 use vault::Tier;
@@ -295,6 +300,59 @@ async fn a_list_and_a_new_stream_reach_a_deposit_that_a_thousand_payments_came_a
     assert_eq!(listed, Vec::from_iter((0..=MAX_PAGE as u32).map(|vout| (dust, vout))));
     let mut stream = answer(async || node.events_with_deposits(None, account).await).await.unwrap();
     assert!(reports(&mut stream, oldest, DepositState::Received).await);
+}
+
+/// Sends 600 outputs of dust to `to` twice. The txids are ground so that the 1,000th and 1,001st share a position in the account's list.
+async fn send_overlapping_dust(network: &Network, to: &ScriptBuf) {
+    let open = Builder::new().push_int(1).into_script();
+    let mut spends = Vec::new();
+    for _ in 0..2 {
+        let previous_output = OutPoint::new(pay(network, &[(&open.to_p2wsh(), Sats(500_000))]).await, 0);
+        let input = vec![TxIn { previous_output, witness: Witness::from_slice(&[&open]), ..TxIn::default() }];
+        let output = vec![TxOut { value: Sats(330).into(), script_pubkey: to.clone() }; 600];
+        spends.push(Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output });
+    }
+    network.basalt().mine(1).await.unwrap();
+    let grind = |tx: &mut Transaction, nonce| {
+        tx.lock_time = LockTime::from_consensus(nonce);
+        let [a, b, c, d, ..] = tx.compute_txid().to_byte_array();
+        u32::from_le_bytes([a, b, c, d]) % (1 << 28)
+    };
+    let firsts = BTreeMap::from_iter((0..4_000).map(|nonce| (grind(&mut spends[0], nonce), nonce)));
+    let fits = (0..).find_map(|nonce| {
+        let second = grind(&mut spends[1], nonce);
+        (1..150).step_by(2).find_map(|gap| firsts.get(&(second + gap)))
+    });
+    grind(&mut spends[0], *fits.unwrap());
+    for tx in spends {
+        network.basalt().rpc::<Value>("sendrawtransaction", json!([serialize_hex(&tx), 0])).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn dust_whose_outputs_share_positions_overfills_no_page_and_silences_no_stream() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let to = address(&node, account, Some(Sats(256))).await;
+    let oldest = pay(&network, &[(&to.script, COIN)]).await;
+    send_overlapping_dust(&network, &to.script).await;
+    basalt.mine(1).await.unwrap();
+
+    let page = async |from| {
+        let asked = PageQuery { from, limit: Some(MAX_PAGE) };
+        answer(async || node.deposits_page(account, asked).await).await.unwrap()
+    };
+    let pages = until("it lists every payment", async || {
+        let first = page(None).await;
+        let second = page(Some(first.next?)).await;
+        Some([first.items, second.items]).filter(|[first, second]| first.len() + second.len() >= 1_201)
+    })
+    .await;
+
+    let mut stream = answer(async || node.events_with_deposits(None, account).await).await.unwrap();
+    assert!(reports(&mut stream, oldest, DepositState::Received).await, "the stream is silent");
+    assert_eq!(pages.each_ref().map(Vec::len), [999, 202]);
+    assert_eq!(BTreeSet::from_iter(pages.iter().flatten().map(|it| (it.txid, it.vout))).len(), 1_201);
 }
 
 #[tokio::test]

@@ -95,6 +95,15 @@ impl ClientQuota {
         self.spend((items / ITEMS_PER_CALL) as u32)
     }
 
+    /// Waits until the client can afford this many items of a stream. It pays a page at a time, since it could never afford more.
+    pub(super) async fn pay_for(&self, items: usize) {
+        for paid in (0..items).step_by(MAX_PAGE) {
+            while self.spend_on((items - paid).min(MAX_PAGE)).is_err() {
+                tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
+            }
+        }
+    }
+
     fn spend(&self, calls: u32) -> Result<()> {
         if self.rates.try_charge(self.client, calls, self.rates.started.elapsed()) {
             return Ok(());
@@ -137,5 +146,15 @@ mod tests {
         assert!(charge(1, 1_000, 0) && !charge(1, 1, 0));
         assert!(charge(2, 1, 0));
         assert!(!charge(1, 6, 5) && charge(1, 5, 5));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_can_pay_for_more_than_a_page() {
+        let rates = Arc::new(ClientRateLimits::new(NonZeroU32::new(100)));
+        let quota = ClientQuota { rates, client: [10, 0, 0, 1].into() };
+
+        let paid = tokio::time::timeout(Duration::from_secs(60), quota.pay_for(MAX_PAGE + 1)).await;
+
+        assert!(paid.is_ok());
     }
 }
