@@ -1,6 +1,6 @@
 //! Whether a network's settings leave room for its transactions. They cannot be changed once it has started.
 
-use chain::{BURIED_DEPTH, Genesis};
+use chain::{BURIED_DEPTH, Genesis, Params};
 use primitives::{FeeRate, VBytes};
 
 use super::fee_outputs::largest_input;
@@ -10,15 +10,35 @@ const SMALL_PAYOUT_OUTPUTS: VBytes = VBytes(500);
 
 /// A setting under which the vault's funds would freeze, or would not have the full thresholds' protection.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{name}` must be at least {least}, or {otherwise}")]
-pub struct SettingTooLow {
+#[error("`{name}` must be {side} {bound}, or {otherwise}")]
+pub struct UnsoundSetting {
     name: &'static str,
-    least: u64,
+    side: &'static str,
+    bound: u64,
     otherwise: &'static str,
 }
 
+/// Checks the settings that describe Basalt against its rules, which are Bitcoin's and the defaults. Only tests have another Basalt.
+pub fn check_relay_limits(params: &Params) -> Result<(), UnsoundSetting> {
+    let basalt = Params::default();
+    let unsound = |name, side, bound, otherwise| Err(UnsoundSetting { name, side, bound, otherwise });
+    if params.max_tx_size > basalt.max_tx_size {
+        let otherwise = "Basalt would refuse a full payout; it is in vB";
+        return unsound("max_tx_size", "at most", basalt.max_tx_size.0, otherwise);
+    }
+    if params.max_cluster_size < basalt.max_cluster_size {
+        let otherwise = "signers would not pay for evicting the largest pin";
+        return unsound("max_cluster_size", "at least", basalt.max_cluster_size.0, otherwise);
+    }
+    if params.replacement_rate < basalt.replacement_rate {
+        let otherwise = "Basalt would refuse replacements; it is in satoshis per 1,000 vB";
+        return unsound("replacement_rate", "at least", basalt.replacement_rate.sat_per_kvb(), otherwise);
+    }
+    Ok(())
+}
+
 /// Checks the settings of a network that is to hold money. Tests reach rare states quickly by going below these bounds.
-pub fn check_settings(genesis: &Genesis) -> Result<(), SettingTooLow> {
+pub fn check_settings(genesis: &Genesis) -> Result<(), UnsoundSetting> {
     let params = &genesis.params;
     // A large withdrawal needs the baton to take in other UTXOs, and the signers may have only the script left.
     let small_payout = VBytes(2 * largest_input(genesis).0) + SMALL_PAYOUT_OUTPUTS;
@@ -54,5 +74,7 @@ pub fn check_settings(genesis: &Genesis) -> Result<(), SettingTooLow> {
         ),
     ];
     let too_low = bounds.into_iter().find(|(_, value, least, _)| value < least);
-    too_low.map_or(Ok(()), |(name, _, least, otherwise)| Err(SettingTooLow { name, least, otherwise }))
+    too_low.map_or(Ok(()), |(name, _, bound, otherwise)| {
+        Err(UnsoundSetting { name, side: "at least", bound, otherwise })
+    })
 }

@@ -78,6 +78,10 @@ pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
 impl Setup {
     /// Refuses a scenario that these nodes cannot play.
     pub(super) fn can_play(&self, scenario: &Scenario) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.larkspurd.is_none() || scenario.basalt_limits == 1,
+            "basalt_limits: larkspurd accepts only Bitcoin's limits"
+        );
         match scenario.events.iter().position(|event| event.action.needs_fault_controls()) {
             Some(index) if self.larkspurd.is_some() => {
                 anyhow::bail!("events[{index}]: it needs fault controls, and larkspurd has none")

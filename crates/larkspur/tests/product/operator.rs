@@ -73,6 +73,10 @@ async fn founders_and_nodes_refuse_a_network_that_could_fork_or_freeze() {
         ("params", "fee_cap", 1_000),
         ("params", "max_tx_size", 300),
         ("params", "max_cluster_size", 300),
+        // These describe Basalt, and are not the founders' to choose.
+        ("params", "max_tx_size", 101_000),
+        ("params", "max_cluster_size", 100_000),
+        ("params", "replacement_rate", 1),
     ] {
         let mut plan = shipped.clone();
         plan[table].as_table_mut().unwrap().insert(setting.into(), value.into());
