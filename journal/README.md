@@ -140,11 +140,13 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [checker-early-after-deep-reorg](bug-checker-early-after-deep-reorg.md): the checker called payouts early after a deep reorg of Basalt.
 - [dust-silences-a-stream](bug-dust-silences-a-stream.md): two transactions of dust silenced every event stream of an account.
 - [final-at-one-node-only](bug-final-at-one-node-only.md): what was final at one node was not yet final at the next.
+- [genesis-outgrows-basalt](bug-genesis-outgrows-basalt.md): genesis accepted payouts that Basalt does not relay.
 - [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.
 - [locked-survivors-silence-the-emergency](bug-locked-survivors-silence-the-emergency.md): locked survivors kept every wallet from the emergency path.
 - [long-queue-brings-deadline](bug-long-queue-brings-deadline.md): anyone could bring on the deadline by paying for a long queue.
 - [new-withdrawals-hold-the-baton](bug-new-withdrawals-hold-the-baton.md): after a deadline, new withdrawals held up the handover.
 - [payments-read-their-whole-block](bug-payments-read-their-whole-block.md): passing on a payment read the list of all payments in its block.
+- [reclaim-called-unsent](bug-reclaim-called-unsent.md): the wallet said that nothing was sent, although Basalt had taken the reclaim.
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.
 - [small-faults-of-the-api-and-the-wallet](bug-small-faults-of-the-api-and-the-wallet.md): six small faults of the API and the wallet.
 - [test-raced-basalts-start](bug-test-raced-basalts-start.md): a test of the wallet raced the start of Basalt.

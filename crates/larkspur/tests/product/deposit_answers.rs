@@ -12,6 +12,8 @@ use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness};
 use primitives::{Epoch, Sats, SecretKey};
 use serde_json::{Value, from_value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use vault::Tier;
 use vault::testing::{Keyring, spend};
 
@@ -374,6 +376,50 @@ async fn a_reclaim_that_leaves_a_payment_behind_says_so_and_fails() {
     assert!(error.what_to_do.contains("left behind"), "{error:?}");
     basalt.mine(1).await.unwrap();
     assert_eq!(reaches(&node, ripe, DepositState::Reclaimed).await.problem, None);
+}
+
+/// Passes calls on to Basalt, but hangs up in place of the answer to a broadcast.
+async fn lose_answers_to_broadcasts(listener: TcpListener, basalt_port: u16) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        let mut server = TcpStream::connect(("127.0.0.1", basalt_port)).await.unwrap();
+        tokio::spawn(async move {
+            let (mut asked, mut answered) = (Vec::new(), Vec::new());
+            loop {
+                let known = asked.len();
+                tokio::select! {
+                    Ok(1..) = client.read_buf(&mut asked) => server.write_all(&asked[known..]).await.unwrap(),
+                    Ok(1..) = server.read_buf(&mut answered) => {
+                        if String::from_utf8_lossy(&asked).contains("sendrawtransaction") {
+                            return;
+                        }
+                        client.write_all(&std::mem::take(&mut answered)).await.unwrap();
+                    }
+                    else => return,
+                }
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_reclaim_whose_answer_is_lost_is_not_called_unsent() {
+    let network = with_basalt_paused().await;
+    let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
+    let to = address(&node, account, Some(Sats(256))).await;
+    let ripe = pay(&network, &[(&to.script, COIN)]).await;
+    basalt.mine(1_008).await.unwrap();
+    let is_ripe = |all: &Vec<Deposit>| all[0].confirmations >= 1_008;
+    until("the node knows that it is ripe", async || node.deposits(ripe).await.ok().filter(is_ripe)).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = listener.local_addr().unwrap().to_string();
+    tokio::spawn(lose_answers_to_broadcasts(listener, network.basalt_port));
+
+    let error = network.run(&["wallet", "reclaim", RECIPIENT, "--basalt", &proxy]).await.unwrap_err();
+
+    assert!(!error.what_to_do.contains("Nothing was sent"), "{error:?}");
+    basalt.mine(1).await.unwrap();
+    let reclaim = reaches(&node, ripe, DepositState::Reclaimed).await.spent_by.unwrap();
+    assert!(error.message.contains(&format!("may have been sent back by {reclaim}")), "{error:?}");
 }
 
 #[tokio::test]

@@ -64,7 +64,7 @@ impl Drop for Process {
 pub(crate) struct Network {
     processes: BTreeMap<&'static str, Process>,
     pub(crate) directory: TempDir,
-    basalt_port: u16,
+    pub(crate) basalt_port: u16,
     basalt_p2p: std::net::SocketAddr,
     api_ports: BTreeMap<&'static str, u16>,
     operator_ports: BTreeMap<&'static str, u16>,

@@ -1,0 +1,22 @@
+# The wallet said that nothing was sent, although Basalt had taken the reclaim
+
+## How it showed
+
+An independent tester found it on real processes. A proxy passed the wallet's reclaim on to Basalt and dropped the answer. `wallet reclaim` failed with "Nothing was sent", while the reclaim lay in Basalt's mempool.
+A user who believed that, and ran the command again with another address, had already paid the first.
+
+## Cause
+
+The wallet took every error of a broadcast for a refusal.
+
+## Fix
+
+Only Basalt's own refusal counts as one. After any other error the wallet fails, names the transaction that may have been sent, and tells the user to run the same command again.
+
+## Cost
+
+None.
+
+## Tests
+
+`a_reclaim_whose_answer_is_lost_is_not_called_unsent`, in `crates/larkspur/tests/product/deposit_answers.rs`, failed before the fix.
