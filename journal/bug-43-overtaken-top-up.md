@@ -1,7 +1,5 @@
 # Bug 43: a top-up that a handover overtook did not count
 
-This is fixed but for [one case](#the-limit-checked-independently), which the README lists.
-
 ## How it showed
 
 `scripts/faults --seed 2901 credit-recovered` never resumed. Its operators paid the address that the halted nodes showed, and Basalt mined their payment together with a handover that the reorg had undone.
@@ -71,10 +69,10 @@ them again just as the operators pay, the address's four are gone before the fir
 
 - **Fixed if a fee output is left,** as when the sweep fell with the double-spent deposit. The sweep then needs no payout, so a recovery counts the top-up. Nothing more is spent against it, and withdrawals still wait until it has arrived.
   The test is `a_top_up_is_enough_although_a_recycles_fee_outputs_overtake_it`, which failed before.
-- **Open if the sweeps are mined again too.** That breaks the runbook's promise that one payment is enough. `a_top_up_is_enough_although_a_whole_recycle_overtakes_it` shows it, and is marked as expected to fail. No user loses anything.
+- **It stayed open if the sweeps were mined again too,** which broke the runbook's promise that one payment is enough. No user lost anything. That was [fixed later](#only-fetches-count).
 
-We did not build these cures for the open case. Counting only the payouts that are mined while a top-up lies there fails, because thieves can take it back just ahead of each. Counting only while the books alone are short fails,
-because the books do not know of a loss, so the drain would return after any deep reorg. Giving each recovery four new payouts looks sound. It needs the height of the last sealed rewind in the chain's state, and each payout's block in the books, which changes the store.
+We did not build these cures for that case. Counting only the payouts that are mined while a top-up lies there fails, because thieves can take it back just ahead of each. Counting only while the books alone are short fails,
+because the books do not know of a loss, so the drain would return after any deep reorg. Giving each recovery four new payouts looks sound, but would raise the bound on what stolen keys can burn, and change the store.
 
 **The four fees that can be lost break no promise.** The vault's addresses together hold what is owed until the top-up is stolen, and both layers of an address that is not safe to forget are assumed not to steal. If its signers are only gone, the top-up is still there,
 frozen like any UTXO at that address.
@@ -82,7 +80,30 @@ frozen like any UTXO at that address.
 ## The repair, checked independently
 
 **It counted a fee output that could not sweep the top-up.** Only an address's newest fee outputs move UTXOs, and only if they were made for the baton's address. When a second handover was mined again too, the recovery asked for no more money
-and was ready for its operator, although the top-up was out of reach. The withdrawal that followed was not paid. The recovery now applies the sweeps' own rule, and asks for the deficit, so this belongs to the open case above.
+and was ready for its operator, although the top-up was out of reach. The withdrawal that followed was not paid. The recovery now applies the sweeps' own rule, and asks for the deficit.
 `a_recovery_does_not_count_a_top_up_that_the_waiting_fee_outputs_cannot_sweep` shows it, and its scenario failed before. By reading, no money was at risk, because no payout's budget reads this count.
 
 By reading, one such fee output still counts for all the top-ups at its address, although it may pay for moving only the largest.
+
+## Only fetches count
+
+This closes the case of the whole recycle, which [an independent check](#the-limit-checked-independently) had found.
+
+**Cause.** The limit is meant for *fetches*, the payouts that a short vault signs. The books cannot see that a vault was short, so they counted every payout that paid nobody.
+
+**Fix.** Signers say so in the payout itself. The amount of a fetch's fee output ends in 001, and that of no other fee output does. The books count only those (`crates/cosign/src/books/fetches.rs`).
+No coordinator chooses the mark, and it is signed, so it holds whenever and on whichever branch the payout is mined. A short vault still signs at most four payouts for each address. The daily limit, sweeps and "safe to forget" are as they were,
+so no check of the oracle or the checker changed.
+
+**Cost.** A fetch's fee output is up to 999 sat larger, and the smallest top-up is twenty times that larger. About one other fee output in a thousand changes by one satoshi. A handover that paid nobody used to take one of the four, so stolen keys
+can now burn four fetches where they often got three. No format changed. Operators must still pay again if four real fetches have gone by without their top-up being swept.
+
+**Tests.** These fail without the fix.
+
+- `a_top_up_is_enough_although_a_whole_recycle_overtakes_it` is the case that showed it.
+- `a_top_up_is_enough_although_two_handovers_overtake_it` is the scenario of [the last repair](#the-repair-checked-independently), in which operators had to pay again.
+- `a_stranger_cannot_use_up_the_fetches_with_small_gifts` chooses gifts whose fee outputs would have the mark.
+- `a_fee_output_whose_cost_would_look_like_a_fetch_gets_one_satoshi_more` chooses such a price.
+
+`a_recovery_does_not_count_a_top_up_that_the_waiting_fee_outputs_cannot_sweep` had used a recycle to use up the four. It now has old keys burn real fetches, and asserts what it did.
+`a_recovery_counts_a_top_up_whose_last_fetch_is_waiting` does the same for a fee output that can sweep the top-up.

@@ -7,6 +7,7 @@ pub(crate) mod burials;
 pub(crate) mod coins;
 pub(crate) mod commitment;
 mod dust;
+pub(crate) mod fetches;
 mod filters;
 pub(crate) mod flow;
 pub(crate) mod follower;

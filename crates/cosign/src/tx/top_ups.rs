@@ -13,6 +13,7 @@ use primitives::Sats;
 use super::budget::{FeeBudget, half};
 use super::fee_outputs::{Planned, Planner, unfunded};
 use crate::books::coins::Address;
+use crate::books::fetches::marked;
 use crate::books::ledger::Books;
 use crate::view::chains::View;
 
@@ -21,7 +22,8 @@ const COST_DIVISOR: u64 = 20;
 
 /// The top-ups at `address`, largest first, each with what it will add to the reserve.
 pub(crate) fn at(genesis: &Genesis, books: &Books, address: Address) -> Vec<(OutPoint, Sats)> {
-    books.buried_gifts(address, Planner::as_posted(genesis, books).by_script(1).saturating_mul(COST_DIVISOR))
+    let fee_output = marked(Planner::as_posted(genesis, books).by_script(1));
+    books.buried_gifts(address, fee_output.saturating_mul(COST_DIVISOR))
 }
 
 /// What those that a short vault can still get will add to the reserve. It may fund their sweep, or that is funded already.
@@ -70,7 +72,9 @@ pub(crate) fn plan(planner: &Planner, mut budget: Sats, is_short: bool) -> Vec<P
     let mut planned = Vec::new();
     for (address, holding) in unfunded(planner.books, planner.to) {
         let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
-        let amount = planner.by_script(1).max(held.saturating_mul(2));
+        let least = planner.by_script(1).max(held.saturating_mul(2));
+        // Users' money is lost if a fetch lacks its mark, since the books would not count it.
+        let amount = if is_short { marked(least) } else { least };
         if held < planner.by_script(1)
             && amount <= budget
             && (!is_short || planner.books.may_fetch_from(address))
