@@ -148,6 +148,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [payments-read-their-whole-block](bug-payments-read-their-whole-block.md): passing on a payment read the list of all payments in its block.
 - [reclaim-called-unsent](bug-reclaim-called-unsent.md): the wallet said that nothing was sent, although Basalt had taken the reclaim.
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.
+- [several-top-ups](bug-several-top-ups.md): a recovery counted top-ups that no fee output would move.
 - [small-faults-of-the-api-and-the-wallet](bug-small-faults-of-the-api-and-the-wallet.md): six small faults of the API and the wallet.
 - [test-raced-basalts-start](bug-test-raced-basalts-start.md): a test of the wallet raced the start of Basalt.
 - [wiped-device-ready-in-an-emergency](bug-wiped-device-ready-in-an-emergency.md): in an emergency, a wiped device was ready while its disk still counted as lost.

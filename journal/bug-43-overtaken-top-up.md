@@ -83,7 +83,7 @@ frozen like any UTXO at that address.
 and was ready for its operator, although the top-up was out of reach. The withdrawal that followed was not paid. The recovery now applies the sweeps' own rule, and asks for the deficit.
 `a_recovery_does_not_count_a_top_up_that_the_waiting_fee_outputs_cannot_sweep` shows it, and its scenario failed before. By reading, no money was at risk, because no payout's budget reads this count.
 
-By reading, one such fee output still counts for all the top-ups at its address, although it may pay for moving only the largest.
+By reading, one such fee output still counted for all the top-ups at its address. That was [a bug too](bug-several-top-ups.md).
 
 ## Only fetches count
 

@@ -11,7 +11,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 - A wiped device may forget its signature on an emergency payout whose other signers have yet to pledge ([bug 2](bug-02-empty-disks.md#after-a-deadline)).
 - A device that lies or loses its disk may take back an undone settlement that only seven others have ([the limit](bug-settled-at-one-node-after-a-reorg.md#the-other-direction)).
-- A recovery may count several top-ups at an address although the waiting fee output pays for moving only one ([bug 43](bug-43-overtaken-top-up.md#the-repair-checked-independently)).
 
 ## Repairs that have had no attack of their own
 
@@ -23,6 +22,8 @@ Every first fix was checked independently, although for many that check was a re
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Counting only the fee outputs that can sweep a top-up ([bug 43](bug-43-overtaken-top-up.md#the-repair-checked-independently)).
+- Counting [only fetches](bug-43-overtaken-top-up.md#only-fetches-count) against a short vault's four, and funding [several top-ups](bug-several-top-ups.md) at once.
+- Letting [no withdrawal from after a deadline](bug-new-withdrawals-hold-the-baton.md) hold the baton.
 
 ## Tests
 

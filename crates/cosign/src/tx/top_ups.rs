@@ -11,8 +11,8 @@ use chain::Genesis;
 use primitives::Sats;
 
 use super::budget::{FeeBudget, half};
-use super::fee_outputs::{Planned, Planner, unfunded};
-use crate::books::coins::Address;
+use super::fee_outputs::{Planned, Planner, batch_len, unfunded};
+use crate::books::coins::{Address, Holding};
 use crate::books::fetches::marked;
 use crate::books::ledger::Books;
 use crate::view::chains::View;
@@ -26,23 +26,34 @@ pub(crate) fn at(genesis: &Genesis, books: &Books, address: Address) -> Vec<(Out
     books.buried_gifts(address, fee_output.saturating_mul(COST_DIVISOR))
 }
 
-/// What those that a short vault can still get will add to the reserve. It may fund their sweep, or that is funded already.
+/// What those that a short vault can still get by the script will add to the reserve. It may fund their sweep, or that is funded already.
 pub(crate) fn within_reach(genesis: &Genesis, books: &Books) -> Sats {
-    let needed = Planner::as_posted(genesis, books).by_script(1);
-    let is_funded = |address| {
-        // Only the newest fee outputs move coins, and only if they were made for the baton's address.
-        let outputs = || books.at(address).fee_outputs.values();
-        let newest = outputs().map(|(_, output)| output.height).max();
-        outputs().any(|&(amount, output)| {
-            amount >= needed && Some(output.height) == newest && output.made_for == books.baton().address
-        })
+    let (planner, len) = (Planner::as_posted(genesis, books), batch_len(genesis));
+    let reached = |(address, holding): (Address, &Holding)| {
+        let top_ups = at(genesis, books, address);
+        if books.may_fetch_from(address) {
+            return total(top_ups.iter().take(len));
+        }
+        let paid_for = |(amount, batch): (Sats, &[(OutPoint, Sats)])| {
+            let count = (1..=batch.len()).take_while(|&count| planner.by_script(count) <= amount).count();
+            total(batch.iter().take(count))
+        };
+        movers(books, holding).zip(top_ups.chunks(len)).map(paid_for).sum()
     };
-    total(genesis, books, |address| books.may_fetch_from(address) || is_funded(address))
+    books.holdings().map(reached).sum()
 }
 
-fn total(genesis: &Genesis, books: &Books, counts: impl Fn(Address) -> bool) -> Sats {
-    let counted = books.holdings().filter(|&(address, _)| counts(address));
-    counted.flat_map(|(address, _)| at(genesis, books, address)).map(|(_, gift)| gift).sum()
+/// The amounts of the fee outputs that move coins, in the order of their [batches](super::sweep::batches): the newest, if they were made
+/// for the baton's address.
+fn movers(books: &Books, holding: &Holding) -> impl Iterator<Item = Sats> {
+    let newest = holding.fee_outputs.values().map(|(_, output)| output.height).max();
+    holding.fee_outputs.values().filter_map(move |&(amount, output)| {
+        (Some(output.height) == newest && output.made_for == books.baton().address).then_some(amount)
+    })
+}
+
+fn total<'a>(top_ups: impl IntoIterator<Item = &'a (OutPoint, Sats)>) -> Sats {
+    top_ups.into_iter().map(|&(_, gift)| gift).sum()
 }
 
 /// The coins at `address` in the order in which sweeps take them: the top-ups, and then the others by size.
@@ -55,7 +66,8 @@ pub(crate) fn first(genesis: &Genesis, books: &Books, address: Address) -> Vec<(
 
 /// What a vault that is short may spend on fetching them. There is nothing unless they make it whole.
 pub(crate) fn budget(view: &View) -> Option<FeeBudget> {
-    let total = total(view.genesis, view.books, |address| view.books.may_fetch_from(address));
+    let open = view.books.holdings().filter(|&(address, _)| view.books.may_fetch_from(address));
+    let total = open.map(|(address, _)| total(&at(view.genesis, view.books, address))).sum();
     let limit = view.books.limit();
     let most = half(view.books.spendable_reserve_with(total, view.loss)).min(Sats(total.0 / COST_DIVISOR));
     (most > Sats::ZERO).then(|| FeeBudget {
@@ -66,20 +78,25 @@ pub(crate) fn budget(view: &View) -> Option<FeeBudget> {
     })
 }
 
-/// One fee output for each address that has a top-up and lacks the means to sweep it by the script, until `budget` is used up. A vault
-/// that `is_short` gives up on an address after a few.
+/// One fee output for each address that has a top-up and lacks the means to sweep it by the script, until `budget` is used up.
+///
+/// A vault that `is_short` gives up on an address after a few, so each of its fee outputs is for as many top-ups as the budget allows.
 pub(crate) fn plan(planner: &Planner, mut budget: Sats, is_short: bool) -> Vec<Planned> {
     let mut planned = Vec::new();
+    let most = if is_short { batch_len(planner.genesis) } else { 1 };
     for (address, holding) in unfunded(planner.books, planner.to) {
         let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
-        let least = planner.by_script(1).max(held.saturating_mul(2));
-        // Users' money is lost if a fetch lacks its mark, since the books would not count it.
-        let amount = if is_short { marked(least) } else { least };
+        let top_ups = at(planner.genesis, planner.books, address);
+        let amount_for = |count| {
+            let least = planner.by_script(count).max(held.saturating_mul(2));
+            // Users' money is lost if a fetch lacks its mark, since the books would not count it.
+            if is_short { marked(least) } else { least }
+        };
         if held < planner.by_script(1)
-            && amount <= budget
             && (!is_short || planner.books.may_fetch_from(address))
-            && let Some(&(_, moves)) = at(planner.genesis, planner.books, address).first()
+            && let Some(count) = (1..=top_ups.len().min(most)).rfind(|&count| amount_for(count) <= budget)
         {
+            let (moves, amount) = (total(top_ups.iter().take(count)), amount_for(count));
             budget = budget.saturating_sub(amount);
             planned.push(Planned { address, coins_before: 0, moves, amount });
         }
