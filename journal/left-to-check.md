@@ -28,5 +28,5 @@ Every first fix was checked independently, although for many that check was a re
 ## Tests
 
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
-- No test covers `/readyz` at a device that waits for its votes on their way, or the refusal of one account's deposits over HTTP.
+- No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
 - Most fault scenarios, 1,000 nodes and the larger model have not been run since the peer protocol went to version 3.

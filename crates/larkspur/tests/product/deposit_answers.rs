@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use api::{Awaits, Client, Deposit, DepositState, Event, EventStream, MAX_PAGE, PageQuery, Recovery};
+use api::{
+    Awaits, Client, ClientError, Deposit, DepositState, ErrorCode, Event, EventStream, MAX_PAGE, PageQuery,
+    Recovery, SyncState,
+};
 use bitcoin::absolute::LockTime;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::hashes::Hash;
@@ -20,6 +23,7 @@ use vault::testing::{Keyring, spend};
 use crate::deposits::{address, alice, pay, reaches, with_basalt_paused};
 use crate::http::answer;
 use crate::network::{NODES, Network, RECIPIENT, TIMEOUT, until};
+use crate::no_stale_blocks;
 
 const COIN: Sats = Sats(100_000_000);
 
@@ -219,6 +223,36 @@ async fn a_saved_deposit_stays_saved_after_a_recovery_since_the_account_keeps_th
     let wiped = node.at(&network.url("producer-3"));
     let listed = answer(async || wiped.deposits_page(alice, PageQuery::default()).await).await.unwrap();
     assert_eq!(listed.items, found);
+}
+
+/// No node can get the stale block, so the wiped one lacks that deposit for good.
+#[tokio::test]
+async fn a_node_that_cannot_find_a_saved_deposit_refuses_to_list_those_of_that_account_alone() {
+    let mut network = Network::founded().await;
+    let url = no_stale_blocks::start(network.basalt()).await;
+    for node in NODES {
+        network.configure(node, |config| config.basalt.url = url.clone());
+        network.start(node);
+    }
+    for node in NODES {
+        network.until(node, "it is ready", |status| status.sync_state == SyncState::Ready).await;
+    }
+    let [alice, bob] = ["alice", "bob"].map(|name| SecretKey::from_seed(name.as_bytes()).key());
+    recover_from_a_lost_deposit(&network, alice).await;
+
+    network.kill("producer-3");
+    fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
+    let wiped = network.client("producer-3");
+    let list = async |account| wiped.deposits_page(account, PageQuery::default()).await;
+
+    assert_eq!(answer(async || list(bob).await).await.unwrap().items, []);
+    let is_verdict = |it: &Result<_, ClientError>| {
+        it.as_ref().err().is_none_or(|it| it.to_string().contains("cannot tell"))
+    };
+    let told =
+        until("it lists them, or cannot tell", async || Some(list(alice).await).filter(is_verdict)).await;
+    assert_eq!(told.map(|page| page.items).map_err(|it| it.code()), Err(Some(ErrorCode::NotReady)));
 }
 
 #[tokio::test]
