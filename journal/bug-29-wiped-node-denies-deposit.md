@@ -33,9 +33,7 @@ wait lasts 30 s, plus 5 ms for each payment that the node has. Time that it spen
 
 No peer can add or alter a payment, but two cases still end in a false `not_found`.
 
-- **No honest peer's list arrives in that time.** A payment can be proved and its absence cannot, since a deposit address looks like any other. So a network in which nobody has paid, and one in which every honest peer is out of
-  reach, look the same to the node. We tried refusing every stranger's word. Most nodes of a large network have no device or listed peer, so in a simulated ring only 2 of 40 followers caught up, against all 40.
-  The rest would never have listed an account's deposits, which is worse. Devices could sign a digest of their lists, which would move the trust to them, and that has not been tried. The same holds for the moments in which a payment that only one node knows is on its way to the others.
+- **The payment is still on its way.** One node may know it, and the next not yet. [The devices' inventories](#the-devices-inventories) bound how long lying peers can keep it from a node, unless four devices lie too.
 - **Every disk that knew of the payment is lost.** If the address is lost too, nothing in the network says whose the output is. If the address survives, only a search of Basalt's whole UTXO set could find the payment,
   which takes Bitcoin Core minutes, and no search would find a stolen one short of reading every block again. A stranger could demand either for each free address.
 
@@ -93,3 +91,34 @@ We did not count the time that false batches take. That would use up the wait wh
 
 The cost is that an honest peer's first batch waits a second for each liar ahead of it, and so does its next one after a batch that failed. Those seconds count towards the 30.
 The test above failed before the fix. So did `liars_that_reconnect_neither_prolong_the_wait_nor_use_it_up_before_an_honest_list_is_read`, in which a lookup takes longer than the pause.
+
+## The devices' inventories
+
+The third check left an expected failure: a node that heard from no honest peer took a liar's empty list for the whole. A payment can be proved and its absence cannot, since a deposit address looks like any other.
+We had tried refusing every stranger's word. Most nodes of a large network have no device or listed peer, so in a simulated ring only 2 of 40 followers caught up.
+
+The devices' words reach every node through any relay, so they now carry the answer. Each device that has caught up lists the outputs of its payments, in pages of 1,024. Each page holds the digest of the one before, and a word names the last.
+A node fetches the pages from the peer that brought the word, or from any other, and looks up each output in its own records. The payments themselves travel as before.
+
+A node that is not a device now also needs this before it denies a deposit or lists an account's: four devices have named inventories that it has in full, in its own roll calls of the last 30 s. A device still goes by the lists of seven others.
+
+- **Why a list.** The node must have all that a device has, and may have more. Equal digests would never come while payments keep arriving. A count could be made up with the stranger's own dust.
+- **Why four.** A roll call brings eight words, and four liars may be among them every time. So four cannot silence a node, and three cannot mislead it. Roll calls have the same margin for seals.
+- **Why 30 s.** A device hears of a payment before a distant node does. If the node waited for the newest inventory, a stream of payments would keep it from answering. A device changes its inventory at most every 5 s, so that nodes can fetch it.
+
+So a node that has just started lacks nothing that those devices knew about 5 s before. A running node that liars surround can deny a new payment for about 35 s, and then says `not_ready`. `a_running_node_denies_no_payment_that_the_devices_have_just_named` is the expected failure for that.
+
+### What it costs
+
+A word is 33 bytes longer, and there are two new messages, within version 3 of the peer protocol. Every node keeps the pages in memory, at 36 bytes for each payment, and the devices' pages are as a rule the same.
+A device reads its whole list after each Basalt block, and up to every 5 s while payments are announced. It reads 1,024 payments in one step.
+
+A node that falls 30 s behind the devices' payments says `not_ready` for lists and unknown transactions until it has caught up. From reading, an attacker can bring that about in two ways, for as long as it has new payments to announce.
+With some 100,000 outputs of dust in place, it can announce ever more old ones, so that every page changes each time. Or it can be the node's quickest relay and keep the pages back, while the honest peers hear from other devices. Neither gives a wrong answer. No run had more than 1,500 payments.
+
+### Its tests
+
+`a_node_that_hears_only_from_a_stranger_denies_no_payment` now passes. Its stranger had relayed no roll calls, and now brings the words of devices that know the payments. In the older tests of that file the devices know none, so that they still rest on the peers' lists alone.
+The three tests after it hide one payment with the help of three devices, keep pages back, and begin to hide payments from a running node. All four fail if the node ignores the inventories.
+
+`neither_four_lying_devices_nor_a_stream_of_payments_keeps_a_node_from_answering` covers the other side. So does `followers_far_from_any_device_catch_up_on_payments_while_more_keep_coming`, with 16 followers in a simulated ring. It also passed once with 24, and ten payments a second.

@@ -11,7 +11,7 @@ Each bug's file states its own cost. This page adds them up. Nothing was tuned.
 - In an emergency, too, an answer needs eight devices, where five used to do ([a final answer at one node only](bug-final-at-one-node-only.md)).
 - Near a boundary, or long after its last seal, a node takes a withdrawal to a Taproot address only while roll calls succeed ([a missed address](bug-withdrawal-to-a-missed-address.md)).
 - A device that starts votes nil for up to three rounds, and a first start needs the marks that `larkspur keygen` leaves, or the operators' word ([bug 2](bug-02-empty-disks.md)).
-- A node that starts denies no deposit until its peers have passed on their payments ([bug 29](bug-29-wiped-node-denies-deposit.md)).
+- A node that starts denies no deposit until its peers have passed on their payments, and no node does while it lacks some that the devices have named ([bug 29](bug-29-wiped-node-denies-deposit.md)).
 - After an outage of all producers, blocks come twice as fast until the chain's time has caught up ([bug 47](bug-47-clocks-jump-ahead.md)).
 - Payments resume five Basalt blocks later after a shortfall ([bug 45](bug-45-unburied-top-up.md)).
 

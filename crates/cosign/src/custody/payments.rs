@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, Txid};
 use chain::{Chain, Credit};
-use primitives::{Epoch, Key};
+use primitives::{BasaltHeight, Epoch, Key};
 
 use super::Custody;
 use crate::books::ledger::Books;
 use crate::deposits::hearsay::Hearsay;
-use crate::deposits::records::{Payment, Records};
+use crate::deposits::records::{Payment, Records, Source};
 use crate::deposits::sightings::{Sighting, Tree};
+use crate::deposits::tracker::Tracker;
 use crate::status::deposits::forwards;
 
 impl Custody {
@@ -23,6 +24,20 @@ impl Custody {
     /// How long that list is.
     pub fn sightings_len(&self) -> u64 {
         self.tracker.sightings.len()
+    }
+
+    /// The place after its last. It moves whenever a payment is added or changes.
+    pub fn sightings_end(&self) -> u64 {
+        self.tracker.sightings.end()
+    }
+
+    /// The height at which this node has the payment `outpoint` on its best chain, or else the forward or reclaim that names its account.
+    pub fn paid_at(&self, outpoint: OutPoint) -> Option<BasaltHeight> {
+        let (books, Tracker { records, spenders, .. }) = (self.follower.books()?, &self.tracker);
+        let height = |source: Source| records.is_on_best_chain(books, source).then_some(source.height);
+        let paid = records.payment(outpoint).and_then(|it| height(it.mined));
+        paid.or_else(|| records.arrivals_of(outpoint).iter().find_map(|it| height(it.mined)))
+            .or_else(|| height(spenders.reclaim(outpoint)?.spent.mined))
     }
 
     /// Whether this node has a payment on its best chain. It then sees for itself what becomes of it.

@@ -233,6 +233,12 @@ impl Records {
         scan_while(rows, |it| it.deposit == outpoint && it.account == Some(account))
     }
 
+    /// The same for any account.
+    pub(crate) fn arrivals_of(&self, outpoint: OutPoint) -> Vec<Arrival> {
+        let rows = |limit| ARRIVALS.scan(&*self.store, &(output_key(outpoint), Default::default()), limit);
+        scan_while(rows, |it| it.deposit == outpoint)
+    }
+
     /// The rows about the outputs of one transaction, on any branch.
     pub(crate) fn of_transaction(&self, txid: Txid) -> (Vec<Payment>, Vec<Arrival>) {
         let first = output_key(OutPoint::new(txid, 0));

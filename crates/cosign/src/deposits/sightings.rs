@@ -114,7 +114,7 @@ impl Sightings {
         self.len.get()
     }
 
-    pub(super) fn end(&self) -> u64 {
+    pub(crate) fn end(&self) -> u64 {
         self.end
     }
 

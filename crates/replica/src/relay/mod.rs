@@ -7,6 +7,7 @@
 
 mod addresses;
 mod blocks;
+mod inventories;
 mod payments;
 mod polkas;
 mod requests;
@@ -17,6 +18,7 @@ mod settlements;
 pub use addresses::Copies;
 pub(crate) use addresses::{AddressRelay, PeerAddresses};
 pub(crate) use blocks::BlockRelay;
+pub(crate) use inventories::Inventories;
 pub(crate) use payments::{PaymentRelay, PeerPayments};
 pub(crate) use polkas::PolkaRelay;
 pub(crate) use requests::RequestRelay;
@@ -34,4 +36,5 @@ pub(crate) struct Relay {
     pub(crate) requests: RequestRelay,
     pub(crate) addresses: AddressRelay,
     pub(crate) payments: PaymentRelay,
+    pub(crate) inventories: Inventories,
 }

@@ -1,8 +1,11 @@
 //! Payments to deposit addresses, when their node loses its disk and when devices turn on them.
 
-use cosign::Refusal;
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
 use cosign::hostile::Attack;
-use primitives::Sats;
+use cosign::{Announcement, Deposit, Refusal};
+use primitives::{Millis, Sats};
 use sim::{Cluster, HostId, Topology, Trial};
 use store::MemoryStore;
 
@@ -119,6 +122,63 @@ fn payments_that_lie_at_their_address_outlast_the_loss_of_every_disk_in_turn() {
         run_until(cluster, |cluster| cluster.replica(host).is_some_and(|it| it.has_heard_of_payments()));
         assert_eq!(known(cluster, host), outputs.len(), "{host:?} would deny some");
         run_until(cluster, |cluster| cluster.is_ready(host));
+    }
+}
+
+/// Most followers are several strangers away from any device. They start with empty disks, while five payments a second are announced
+/// at two places in the ring, and the devices' inventories grow past one page. All must answer for the last 40 s, which outlasts any one
+/// inventory.
+#[test]
+fn followers_far_from_any_device_catch_up_on_payments_while_more_keep_coming() {
+    let mut trial = Trial::new(Topology { followers: 16, epoch_blocks: 2_000, ..Topology::default() }, 0);
+    let cluster = &mut trial.cluster;
+    let (owner, vault) = (chain::testing::account(1).key(), cluster.genesis().first_vault().unwrap());
+    let followers = Vec::from_iter(cluster.followers());
+    let shops = [followers[0], followers[8]];
+    run_until(cluster, |cluster| cluster.hosts().all(|host| cluster.is_ready(host)));
+    // Their own addresses are watched, and the one that is paid is not.
+    for shop in shops {
+        cluster.call(shop, |replica, _| replica.watch_deposit_address(&vault, owner, Sats(256)));
+    }
+    let (amount, max_fee) = (Sats(1_000), Sats(0));
+    let outputs = vec![vault.deposit_address(owner, max_fee).output(amount); 1_200];
+    let payment = basalt::faucet::Faucet::default().pay(cluster.ledger(), &outputs, None).unwrap();
+    let txid = cluster.broadcast(payment).unwrap();
+    cluster.mine_mempool();
+    let mined = cluster.ledger().height();
+    cluster.run_for(seconds(2));
+    let announce = |cluster: &mut Cluster, vout: u32| {
+        let deposit = Deposit { outpoint: OutPoint::new(txid, vout), amount, account: owner, max_fee };
+        let is_taken = cluster.call(shops[vout as usize % 2], |replica, _| {
+            let (height, tip) =
+                replica.custody().basalt_height().zip(replica.custody().basalt_block()).unwrap();
+            replica.track_deposit(Announcement { epoch: vault.epoch(), deposit }, height.0 + 1 - mined, tip)
+        });
+        assert_eq!(is_taken, Some(true));
+    };
+    (0..900).for_each(|vout| announce(cluster, vout));
+    cluster.run_for(seconds(20));
+
+    let wiped = Vec::from_iter(followers.into_iter().filter(|host| !shops.contains(host)));
+    for &host in &wiped {
+        cluster.swap_disk(host, &MemoryStore::default());
+        cluster.start(host);
+    }
+    let mut have_answered = BTreeSet::new();
+    for vout in 900..1_200 {
+        announce(cluster, vout);
+        cluster.run_for(Millis(200));
+        for &host in &wiped {
+            let replica = cluster.replica(host).unwrap();
+            if !replica.has_heard_of_payments() {
+                assert!(vout < 1_000, "{host:?} does not answer");
+            } else if have_answered.insert(host) {
+                assert!(
+                    replica.custody().deposits(replica.chain(), txid).len() >= 900,
+                    "{host:?} would deny some"
+                );
+            }
+        }
     }
 }
 

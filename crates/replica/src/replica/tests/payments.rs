@@ -1,5 +1,7 @@
 //! When a replica has heard of the payments that its peers know, and what their lists can cost it. It reads a scripted Basalt.
 
+use std::slice::SliceIndex;
+
 use bitcoin::OutPoint;
 use chain::testing::Setup;
 use cosign::basalt::Request;
@@ -7,8 +9,8 @@ use cosign::testing::{ScriptedBasalt, transaction};
 use cosign::{Announcement, Deposit, Sighting};
 
 use super::*;
-use crate::timeouts::TICK;
-use crate::wire::MAX_SIGHTINGS;
+use crate::timeouts::{INVENTORY_MAX_AGE, TICK};
+use crate::wire::{Inventory, MAX_SIGHTINGS, Output};
 
 const THIRD_PEER: PeerId = PeerId([3; 32]);
 
@@ -20,10 +22,25 @@ struct Wiped {
     /// The requests that wait for a block.
     polls: Vec<Request>,
     lookups: usize,
+    /// What the eight devices of each roll call name. [`PEER`] brings their words.
+    inventories: [Digest; 8],
+    pages: BTreeMap<Digest, Arc<Page>>,
+    /// The peer that hands out those pages.
+    has_pages: PeerId,
 }
 
 impl Wiped {
+    /// No device knows the payments, so only the peers' lists can show them.
     fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    /// All devices know them.
+    fn behind_the_devices() -> Self {
+        Self::with(|node| node.inventories = [node.inventory(..); 8])
+    }
+
+    fn with(prepare: impl FnOnce(&mut Self)) -> Self {
         let mut genesis = Setup::default().genesis();
         let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
         let vault = vault::testing::derived(&genesis.first_signers().unwrap());
@@ -45,7 +62,10 @@ impl Wiped {
         let height = BasaltHeight::ZERO;
         let first = basalt.serve(&Request::Block { height, parent: None }).unwrap();
         harness.replica.handle(Event::Basalt(first), harness.now);
-        let mut node = Self { harness, basalt, payments, polls: Vec::new(), lookups: 0 };
+        let (polls, inventories, pages) = (Vec::new(), [Page::NONE; 8], BTreeMap::new());
+        let mut node =
+            Self { harness, basalt, payments, polls, lookups: 0, inventories, pages, has_pages: PEER };
+        prepare(&mut node);
         node.run(Millis(8_000));
         assert!(node.harness.replica.custody().follows_basalt(node.harness.now));
         node
@@ -56,7 +76,7 @@ impl Wiped {
         let Self { harness, basalt, polls, lookups, .. } = self;
         harness.now = harness.now + TICK;
         for peer in [PEER, OTHER_PEER] {
-            let bytes = Direct::Status(harness.status()).encode();
+            let bytes = Direct::Status(Status { has_lease: peer == PEER, ..harness.status() }).encode();
             harness.replica.handle(Event::Direct { from: peer, bytes }, harness.now);
         }
         for request in std::mem::take(polls) {
@@ -73,6 +93,7 @@ impl Wiped {
                 polls.push(request.clone());
             }
         }
+        sent(&actions).into_iter().for_each(|(to, message)| self.answer(&to, &message));
         let batches = sent(&actions).into_iter().filter_map(|(to, message)| match message {
             Direct::Payments(Payments::Seen { number, sightings, progress }) => {
                 Some((to[0], number, sightings, progress))
@@ -80,6 +101,36 @@ impl Wiped {
             _ => None,
         });
         batches.collect()
+    }
+
+    fn answer(&mut self, to: &[PeerId], message: &Direct) {
+        let (from, answer) = match *message {
+            Direct::RollCall(RollCall::Ask(challenge)) => {
+                let words = (0..).zip(self.inventories).map(|(seat, inventory)| {
+                    let word = word(&self.harness, (seat, seat.into()), challenge, 0);
+                    signed(&self.harness, seat.into(), challenge, Word { inventory: Some(inventory), ..word })
+                });
+                (PEER, Direct::RollCall(RollCall::Answer { challenge, path: vec![], words: words.collect() }))
+            }
+            Direct::Inventory(Inventory::Get(digest)) if to == [self.has_pages] => {
+                let Some(page) = self.pages.get(&digest) else { return };
+                (self.has_pages, Direct::Inventory(Inventory::Page(page.clone())))
+            }
+            _ => return,
+        };
+        self.harness.replica.handle(Event::Direct { from, bytes: answer.encode() }, self.harness.now);
+    }
+
+    /// An inventory of these payments, with a page for each hundred.
+    fn inventory(&mut self, payments: impl SliceIndex<[Sighting], Output = [Sighting]>) -> Digest {
+        let outputs = self.payments[payments].iter().map(|it| Output(it.announcement.deposit.outpoint));
+        Vec::from_iter(outputs).chunks(100).fold(Page::NONE, |earlier, outputs| self.page(earlier, outputs))
+    }
+
+    fn page(&mut self, earlier: Digest, outputs: &[Output]) -> Digest {
+        let page = Arc::new(Page { earlier, outputs: outputs.into() });
+        self.pages.insert(page.digest(), page.clone());
+        page.digest()
     }
 
     fn run(&mut self, span: Millis) {
@@ -147,14 +198,90 @@ fn nor_does_a_listed_peer() {
     a_liar_hides_nothing_that_an_honest_peer_is_sending(node);
 }
 
-/// The stranger can relay blocks, seals and the devices' words, so nothing else shows the node that it is cut off.
+/// The stranger can relay blocks, seals and the devices' words, so only their inventories show the node that it is cut off.
 #[test]
-#[should_panic(expected = "it would deny payments")]
 fn a_node_that_hears_only_from_a_stranger_denies_no_payment() {
-    let mut node = Wiped::new();
+    let mut node = Wiped::behind_the_devices();
     node.tell(PEER, vec![], Progress::All);
     node.run(Millis(60_000));
     assert!(node.has_all() || !node.would_deny(), "it would deny payments");
+}
+
+#[test]
+fn nor_does_it_if_that_peer_is_listed_and_hides_one_payment_and_three_devices_name_none() {
+    for hidden in [0, 2 * MAX_SIGHTINGS - 1] {
+        let mut node = Wiped::with(|node| {
+            let honest = node.inventory(..);
+            node.inventories[3..].fill(honest);
+        });
+        node.harness.replica.handle(Event::Listed(PEER), node.harness.now);
+        for number in 0..2 {
+            let batch = node.batch(number).into_iter().filter(|it| *it != node.payments[hidden]).collect();
+            node.tell(PEER, batch, Progress::All);
+            node.run(Millis(30_000));
+            assert!(!node.would_deny(), "it would deny payments");
+        }
+        node.tell(PEER, vec![node.payments[hidden]], Progress::All);
+        node.run(Millis(1_000));
+        assert!(node.has_all() && node.would_deny());
+    }
+}
+
+#[test]
+fn a_stranger_hides_nothing_by_keeping_pages_back_and_another_peer_can_bring_them() {
+    let mut node =
+        Wiped::with(|node| (node.inventories, node.has_pages) = ([node.inventory(..); 8], THIRD_PEER));
+    node.tell(PEER, vec![], Progress::All);
+    node.run(Millis(10_000));
+    assert!(!node.would_deny(), "it would deny payments");
+
+    node.harness.replica.handle(Event::Connected(THIRD_PEER), node.harness.now);
+    node.run(Millis(10_000));
+    node.learn_all();
+}
+
+#[test]
+fn a_running_node_stops_denying_soon_after_a_stranger_has_begun_to_hide_payments() {
+    let mut node = Wiped::new();
+    node.tell(PEER, vec![], Progress::All);
+    assert!(node.would_deny());
+
+    node.inventories = [node.inventory(..); 8];
+    node.run(INVENTORY_MAX_AGE);
+    assert!(!node.would_deny(), "it would deny payments");
+}
+
+/// It cannot tell this from a payment that is on its way. If it waited for each, a stream of them would silence it.
+#[test]
+#[should_panic(expected = "it would deny payments")]
+fn a_running_node_denies_no_payment_that_the_devices_have_just_named() {
+    let mut node = Wiped::new();
+    node.tell(PEER, vec![], Progress::All);
+    node.inventories = [node.inventory(..); 8];
+    node.run(Millis(10_000));
+    assert!(!node.would_deny(), "it would deny payments");
+}
+
+/// The node gets each payment a second after the devices, which by then have two more. In every roll call four liars name something new:
+/// a page that nobody has, a payment that does not exist, or one more page of a long chain.
+#[test]
+fn neither_four_lying_devices_nor_a_stream_of_payments_keeps_a_node_from_answering() {
+    let mut node = Wiped::with(|node| node.inventories = [node.inventory(..2); 8]);
+    let real = Output(node.payments[0].announcement.deposit.outpoint);
+    let mut long = Page::NONE;
+    for known in 1..node.payments.len() - 2 {
+        let honest = node.inventory(..known + 2);
+        let made_up = [Output(OutPoint { vout: known as u32, ..OutPoint::null() })];
+        long = node.page(long, &[real]);
+        let lies =
+            [Digest([known as u8; 32]), node.page(Page::NONE, &made_up), node.page(honest, &made_up), long];
+        node.inventories[..4].copy_from_slice(&lies);
+        node.inventories[4..].fill(honest);
+
+        node.tell(PEER, vec![node.payments[known - 1]], Progress::All);
+        node.run(Millis(500));
+        assert!(known < 20 || node.would_deny(), "it is not ready after {known} payments");
+    }
 }
 
 /// It was cut off for a moment, and read the block before it got the address.
