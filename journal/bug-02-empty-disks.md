@@ -26,7 +26,7 @@ The simulation has a new fault, in which all but one of a seal's signers get emp
 
 A start takes one more round trip. A device that has yet to rejoin does not sign payouts either. If fewer than seven disks can be reached and some device is dead, new disks wait for their operators.
 
-Two limits remain. Three liars can mislead new disks. And after a deadline a wiped device may forget [a payout's signature on its way](#after-a-deadline).
+One limit remains: three liars can mislead new disks.
 
 ## Tests
 
@@ -98,7 +98,7 @@ It costs a wiped device about five seconds. If the others have stopped in differ
 `after_the_deadline_a_device_that_is_wiped_while_its_precommit_is_on_the_way_does_not_deny_that_seal` was expected to fail and now passes. It, `nor_does_it_sign_an_emergency_payout_that_could_contradict_that_seal` and
 `after_the_deadline_one_of_the_last_eight_devices_is_wiped_and_they_pay_with_no_operator` each fail with their part of the rule disabled.
 
-By reasoning, a wiped device can still forget its signature on an emergency payout whose other signers have yet to pledge. No test shows that. The runbook says to wipe no device in an emergency.
+A wiped device could still forget its signature on an emergency payout whose other signers had yet to pledge. That has [its own fix](bug-wiped-device-forgets-a-signature.md).
 
 ## Pledges
 

@@ -28,4 +28,7 @@ Two older tests staged their case by waiting until such a device was ready, whic
 The new test fails without the fix. The change had made one of the older tests unable to fail, since a node that is not ready gives no answer at all. That test now asserts that the device's roll call fails, and it fails when its rule is disabled. The other is as strict as before.
 The new state keeps nobody from paying or vouching, and ends when the device hears the others.
 
-One case is left. With only eight devices alive, a wiped one cannot take on the pledges of eight others. It is ready and signs payouts, as the emergency needs, but its disk still counts as lost. No wrong answer came of that, and the runbook says to wipe no device during an emergency.
+One case is left. With only eight devices alive, a wiped one cannot take on the pledges of eight others. It is ready and signs payouts, as the emergency needs, but its disk still counts as lost. The runbook says to wipe no device during an emergency.
+
+By reading, that gives no wrong answer. The device's word in a roll call rests on its seals, its locks and Basalt, which it has by then, and no pledge is part of it. Pledges only forbid votes, and it votes nil.
+Emergency payouts need none either, since rival ones spend the same baton. So the cost is time alone: if four of the eight are wiped in turn, the fourth waits for its operator.

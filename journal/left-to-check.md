@@ -8,7 +8,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Suspected from reading
 
-- A wiped device may forget its signature on an emergency payout whose other signers have yet to pledge ([bug 2](bug-02-empty-disks.md#after-a-deadline)).
 - A device that lies or loses its disk may take back an undone settlement that only seven others have ([the limit](bug-settled-at-one-node-after-a-reorg.md#the-other-direction)).
 
 ## Repairs that have had no attack of their own

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use chain::Chain;
-use primitives::{BlockId, Key, Millis};
+use primitives::{BlockId, Height, Key, Millis};
 
 use super::job::Job;
 use super::message::Message;
@@ -41,6 +41,8 @@ pub(crate) struct Context<'a> {
     pub(crate) now: Millis,
     pub(crate) chain: &'a Chain,
     pub(crate) lock: Option<BlockId>,
+    /// This device votes for nothing until a payout that relies on a higher block is buried.
+    pub(crate) blank_up_to: Option<Height>,
     pub(crate) live: &'a BTreeSet<Key>,
     /// The devices whose proposals this node's operator refuses.
     pub(crate) refused: &'a [Key],

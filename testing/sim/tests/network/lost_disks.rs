@@ -1000,3 +1000,71 @@ fn a_false_pledge_keeps_a_new_disk_from_voting_only_until_a_withdrawal_is_paid()
     users.withdraw(cluster, wiped, 0, AMOUNT).unwrap();
     run_until(cluster, |cluster| chain(cluster, wiped).last_seal_number() > number);
 }
+
+/// Two devices sign an emergency payout that is kept back, and the members then go over to another fork. One of the two is wiped.
+///
+/// A signature does not show when it was made. So the other signer is set back to before it signed while the wiped one asks it,
+/// which is just what it would say if the proposal had yet to reach it.
+#[test]
+fn a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other_signers_did() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let (late, wiped, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
+    let pledges =
+        |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().must_agree(chain(cluster, host));
+    run_until(cluster, |cluster| cluster.devices().all(|host| lock(cluster, host).is_none()));
+    hosts(2..4).into_iter().for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
+    cluster.keep_back(1.0);
+    let before_it_signed = cluster.backup(late);
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    users.withdraw(cluster, loner, 1, AMOUNT).unwrap();
+    let id = users.withdraw(cluster, wiped, 0, AMOUNT).unwrap().id();
+    run_until(cluster, |cluster| [late, wiped].iter().all(|&host| has_pending_payout(cluster, host)));
+    let (block, after_it_signed) = (pledges(cluster, wiped)[0], cluster.backup(late));
+    assert!(chain(cluster, wiped).request_status(id).is_some());
+
+    cluster.swap_disk(late, &before_it_signed);
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(block)));
+    cluster.producers().for_each(|host| cluster.crash(host));
+    cluster.devices().for_each(|host| cluster.start(host));
+    run_until(cluster, |cluster| cluster.devices().all(|host| is_back(cluster, host)));
+    cluster.run_for(seconds(3));
+    assert_eq!(pledges(cluster, wiped), []);
+
+    // What it has yet to wait for must outlast a restart.
+    cluster.crash(wiped);
+    cluster.start(wiped);
+    run_until(cluster, |cluster| is_back(cluster, wiped));
+    cluster.swap_disk(late, &after_it_signed);
+    cluster.hosts().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(10));
+    let sealed = chain(cluster, wiped).sealed();
+    assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
+
+    cluster.keep_back(0.0);
+    cluster.replay_all();
+    cluster.run_for(seconds(20));
+    expect_one_history(trial);
+}
+
+/// Nobody withdraws, so it must make the payout that it waits for.
+#[test]
+fn after_the_deadline_seals_go_on_although_they_need_a_wiped_device() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let (cluster, wiped) = (&mut trial.cluster, HostId(1));
+    run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.start(wiped);
+    run_until(cluster, |cluster| is_back(cluster, wiped));
+    cluster.run_for(seconds(3));
+
+    cluster.crash(HostId(3));
+    expect_another_seal(cluster, &hosts(0..3));
+}

@@ -1,0 +1,39 @@
+# A wiped device forgot its signature on an emergency payout, and helped to seal a rival
+
+## How it showed
+
+We suspected it from reading [bug 2's fix](bug-02-empty-disks.md#after-a-deadline), and then showed it in the simulation, with thresholds of 3 and 2 of 4. A device signed an emergency payout and was wiped.
+The other signer had yet to pledge, so the new disk took on nothing, and voted for a seal on another fork. The payout was then mined, and every node halted. Basalt had paid a withdrawal that the sealed chain lacks.
+With 15 devices it takes four that are wiped or lie.
+
+## Cause
+
+A new disk took on the pledges of eight others, which include a signer of every *complete* payout. But a coordinator can hold one signature and get the others later, for as long as the baton is unspent.
+No other device need know of the payout meanwhile.
+
+## Fix
+
+A new disk now assumes that it has signed everything that it could have. If the deadline has passed at the address where the baton is buried, it stores a *blank pledge* when it rejoins (`cosign/src/policy/pledges.rs`).
+It then votes nil until Basalt has buried a handover, or a payout that relies on a block above its tip of that moment. Either was signed after the loss, so no payout from before can follow it.
+That rule reads only the two chains, so a liar that hides its pledge gains nothing either.
+
+The device signs payouts and answers roll calls meanwhile. If seals stop and nobody withdraws, it makes a payout that pays nobody, as a locked device does.
+
+We also weighed having eight devices pledge before any of them signs. That adds a round to every emergency payout, and still relies on the others' word.
+
+## Cost
+
+After a deadline, seals that need a wiped device's vote wait for 12 Larkspur blocks and six Basalt blocks, or about 70 minutes. The reserve may pay for one empty payout. If no payout can be made, they wait until one can.
+The device passes `/readyz` meanwhile, and only its log says that it votes nil. The store has a new table, `blank_pledge`, in version 3.
+
+## What remains
+
+A recovery from an undone credit needs a seal before any payout, so a blank pledge does not count during one. The device then has only the pledges that it took on from others, as before.
+A device with an *old* disk makes no blank pledge and takes on none, because it cannot tell that from a restart. That is [bug 3](bug-03-old-disks.md#what-remains).
+
+## Tests
+
+Both are in `testing/sim/tests/network/lost_disks.rs`.
+
+- `a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other_signers_did` failed before. The simulation cannot hold back one signature, so the test sets the other signer's disk back while the wiped device asks it.
+- `after_the_deadline_seals_go_on_although_they_need_a_wiped_device` fails if the device makes no payout of its own.
