@@ -55,9 +55,29 @@ which `seals_only_go_forward_and_may_skip_numbers` and the simulation both check
 What they are shown is a block that only a past committee has attested, which is also what a private fork by sold keys looks like. A node could trust that committee for as long as it holds the baton. We did not build that,
 because the devices would then hand the baton on first, and the node could no longer tell the two apart.
 
-**A deposit to a set that is then passed over.** A node gives out an address only once the baton is mined there. So this takes a reorg that undoes that handover, and a second handover whose signers lack the first seating. Both
-have over half the weight, so some member must lose its disk or lie. A payment to a deposit address can be reclaimed by its owner, but one with a memo is lost. A later handover cannot safely name the address,
+**A deposit to a set that is passed over after a deep reorg.** This is what is left of [the next section's case](#a-deposit-to-a-set-that-is-then-passed-over).
+
+## A deposit to a set that is then passed over
+
+A node gave out an address for memos as soon as the baton was mined there. A reorg could undo that handover, and the signers of the next one could lack the first seating. Both
+have over half the weight, so some member must lose its disk or lie. The address was then never the vault's, and the deposit was lost. A later handover cannot safely name the address,
 because every set before the buried baton's may have been called safe to forget. The vault would then credit coins that nobody can move.
+
+**Fix.** A node now shows the address of the *buried* baton for memos (`Custody::buried_home`). That address is the vault's on every chain that a shallow reorg can bring. Its set is never safe to forget,
+and stays guarded for at least 2,016 blocks after it stops forwarding, so the rule for keys is unchanged. The Python checker now demands that address and no other.
+
+**Cost.** For five Basalt blocks after each handover, deposits with a memo go to the address that the baton has left. They are credited only once its signers have swept them and the sweep is buried. One that is worth less than its own sweep waits for the dust budget.
+They also depend on those signers, as the coins of the recycle do in that same hour.
+
+**What is left.** A reorg of six blocks or more, together with the rest, still loses such a deposit. The books then show no trace of the address, and signers that lack the seating cannot tell it from one that never took office.
+Handovers could name every *elected* set, seated or not, since the blocks alone show those. We have not built that. It changes what a commitment means, and the books, the audit and both judges with it.
+
+Deposit addresses are still those of the mined baton. A payment to one of a set that is passed over is not forwarded, but its owner can reclaim it. The buried baton's set has a day less in which to forward, and none if the handover skipped six sets.
+Top-ups also still go to the mined baton, where they count without a sweep, so an operator's payment in those five blocks runs the old risk.
+
+**Tests.** `a_deposit_to_an_address_that_was_given_out_reaches_the_vault_although_its_set_is_then_passed_over` was expected to fail. It named the new set's address itself. It now pays whichever address the node gives out,
+at each of one to five confirmations, and fails if that is the mined baton's. `so_does_it_if_a_deep_reorg_undoes_the_handover_to_that_set` plays six, and is expected to fail.
+`a_new_address_is_shown_for_memos_only_once_its_handover_is_buried` asks the API on real processes. The lab and several tests on real processes used that route to find the mined baton. They now ask `/v1/vault`, so they pay the same addresses as before.
 
 ## Limits that break no promise
 

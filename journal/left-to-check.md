@@ -4,7 +4,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Fixes that are left to try
 
-- Nothing has been built for a deposit to a set that is passed over ([bug 46](bug-46-twin-seals.md#what-is-still-open)), or for two designs of [bug 44](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open).
+- Nothing has been built for a deposit to a set that is passed over after a deep reorg ([bug 46](bug-46-twin-seals.md#what-is-still-open)), or for two designs of [bug 44](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open).
 
 ## Suspected from reading
 

@@ -74,7 +74,7 @@ pub struct DepositMemo {
     /// The account that is credited.
     #[serde(with = "primitives::as_bech32")]
     pub account: Key,
-    /// The epoch at whose address the mined baton stands. Ask again before every deposit.
+    /// The epoch at whose address the baton is buried. Ask again before every deposit.
     pub epoch: Epoch,
     /// The address to pay.
     pub address: String,

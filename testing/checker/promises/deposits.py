@@ -127,19 +127,19 @@ def each_deposit_is_reported(run):
 
 
 def baton_goes_first(run):
-    """No address is shown for deposits, or swept to, until its handover is mined. From then on no older one is shown."""
-    arrived, signed = {run.coin(run.first_baton).script: 0}, {}
+    """No address is swept to until its handover is mined, or shown for memos until that is buried. From then on no older one is shown."""
+    arrived, signed = {run.coin(run.first_baton).script: -math.inf}, {}
     for payout in run.mined_payouts:
         arrived.setdefault(payout.tx.outputs[0].script, run.mined_at[payout.tx.txid])
     for txid, payout in run.payouts.items():
         script = payout.tx.outputs[0].script
         signed[script] = min(signed.get(script, math.inf), run.accepted_ms.get(txid, math.inf))
 
-    def is_early(script, ms):
+    def is_early(script, ms, confirmations=1):
         """The final chain does not show a handover that a reorg undid, but that was in a block after it was signed."""
         tip = run.basalt_tip(ms)
         since = run.basalt_tip(signed[script]) if signed.get(script, math.inf) <= ms else tip + 1
-        return arrived.get(script, math.inf) > tip and not any(since < height <= tip for height in run.undone)
+        return arrived.get(script, math.inf) + confirmations - 1 > tip and not any(since < height <= tip for height in run.undone)
 
     sweeps = [tx for tx in run.vault_spends if tx.txid not in run.payouts and tx.txid not in run.forwards and tx.txid in run.accepted_ms]
     for tx in sweeps:
@@ -149,9 +149,9 @@ def baton_goes_first(run):
     for line in shown:
         script = bytes.fromhex(line["script"])
         left = min((height for height in arrived.values() if height > arrived.get(script, math.inf)), default=math.inf)
-        if is_early(script, line["ms"]):
+        if is_early(script, line["ms"], CONFIRMATIONS):
             yield "shown before the handover", str(line)
-        elif left <= line["demand"][1] and left not in run.undone:
+        elif left + CONFIRMATIONS - 1 <= line["demand"][1] and left not in run.undone:
             yield "a retired address is shown", str(line)
         elif memo_entries(bytes.fromhex(line["memo"])) != [(line["account"], line["amount"])]:
             yield "another's memo", str(line)

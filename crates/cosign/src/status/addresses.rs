@@ -10,7 +10,7 @@ use primitives::{BasaltHeight, Epoch, Sats};
 pub struct AddressStatus {
     /// Whose address it is.
     pub epoch: Epoch,
-    /// Whether the mined baton is here. This is the address to deposit to.
+    /// Whether the mined baton is here.
     pub has_baton: bool,
     /// How many coins are here, with the baton and without the connector.
     pub coins: usize,

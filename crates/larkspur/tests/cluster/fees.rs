@@ -134,7 +134,7 @@ async fn an_alarm_says_that_an_overdue_withdrawal_keeps_the_baton_from_the_set_i
     let status = stage.until_status("the witness raises it", |status| overdue(status).is_some()).await;
     let alarm = overdue(&status).unwrap();
     assert!(!alarm.stops_signing && alarm.message.contains("Basalt height 80"), "{alarm:?}");
-    assert!(status.office == epoch && stage.deposit_epoch().await < epoch);
+    assert!(status.office == epoch && stage.baton_epoch().await < epoch);
 
     stage.set_market(5).await;
     stage.pays_in_the_next_block().await;

@@ -98,6 +98,20 @@ async fn a_late_deposit_waits_for_its_own_signers_holds_up_nothing_and_is_credit
     stage.close().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_address_is_shown_for_memos_only_once_its_handover_is_buried() {
+    let mut stage =
+        Stage::open(Play { coins: vec![COIN], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() }).await;
+    let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
+    stage.hand_over(epoch).await;
+
+    stage.mine_basalt(BURIED_DEPTH - 2).await;
+    assert_eq!(stage.deposit_epoch().await, Epoch::ZERO);
+    stage.mine_basalt(1).await;
+    assert_eq!(stage.deposit_epoch().await, epoch);
+    stage.close().await;
+}
+
 /// Requires that the node lists just those of `dust` that Basalt has not seen spent, and returns how many they are.
 async fn still_listed(stage: &Stage, dust: &[OutPoint]) -> usize {
     let listed = listed(stage, Epoch::ZERO).await;

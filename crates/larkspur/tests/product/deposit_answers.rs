@@ -20,7 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 use vault::Tier;
 use vault::testing::{Keyring, spend};
 
-use crate::deposits::{address, alice, pay, reaches, with_basalt_paused};
+use crate::deposits::{address, alice, memo_to_the_baton, pay, reaches, with_basalt_paused};
 use crate::http::answer;
 use crate::network::{NODES, Network, RECIPIENT, TIMEOUT, until};
 use crate::no_stale_blocks;
@@ -33,7 +33,7 @@ async fn a_new_deposit_is_not_called_saved_while_the_rewind_of_an_undone_credit_
     let (node, basalt) = (network.client("device-1"), network.basalt());
     let height = async || basalt.rpc::<u32>("getblockcount", serde_json::json!([])).await.unwrap();
     let deposit = async |account| {
-        let to = answer(async || node.deposit_memo(account, COIN).await).await.unwrap();
+        let to = memo_to_the_baton(&node, account, COIN).await;
         pay(&network, &[(&to.script, COIN), (&to.memo, Sats::ZERO)]).await
     };
     let fork = height().await;
@@ -160,7 +160,7 @@ async fn the_wallet_reclaims_a_payment_that_the_node_knows_although_a_thousand_c
 async fn recover_from_a_lost_deposit(network: &Network, account: primitives::Key) -> Txid {
     let (basalt, node) = (network.basalt(), network.client("device-1"));
     let height = async || basalt.rpc::<u32>("getblockcount", json!([])).await.unwrap();
-    let to = answer(async || node.deposit_memo(account, COIN).await).await.unwrap();
+    let to = memo_to_the_baton(&node, account, COIN).await;
     basalt.pause().await.unwrap();
     let fork = height().await;
     let txid = pay(network, &[(&to.script, COIN), (&to.memo, Sats::ZERO)]).await;

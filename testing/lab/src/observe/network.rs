@@ -55,7 +55,7 @@ pub(crate) struct View {
     pub(crate) committees: BTreeMap<NodeId, Vec<Committee>>,
     /// The longest list of committees that any node has reported.
     pub(crate) offices: Vec<Committee>,
-    /// The epoch whose address was last shown for deposits.
+    /// The epoch whose address was last shown as the current one.
     pub(crate) deposit_epoch: Epoch,
     pub(crate) blocks: BlockTree,
     /// The newest seal that was read, and the device that leads after it.

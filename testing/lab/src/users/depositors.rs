@@ -82,14 +82,14 @@ pub(crate) async fn pay(
     sent
 }
 
-/// Every address so far, ending with the one that is shown for deposits. While no node will say which that is,
+/// Every address so far, ending with the one that has the mined baton. While no node will say which that is,
 /// people use the last that they were shown.
 async fn addresses(network: &Network) -> Vec<Committee> {
-    let anyone = network.keyring.bystander().key();
     for attempt in 0.. {
         if let Some(endpoint) = network.any_node() {
-            match endpoint.api.deposit_memo(anyone, Sats::ZERO).await {
-                Ok(shown) => {
+            let mut addresses = endpoint.api.vault().await.into_iter().flat_map(|vault| vault.addresses);
+            match addresses.find(|address| address.role == api::AddressRole::Current) {
+                Some(shown) => {
                     if !network.view().offices.iter().any(|office| office.epoch == shown.epoch) {
                         crate::observe::watcher::ask_committees(network, &endpoint).await;
                     }
@@ -99,7 +99,7 @@ async fn addresses(network: &Network) -> Vec<Committee> {
                         break;
                     }
                 }
-                Err(_) => network.view().avoid(endpoint.node),
+                None => network.view().avoid(endpoint.node),
             }
         }
         if attempt >= 10 && !network.view().offices.is_empty() {

@@ -162,7 +162,7 @@ impl Stage {
             |payout: &super::basalt::Accepted| payout.tx.output[0].script_pubkey == committee.script;
         self.until("Basalt has the handover", async || self.payouts().pop().filter(is_handover)).await;
         self.mine_basalt(1).await;
-        assert_eq!(self.deposit_epoch().await, epoch);
+        assert_eq!(self.baton_epoch().await, epoch);
         committee
     }
 
@@ -185,7 +185,13 @@ impl Stage {
         self.ask(async || self.witness().committees().await).await
     }
 
-    /// Whose address depositors are shown.
+    /// Whose address the mined baton is at.
+    pub(crate) async fn baton_epoch(&self) -> Epoch {
+        let vault = self.ask(async || self.witness().vault().await).await;
+        vault.addresses.iter().find(|address| address.role == api::AddressRole::Current).unwrap().epoch
+    }
+
+    /// Whose address is shown for deposits with a memo.
     pub(crate) async fn deposit_epoch(&self) -> Epoch {
         self.ask(async || self.witness().deposit_memo(self.bystander(), Sats::ZERO).await).await.epoch
     }

@@ -75,7 +75,7 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn deposit_memo(&self, account: Key, amount: Sats) -> Option<DepositMemo> {
-        let home = self.or_hurry(self.custody.home())?;
+        let home = self.or_hurry(self.custody.buried_home())?;
         Some(DepositMemo {
             account,
             epoch: home.epoch(),
