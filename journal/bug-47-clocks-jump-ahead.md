@@ -59,3 +59,11 @@ Quick blocks before a start give wrong clocks no lead (`quick_basalt_blocks_befo
 We built no repair. Counting from a later tip is not enough, since a producer must mine even before it has caught up, and its own block would carry the lead. The count stays, because the lag that it prevents needs no wrong clock.
 
 By reading, skipping others' tickets within the lag does to an election just what silencing them does, so the stated bound covers it. But any miner can do it, without the devices, and can void an election for each quarter of an epoch of lag that it skips. No test plays that.
+
+Neither effect breaks a promise beyond [bug 52](bug-52-void-election-no-recycle.md), again by reading.
+
+- **Skipped tickets.** The fix changed what producers mine, and not which chains are valid. The miner has no more tickets in a slot than before, and skipped slots count in the election's duration.
+  So its share grows by at most a third before the election is void, and every node reads the same result from the same blocks.
+- **Void elections.** Skipping uses the lag up, and only an outage of every producer, a late first start or the correction of their clocks makes any. Without the fix, the same gap of a quarter of an epoch made an election void with no miner's help.
+  What is new is that a miner can spread one long gap over several elections, which takes a Basalt that stood still or was slow for half a day. Each then renews the holders, so the vault moves and payments go on, and the first election after the lag seats its winners.
+  Nor does the usual rate fall, since a member's node does not vote while over a tenth of its own tickets are missing from the chain.

@@ -17,6 +17,7 @@ Every first fix was checked independently, although for many that check was a re
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Having a node reach [what is final at all eight devices](bug-settled-at-one-node-after-a-reorg.md#the-other-direction) of a roll call.
 - [One pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch of payments, and [the devices' inventories](bug-29-wiped-node-denies-deposit.md#the-devices-inventories).
+- The [blank pledge](bug-wiped-device-forgets-a-signature.md) of a wiped device, and showing the buried baton's address for memos ([bug 46](bug-46-twin-seals.md#a-deposit-to-a-set-that-is-then-passed-over)).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Counting only the fee outputs that can sweep a top-up ([bug 43](bug-43-overtaken-top-up.md#the-repair-checked-independently)).
