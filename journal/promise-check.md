@@ -26,10 +26,14 @@
 | fa1c3e3, debug build | 3717 | The same, after the fix for promise 28 | 3,832 | None. 46 held, 2 held in part, and 18 were not exercised. |
 | d4784a2 | 3714 | `total_amnesia` alone, after the wait for a pending payout's seal | 3,489 | None. 48 held, 2 held in part, and 16 were not exercised. The device whose log we read waited 26 s before it rejoined. |
 | d4784a2 | 3714 | `mass_amnesia` alone | 2,613 | None. 46 held, 2 held in part, and 18 were not exercised. |
+| e42aa271 | 3719 | All 31 of a whole run | 78,733 | 7, by the price of bug 38's fix, and 60 by that of bug 3's. Of the others 57 held, 3 held in part, and 49, 50, 52 and 53 were not exercised. |
+| 14e5a71a | 3720 | A whole run, which broke off after its 14th act, `deep_reorg` | 48,529 | 7, 11, 60 and 61, by a mistake of the harness in that act, and 60 also by the price of bug 3's fix. Of the others 51 held, 3 held in part, and 8 were not exercised. |
+| 14e5a71a | 3720 | `drop_index`, and the 17 acts that the whole run had not reached | 46,779 | 7, by the price of bug 38's fix. Of the others 54 held, 2 held in part, and 9 were not exercised. |
+| 14e5a71a | 3721 | Nine [mixes of ordinary faults](#mixed-faults-and-a-second-checker), with more kinds of client | 28,879 | 37 and 43, because the judge misread the new clients' calls. Of the others 47 held, 2 held in part, and 15 were not exercised. |
+| 14e5a71a | 3722 | `churn`, `empty_disks`, a rougher `deep_reorg`, `blackout` and two of those mixes, with the same clients | 22,531 | None, but the check of 37 failed on the new clients' calls, which left it undecided. 49 held, 2 held in part, and 14 were not exercised. |
 
 Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
 that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.
-| e42aa271 | 3719 | All 31 of a whole run | 78,733 | 7, by the price of bug 38's fix, and 60 by that of bug 3's. Of the others 57 held, 3 held in part, and 49, 50, 52 and 53 were not exercised. |
 
 Seed 3712 was the first run to exercise promise 50, which needs a whole run with an even seed. With its record the judge caught all 27 faults of `plant.py`, and with that of seed 3713 all 33. With the record of seed 3705, the judge caught all 26 faults of `plant.py`.
 
@@ -72,6 +76,31 @@ But two ordinary payouts were signed and mined after that, and neither was a han
 A header states a Basalt height that has six confirmations, so withdrawals still count as from before the deadline for five blocks after it. The deadline was at height 1905, the backlog was paid at 1907, and the handover came at 1913.
 The nodes followed their signing policy, and raised `withdrawal_overdue` meanwhile. Those six blocks would be an hour at full length, and here they outlasted the set. The judge assumes that any payout could have been the handover, which is no longer so.
 But a quorum did sign while the vault did not move, and the frozen promise makes no exception for that. So the verdict stands, and the judge is unchanged. The five blocks have since been [fixed](bug-new-withdrawals-hold-the-baton.md).
+
+**Promises 7, 11, 60 and 61, with seed 3720.** In `deep_reorg` a seal was all but decided when the nodes halted, and it came just after two devices had accepted the loss. It dropped the branch that held the rewind, and for 0.2 s the
+first device showed no loss, until a new block rewound the credits again. The API calls its figures incomplete while a rewind is awaited. The act read that figure anew for each operator, where the runbook says to agree on it first, so six devices accepted 1 BTC of a loss of 2.97.
+They rightly stayed halted, and ten elections seated nobody. After the deadline the other devices paid by the emergency leaf, which ended the alarm everywhere. Every saved withdrawal was paid once. The mistake is the act's, and the verdicts stand.
+
+In that record the nodes that had accepted the loss halted again for five Basalt blocks, just after they had signed a sweep and before any seal had ended the recovery. We did not trace that further.
+
+**Promise 7, in the rest of seed 3720.** The baton skipped the set of epoch 22 in `refusing_signers`, as with seed 3719. The deadline was at height 2783, and the payouts up to height 2789 relied on headers that stated a lower one.
+
+## Mixed faults, and a second checker
+
+The runs with seeds 3721 and 3722 used the harness with acts and clients that are not in the repository.
+
+- **Faults.** Wiped nodes were killed again and again while they caught up. Basalt reorganized up to five deep and lost its mempool while coordinators died. Every node was paused through a reorg. Splits changed every second or two. Two halves met only through
+  two nodes, and then lost a fifth of their packets. Packets to Basalt vanished for four devices, and then for nine. Six devices lost their disks in turn. Every process was killed three times running. Nodes restarted and Basalt reorganized during an emergency,
+  and nodes lost their disks while halted by a deep reorg.
+- **Clients.** They made several deposits in one transaction, named several accounts in memos, announced payments to addresses that they had derived, withdrew to deposit addresses, and spent credits before they were sealed.
+  They also read the queue, blocks, coins, histories, lists and streams of deposits, and searched by transaction.
+
+The judge takes every search for one by reference, and tells a transaction's deposits apart by output alone. All 507 complaints about promise 37 were searches by transaction, and all six about promise 43 compared two accounts of one output.
+The searches by reference were right in both records, and so was each account's final deposit.
+
+A second checker read all four records for what the judge takes on trust. It compared counts, confirmations, events' transactions and the vault's figures with Basalt as it was at each call. It also checked every payout that reached the mempool,
+every recorded signature, each payment's exact credit, and that no answer fell behind an earlier one without `Larkspur-Seen`. It found no wrong answer. Two of its checks complained by their own mistakes: one expected the connector in the list of coins, and one
+expected the blocks above a saved withdrawal to outlast a deep reorg. No faults were planted to test it. None of the four runs exercised promises 49 and 53.
 
 ## Changes to the judge
 
