@@ -138,14 +138,17 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [Bug 60](bug-60-dust-rides-on-late-deposits.md): late deposits made the reserve pay for dust beyond the dust budget.
 - [address-good-for-six-days](bug-address-good-for-six-days.md): an address was said to be good for six days, however fast blocks came.
 - [checker-early-after-deep-reorg](bug-checker-early-after-deep-reorg.md): the checker called payouts early after a deep reorg of Basalt.
+- [damaged-version-file](bug-damaged-version-file.md): damage to the store's version file kept a node down for good.
 - [dust-silences-a-stream](bug-dust-silences-a-stream.md): two transactions of dust silenced every event stream of an account.
 - [final-at-one-node-only](bug-final-at-one-node-only.md): what was final at one node was not yet final at the next.
 - [genesis-outgrows-basalt](bug-genesis-outgrows-basalt.md): genesis accepted payouts that Basalt does not relay.
 - [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.
+- [live-copy-passes-for-sound](bug-live-copy-passes-for-sound.md): a store that was copied while its node ran gave wrong answers.
 - [locked-survivors-silence-the-emergency](bug-locked-survivors-silence-the-emergency.md): locked survivors kept every wallet from the emergency path.
 - [long-queue-brings-deadline](bug-long-queue-brings-deadline.md): anyone could bring on the deadline by paying for a long queue.
 - [new-withdrawals-hold-the-baton](bug-new-withdrawals-hold-the-baton.md): after a deadline, new withdrawals held up the handover.
 - [payments-read-their-whole-block](bug-payments-read-their-whole-block.md): passing on a payment read the list of all payments in its block.
+- [power-cut-while-the-store-grows](bug-power-cut-while-the-store-grows.md): a power cut while its file grew ruined a sound store.
 - [reclaim-called-unsent](bug-reclaim-called-unsent.md): the wallet said that nothing was sent, although Basalt had taken the reclaim.
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.
 - [several-top-ups](bug-several-top-ups.md): a recovery counted top-ups that no fee output would move.

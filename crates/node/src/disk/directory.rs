@@ -68,9 +68,12 @@ impl DataDir {
             version::create(&directory)?;
         }
         match version::read(&directory)? {
-            Some(STORE_VERSION) => {}
-            Some(other) => return Err(DataDirError::OtherVersion(other)),
-            None => return Err(DataDirError::NoVersion),
+            [Some(STORE_VERSION), Some(STORE_VERSION)] => {}
+            [Some(STORE_VERSION), _] | [_, Some(STORE_VERSION)] => {
+                return Err(StoreError::Corrupt("its two files with the format version differ".into()).into());
+            }
+            [Some(other), _] => return Err(DataDirError::OtherVersion(other)),
+            [None, _] => return Err(DataDirError::NoVersion),
         }
         let store = DiskStore::open(&directory)?;
         match GENESIS.get(&store, &()) {

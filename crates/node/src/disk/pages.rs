@@ -1,6 +1,6 @@
 //! The file under redb, with a checksum on every page.
 //!
-//! redb checks its own checksums only in a repair, which reads the whole file. On an ordinary read it believes
+//! redb checks its own checksums only when we open the file. On an ordinary read it believes
 //! whatever is there, so one flipped bit in a pointer can make a saved entry look absent.
 //!
 //! The file is a row of groups, each a page of checksums followed by the pages that they cover. A crash can part a
@@ -26,6 +26,9 @@ pub(super) struct CheckedFile {
     /// Has the pages that a test node has not written itself.
     #[cfg(feature = "faults")]
     original: Option<File>,
+    /// The length that a power cut would leave.
+    #[cfg(test)]
+    pub(super) synced_length: std::sync::atomic::AtomicU64,
 }
 
 /// Consecutive pages of one group.
@@ -53,6 +56,8 @@ impl CheckedFile {
             file: File::options().read(true).write(true).create(true).truncate(false).open(path)?,
             #[cfg(feature = "faults")]
             original: super::shared::original_of(path),
+            #[cfg(test)]
+            synced_length: 0.into(),
         })
     }
 
@@ -74,7 +79,9 @@ impl redb::StorageBackend for CheckedFile {
 
     fn set_len(&self, length: u64) -> io::Result<()> {
         let pages = length.div_ceil(PAGE as u64);
-        self.file.set_len((pages + pages.div_ceil(GROUP_PAGES)) * PAGE as u64)
+        self.file.set_len((pages + pages.div_ceil(GROUP_PAGES)) * PAGE as u64)?;
+        // redb now puts the length in its header. If only that outlasted a power cut, the file would look cut short.
+        self.sync_data()
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
@@ -108,6 +115,8 @@ impl redb::StorageBackend for CheckedFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
+        #[cfg(test)]
+        self.synced_length.store(self.len()?, std::sync::atomic::Ordering::Relaxed);
         self.file.sync_data()
     }
 }

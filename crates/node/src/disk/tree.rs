@@ -30,7 +30,10 @@ impl Tree {
         let open =
             || Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(CheckedFile::open(path)?);
         guarded(|| {
-            let database = open()?;
+            let mut database = open()?;
+            // Each page of a copy that was made while the node ran is sound, but they are of different commits. Only redb's own
+            // checksums, which tie each page to its parent, show that. It reads the whole tree for them.
+            database.check_integrity()?;
             let view = match database.begin_read()?.open_table(TABLE) {
                 Err(TableError::TableDoesNotExist(_)) => None,
                 view => Some(view?),
@@ -59,7 +62,7 @@ impl Tree {
         self.view = None;
         self.view = guarded(|| {
             let mut transaction = self.database.begin_write()?;
-            // Without this, opening after a crash reads the whole file, the pages of an unfinished commit included.
+            // Without this, opening after a crash would read the pages of an unfinished commit too.
             transaction.set_quick_repair(true);
             let mut table = transaction.open_table(TABLE)?;
             for (key, value) in writes {

@@ -1,7 +1,7 @@
 //! The version of a store's format, in a text file of its own beside the store's other files.
 //!
 //! It is not a row, because opening the database already writes to it, and because another version's database may
-//! not open at all, which would look like damage.
+//! not open at all, which would look like damage. A second file repeats it, so that damage to one does not look like another version.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -11,24 +11,32 @@ use std::path::Path;
 /// these changes. The `golden` crate records the names and the encodings.
 pub const STORE_VERSION: u32 = 3;
 
-const FILE: &str = "version";
+/// Stores before version 3 have only the first.
+const FILES: [&str; 2] = ["version", "version.copy"];
 const MAX_FILE_BYTES: u64 = 32;
 
 /// Makes `store` an empty store of this version, in one step, so that no crash leaves a store without a version.
 pub(super) fn create(store: &Path) -> io::Result<()> {
     let temporary = store.with_extension("new");
     fs::create_dir_all(&temporary)?;
-    let mut file = File::create(temporary.join(FILE))?;
-    writeln!(file, "{STORE_VERSION}")?;
-    file.sync_all()?;
+    for name in FILES {
+        let mut file = File::create(temporary.join(name))?;
+        writeln!(file, "{STORE_VERSION}")?;
+        file.sync_all()?;
+    }
     File::open(&temporary)?.sync_all()?;
     fs::rename(temporary, store)
 }
 
-/// Reads a store's version, without writing anything. Returns `None` if the file is missing or holds no number.
-pub(super) fn read(store: &Path) -> io::Result<Option<u32>> {
+/// Reads the version in each file, without writing anything. It is `None` if the file is missing or holds no number.
+pub(super) fn read(store: &Path) -> io::Result<[Option<u32>; 2]> {
+    let [first, copy] = FILES.map(|name| read_one(&store.join(name)));
+    Ok([first?, copy?])
+}
+
+fn read_one(path: &Path) -> io::Result<Option<u32>> {
     let mut bytes = Vec::new();
-    match File::open(store.join(FILE)) {
+    match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?.take(MAX_FILE_BYTES).read_to_end(&mut bytes)?,
     };

@@ -1,0 +1,22 @@
+# Damage to the store's version file kept a node down for good
+
+## How it showed
+
+An independent tester found it on real processes. With `store/version` emptied, deleted or off by one bit, the node exited at every start and told its operator to run another build. The runbook said not to wipe it.
+
+## Cause
+
+The file had no checksum and no copy, so damage looked like another version.
+
+## Fix
+
+A second file, `store/version.copy`, repeats the version. If only one of the two names this build's version, the store is corrupt, and is set aside. If neither does, the node still stops and changes nothing.
+
+## Cost
+
+Version 3 of the store has one more file. If both are damaged, the operator must wipe the node, and the runbook now says so.
+
+## Tests
+
+`a_store_whose_version_file_is_damaged_is_corrupt`, in `crates/node/src/disk/tests.rs`, failed before the fix. `a_store_of_an_unknown_version_or_of_none_is_refused_and_every_file_stays_as_it_was` now changes both files
+to stand for another build's store, and asserts what it did before.
