@@ -147,6 +147,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [locked-survivors-silence-the-emergency](bug-locked-survivors-silence-the-emergency.md): locked survivors kept every wallet from the emergency path.
 - [long-queue-brings-deadline](bug-long-queue-brings-deadline.md): anyone could bring on the deadline by paying for a long queue.
 - [new-withdrawals-hold-the-baton](bug-new-withdrawals-hold-the-baton.md): after a deadline, new withdrawals held up the handover.
+- [old-disk-forgets-a-pledge](bug-old-disk-forgets-a-pledge.md): a device with an old disk helped to seal a rival of an emergency payout that it had signed.
 - [payments-read-their-whole-block](bug-payments-read-their-whole-block.md): passing on a payment read the list of all payments in its block.
 - [power-cut-while-the-store-grows](bug-power-cut-while-the-store-grows.md): a power cut while its file grew ruined a sound store.
 - [reclaim-called-unsent](bug-reclaim-called-unsent.md): the wallet said that nothing was sent, although Basalt had taken the reclaim.

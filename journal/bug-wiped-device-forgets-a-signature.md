@@ -29,7 +29,7 @@ The device passes `/readyz` meanwhile, and only its log says that it votes nil. 
 ## What remains
 
 A recovery from an undone credit needs a seal before any payout, so a blank pledge does not count during one. The device then has only the pledges that it took on from others, as before.
-A device with an *old* disk makes no blank pledge and takes on none, because it cannot tell that from a restart. That is [bug 3](bug-03-old-disks.md#what-remains).
+A device with an *old* disk has [a rule of its own](bug-old-disk-forgets-a-pledge.md).
 
 ## Tests
 

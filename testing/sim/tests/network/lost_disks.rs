@@ -1068,3 +1068,71 @@ fn after_the_deadline_seals_go_on_although_they_need_a_wiped_device() {
     cluster.crash(HostId(3));
     expect_another_seal(cluster, &hosts(0..3));
 }
+
+/// What the devices that come back can learn of the payout.
+#[derive(Clone, Copy, PartialEq)]
+enum Witness {
+    OtherSigner,
+    Mempool,
+    Nobody,
+}
+
+/// Two devices sign an emergency payout that is not mined, and the members then go over to another fork. One of the two comes back with
+/// a disk from before that payout, and the dead devices come back too.
+fn restore_a_signer_of_an_emergency_payout(witness: Witness) {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let (other, old, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
+    run_until(cluster, |cluster| cluster.devices().all(|host| lock(cluster, host).is_none()));
+    hosts(2..4).into_iter().for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
+    match witness {
+        Witness::Mempool => cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000))),
+        _ => cluster.keep_back(1.0),
+    }
+    let before = [other, old].map(|host| cluster.backup(host));
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    users.withdraw(cluster, loner, 1, AMOUNT).unwrap();
+    users.withdraw(cluster, old, 0, AMOUNT).unwrap();
+    run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
+    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+
+    cluster.crash(other);
+    if witness == Witness::Mempool {
+        cluster.swap_disk(other, &before[0]);
+    }
+    cluster.swap_disk(old, &before[1]);
+    let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(block)));
+    hosts(u8::from(witness == Witness::Nobody)..4).into_iter().for_each(|host| cluster.start(host));
+    run_until(cluster, |cluster| hosts(1..4).into_iter().all(|host| is_back(cluster, host)));
+    cluster.run_for(seconds(10));
+    let sealed = chain(cluster, old).sealed();
+    assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
+
+    cluster.fill_unseen(None);
+    cluster.keep_back(0.0);
+    cluster.replay_all();
+    expect_another_seal(cluster, &hosts(1..4));
+    cluster.start(other);
+    expect_one_history(trial);
+}
+
+#[test]
+fn an_old_disk_seals_no_rival_of_an_emergency_payout_that_another_signer_remembers() {
+    restore_a_signer_of_an_emergency_payout(Witness::OtherSigner);
+}
+
+#[test]
+fn nor_of_one_that_only_the_mempool_remembers() {
+    restore_a_signer_of_an_emergency_payout(Witness::Mempool);
+}
+
+#[test]
+fn nor_of_one_that_is_kept_back_while_its_other_signer_is_down() {
+    restore_a_signer_of_an_emergency_payout(Witness::Nobody);
+}

@@ -1,0 +1,35 @@
+# A device with an old disk helped to seal a rival of an emergency payout
+
+## How it showed
+
+An independent tester found it on real processes. In an emergency the survivors signed a payout for an unsealed block, while a producer that was cut off mined a longer branch. One signer of four, or four of 15, then came back with a disk from before
+that payout, and the dead devices came back too. Together they sealed the longer branch, and a withdrawal in it was called saved. Basalt then mined the payout, which paid another withdrawal in its place, and every node halted for good.
+All nodes could reach each other, and the payout lay in the mempool all along.
+
+## Cause
+
+Only a *new* disk took on the others' pledges. A device that found a record on its disk believed that it held all of its own, although it cannot tell an old disk from a restart.
+
+## Fix
+
+After a deadline, every device that starts now doubts its disk. It is bound as by a [blank pledge](bug-wiped-device-forgets-a-signature.md), so it votes nil until Basalt has buried a payout that was signed later. That rule reads only the two chains.
+
+The doubt ends sooner if all other devices have told it their pledges, and if each of those, and each payout that it has seen in the mempool, relies on a deep block of its own best chain. It then takes them on as its own.
+That is the usual end of an emergency, when the lost devices return and there is no fork. It takes on no other block, because a pledge makes a block count as deep, and a liar could name one on a private fork.
+
+Hearing only eleven would have cost less. But those could be the four with old disks and the seven that never signed.
+
+## Cost
+
+After a deadline, and while any device is out of reach, seals that need a restarted device's vote wait for about 70 minutes, unless its operator vouches for it. A hostile device can cause the same wait by keeping silent.
+Payments go on meanwhile by the emergency leaf. No format has changed.
+
+## What remains
+
+The doubt can end wrongly if all 15 devices answer, none that is honest still holds the pledge, and the payout has never been in this device's mempool. For a complete payout, all eight of its signers must then have old or empty disks, or lie.
+That is [bug 3's first case](bug-03-old-disks.md#what-remains) at the emergency's threshold. As with a blank pledge, the doubt does not count during a recovery from an undone credit.
+
+## Tests
+
+`an_old_disk_seals_no_rival_of_an_emergency_payout_that_another_signer_remembers` and the two tests after it, in `testing/sim/tests/network/lost_disks.rs`, failed before the fix. The one for the mempool also broke a first version,
+which forgot a payout once the survivors had replaced it there.
