@@ -106,12 +106,13 @@ def recover(stage):
         cluster.note(
             "recovers", whole, f"top-up {attempt} paid the deficit of {shown['deficit']} sat and 1 BTC to {shown['address']}; then {after}"
         )
+    # The operators agree on one figure, as the runbook says. A node's figures are incomplete while it awaits a rewind.
+    agreed = until(10, lambda: (shown := recovery()).get("awaits") == "operator" and shown) or recovery()
+    most = agreed.get("loss", 0) + BTC
     for layer in (cluster.devices, cluster.producers):
         cluster.log("accepting", layer=layer[0].name)
         for node in layer:
-            cluster.cli(
-                "recover", "--data-dir", node.data, "--node", node.operator_url, "--accept", f"{recovery().get('loss', 0) + BTC}sat"
-            )
+            cluster.cli("recover", "--data-dir", node.data, "--node", node.operator_url, "--accept", f"{most}sat")
         time.sleep(3)
 
 
