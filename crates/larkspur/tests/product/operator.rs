@@ -316,6 +316,24 @@ async fn operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_pas
 }
 
 #[tokio::test]
+async fn a_node_that_has_not_caught_up_never_tells_its_operator_that_there_is_nothing_to_recover() {
+    let mut network = Network::founded().await;
+    network.start("device-1");
+    network.until("device-1", "anything", |_| true).await;
+
+    let url = network.operator_url("device-1");
+    let command = ["recover", "--node", &url, "--data-dir", "device-1"];
+    for more in [&[][..], &["--accept", "1btc"]] {
+        let is_refused = async || {
+            let (succeeded, text) = network.output(network.command(&[&command, more].concat())).await;
+            assert!(!succeeded, "{text}");
+            text.contains("cannot tell what the vault lacks").then_some(())
+        };
+        until("it refuses", is_refused).await;
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_hears_no_member_sees_their_quorum_in_the_seals_for_as_long_as_those_come() {
     let mut network = Network::founded().await;
     // Without its key, producer-3 still mines but only follows.
