@@ -60,11 +60,13 @@ pub enum Reply {
     Mempool(Option<MempoolSnapshot>),
     /// Those that are. It is empty if Basalt could not be reached.
     Outputs(Vec<Utxo>),
-    /// The same, each with Basalt's tip at that moment.
+    /// Those that are, each with Basalt's tip at that moment.
     Unspent(Vec<(Utxo, bitcoin::BlockHash)>),
-    /// `None` if Basalt could not be reached, or has no such block.
+    /// `None` if Basalt says that it has no such block.
     OldBlock(Option<Arc<BasaltBlock>>),
-    /// The same.
+    /// In place of those two, if the call failed. It must not pass for a denial, or the node would deny a true payment in turn.
+    Unanswered,
+    /// `None` if Basalt could not be reached, or has no such block.
     Witnesses(Option<Witnesses>),
     /// The same.
     StaleBlock(Option<Arc<bitcoin::Block>>),

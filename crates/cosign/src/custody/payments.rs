@@ -61,6 +61,11 @@ impl Custody {
         !self.hearsay.is_done()
     }
 
+    /// Whether it waits because Basalt has failed a call. The peers' other payments wait behind it.
+    pub fn is_check_held_up(&self) -> bool {
+        self.hearsay.is_held_up()
+    }
+
     /// A payment to another network's address, or to another set's, would be a deposit that nobody can forward.
     fn is_tree_of(&self, chain: &Chain, epoch: Epoch, tree: Tree) -> bool {
         if let Some(vault) = self.vaults.of(epoch) {

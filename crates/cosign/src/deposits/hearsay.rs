@@ -2,16 +2,20 @@
 //!
 //! The unspent payments take one lookup together. A spent one takes the block that paid it and the block that spent it. The first block
 //! that does not bear the peer out ends the batch, so a lie costs the node one lookup and two blocks at most.
+//!
+//! Only Basalt's word refutes a peer. A call that fails, or whose answer is as of another block, is made again.
 
 use std::collections::BTreeMap;
 
 use bitcoin::{BlockHash, OutPoint};
-use primitives::BasaltHeight;
+use primitives::{BasaltHeight, Millis};
 
 use super::records::{Payment, Records, Source, Spending};
 use super::sightings::Sighting;
 use crate::basalt::{BasaltBlock, Request, Utxo};
 use crate::books::ledger::Books;
+use crate::timeouts;
+use crate::timer::Timer;
 
 /// A sighting of a spent payment.
 struct Spent {
@@ -36,22 +40,33 @@ pub(crate) struct Hearsay {
     unspent: Vec<Sighting>,
     spent: Vec<Spent>,
     asked: Option<Asked>,
+    /// It is set once a call has failed.
+    retry: Option<Timer>,
 }
 
 impl Hearsay {
     pub(crate) fn of(sightings: impl Iterator<Item = Sighting>) -> Self {
         let (unspent, spent): (_, Vec<_>) = sightings.partition(|it| it.spent.is_none());
         let spent = spent.into_iter().map(|sighting| Spent { sighting, mined: None }).collect();
-        Self { unspent, spent, asked: None }
+        Self { unspent, spent, asked: None, retry: None }
     }
 
     pub(crate) fn is_done(&self) -> bool {
         self.unspent.is_empty() && self.spent.is_empty()
     }
 
+    /// Whether it is not done because Basalt has failed a call.
+    pub(crate) fn is_held_up(&self) -> bool {
+        self.retry.is_some() && !self.is_done()
+    }
+
+    pub(crate) fn handle_failure(&mut self, now: Millis) {
+        (self.asked, self.retry) = (None, Some(Timer::started(now, timeouts::BLOCK_RETRY_AFTER)));
+    }
+
     /// The next request, unless one is outstanding.
-    pub(crate) fn ask(&mut self, records: &Records, books: &Books) -> Option<Request> {
-        if self.asked.is_some() {
+    pub(crate) fn ask(&mut self, records: &Records, books: &Books, now: Millis) -> Option<Request> {
+        if self.asked.is_some() || self.retry.is_some_and(|it| it.is_running(now)) {
             return None;
         }
         if !self.unspent.is_empty() {
@@ -74,10 +89,14 @@ impl Hearsay {
         unspent: &[(Utxo, BlockHash)],
         records: &Records,
         books: &Books,
+        now: Millis,
     ) -> Vec<(Sighting, Payment)> {
+        if unspent.iter().any(|(_, tip)| *tip != books.block()) {
+            self.handle_failure(now);
+            return Vec::new();
+        }
         self.asked = None;
-        let current = unspent.iter().filter(|(_, tip)| *tip == books.block());
-        let current = BTreeMap::from_iter(current.map(|(utxo, _)| (utxo.outpoint, utxo)));
+        let current = BTreeMap::from_iter(unspent.iter().map(|(utxo, _)| (utxo.outpoint, utxo)));
         let check = |sighting: Sighting| {
             let utxo = current.get(&sighting.outpoint()).filter(|it| sighting.describes(&it.output))?;
             let mined = records.source_at_depth(books, utxo.confirmations)?;

@@ -26,6 +26,9 @@ use rpc::Rpc;
 
 /// Core's code for a transaction that is already mined.
 const ALREADY_MINED: i64 = -27;
+/// Its codes for a block that it does not know, and for one that it no longer stores.
+const NO_SUCH_BLOCK: i64 = -5;
+const PRUNED: i64 = -1;
 
 /// Answers custody's requests, any number at once.
 pub struct Client {
@@ -71,15 +74,21 @@ impl Client {
                 let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up deposits"));
                 Reply::Outputs(unspent.into_iter().flatten().map(|(utxo, _)| utxo).collect())
             }
-            Request::Unspent(outpoints) => {
+            Request::Unspent(mut outpoints) => {
+                // No transaction has that many outputs. Core may refuse the number, and a peer could then make every try fail.
+                outpoints.retain(|it| i32::try_from(it.vout).is_ok());
                 let unspent = self.unspent(&outpoints).await;
                 let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up payments"));
-                Reply::Unspent(unspent.unwrap_or_default())
+                unspent.map_or(Reply::Unanswered, Reply::Unspent)
             }
             Request::OldBlock(hash) => {
                 let block = blocks::download(&self.rpc, self.peer.as_ref(), hash).await;
                 let block = block.inspect_err(|error| debug!(%error, "could not read a block again"));
-                Reply::OldBlock(block.ok().map(Arc::new))
+                match block {
+                    Ok(block) => Reply::OldBlock(Some(Arc::new(block))),
+                    Err(Error::Refused { code: NO_SUCH_BLOCK | PRUNED, .. }) => Reply::OldBlock(None),
+                    Err(_) => Reply::Unanswered,
+                }
             }
             Request::Witnesses(height) => {
                 let witnesses = self.witnesses(height).await;

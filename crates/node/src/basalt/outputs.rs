@@ -73,6 +73,9 @@ impl Client {
 
     /// Those of `outpoints` that are mined and unspent, each with Basalt's tip at that moment. It takes one round trip.
     pub async fn unspent(&self, outpoints: &[OutPoint]) -> Result<Vec<(Utxo, BlockHash)>, Error> {
+        if outpoints.is_empty() {
+            return Ok(Vec::new());
+        }
         let calls = outpoints.iter().map(|it| ("gettxout", json!([it.txid, it.vout, false]))).collect();
         let mut unspent = Vec::new();
         for (&outpoint, answer) in outpoints.iter().zip(self.rpc.batch(calls).await?) {

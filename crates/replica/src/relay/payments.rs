@@ -9,7 +9,7 @@ use std::ops::Bound;
 
 use bitcoin::Txid;
 use cosign::Sighting;
-use primitives::{Millis, Now};
+use primitives::{Key, Millis, Now};
 
 use crate::PeerId;
 use crate::context::Context;
@@ -67,6 +67,8 @@ pub(crate) struct PaymentRelay {
     paused_until: Millis,
     /// Whether the last false batch came from a peer that this node knows.
     known_peer_was_wrong: bool,
+    /// After such a batch, their unchecked ones hold up no account's list until then. A liar could otherwise withhold it for ever.
+    known_peers_doubted_until: Millis,
     /// How long this node has had [a word](word) that it has all payments. Time in which it was behind, or checking, does not count.
     waited: Millis,
     last_step: Millis,
@@ -121,6 +123,16 @@ impl PaymentRelay {
         let waiting = cx.peers.values().filter_map(|peer| peer.payments.unchecked.as_ref());
         let mut sightings = waiting.chain(self.checking.iter().map(|it| &it.1)).flat_map(|it| &it.sightings);
         sightings.any(|it| it.announcement.deposit.outpoint.txid == txid)
+    }
+
+    /// Whether such a batch, from a peer that this node knows, names a payment to `account`.
+    pub(crate) fn has_yet_to_check_for(&self, cx: &Context, account: Key) -> bool {
+        let known = cx.peers.values().filter(|peer| peer.is_known());
+        let checking = self.checking.iter().filter(|_| self.checks_known_peer).map(|it| &it.1);
+        let batches = known.filter_map(|peer| peer.payments.unchecked.as_ref()).chain(checking);
+        let mut sightings = batches.flat_map(|it| &it.sightings);
+        self.last_step >= self.known_peers_doubted_until
+            && sightings.any(|it| it.announcement.deposit.account == account && !cx.custody.has_seen(it))
     }
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, message: Payments, now: Now) {
@@ -189,6 +201,9 @@ impl PaymentRelay {
             if !was_right {
                 self.paused_until = now.steady + FALSE_BATCH_PAUSE;
                 self.known_peer_was_wrong = self.checks_known_peer;
+                if self.checks_known_peer {
+                    self.known_peers_doubted_until = now.steady + LIST_PATIENCE;
+                }
             }
         }
         let waiting = cx.peers.iter_mut().filter(|(_, peer)| {

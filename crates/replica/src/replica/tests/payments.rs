@@ -4,7 +4,7 @@ use std::slice::SliceIndex;
 
 use bitcoin::OutPoint;
 use chain::testing::Setup;
-use cosign::basalt::Request;
+use cosign::basalt::{Reply, Request};
 use cosign::testing::{ScriptedBasalt, transaction};
 use cosign::{Announcement, Deposit, Sighting};
 
@@ -135,6 +135,10 @@ impl Wiped {
 
     fn run(&mut self, span: Millis) {
         (0..span.0 / TICK.0).for_each(|_| _ = self.tick());
+    }
+
+    fn take_lookup(&mut self) -> Option<Request> {
+        self.polls.extract_if(.., |it| matches!(it, Request::Unspent(_))).next()
     }
 
     fn receive(&mut self, from: PeerId, message: Payments) {
@@ -297,6 +301,64 @@ fn a_node_that_had_caught_up_does_not_deny_a_payment_that_it_has_yet_to_check() 
         assert!(!node.harness.replica.may_deny_deposit(txid));
         node.tick();
     }
+}
+
+/// A stranger tells a node that had caught up of a batch, and for five seconds Basalt answers each lookup with `reply`.
+fn denies_nothing_while_basalt_answers(reply: fn(&Wiped, &Request) -> Reply) {
+    let mut node = Wiped::new();
+    let Deposit { outpoint, account, .. } = node.payments[0].announcement.deposit;
+    node.tell(PEER, vec![], Progress::All);
+    node.run(Millis(500));
+    assert!(node.harness.replica.may_list_deposits(account));
+
+    node.tell(PEER, node.batch(0), Progress::All);
+    let mut has_failed = false;
+    for _ in 0..5_000 / TICK.0 {
+        node.tick();
+        if let Some(lookup) = node.take_lookup() {
+            node.harness.replica.handle(Event::Basalt(reply(&node, &lookup)), node.harness.now);
+            has_failed = true;
+        }
+        assert!(!node.harness.replica.may_deny_deposit(outpoint.txid));
+        assert!(!has_failed || !node.harness.replica.may_list_deposits(account));
+    }
+    node.run(Millis(1_000));
+    assert!(node.harness.replica.custody().has_seen(&node.payments[0]));
+    assert!(node.harness.replica.may_list_deposits(account));
+}
+
+#[test]
+fn a_failed_lookup_refutes_no_payment() {
+    denies_nothing_while_basalt_answers(|_, _| Reply::Unanswered);
+}
+
+#[test]
+fn nor_does_one_that_is_as_of_another_block() {
+    denies_nothing_while_basalt_answers(|node, lookup| {
+        let Some(Reply::Unspent(unspent)) = node.basalt.serve(lookup) else { unreachable!() };
+        Reply::Unspent(unspent.into_iter().map(|(utxo, _)| (utxo, node.basalt.blocks[0].hash)).collect())
+    });
+}
+
+#[test]
+fn an_accounts_list_waits_for_the_check_of_a_listed_peers_batch_unless_one_has_just_lied() {
+    let mut node = Wiped::new();
+    let account = node.payments[0].announcement.deposit.account;
+    node.harness.replica.handle(Event::Listed(PEER), node.harness.now);
+    node.tell(PEER, vec![], Progress::All);
+    node.run(Millis(500));
+
+    node.tell(PEER, node.batch(0), Progress::All);
+    while !node.harness.replica.custody().has_seen(&node.payments[0]) {
+        assert!(!node.harness.replica.may_list_deposits(account));
+        node.tick();
+    }
+    node.run(Millis(500));
+
+    node.lie(PEER);
+    node.run(Millis(500));
+    node.lie(PEER);
+    assert!(node.harness.replica.may_list_deposits(account));
 }
 
 #[test]

@@ -1,0 +1,38 @@
+# Bug: a failed call to Basalt made a node deny a payment
+
+## How it showed
+
+An independent tester found it on real processes. A mined payment was announced at one follower. Another follower's Basalt server answered 503 to `gettxout`, and to nothing else.
+That node said `not_found` to 17 of 30 calls, and gave an empty list for the account to all 30. All its peers were honest, and knew the payment.
+
+## Cause
+
+The client turned a failed lookup into "none is unspent". The node took its peer's batch for a lie, and dropped it until the peer sent it again.
+A failed download of a block did the same, and so did a Basalt block that came during the lookup. An account's list never waited for a batch at all.
+
+## Fix
+
+- **Only Basalt's word refutes a peer.** The client reports a failed call as `Unanswered`. The node makes it again, as it does if the answer is as of another block.
+- **Until that check ends, the node denies no deposit and lists none.** The peers' next batches wait behind this one, and could hold any payment.
+- **An account's list and its stream also wait for a batch that names the account,** if a device or a listed peer sent it. That covers a lookup that hangs. After a false batch from such a peer, they do not wait for 30 seconds, or a liar could withhold a list for ever.
+
+A liar must not be able to make a call fail each time. So the client does not ask for an output number that Core may refuse, and takes it as an answer if the server lacks a block.
+
+The other calls were checked for the same fault. A failure to read a block, the mempool, witnesses or a stale block is tried again, and the answers that need it wait.
+A failed lookup of an announcement or of a burial drops it, and it is sent again. That costs only time.
+
+## Cost
+
+A node whose lookups fail says `not_ready` to lists and to unknown transactions, once a peer has told it of a payment that it lacks. A Basalt block during a lookup does the same for about 200 ms. No format changed.
+
+A list can still lack a payment during the check itself, if only strangers have told of it or a known peer has just been wrong.
+
+## Tests
+
+These are in `crates/replica/src/replica/tests/payments.rs`, and each fails without its part of the fix.
+
+- `a_failed_lookup_refutes_no_payment`
+- `nor_does_one_that_is_as_of_another_block`
+- `an_accounts_list_waits_for_the_check_of_a_listed_peers_batch_unless_one_has_just_lied`
+
+So does the client's `a_lookup_that_fails_is_told_apart_from_one_that_finds_nothing`. In the tester's case the node now says `not_ready` until the calls work again.
