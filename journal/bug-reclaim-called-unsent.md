@@ -13,10 +13,13 @@ The wallet took every error of a broadcast for a refusal.
 
 Only Basalt's own refusal counts as one. After any other error the wallet fails, names the transaction that may have been sent, and tells the user to run the same command again.
 
+An independent tester broke that: if the market had fallen, the second run could not replace the first reclaim, and again said that nothing was sent. After a refusal the wallet now asks the mempool what spends the payment, and names it.
+It also looks up all payments before it sends any reclaim, so that a failed lookup cannot hide one that was sent.
+
 ## Cost
 
 None.
 
 ## Tests
 
-`a_reclaim_whose_answer_is_lost_is_not_called_unsent`, in `crates/larkspur/tests/product/deposit_answers.rs`, failed before the fix.
+`a_reclaim_whose_answer_is_lost_is_not_called_unsent`, in `crates/larkspur/tests/product/deposit_answers.rs`, failed before the fix, and its second run failed before the repair.

@@ -448,12 +448,17 @@ async fn a_reclaim_whose_answer_is_lost_is_not_called_unsent() {
     let proxy = listener.local_addr().unwrap().to_string();
     tokio::spawn(lose_answers_to_broadcasts(listener, network.basalt_port));
 
-    let error = network.run(&["wallet", "reclaim", RECIPIENT, "--basalt", &proxy]).await.unwrap_err();
+    let reclaim = ["wallet", "reclaim", RECIPIENT, "--fee-rate"];
+    let error = network.run(&[&reclaim[..], &["9", "--basalt", &proxy]].concat()).await.unwrap_err();
+    // The market has fallen, so the next run cannot replace that reclaim.
+    let rerun = network.run(&[&reclaim[..], &["8"]].concat()).await.unwrap_err();
 
     assert!(!error.what_to_do.contains("Nothing was sent"), "{error:?}");
+    assert!(!rerun.what_to_do.contains("Nothing was sent"), "{rerun:?}");
     basalt.mine(1).await.unwrap();
     let reclaim = reaches(&node, ripe, DepositState::Reclaimed).await.spent_by.unwrap();
     assert!(error.message.contains(&format!("may have been sent back by {reclaim}")), "{error:?}");
+    assert!(rerun.message.contains(&format!("is already being spent by {reclaim}")), "{rerun:?}");
 }
 
 #[tokio::test]

@@ -88,7 +88,7 @@ impl Client {
     }
 
     /// For each of `outpoints`, the transaction in the mempool that spends it.
-    pub(crate) async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
+    pub async fn spenders(&self, outpoints: &[OutPoint]) -> Result<Vec<Option<Txid>>, Error> {
         super::mempool::spenders(&self.rpc, outpoints).await
     }
 
