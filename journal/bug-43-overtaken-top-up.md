@@ -107,3 +107,13 @@ can now burn four fetches where they often got three. No format changed. Operato
 
 `a_recovery_does_not_count_a_top_up_that_the_waiting_fee_outputs_cannot_sweep` had used a recycle to use up the four. It now has old keys burn real fetches, and asserts what it did.
 `a_recovery_counts_a_top_up_whose_last_fetch_is_waiting` does the same for a fee output that can sweep the top-up.
+
+## The fetches, checked independently
+
+On real processes, a stranger sent five gifts of 9,001 sat to an old address, and each got a fee output of 9,000. A deep reorg then undid them and the handover, and Basalt mined the handover again ahead of the top-up.
+The recovery asked for nothing more, one fetch brought the top-up home, and every withdrawal was paid. Old keys that burn fetches were not tried on real processes.
+
+The restaged test is as strict as before. Its assertions are the same, and it fails if a recovery counts a fee output that was made for another address.
+
+**The check found another way to be asked twice.** If the top-up's sweep is mined before a seal has ended the recovery, the top-up counts neither at the old address nor as buried income. For five Basalt blocks `larkspur recover` says that the vault
+has no reserve, and nodes that had accepted the loss are halted again. That showed in three of three runs in which the old set's majority had accepted and the new set's had not, and not when all accepted at once. An operator who did as told paid a second reserve. No user lost anything.

@@ -20,3 +20,11 @@ Version 3 of the store has one more file. If both are damaged, the operator must
 
 `a_store_whose_version_file_is_damaged_is_corrupt`, in `crates/node/src/disk/tests.rs`, failed before the fix. `a_store_of_an_unknown_version_or_of_none_is_refused_and_every_file_stays_as_it_was` now changes both files
 to stand for another build's store, and asserts what it did before.
+
+## Checked independently
+
+On real processes, a follower and a device each came back and caught up when either file was missing, or held no number or another one. When neither file named version 3, they stopped and kept the store.
+The changed test is as strict as before. It has the same three cases and assertions, and still compares every file.
+
+**The check found new harm.** The build before this fix also wrote version 3, but no copy, so the fix as first made took each of its sound stores for corrupt. When eight nodes were upgraded together, all set their stores aside, and none knew the 64 saved withdrawals.
+With the copy made by hand, all eight kept their stores.

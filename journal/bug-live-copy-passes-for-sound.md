@@ -23,3 +23,10 @@ A start reads the tree twice, so it takes longer as history grows. With 2,000,00
 ## Tests
 
 `a_sound_page_from_a_later_commit_is_refused_or_harmless`, in `crates/node/src/disk/tests.rs`, puts each changed page in turn into an earlier copy. It read other entries before the fix.
+
+## Checked independently
+
+The first case was run again on real processes. Of 60 live copies, 41 were set aside, and the other 19 answered rightly about all 25,600 withdrawals. None made the node exit or panic.
+
+The check writes to the file, so we also interrupted it. Three followers under load were started 1,364 times with kills at writes, at syncs and at random times, with failed reads, writes and syncs, and with modelled power cuts.
+After each of those 389 series the node started without peers and had every seal that it had reported. No store was set aside. These stores were small, and no real power was cut.

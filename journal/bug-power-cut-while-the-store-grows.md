@@ -22,3 +22,8 @@ A checkpoint that changes the file's length waits for the disk once more.
 `a_new_length_of_the_tree_is_durable_before_anything_else_is_written`, in `crates/node/src/disk/tests.rs`, failed before the fix. No real power was cut.
 
 A tree that really is cut short still makes redb panic. The node catches that and sets the store aside, but its log shows the panic's message.
+
+## Checked independently
+
+The aimed case was run again on a device and a follower, and both kept all that they had saved. In about 1,700 more random trials with modelled power cuts, no node panicked or lost a seal that it had reported.
+A crash during a store's very first start can still get it set aside, as before, but it then holds nothing.

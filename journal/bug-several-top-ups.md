@@ -24,3 +24,8 @@ The count is still a forecast. It assumes that the price does not outgrow the la
 ## Tests
 
 `a_recovery_counts_only_as_many_top_ups_as_the_waiting_fee_output_pays_for` and `a_fetch_pays_for_all_the_top_ups_at_its_address` are in `crates/cosign/tests/custody/recovery.rs`. Both fail without the fix.
+
+## Checked independently
+
+On real processes, a top-up was paid in sixteen shares, and a handover without fee outputs overtook it. In both runs one fetch of 18,001 sat funded one sweep of all sixteen, every withdrawal was paid, and the audit passed.
+Those sweeps took the key path. The count after the fourth fetch was checked only by reading and by its tests.

@@ -81,7 +81,11 @@ But a quorum did sign while the vault did not move, and the frozen promise makes
 first device showed no loss, until a new block rewound the credits again. The API calls its figures incomplete while a rewind is awaited. The act read that figure anew for each operator, where the runbook says to agree on it first, so six devices accepted 1 BTC of a loss of 2.97.
 They rightly stayed halted, and ten elections seated nobody. After the deadline the other devices paid by the emergency leaf, which ended the alarm everywhere. Every saved withdrawal was paid once. The mistake is the act's, and the verdicts stand.
 
-In that record the nodes that had accepted the loss halted again for five Basalt blocks, just after they had signed a sweep and before any seal had ended the recovery. We did not trace that further.
+Someone who had not written the act's repair checked it. The old act was wrong: the nodes' logs show that it gave six devices 1 BTC and the other nine 3.97 BTC, where step 4 of the runbook has operators agree on one figure.
+The new act is as strict. It keeps the margin of 1 BTC, the order of the layers and every check, and it no longer follows a loss that grows while operators accept. Its one new wait is for the state that `recovers` has already judged.
+It was played once alone with seed 3720 at d5e01fe2. No promise was broken, and 56, 57 and 58 held.
+
+In that record the nodes that had accepted the loss halted again for five Basalt blocks, just after they had signed a sweep and before any seal had ended the recovery. That was [later reproduced](bug-43-overtaken-top-up.md#the-fetches-checked-independently).
 
 **Promise 7, in the rest of seed 3720.** The baton skipped the set of epoch 22 in `refusing_signers`, as with seed 3719. The deadline was at height 2783, and the payouts up to height 2789 relied on headers that stated a lower one.
 
