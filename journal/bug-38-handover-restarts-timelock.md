@@ -40,6 +40,8 @@ header at an old Basalt height for a week, and one that can do so could already 
 
 The oracle now fails a run in which a handover is mined before the old address's deadline although a withdrawal was overdue at the block that it relies on. It cannot judge more, because the chains do not show when a payout was signed.
 
+The later change for the five blocks after a deadline was [checked on real processes](bug-new-withdrawals-hold-the-baton.md#checked-independently), and did not bring this bug back.
+
 ## The two later cases
 
 Two cases were added to the rule afterwards: a queue that has [not averaged full speed](bug-long-queue-brings-deadline.md#checked-independently), and a withdrawal that is [deep but unsealed in an emergency](bug-40-deep-reorg-in-an-emergency.md#checked-independently).

@@ -37,3 +37,10 @@ These are in `crates/cosign/tests/custody/overdue.rs`.
 - `a_miner_cannot_date_a_withdrawal_after_a_deadline_that_has_not_come` pins what the fix relies on.
 
 The oracle's `a_handover_after_the_deadline_is_caught_while_a_withdrawal_from_before_it_waits` plants its withdrawal five blocks lower, and still tries both sides of the boundary.
+
+## Checked independently
+
+On real processes, a withdrawal was recorded one block after the deadline, and a new set then took office. The first payout that was mined was the handover, where the old programs took one block more.
+A withdrawal from the last block before the deadline was still paid first, and the handover followed in the next block. No miner that picks false heights was staged, and a reading found no way to date a withdrawal later than it is.
+
+The oracle's rule has the same boundary as the signers'. It no longer objects to a handover ahead of a withdrawal from those five blocks, which is the purpose of the change, and is otherwise as strict. Its planted test still tries both sides.

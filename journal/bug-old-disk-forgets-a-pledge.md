@@ -33,3 +33,12 @@ That is [bug 3's first case](bug-03-old-disks.md#what-remains) at the emergency'
 
 `an_old_disk_seals_no_rival_of_an_emergency_payout_that_another_signer_remembers` and the two tests after it, in `testing/sim/tests/network/lost_disks.rs`, failed before the fix. The one for the mempool also broke a first version,
 which forgot a payout once the survivors had replaced it there.
+
+## Checked independently
+
+The case that showed the bug was run again on real processes, with 4 and with 15 devices. The rival was not sealed, the payout's withdrawal was paid once, and no node halted.
+Networks of 4, 7 and 15 devices then ran for about three minutes each past a deadline, with restarts, old and empty disks, cuts and Basalt reorgs of up to eight blocks. No saved withdrawal was denied, each was paid once, and seals went on afterwards.
+
+The check broke the fix as it first stood, by another road. A device asked only once, as it rejoined, whether a deadline had passed, and it went by its own Basalt server. If that server had stalled just under the deadline, as had those of the devices
+that it heard, it never doubted its disk. It then helped to seal a rival, even after every server had caught up and all devices could reach each other. A saved withdrawal was never paid, and every node halted.
+That happened with 4 and with 15 devices. With 4 it was also tried with the device's own disk, and with no stalled server, and did not happen.

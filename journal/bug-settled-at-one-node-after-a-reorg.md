@@ -47,3 +47,9 @@ One limit remains, from reading. The one device that two roll calls share can ta
 ## Checked independently
 
 This check was of the first fix. A reading found nothing beyond the case that was then open, and both tests were run again. The driver publishes the settled height before it releases any answer of the same step, and a node applies its own bound to the words that a peer relays.
+
+The second fix was checked on real processes, with 15 devices and a Basalt server that had no stale blocks. Five devices returned after the reorg, and reached three of the eight. The old programs denied the settlement.
+The new ones said `not_ready` until a new payout was buried, and the withdrawal was paid once. The test that was expected to fail has lost only that mark, so it is as strict as before.
+
+Two other cases still denied it, in two runs of two each, and neither did without the reorg. One is the limit above: seven devices returned and reached one of the eight, which had been wiped. With its own disk there was no denial.
+The other needs no lost disk. With thresholds of 3 and 2 of 4, the two devices that return can hold a roll call by themselves. In both cases the denial ended when the cut healed, and the withdrawal was paid once.

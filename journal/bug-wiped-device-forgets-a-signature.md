@@ -37,3 +37,10 @@ Both are in `testing/sim/tests/network/lost_disks.rs`.
 
 - `a_wiped_device_seals_nothing_against_a_payout_that_it_signed_before_the_other_signers_did` failed before. The simulation cannot hold back one signature, so the test sets the other signer's disk back while the wiped device asks it.
 - `after_the_deadline_seals_go_on_although_they_need_a_wiped_device` fails if the device makes no payout of its own.
+
+## Checked independently
+
+On real processes, a signer of a pending emergency payout was wiped while a longer fork waited. It sealed no rival, and no node halted. Devices were also wiped at random in the [runs past a deadline](bug-old-disk-forgets-a-pledge.md#checked-independently), and seals went on afterwards.
+A signature that a coordinator holds back was not staged.
+
+The fix as it first stood had the same gap as that for old disks. A new disk that rejoined behind a Basalt server which had stalled under the deadline made no blank pledge, and helped to seal a rival, with 4 and with 15 devices.
