@@ -155,6 +155,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [recovery-from-a-node-that-is-behind](bug-recovery-from-a-node-that-is-behind.md): `larkspur recover` answered from a node that was behind.
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.
 - [several-top-ups](bug-several-top-ups.md): a recovery counted top-ups that no fee output would move.
+- [small-faults-of-starting-and-stopping](bug-small-faults-of-starting-and-stopping.md): five small faults of starting and stopping a node.
 - [small-faults-of-the-api-and-the-wallet](bug-small-faults-of-the-api-and-the-wallet.md): six small faults of the API and the wallet.
 - [test-raced-basalts-start](bug-test-raced-basalts-start.md): a test of the wallet raced the start of Basalt.
 - [wiped-device-forgets-a-signature](bug-wiped-device-forgets-a-signature.md): a wiped device forgot its signature on an emergency payout, and helped to seal a rival.

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use primitives::{Bech32Key, Key};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use p2p::Config as P2p;
@@ -193,8 +194,11 @@ pub enum ConfigProblem {
     #[error("{0}")]
     Io(#[from] io::Error),
     /// It is not TOML, or a setting is missing, unknown or of the wrong kind.
-    #[error("{0}")]
-    Syntax(#[from] Box<toml::de::Error>),
+    #[error("line {0}: {1}")]
+    Syntax(usize, String),
+    /// It holds a secret key, which a later error could quote.
+    #[error("line {0} holds a secret key; put that in a key file, and name the file here")]
+    SecretKey(usize),
     /// It asks for faults on a node that is not for tests.
     #[cfg(feature = "faults")]
     #[error("[faults] needs `testing = true`")]
@@ -214,7 +218,7 @@ impl Config {
     }
 
     fn parse(text: &str, directory: &Path) -> Result<Self, ConfigProblem> {
-        let mut config: Self = toml::from_str(text).map_err(Box::new)?;
+        let mut config: Self = parse_toml(text)?;
         #[cfg(feature = "faults")]
         if !config.testing && !config.faults.is_none() {
             return Err(ConfigProblem::FaultsWithoutTesting);
@@ -226,6 +230,22 @@ impl Config {
         }
         Ok(config)
     }
+}
+
+/// Parses settings that may hold a password. No error quotes a line or a string of theirs, since it ends up in a log.
+pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigProblem> {
+    let line_at = |offset| 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+    if let Some(offset) = text.to_ascii_lowercase().find("larksecret1") {
+        return Err(ConfigProblem::SecretKey(line_at(offset)));
+    }
+    toml::from_str(text).map_err(|error| {
+        // Serde quotes a string that stands where something else was expected.
+        let quoting = error.message().split_once("string \"");
+        let around = quoting.and_then(|(before, rest)| Some((before, rest.rsplit_once('"')?.1)));
+        let message =
+            around.map_or(error.message().into(), |(before, after)| format!("{before}string{after}"));
+        ConfigProblem::Syntax(line_at(error.span().unwrap_or_default().start), message)
+    })
 }
 
 impl TryFrom<String> for DeviceName {
@@ -314,6 +334,24 @@ mod tests {
     #[test]
     fn a_misspelt_setting_is_refused_by_name() {
         assert!(parse("p2p.bootsrap = []").unwrap_err().to_string().contains("unknown field `bootsrap`"));
+    }
+
+    #[test]
+    fn an_error_names_the_line_but_quotes_no_secret() {
+        let (url, key) = ("http://user:hunter2@127.0.0.1:8332", crate::keys::generate().to_bech32());
+        for mistake in [
+            format!("basalt.url = \"{url}"),
+            format!("basalt.url = {url}"),
+            format!("basalt.uri = \"{url}\""),
+            format!("basalt = \"{url}\""),
+            format!("basalt = {{ url = \"{url}\", p2p = 8333 }}"),
+            format!("keys.identity = \"{}\"", key.as_str()),
+        ] {
+            let error = Config::parse(&format!("# A node\n{mistake}"), Path::new("")).unwrap_err();
+            let text = format!("{error} {error:?}");
+            assert!(!text.contains("hunter2") && !text.contains(key.as_str()), "{text}");
+            assert!(text.starts_with("line 2"), "{text}");
+        }
     }
 
     #[test]

@@ -42,6 +42,9 @@ pub enum KeyFileProblem {
     /// A line is neither a key nor a comment.
     #[error("line {0}: {1}. If the file is damaged, restore it from a backup")]
     BadLine(usize, KeyTextError),
+    /// It was expected to hold some.
+    #[error("it holds no key. If the file is damaged, restore it from a backup")]
+    Empty,
     /// It was expected to hold one key.
     #[error("it must hold exactly one key, not {0}")]
     NotOneKey(usize),
@@ -75,6 +78,12 @@ pub fn write(path: &Path, keys: &[SecretKey]) -> Result<(), KeyFileError> {
 pub fn read(path: &Path) -> Result<Vec<SecretKey>, KeyFileError> {
     let keys = read_private(path).and_then(|text| parse(&text));
     keys.map_err(|problem| KeyFileError { path: path.into(), problem })
+}
+
+/// Reads a file that holds at least one key. A signer whose file was emptied would otherwise run on as a follower.
+pub(crate) fn read_some(path: &Path) -> Result<Vec<SecretKey>, KeyFileError> {
+    let keys = Some(read(path)?).filter(|keys| !keys.is_empty());
+    keys.ok_or_else(|| KeyFileError { path: path.into(), problem: KeyFileProblem::Empty })
 }
 
 /// Reads a file that holds a single key.

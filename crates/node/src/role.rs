@@ -37,8 +37,11 @@ impl Roles {
     pub(crate) fn of(&self, replica: &Replica) -> Role {
         let (kind, seats) = self.seated(replica).unwrap_or_else(|| (self.without_seat(replica), Vec::new()));
         let is_device = matches!(kind, RoleKind::Device | RoleKind::IncomingDevice | RoleKind::RetiredDevice);
+        let is_producers = |&key: &Key| replica.chain().candidacy(key).is_some();
         let missing_seat = if self.is_federation_host && !is_device {
             Some("this node is listed in `p2p.federation`, but `keys.signing` holds no device's key".into())
+        } else if kind == RoleKind::Device && replica.keys().iter().any(is_producers) {
+            Some("`keys.signing` holds both a device's key and a producer's, which a device never attests with; run them on separate nodes".into())
         } else {
             (kind == RoleKind::Unseated).then(|| {
                 "no key in this node's `keys.signing` is a device's, or has been advertised as a producer's".into()

@@ -1,6 +1,6 @@
 //! Whether a network's settings leave room for its transactions. They cannot be changed once it has started.
 
-use chain::{BURIED_DEPTH, Genesis, Params};
+use chain::{BURIED_DEPTH, Genesis, Hashrate, Params};
 use primitives::{FeeRate, VBytes};
 
 use super::fee_outputs::largest_input;
@@ -46,6 +46,9 @@ pub fn check_settings(genesis: &Genesis) -> Result<(), UnsoundSetting> {
     let epoch = params.epoch_blocks.saturating_mul(params.block_seconds);
     let until_successor =
         epoch.div_ceil(params.basalt_block_seconds.max(1)).saturating_add(BURIED_DEPTH.into());
+    let hashrate = genesis.rigs.iter().fold(0, |sum: u64, rig| sum.saturating_add(rig.ceiling.0));
+    let until_deadline = u64::from(params.emergency_delay_blocks.saturating_sub(BURIED_DEPTH))
+        .saturating_mul(params.basalt_block_seconds);
     let bounds = [
         (
             "fee_cap",
@@ -71,6 +74,12 @@ pub fn check_settings(genesis: &Genesis) -> Result<(), UnsoundSetting> {
             params.emergency_delay_blocks.into(),
             until_successor.saturating_add(1),
             "every set would reach its deadline before the next is elected",
+        ),
+        (
+            "rigs",
+            hashrate,
+            epoch.saturating_mul(Hashrate::NETWORK.0).div_ceil(until_deadline.max(1)),
+            "no epoch would end before the deadline; it is the sum of their shares, in billionths",
         ),
     ];
     let too_low = bounds.into_iter().find(|(_, value, least, _)| value < least);

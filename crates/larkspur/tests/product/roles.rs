@@ -75,6 +75,24 @@ async fn a_signer_with_the_wrong_key_is_not_ready_but_a_follower_and_an_expected
 }
 
 #[tokio::test]
+async fn a_device_that_also_holds_a_members_key_is_not_ready() {
+    let mut network = Network::founded().await;
+    network.configure("device-4", |config| config.keys.signing.push("producer-3.key".into()));
+    NODES.into_iter().for_each(|node| network.start(node));
+
+    assert_eq!(readiness(&network, "device-4", "run them on separate nodes").await, (503, RoleKind::Device));
+}
+
+#[tokio::test]
+async fn a_node_does_not_start_with_a_key_file_that_has_been_emptied() {
+    let network = Network::founded().await;
+    network.write("device-1.key", "");
+
+    let (ran, text) = network.output(network.command(&["node", "--config", "device-1.toml"])).await;
+    assert!(!ran && text.contains("device-1.key: it holds no key"), "{text}");
+}
+
+#[tokio::test]
 async fn missing_devices_are_named_even_below_quorum_and_a_member_never_is() {
     let mut network = Network::founded().await;
     let member = (Bech32Key(network.key("producer-1")), "A pool".to_owned().try_into().unwrap());
