@@ -141,6 +141,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [damaged-version-file](bug-damaged-version-file.md): damage to the store's version file kept a node down for good.
 - [dust-silences-a-stream](bug-dust-silences-a-stream.md): two transactions of dust silenced every event stream of an account.
 - [failed-lookup-denies-a-payment](bug-failed-lookup-denies-a-payment.md): a failed call to Basalt made a node deny a payment.
+- [false-halt-outlasts-the-repair](bug-false-halt-outlasts-the-repair.md): a false halt outlasted the repair of the Basalt server.
 - [final-at-one-node-only](bug-final-at-one-node-only.md): what was final at one node was not yet final at the next.
 - [genesis-outgrows-basalt](bug-genesis-outgrows-basalt.md): genesis accepted payouts that Basalt does not relay.
 - [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.

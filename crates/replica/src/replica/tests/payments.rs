@@ -7,6 +7,7 @@ use chain::testing::Setup;
 use cosign::basalt::{Reply, Request};
 use cosign::testing::{ScriptedBasalt, transaction};
 use cosign::{Announcement, Deposit, Sighting};
+use primitives::BasaltHeight;
 
 use super::*;
 use crate::timeouts::{INVENTORY_MAX_AGE, TICK};
@@ -80,10 +81,11 @@ impl Wiped {
             harness.replica.handle(Event::Direct { from: peer, bytes }, harness.now);
         }
         for request in std::mem::take(polls) {
-            let tip = basalt.blocks.last().unwrap().hash;
+            let (tip, height) =
+                (basalt.blocks.last().unwrap().hash, BasaltHeight(basalt.blocks.len() as u32 - 1));
             let reply = basalt.serve(&request);
-            let reply =
-                reply.unwrap_or(cosign::basalt::Reply::Block(cosign::basalt::Fetched::NoneYet { tip }));
+            let reply = reply
+                .unwrap_or(cosign::basalt::Reply::Block(cosign::basalt::Fetched::NoneYet { tip, height }));
             harness.replica.handle(Event::Basalt(reply), harness.now);
         }
         let actions = harness.replica.flush(harness.now).unwrap();
