@@ -150,10 +150,12 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [long-queue-brings-deadline](bug-long-queue-brings-deadline.md): anyone could bring on the deadline by paying for a long queue.
 - [new-withdrawals-hold-the-baton](bug-new-withdrawals-hold-the-baton.md): after a deadline, new withdrawals held up the handover.
 - [old-disk-forgets-a-pledge](bug-old-disk-forgets-a-pledge.md): a device with an old disk helped to seal a rival of an emergency payout that it had signed.
+- [old-disks-deny-an-emergency-payouts-seal](bug-old-disks-deny-an-emergency-payouts-seal.md): old disks denied a seal although its payout was on Basalt.
 - [payments-read-their-whole-block](bug-payments-read-their-whole-block.md): passing on a payment read the list of all payments in its block.
 - [power-cut-while-the-store-grows](bug-power-cut-while-the-store-grows.md): a power cut while its file grew ruined a sound store.
 - [reclaim-called-unsent](bug-reclaim-called-unsent.md): the wallet said that nothing was sent, although Basalt had taken the reclaim.
 - [recovery-from-a-node-that-is-behind](bug-recovery-from-a-node-that-is-behind.md): `larkspur recover` answered from a node that was behind.
+- [roll-call-misses-a-seating](bug-roll-call-misses-a-seating.md): a roll call missed a change of office on a block that was sealed already.
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.
 - [several-top-ups](bug-several-top-ups.md): a recovery counted top-ups that no fee output would move.
 - [small-faults-of-starting-and-stopping](bug-small-faults-of-starting-and-stopping.md): five small faults of starting and stopping a node.

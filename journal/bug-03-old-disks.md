@@ -55,7 +55,7 @@ A payout follows the seal of a withdrawal within moments, and Basalt takes none 
 now first polls the mempool, and waits until it holds a seal of the block that the newest payout relies on. Knowing the block would not do, since it could still seal a rival. Its status says which seal it lacks.
 
 Nobody short of both layers can use that to hold a device back: only a spend of the mined baton counts, and an old payout that is published late names a block that was sealed. A power cut can take the newest seal from every node,
-so a lock that leads through that block does as well as the seal. A payout by the emergency leaf shows no seal, and is left out. An operator's word overrides the wait.
+so a lock that leads through that block does as well as the seal. A payout by the emergency leaf [counts unless a device has pledged its block](bug-old-disks-deny-an-emergency-payouts-seal.md). An operator's word overrides the wait.
 
 `the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending` rolls back every node but one follower, and failed before. `devices_go_on_after_a_power_cut_has_taken_the_seal_of_a_pending_payout_from_every_node` fails
 if locks are not accepted. What stays exposed is a seal whose withdrawals no payout covers yet, as when payments are held up, and a seal that holds only transfers or credits.

@@ -180,6 +180,84 @@ fn nor_does_it_when_a_split_leaves_it_with_the_device_that_missed_the_seal() {
     }
 }
 
+/// Mining stops after an election, so the winners are seated on a block that is sealed already. Device 3 is cut off before that.
+/// Returns the first device to precommit that seal.
+fn lock_on_a_seating_of_the_sealed_block(cluster: &mut Cluster) -> HostId {
+    cluster.hosts().for_each(|host| cluster.connect_to_all(host));
+    cluster.hosts().for_each(|host| cluster.slow_derivations(host, seconds(15)));
+    run_until(cluster, |cluster| {
+        let chain = chain(cluster, HostId(0));
+        chain.newest_election(chain.sealed()).unwrap().epoch() > chain.office().epoch()
+    });
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
+    cluster.run_for(seconds(3));
+    cluster.cut_off(&[HostId(3)], true);
+    let locked = |cluster: &Cluster| hosts(0..3).into_iter().find(|&host| lock(cluster, host).is_some());
+    run_until(cluster, |cluster| locked(cluster).is_some());
+    let first = locked(cluster).unwrap();
+    assert_eq!(lock(cluster, first), Some(chain(cluster, HostId(3)).sealed()));
+    first
+}
+
+#[test]
+fn nor_does_it_deny_a_seating_on_a_block_that_was_sealed_already() {
+    let cluster = &mut busy_network(Topology::default()).cluster;
+    let unaware = lock_on_a_seating_of_the_sealed_block(cluster);
+    let (teller, absent) = (HostId((unaware.0 + 1) % 3), HostId(3));
+    let office = |cluster: &Cluster, host| chain(cluster, host).office().epoch();
+    cluster.cut_off(&all_but(cluster, &[unaware]), false);
+    run_until(cluster, |cluster| office(cluster, teller) > office(cluster, unaware));
+
+    cluster.heal();
+    cluster.cut_off(&[unaware, absent], true);
+    for _ in 0..5 {
+        cluster.run_for(seconds(1));
+        assert!(office(cluster, unaware) < office(cluster, teller));
+        assert!(!answers(cluster, unaware), "it denies a change of office that it voted for");
+    }
+}
+
+/// To the two that go on, this is an emergency in which that seal was never decided.
+#[test]
+#[should_panic(expected = "it denies a change of office")]
+fn nor_does_it_deny_that_seating_once_an_emergency_payout_has_settled_a_later_block() {
+    let mut trial = busy_network(Topology { emergency_delay_blocks: 50, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    let unaware = lock_on_a_seating_of_the_sealed_block(cluster);
+    let tellers = Vec::from_iter(hosts(0..3).into_iter().filter(|&host| host != unaware));
+    let office = |cluster: &Cluster, host| chain(cluster, host).office().epoch();
+    cluster.cut_off(&tellers, false);
+    run_until(cluster, |cluster| office(cluster, tellers[0]) > office(cluster, unaware));
+
+    cluster.heal();
+    cluster.cut_off(&tellers, true);
+    await_a_settlement(cluster, unaware);
+    let is_behind = office(cluster, unaware) < office(cluster, tellers[0]);
+    assert!(!(is_behind && answers(cluster, unaware)), "it denies a change of office");
+}
+
+/// Mining resumes, the deadline passes, and nobody withdraws.
+fn await_a_settlement(cluster: &mut Cluster, host: HostId) {
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::from_share(0.25)), None));
+    cluster.run_for(seconds(30));
+    run_until(cluster, |cluster| cluster.replica(host).unwrap().is_emergency());
+    run_until(cluster, |cluster| chain(cluster, host).settled_height().is_some());
+    cluster.run_for(seconds(5));
+}
+
+/// No seal can end their lock, and nobody can withdraw until they answer. So they must make a payout that settles a later block.
+#[test]
+fn survivors_that_are_locked_on_such_a_seating_answer_again_after_the_deadline() {
+    let mut trial = busy_network(Topology { emergency_delay_blocks: 50, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    let locked = lock_on_a_seating_of_the_sealed_block(cluster);
+    hosts(0..3).into_iter().filter(|&host| host != locked).for_each(|host| cluster.crash(host));
+    cluster.heal();
+
+    await_a_settlement(cluster, locked);
+    assert!(answers(cluster, locked));
+}
+
 /// Devices 0 to 10 seal a withdrawal just as a split cuts them off, and a client is told. The members then go over to the longer
 /// chain of a producer that had been cut off before. Also returns those devices' disks from before the seal.
 fn with_a_seal_that_only_its_devices_know(emergency_delay_blocks: u32) -> (Trial, Vec<Arc<MemoryStore>>) {
@@ -864,6 +942,74 @@ fn the_old_disks_of_both_layers_do_not_undo_a_seal_whose_payout_is_pending() {
 
     cluster.fill_unseen(None);
     expect_one_history(trial);
+}
+
+/// After the deadline, two devices seal but sign no payouts. A client is told of a seal whose withdrawal the other two pay, and then every
+/// device gets an old disk, out of the other nodes' reach.
+fn expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(is_mined: bool) {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
+    hosts(2..4).into_iter().for_each(|host| cluster.refuse_to_sign(host));
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
+    // The disks have the payout's block, so only its seal is missing.
+    let height = chain(cluster, HostId(0)).tip().height;
+    run_until(cluster, |cluster| chain(cluster, HostId(0)).tip().height >= height.plus(10));
+    cluster.devices().for_each(|host| cluster.call(host, |replica, _| replica.sync().unwrap()).unwrap());
+    let backups = Vec::from_iter(cluster.devices().map(|host| cluster.backup(host)));
+    let follower = cluster.followers().next().unwrap();
+    run_until(cluster, |it| is_saved_at(it, follower, id) && has_pending_payout(it, HostId(0)));
+    assert!(cluster.replica(HostId(0)).unwrap().custody().pending_baton().unwrap().by_emergency);
+    if is_mined {
+        cluster.mine_mempool();
+        let height = cluster.ledger().height();
+        cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(height)));
+    }
+
+    let side = hosts(0..4);
+    side.iter().for_each(|&host| cluster.swap_disk(host, &backups[usize::from(host.0)]));
+    expect_no_answer_without(id, &side, cluster);
+    // Restarts in turn must not make them forget why they wait.
+    for &host in &side {
+        cluster.crash(host);
+        cluster.start(host);
+        cluster.run_for(seconds(3));
+    }
+    assert!(side.iter().all(|&host| !answers(cluster, host)), "they answer after a restart");
+
+    cluster.hosts().for_each(|host| cluster.hold_server_at(host, None));
+    hosts(2..4).into_iter().for_each(|host| cluster.agree_to_sign(host));
+    cluster.fill_unseen(None);
+    expect_one_history(trial);
+}
+
+#[test]
+fn nor_do_they_deny_a_seal_whose_pending_payout_is_by_the_emergency_leaf() {
+    expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(false);
+}
+
+#[test]
+fn nor_while_that_payout_waits_to_be_buried() {
+    expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(true);
+}
+
+/// Their pledges show that this payout relies on no seal, so they need not wait for Basalt to bury it.
+#[test]
+fn survivors_go_on_after_a_power_cut_although_their_emergency_payout_is_stuck() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let (Trial { cluster, users, .. }, survivors) = (&mut trial, hosts(0..2));
+    hosts(2..4).into_iter().for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap();
+    run_until(cluster, |cluster| has_pending_payout(cluster, HostId(0)));
+
+    survivors.iter().for_each(|&host| cluster.crash(host));
+    survivors.iter().for_each(|&host| cluster.start(host));
+    run_until(cluster, |cluster| survivors.iter().all(|&host| is_back(cluster, host)));
+    cluster.run_for(seconds(3));
+    assert!(has_pending_payout(cluster, HostId(0)) && answers(cluster, HostId(0)));
 }
 
 /// The devices must decide that seal again from their locks, so they cannot wait for it.

@@ -198,3 +198,38 @@ fn nor_do_seven_lagging_devices_and_one_that_takes_back_its_basalt_height() {
 fn nor_do_two_lagging_devices_of_four() {
     expect_no_confirmation_to_be_denied(sim::FederationSize::FOUR, 2, false);
 }
+
+/// A server that says it is syncing counts as out of reach, and roll calls then ignore Basalt's height. What is final at the devices still counts.
+#[test]
+fn a_node_without_basalt_denies_no_settlement_although_seven_devices_lag() {
+    let federation = sim::FederationSize::FIFTEEN;
+    let topology =
+        Topology { federation, emergency_delay_blocks: 20, epoch_blocks: 10_000, ..Topology::default() };
+    let mut trial = busy_network(topology);
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |it| it.devices().all(|host| it.replica(host).unwrap().lock().is_none()));
+    let (ahead, behind) = (HostId(0), cluster.followers().next().unwrap());
+    let lagging = Vec::from_iter(cluster.devices().skip(8));
+    lagging.iter().for_each(|&host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.replica(behind).unwrap().is_emergency());
+    let height = cluster.ledger().height();
+    cluster.hide_basalt(&[behind]);
+    while chain(&trial.cluster, ahead).settled_height().is_none() {
+        assert!(trial.cluster.now() < seconds(600), "nothing was settled");
+        trial.work_for(Millis(100)).unwrap();
+    }
+
+    let cluster = &mut trial.cluster;
+    assert!(answers(cluster, ahead));
+    // With no attestations, no seal can bring the node up to date.
+    cluster.producers().for_each(|host| cluster.crash(host));
+    for host in lagging {
+        cluster.hold_server_at(host, Some(height));
+        cluster.start(host);
+    }
+    cluster.run_for(seconds(5));
+    let ticket = cluster.call(behind, |replica, now| replica.call_roll(now)).unwrap();
+    cluster.run_for(replica::ROLL_CALL_PATIENCE);
+    assert!(chain(cluster, behind).sealed().height < chain(cluster, ahead).sealed().height);
+    assert!(cluster.replica(behind).unwrap().confirmed() < ticket, "it would deny a settlement");
+}
