@@ -160,6 +160,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [several-top-ups](bug-several-top-ups.md): a recovery counted top-ups that no fee output would move.
 - [small-faults-of-starting-and-stopping](bug-small-faults-of-starting-and-stopping.md): five small faults of starting and stopping a node.
 - [small-faults-of-the-api-and-the-wallet](bug-small-faults-of-the-api-and-the-wallet.md): six small faults of the API and the wallet.
+- [swept-top-up-asked-for-again](bug-swept-top-up-asked-for-again.md): a recovery asked for a second top-up while the first one's sweep was being buried.
 - [test-raced-basalts-start](bug-test-raced-basalts-start.md): a test of the wallet raced the start of Basalt.
 - [wiped-device-forgets-a-signature](bug-wiped-device-forgets-a-signature.md): a wiped device forgot its signature on an emergency payout, and helped to seal a rival.
 - [wiped-device-ready-in-an-emergency](bug-wiped-device-ready-in-an-emergency.md): in an emergency, a wiped device was ready while its disk still counted as lost.

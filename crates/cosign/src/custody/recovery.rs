@@ -55,10 +55,15 @@ impl Recovery {
         };
         let (books, loss) = (follower.books(), follower.loss(chain));
         // They count here, since only signing can fetch them. Withdrawals still wait until it has.
-        let overtaken = books.map_or(Sats::ZERO, |books| top_ups::within_reach(chain.genesis(), books));
+        let waiting = books.map_or(Sats::ZERO, |books| top_ups::within_reach(chain.genesis(), books));
+        // They go on counting while their sweep is being buried, or the operators would be asked to pay again.
+        let swept = books.map(|books| top_ups::swept(chain.genesis(), books)).unwrap_or_default();
+        let overtaken = waiting + swept.on_the_way;
         let awaits = if !follower.backs(chain) {
             Awaits::Rewind
-        } else if books.is_none_or(|books| books.spendable_reserve_with(overtaken, loss) == Sats::ZERO) {
+        } else if books
+            .is_none_or(|books| books.spendable_reserve_with(overtaken + swept.arrived, loss) == Sats::ZERO)
+        {
             Awaits::TopUp
         } else if accepted < Some(loss) {
             Awaits::Operator

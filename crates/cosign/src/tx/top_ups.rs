@@ -14,7 +14,7 @@ use super::budget::{FeeBudget, half};
 use super::fee_outputs::{Planned, Planner, batch_len, unfunded};
 use crate::books::coins::{Address, Holding};
 use crate::books::fetches::marked;
-use crate::books::ledger::Books;
+use crate::books::ledger::{Books, SweptGifts};
 use crate::view::chains::View;
 
 /// A top-up is worth at least this many times what a payout may spend on its fee output, or on its own fee.
@@ -22,8 +22,16 @@ const COST_DIVISOR: u64 = 20;
 
 /// The top-ups at `address`, largest first, each with what it will add to the reserve.
 pub(crate) fn at(genesis: &Genesis, books: &Books, address: Address) -> Vec<(OutPoint, Sats)> {
-    let fee_output = marked(Planner::as_posted(genesis, books).by_script(1));
-    books.buried_gifts(address, fee_output.saturating_mul(COST_DIVISOR))
+    books.buried_gifts(address, smallest(genesis, books))
+}
+
+/// The top-ups whose sweep is mined and not buried. Only a recovery counts them, and nothing is spent against them.
+pub(crate) fn swept(genesis: &Genesis, books: &Books) -> SweptGifts {
+    books.swept_gifts(smallest(genesis, books))
+}
+
+fn smallest(genesis: &Genesis, books: &Books) -> Sats {
+    marked(Planner::as_posted(genesis, books).by_script(1)).saturating_mul(COST_DIVISOR)
 }
 
 /// What those that a short vault can still get by the script will add to the reserve. It may fund their sweep, or that is funded already.
