@@ -122,3 +122,14 @@ With some 100,000 outputs of dust in place, it can announce ever more old ones, 
 The three tests after it hide one payment with the help of three devices, keep pages back, and begin to hide payments from a running node. All four fail if the node ignores the inventories.
 
 `neither_four_lying_devices_nor_a_stream_of_payments_keeps_a_node_from_answering` covers the other side. So does `followers_far_from_any_device_catch_up_on_payments_while_more_keep_coming`, with 16 followers in a simulated ring. It also passed once with 24, and ten payments a second.
+
+## The inventories and the pause, checked independently
+
+On real processes, 15 devices and a chain of eight followers took about 2,000 payments in two runs, with 19 reorgs, while nodes were killed, paused and wiped. No denial came more than 3 s after a device had the payment and the last reorg was over.
+In the first run one follower's process vanished while it was paused. It could run no code then, and the second run did not repeat that. With 4,500 outputs of dust, a far follower kept answering through a reorg of them all,
+the loss of seven devices and five wipes of devices. With 20,000, it said `not_ready` for 82 s after its own wipe, and for 48 s after every node had restarted. It then listed them all.
+
+A follower whose lookups on Basalt failed denied a new payment for 30 s, and then said `not_ready`, also after a wipe. The pause was otherwise only read, and no run had a lying peer.
+
+**Dust stretches a denial, with no liar.** After 40,000 outputs of dust, a payment that was announced at one device was denied by another device and by a follower for 79 s. It queued behind dust that they had already,
+while its sender went on saying that they had all. The other devices lacked it too, so their inventories did not help. Without the dust it took under a second.

@@ -114,3 +114,7 @@ The three open cases above were reproduced, and `in_both_cases_seals_resume_once
 `Trial::passed_over` changes no judge and one test's workload, and the loss that it steps round now has its own test. The test whose member was cut off still fails with its guard turned off.
 
 A second check read both repairs and found nothing. `NotFinal` now needs a commit by devices of which at most one has left, and an honest peer whose seating is refused with `NotSitting` is not taken for a forger. It added no test.
+
+A third check attacked the address for memos on real processes. It asked four nodes after each of 90 Basalt blocks, through two handovers, four shallow reorgs, restarts and wipes. Every answer named the buried baton's address, and all 90 deposits to those were credited.
+By reading, the changed tests and the lab pay the same addresses as before, and the checker is as strict, with both of its bounds moved by five blocks. As before, it excuses an early address after any reorg since the handover was signed.
+Also by reading, `buried_home` names the vault's first address whenever the books can undo fewer than five blocks. That is right near genesis, and would be wrong after a step back of over 20 blocks onto a shorter branch. No run tried that.

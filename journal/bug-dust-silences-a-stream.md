@@ -21,3 +21,8 @@ A page can be short although another follows, as it already could. It is still o
 ## Tests
 
 `dust_whose_outputs_share_positions_overfills_no_page_and_silences_no_stream`, in `crates/larkspur/tests/product/deposit_answers.rs`, failed before the fix. `a_stream_can_pay_for_more_than_a_page` covers a position that is larger than a page.
+
+## Checked independently
+
+The first case passed on real processes, also at the default rate limit. Pages of 1, 2, 7, 333 and 1,000 gave the same 1,202 deposits in the same order, each once. Only a page of 1 was over its limit, at a position with two outputs.
+A position with more than 1,000 outputs was checked only by reading.

@@ -23,3 +23,7 @@ None.
 ## Tests
 
 `a_reclaim_whose_answer_is_lost_is_not_called_unsent`, in `crates/larkspur/tests/product/deposit_answers.rs`, failed before the fix, and its second run failed before the repair.
+
+## Checked independently
+
+The first case passed on real processes, and so did an answer that was cut in half. A second run named the reclaim if the market had stayed or risen. The check found the two cases that are described above, and did not try their repair.
