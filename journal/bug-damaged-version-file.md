@@ -15,6 +15,7 @@ A second file, `store/version.copy`, repeats the version. If only one of the two
 ## Cost
 
 Version 3 of the store has one more file. If both are damaged, the operator must wipe the node, and the runbook now says so.
+A store that a development build of version 3 wrote has no copy, and is set aside. Version 3 was never released without the copy, so we did not raise the version again. To keep such a store, copy the file by hand.
 
 ## Tests
 

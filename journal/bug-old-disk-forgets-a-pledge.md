@@ -42,3 +42,15 @@ Networks of 4, 7 and 15 devices then ran for about three minutes each past a dea
 The check broke the fix as it first stood, by another road. A device asked only once, as it rejoined, whether a deadline had passed, and it went by its own Basalt server. If that server had stalled just under the deadline, as had those of the devices
 that it heard, it never doubted its disk. It then helped to seal a rival, even after every server had caught up and all devices could reach each other. A saved withdrawal was never paid, and every node halted.
 That happened with 4 and with 15 devices. With 4 it was also tried with the device's own disk, and with no stalled server, and did not happen.
+
+## The repair for a server that lags
+
+A device now doubts its pledges at the first deadline that it sees after its start, however much later that is, unless the baton has since been buried at a newer address. That holds for a new disk too.
+It also votes nil while another device says that the deadline has passed and its own Basalt server has gained no block since it rejoined. It asks each device that connects later, to learn that.
+
+So at a deadline, a device that has not heard all the others since its start votes nil for about 70 minutes. A liar can hold up a device that has just started for one Basalt block.
+
+`an_old_disk_that_rejoined_behind_a_stalled_server_doubts_its_pledges_once_it_sees_the_deadline` and the test after it failed before the repair.
+
+**One case stays open, and no rule can close it.** The servers of all eleven devices that seal stay short of the deadline, and every device that has seen it is out of their reach. They then see just what they would if four devices had died and four others
+had restarted before the deadline, in which case they must go on. Waiting for a new Basalt block would not tell the two apart, since a server that lags by some blocks gains them too. The expected failure is `nor_if_every_device_that_has_seen_the_deadline_is_out_of_reach`.

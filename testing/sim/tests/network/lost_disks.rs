@@ -1282,3 +1282,74 @@ fn nor_of_one_that_only_the_mempool_remembers() {
 fn nor_of_one_that_is_kept_back_while_its_other_signer_is_down() {
     restore_a_signer_of_an_emergency_payout(Witness::Nobody);
 }
+
+/// When the devices whose Basalt servers have stalled could first learn of the payout.
+#[derive(Clone, Copy, PartialEq)]
+enum Learns {
+    WhenTheServersGoOn,
+    FromTheOtherSigner,
+    TooLate,
+}
+
+/// Two devices are cut off, and their Basalt servers stall short of the deadline. The other two sign an emergency payout, and one of those
+/// comes back with an old disk behind such a server. The members have gone over to another fork.
+fn restore_a_signer_behind_a_stalled_server(learns: Learns) {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 40, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let (other, old, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
+    run_until(cluster, |cluster| cluster.devices().all(|host| lock(cluster, host).is_none()));
+    cluster.cut_off(&hosts(2..4), true);
+    run_until(cluster, |cluster| cluster.ledger().height() == 38);
+    let (stalled_at, before) = (cluster.ledger().height(), cluster.backup(old));
+    cluster.hold_server_at(loner, Some(stalled_at));
+    hosts(2..4).into_iter().for_each(|host| cluster.hold_server_at(host, Some(stalled_at)));
+    cluster.keep_back(1.0);
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
+    users.withdraw(cluster, old, 0, AMOUNT).unwrap();
+    run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
+    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+
+    cluster.swap_disk(old, &before);
+    let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
+    members.iter().chain([&old]).for_each(|&host| cluster.hold_server_at(host, Some(stalled_at)));
+    members.iter().for_each(|&host| cluster.swap_disk(host, &MemoryStore::default()));
+    cluster.run_for(seconds(15));
+    cluster.followers().for_each(|host| cluster.crash(host));
+    cluster.heal();
+    if learns != Learns::FromTheOtherSigner {
+        cluster.cut_off(&[other], true);
+    }
+    cluster.start(old);
+    run_until(cluster, |cluster| is_back(cluster, old));
+    if learns == Learns::WhenTheServersGoOn {
+        cluster.hosts().for_each(|host| cluster.hold_server_at(host, None));
+        run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
+    }
+    members.iter().for_each(|&host| cluster.start(host));
+    cluster.run_for(seconds(15));
+
+    let chain = chain(cluster, old);
+    assert!(chain.tip().height > block.height && !chain.on_best_chain(block));
+    assert!(
+        chain.sealed().height < block.height,
+        "a rival is sealed while Basalt could still mine the payout"
+    );
+}
+
+#[test]
+fn an_old_disk_that_rejoined_behind_a_stalled_server_doubts_its_pledges_once_it_sees_the_deadline() {
+    restore_a_signer_behind_a_stalled_server(Learns::WhenTheServersGoOn);
+}
+
+#[test]
+fn it_seals_no_rival_before_that_if_another_device_has_seen_the_deadline() {
+    restore_a_signer_behind_a_stalled_server(Learns::FromTheOtherSigner);
+}
+
+#[test]
+#[should_panic(expected = "a rival is sealed")]
+fn nor_if_every_device_that_has_seen_the_deadline_is_out_of_reach() {
+    restore_a_signer_behind_a_stalled_server(Learns::TooLate);
+}
