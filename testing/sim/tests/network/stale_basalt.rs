@@ -208,11 +208,16 @@ fn a_node_without_basalt_denies_no_settlement_although_seven_devices_lag() {
     let mut trial = busy_network(topology);
     let cluster = &mut trial.cluster;
     run_until(cluster, |it| it.devices().all(|host| it.replica(host).unwrap().lock().is_none()));
-    let (ahead, behind) = (HostId(0), cluster.followers().next().unwrap());
+    // A device gathers the words itself. Any other node gets only those that have satisfied a device.
+    let (ahead, behind) = (HostId(0), HostId(14));
     let lagging = Vec::from_iter(cluster.devices().skip(8));
-    lagging.iter().for_each(|&host| cluster.crash(host));
+    cluster.cut_off(&lagging, true);
     run_until(cluster, |cluster| cluster.replica(behind).unwrap().is_emergency());
     let height = cluster.ledger().height();
+    for &host in &lagging {
+        cluster.hold_server_at(host, Some(height));
+        cluster.drop_stale_blocks(host);
+    }
     cluster.hide_basalt(&[behind]);
     while chain(&trial.cluster, ahead).settled_height().is_none() {
         assert!(trial.cluster.now() < seconds(600), "nothing was settled");
@@ -223,10 +228,7 @@ fn a_node_without_basalt_denies_no_settlement_although_seven_devices_lag() {
     assert!(answers(cluster, ahead));
     // With no attestations, no seal can bring the node up to date.
     cluster.producers().for_each(|host| cluster.crash(host));
-    for host in lagging {
-        cluster.hold_server_at(host, Some(height));
-        cluster.start(host);
-    }
+    cluster.heal();
     cluster.run_for(seconds(5));
     let ticket = cluster.call(behind, |replica, now| replica.call_roll(now)).unwrap();
     cluster.run_for(replica::ROLL_CALL_PATIENCE);
