@@ -128,3 +128,9 @@ work took 13 s of simulated time in the median seed and 34 s in the worst; the l
 Six failed (1670, 2193, 4821, 5115, 6910, 8138), all as "dropped an honest host", and the simulation was at fault. We traced 5115: a
 hostile producer sent an invalid block to a paused node, and had been reinstalled as honest by the time that node read it and
 rightly dropped it. A drop is now judged by what the sender was when its message arrived. With that change alone, all six pass.
+
+## A refusal that outlasted its repair
+
+Seed 1006136 ended with 209 withdrawals unpaid. The fault was in the simulation. It told a member to stop refusing while that member was paused, and a paused process takes no call. So the member refused throughout the calm,
+and the others lacked the weight to pay. A paused host is now told too, both when a refusal begins and when it ends. The calm and its checks are unchanged, and the seed passes.
+`members_that_agree_to_sign_while_they_are_paused_sign_once_they_resume` failed before.

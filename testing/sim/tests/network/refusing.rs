@@ -39,3 +39,20 @@ fn and_so_it_is_among_all_the_usual_faults() {
 
     assert!(runs.iter().all(|run| run.emergency_payouts > 0 && run.recycles > 0));
 }
+
+/// The simulation once lost this change of mind, so a fault outlasted its repair.
+#[test]
+fn members_that_agree_to_sign_while_they_are_paused_sign_once_they_resume() {
+    let mut trial = Trial::new(Topology::default(), 0);
+    let members = Vec::from_iter(trial.cluster.producers());
+    members.iter().for_each(|&host| trial.cluster.refuse_to_sign(host));
+    trial.work_for(seconds(10)).unwrap();
+
+    for host in members {
+        trial.cluster.pause(host);
+        trial.cluster.agree_to_sign(host);
+        trial.cluster.resume(host);
+    }
+
+    assert!(trial.finish().unwrap().withdrawals > 0);
+}
