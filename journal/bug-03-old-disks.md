@@ -36,6 +36,10 @@ takes away the emergency path. Only a witness outside the disks, such as a count
 Availability. If fewer than five devices keep running and one of the 15 is dead, nothing is saved or paid until five operators act. Eleven devices used to go on by themselves, and
 `after_a_power_cut_three_of_four_devices_go_on_by_themselves` is expected to fail.
 
+A hostile device can cause the same wait, and simulation seed 1006557 fails for that reason. A power cut left the newest seal with the hostile device alone, which named it and never handed it over. The seed passes if that device is made to serve it.
+The others cannot pass over its word, since an honest device behind a bad link would look the same, and their own disks may be old. Nor would a rule for named seals help, since the device could keep silent instead.
+`they_do_so_although_that_one_is_hostile_and_holds_it_back` is expected to fail.
+
 ## Tests
 
 In `sim/tests/network/lost_disks.rs`: `seven_old_disks_do_not_undo_a_seal`, `ten_old_disks_do_not_undo_a_seal` and

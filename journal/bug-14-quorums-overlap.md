@@ -35,7 +35,7 @@ At the old address's deadline, the two that were cut off paid their own history 
 Where the two quorums may share just one device, a new device now votes nil until the baton is buried at an address that has its key (`awaits_its_handover` in `replica/src/signing/sealing.rs`). Seals until then are by a quorum of the old
 federation, which meets every emergency payout. Refusing such thresholds at genesis would have been simpler, but would have left no federation of four that survives a dead device.
 
-For about an hour after a change, such a federation needs all its remaining devices to seal. The full size, 11 and 8 of 15, is not affected. The wait is waived during a recovery from a deep reorg, which may need a seal before any handover.
+For about an hour after a change, such a federation needs all its remaining devices to seal. The full size, 11 and 8 of 15, is not affected. The wait was at first waived during a recovery from a deep reorg, [which was wrong](bug-recovery-waives-pledges.md).
 `a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_before_it` failed before.
 
 That wait was checked independently, by reading alone. We found no way to prolong it: the handover that ends it needs three of the old address's devices, and those three can seal without the new one.

@@ -27,7 +27,7 @@ Payments go on meanwhile by the emergency leaf. No format has changed.
 ## What remains
 
 The doubt can end wrongly if all 15 devices answer, none that is honest still holds the pledge, and the payout has never been in this device's mempool. For a complete payout, all eight of its signers must then have old or empty disks, or lie.
-That is [bug 3's first case](bug-03-old-disks.md#what-remains) at the emergency's threshold. As with a blank pledge, the doubt does not count during a recovery from an undone credit.
+That is [bug 3's first case](bug-03-old-disks.md#what-remains) at the emergency's threshold.
 
 ## Tests
 

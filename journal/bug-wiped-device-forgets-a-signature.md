@@ -28,7 +28,7 @@ The device passes `/readyz` meanwhile, and only its log says that it votes nil. 
 
 ## What remains
 
-A recovery from an undone credit needs a seal before any payout, so a blank pledge does not count during one. The device then has only the pledges that it took on from others, as before.
+At first a blank pledge did not count during a recovery from an undone credit. [It does now.](bug-recovery-waives-pledges.md)
 A device with an *old* disk has [a rule of its own](bug-old-disk-forgets-a-pledge.md).
 
 ## Tests

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use chain::{Chain, Hashrate, RequestStatus};
+use chain::{BURIED_DEPTH, Chain, Hashrate, RequestStatus};
 use primitives::{BlockId, Millis, RequestId, Sats, SealNumber};
-use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+use sim::{Cluster, FederationSize, HostId, Topology, Trial, Users};
 use store::MemoryStore;
 use vault::Tier;
 
@@ -728,6 +728,36 @@ fn after_a_power_cut_three_of_four_devices_go_on_by_themselves() {
     assert!(cluster.is_ready(HostId(0)), "they wait for their operators");
 }
 
+/// A power cut leaves the newest seals with device 0 alone.
+fn expect_to_go_on_from_one_devices_seal(is_hostile: bool) {
+    let cluster = &mut quiet_network(Topology::default()).cluster;
+    let others = all_but(cluster, &[HostId(0)]);
+    let disks = Vec::from_iter(others.iter().map(|&host| cluster.backup(host)));
+    expect_another_seal(cluster, &hosts(0..4));
+    cluster.run_for(seconds(2));
+    cluster.crash(HostId(0));
+    others.iter().zip(&disks).for_each(|(&host, disk)| cluster.swap_disk(host, disk));
+    cluster.start(HostId(0));
+    if is_hostile {
+        cluster.compromise(HostId(0));
+    }
+    others.iter().for_each(|&host| cluster.start(host));
+    cluster.run_for(seconds(20));
+    assert!(cluster.is_ready(HostId(1)), "they wait for their operators");
+}
+
+#[test]
+fn after_a_power_cut_the_devices_go_on_from_a_seal_that_only_one_has_kept() {
+    expect_to_go_on_from_one_devices_seal(false);
+}
+
+/// The same price. A device that names a seal and does not hand it over counts as one that is missing.
+#[test]
+#[should_panic(expected = "they wait for their operators")]
+fn they_do_so_although_that_one_is_hostile_and_holds_it_back() {
+    expect_to_go_on_from_one_devices_seal(true);
+}
+
 /// Stalls a device until it is shown Basalt again. It keeps the votes that reach it, and tells others what it has signed so far.
 fn stall(cluster: &mut Cluster, stalled: &[HostId], host: HostId) {
     cluster.hide_basalt(stalled);
@@ -1074,6 +1104,20 @@ fn a_device_with_a_new_disk_takes_on_a_pledge_that_has_outlasted_the_emergency()
 /// Bug 14. With 3 and 2 of 4, the retired device and one other can pay from the old address, while the new device and the other two seal.
 #[test]
 fn a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_before_it() {
+    split_at_a_change_of_device(|_, _| {});
+}
+
+#[test]
+fn nor_does_it_during_a_recovery() {
+    split_at_a_change_of_device(|cluster, users| {
+        let credited_at = chain(cluster, HostId(0)).last_sealed_credit().unwrap().basalt_height;
+        cluster.reorg_basalt(cluster.ledger().height() - credited_at.0 + 1);
+        users.double_spend(cluster, 1);
+        accept_the_loss(cluster);
+    });
+}
+
+fn split_at_a_change_of_device(after_the_split: fn(&mut Cluster, &mut Users)) {
     let (producers, committee_size) = (vec![1; 8], 8);
     let mut trial = busy_network(Topology {
         spare_devices: 1,
@@ -1108,6 +1152,7 @@ fn a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_befor
     cluster.cut_off(&side, true);
     cluster.start(retired);
     users.withdraw(cluster, unaware, 0, AMOUNT).unwrap();
+    after_the_split(cluster, users);
     cluster.run_for(seconds(8));
 
     // They would hand the baton over at the deadline, and might be first.
@@ -1352,4 +1397,113 @@ fn it_seals_no_rival_before_that_if_another_device_has_seen_the_deadline() {
 #[should_panic(expected = "a rival is sealed")]
 fn nor_if_every_device_that_has_seen_the_deadline_is_out_of_reach() {
     restore_a_signer_behind_a_stalled_server(Learns::TooLate);
+}
+
+/// Deposits, and once the credit is sealed returns the Basalt height from which a reorg would undo it.
+fn seal_a_credit(trial: &mut Trial) -> u32 {
+    let Trial { cluster, users, checker, .. } = trial;
+    let fork = cluster.ledger().height();
+    users.deposit(cluster, checker.offices().next_back().unwrap(), Sats(5_000_000));
+    run_until(cluster, |it| it.hosts().all(|host| chain(it, host).last_sealed_credit().is_some()));
+    fork
+}
+
+fn undo_the_credit(trial: &mut Trial, fork: u32) {
+    trial.cluster.reorg_basalt(trial.cluster.ledger().height() - fork);
+    trial.users.double_spend(&mut trial.cluster, 1);
+}
+
+/// The operators of all running hosts agree to go on.
+fn accept_the_loss(cluster: &mut Cluster) {
+    for host in cluster.hosts() {
+        run_until(cluster, |it| it.replica(host).is_none_or(|it| it.custody().recovery().is_some()));
+        cluster.call(host, |replica, _| replica.accept_loss(Sats::MAX));
+    }
+}
+
+/// A recovery lasts until a block is final. During one, two devices sign an emergency payout that is kept back, and the members then go
+/// over to another fork. One of the two comes back with a disk from before that payout, and the dead devices come back too.
+#[test]
+fn during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotten() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let fork = seal_a_credit(&mut trial);
+    let (other, forgetful, loner) = (HostId(0), HostId(1), trial.cluster.producers().last().unwrap());
+    run_until(&mut trial.cluster, |cluster| {
+        cluster.replica(other).unwrap().is_emergency()
+            && cluster.devices().all(|it| lock(cluster, it).is_none())
+    });
+    hosts(2..4).into_iter().for_each(|host| trial.cluster.crash(host));
+    trial.cluster.keep_back(1.0);
+    let before = trial.cluster.backup(forgetful);
+    trial.cluster.cut_off(&[loner], true);
+    trial.cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    trial.users.withdraw(&mut trial.cluster, loner, 1, AMOUNT).unwrap();
+    trial.users.withdraw(&mut trial.cluster, other, 0, AMOUNT).unwrap();
+    undo_the_credit(&mut trial, fork);
+    let cluster = &mut trial.cluster;
+    accept_the_loss(cluster);
+    run_until(cluster, |cluster| [other, forgetful].iter().all(|&host| has_pending_payout(cluster, host)));
+    let block = cluster.replica(other).unwrap().custody().must_agree(chain(cluster, other))[0];
+
+    cluster.crash(other);
+    cluster.swap_disk(forgetful, &before);
+    let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    run_until(cluster, |cluster| members.iter().all(|&host| !chain(cluster, host).on_best_chain(block)));
+    hosts(1..4).into_iter().for_each(|host| cluster.start(host));
+    accept_the_loss(cluster);
+    cluster.run_for(seconds(15));
+    let sealed = chain(cluster, forgetful).sealed();
+    assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
+
+    cluster.keep_back(0.0);
+    cluster.replay_all();
+    expect_another_seal(cluster, &hosts(1..4));
+    cluster.start(other);
+    expect_one_history(trial);
+}
+
+/// Every seal needs a device that doubts its disk, and nobody withdraws.
+fn expect_a_recovery_although_a_needed_device_restarts(mut trial: Trial, fork: u32) {
+    trial.cluster.crash(HostId(3));
+    trial.cluster.set_market_rate(5);
+    undo_the_credit(&mut trial, fork);
+    let (cluster, restarted) = (&mut trial.cluster, HostId(1));
+    cluster.run_for(seconds(2));
+    cluster.crash(restarted);
+    cluster.start(restarted);
+    run_until(cluster, |cluster| cluster.replica(restarted).unwrap().custody().doubts_pledges());
+    accept_the_loss(cluster);
+
+    run_until(cluster, |cluster| cluster.replica(restarted).unwrap().custody().recovery().is_none());
+    expect_another_seal(cluster, &hosts(0..3));
+    cluster.start(HostId(3));
+    expect_one_history(trial);
+}
+
+#[test]
+fn a_recovery_in_an_emergency_ends_although_seals_need_a_device_that_has_restarted() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let fork = seal_a_credit(&mut trial);
+    run_until(&mut trial.cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
+    expect_a_recovery_although_a_needed_device_restarts(trial, fork);
+}
+
+/// The set in office has no emergency, so only a new handover can end the doubt, and that must rely on the seal from before the reorg.
+#[test]
+fn so_does_a_recovery_whose_reorg_has_taken_the_baton_back_to_an_address_past_its_deadline() {
+    let topology = Topology { emergency_delay_blocks: 60, epoch_blocks: 250, ..Topology::default() };
+    let mut trial = Trial::new(topology, 0);
+    trial.takes_deposits = false;
+    trial.work_for(seconds(10)).unwrap();
+    trial.finish().unwrap();
+    let fork = seal_a_credit(&mut trial);
+    let first = chain(&trial.cluster, HostId(0)).office().signers.clone();
+    while trial.cluster.ledger().height() < first.deadline().0 + BURIED_DEPTH {
+        trial.watch_for(seconds(1)).unwrap();
+    }
+    assert!(!trial.cluster.replica(HostId(0)).unwrap().is_emergency());
+    expect_a_recovery_although_a_needed_device_restarts(trial, fork);
 }
