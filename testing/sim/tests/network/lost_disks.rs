@@ -542,6 +542,31 @@ fn nor_does_one_that_crashes_just_after_it_has_first_joined_in_the_middle_of_a_r
     expect_all_to_go_on_after_two_are_wiped(cluster);
 }
 
+/// Too few have a record to tell them of pledges, so theirs must begin without.
+#[test]
+fn nor_do_three_that_first_meet_after_the_deadline_and_then_lose_power() {
+    let topology = Topology { emergency_delay_blocks: 12, epoch_blocks: 10_000, ..Topology::default() };
+    let cluster = &mut Trial::new(topology, 0).cluster;
+    cluster.devices().for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.ledger().height() > 12);
+    hosts(0..3).into_iter().for_each(|host| cluster.start(host));
+    run_until(cluster, |cluster| hosts(0..3).into_iter().all(|host| has_rejoined(cluster, host)));
+
+    cluster.devices().for_each(|host| cluster.crash(host));
+    cluster.devices().for_each(|host| cluster.start(host));
+    expect_another_seal(cluster, &hosts(0..4));
+}
+
+#[test]
+fn three_devices_that_first_meet_after_the_deadline_seal_without_the_fourth() {
+    let topology = Topology { emergency_delay_blocks: 12, epoch_blocks: 10_000, ..Topology::default() };
+    let cluster = &mut Trial::new(topology, 0).cluster;
+    cluster.devices().for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.ledger().height() > 12);
+    hosts(0..3).into_iter().for_each(|host| cluster.start(host));
+    expect_another_seal(cluster, &hosts(0..3));
+}
+
 #[test]
 fn a_wiped_device_is_not_ready_before_its_disk_counts_as_kept() {
     let (cluster, wiped) = (&mut quiet_network(Topology::default()).cluster, HostId(0));
