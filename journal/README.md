@@ -156,6 +156,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [payments-read-their-whole-block](bug-payments-read-their-whole-block.md): passing on a payment read the list of all payments in its block.
 - [power-cut-while-the-store-grows](bug-power-cut-while-the-store-grows.md): a power cut while its file grew ruined a sound store.
 - [reclaim-called-unsent](bug-reclaim-called-unsent.md): the wallet said that nothing was sent, although Basalt had taken the reclaim.
+- [reclaims-too-slow-to-read](bug-reclaims-too-slow-to-read.md): one block of a stranger's reclaims ended every node's answers about deposits.
 - [recovery-from-a-node-that-is-behind](bug-recovery-from-a-node-that-is-behind.md): `larkspur recover` answered from a node that was behind.
 - [roll-call-misses-a-seating](bug-roll-call-misses-a-seating.md): a roll call missed a change of office on a block that was sealed already.
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.

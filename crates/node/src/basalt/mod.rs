@@ -7,6 +7,7 @@ mod outputs;
 mod peer;
 mod peer_connection;
 mod rpc;
+mod witnesses;
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -36,6 +37,8 @@ pub struct Client {
     peer: Option<Peer>,
     /// The payout that the last snapshot found. It can be 100 kB, and most snapshots find the same one.
     pending: Mutex<Option<Arc<BasaltTx>>>,
+    /// What the reclaims of a block spend, as far as the last try got before it failed.
+    reclaimed: Mutex<witnesses::Scripts>,
     /// Whether the last fetch failed, so that an outage is logged once and not at every retry.
     failing: AtomicBool,
 }
@@ -47,6 +50,7 @@ impl Client {
             rpc: Rpc::new(url)?,
             peer: p2p.map(Peer::new),
             pending: Mutex::default(),
+            reclaimed: Mutex::default(),
             failing: AtomicBool::new(false),
         })
     }

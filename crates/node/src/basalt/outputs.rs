@@ -1,11 +1,8 @@
 //! Looking up deposits in Basalt's UTXO set and mempool. Nothing here needs a transaction index.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
-use cosign::basalt::{BasaltTx, Utxo, Witnesses};
-use primitives::BasaltHeight;
+use cosign::basalt::{BasaltTx, Utxo};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::json;
@@ -17,8 +14,6 @@ use super::rpc::{Answer, Error};
 const NO_SUCH_TRANSACTION: i64 = -5;
 /// How many outputs are asked for when Basalt cannot say how many a transaction has.
 const OUTPUTS_GUESSED: u32 = 200;
-/// The server reads a block for each, and must be done before the call times out.
-const SPENDERS_AT_ONCE: usize = 32;
 
 #[derive(Deserialize)]
 struct Output {
@@ -31,46 +26,11 @@ struct Output {
 }
 
 #[derive(Deserialize)]
-struct Script {
-    hex: ScriptBuf,
-}
-
-/// A transaction, as `getrawtransaction` describes it at verbosity 2.
-#[derive(Deserialize)]
-struct Spender {
-    vin: Vec<Input>,
-}
-
-#[derive(Deserialize)]
-struct Input {
-    txid: Txid,
-    vout: u32,
-    prevout: Prevout,
-}
-
-#[derive(Deserialize)]
-struct Prevout {
-    #[serde(rename = "scriptPubKey")]
-    script: Script,
+pub(super) struct Script {
+    pub(super) hex: ScriptBuf,
 }
 
 impl Client {
-    /// Core takes the spent outputs from the block's undo data, if it is told the block.
-    pub(super) async fn witnesses(&self, height: BasaltHeight) -> Result<Witnesses, Error> {
-        let block = self.whole_block(height).await?;
-        let txids = Vec::from_iter(BTreeSet::from_iter(Witnesses::inputs(&block).map(|(txid, _)| txid)));
-        let mut scripts = BTreeMap::new();
-        for txids in txids.chunks(SPENDERS_AT_ONCE) {
-            let call = |txid| ("getrawtransaction", json!([txid, 2, block.block_hash()]));
-            for answer in self.rpc.batch(txids.iter().map(call).collect()).await? {
-                let inputs = answer.parse::<Spender>()?.vin.into_iter();
-                scripts.extend(inputs.map(|it| (OutPoint::new(it.txid, it.vout), it.prevout.script.hex)));
-            }
-        }
-        Witnesses::of(&block, |outpoint| scripts.get(&outpoint).cloned())
-            .ok_or_else(|| Error::unexpected("a spent output is missing"))
-    }
-
     /// Those of `outpoints` that are mined and unspent, each with Basalt's tip at that moment. It takes one round trip.
     pub async fn unspent(&self, outpoints: &[OutPoint]) -> Result<Vec<(Utxo, BlockHash)>, Error> {
         if outpoints.is_empty() {
@@ -121,7 +81,7 @@ impl Client {
     }
 }
 
-fn transaction(raw: &Answer) -> Result<Option<Transaction>, Error> {
+pub(super) fn transaction(raw: &Answer) -> Result<Option<Transaction>, Error> {
     found::<String>(raw)?.map(|hex| deserialize_hex(&hex).map_err(Error::unexpected)).transpose()
 }
 

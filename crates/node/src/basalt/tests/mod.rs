@@ -11,6 +11,7 @@ use primitives::{BasaltHeight, Sats, VBytes};
 use super::*;
 
 mod peer_port;
+mod reclaims;
 
 const COIN: u64 = 1_000_000;
 const FEE: u64 = 1000;
