@@ -3,7 +3,7 @@
 ## How it showed
 
 Simulation seed 1006902 never made a seal. Outages kept the devices apart until the first deadline had passed. Five of seven then met and voted nil, and a power cut followed.
-Afterwards all seven heard each other, but five reported new disks and no founding mark, so they waited for their operators. Nothing was lost.
+Afterwards all seven heard each other, but five reported new disks and no founding mark, so they waited for their operators. Nothing was lost. Seed 1005053 failed in the same way, with three of four devices.
 
 ## Cause
 
