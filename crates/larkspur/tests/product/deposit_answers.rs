@@ -85,6 +85,33 @@ async fn a_node_that_comes_back_with_an_empty_disk_does_not_take_back_a_saved_de
     assert_eq!([listed, found].map(|it| it.map_err(|error| error.code())), [saved.clone(), saved]);
 }
 
+/// Basalt shows it the payment that was forwarded. It can learn of the other only from its peers.
+#[tokio::test]
+async fn nor_does_it_leave_out_one_output_of_a_transaction_because_it_knows_another() {
+    let mut network = Network::running().await;
+    let node = network.client("producer-3");
+    let forwarded = address(&node, network.key("wallet"), None).await;
+    let too_cheap = address(&node, alice(), Some(Sats(1))).await;
+    let txid = pay(&network, &[(&forwarded.script, COIN), (&too_cheap.script, COIN)]).await;
+    reaches(&node, txid, DepositState::Saved).await;
+    assert_eq!(answer(async || node.deposits(txid).await).await.unwrap().len(), 2);
+
+    // It cannot check its peers' word while its Basalt server looks up no output.
+    network.kill("producer-3");
+    fs::remove_dir_all(network.path("producer-3")).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(lose_answers_to("\"gettxout\"", listener, network.basalt_port));
+    network.configure("producer-3", |config| config.basalt.url = url.clone());
+    network.start("producer-3");
+
+    let is_verdict = |it: &Result<_, ClientError>| {
+        it.as_ref().err().is_none_or(|it| it.to_string().contains("yet to hear"))
+    };
+    let told = until("it answers", async || Some(node.deposits(txid).await).filter(is_verdict)).await;
+    assert_eq!(told.map(|found| found.len()).map_err(|it| it.code()), Err(Some(ErrorCode::NotReady)));
+}
+
 /// Whether the stream comes to say that `txid` is in `state`.
 async fn reports(stream: &mut EventStream, txid: Txid, state: DepositState) -> bool {
     let reading = async {
@@ -412,8 +439,8 @@ async fn a_reclaim_that_leaves_a_payment_behind_says_so_and_fails() {
     assert_eq!(reaches(&node, ripe, DepositState::Reclaimed).await.problem, None);
 }
 
-/// Passes calls on to Basalt, but hangs up in place of the answer to a broadcast.
-async fn lose_answers_to_broadcasts(listener: TcpListener, basalt_port: u16) {
+/// Passes calls on to Basalt, but hangs up in place of the answer to `method`.
+async fn lose_answers_to(method: &'static str, listener: TcpListener, basalt_port: u16) {
     while let Ok((mut client, _)) = listener.accept().await {
         let mut server = TcpStream::connect(("127.0.0.1", basalt_port)).await.unwrap();
         tokio::spawn(async move {
@@ -423,7 +450,7 @@ async fn lose_answers_to_broadcasts(listener: TcpListener, basalt_port: u16) {
                 tokio::select! {
                     Ok(1..) = client.read_buf(&mut asked) => server.write_all(&asked[known..]).await.unwrap(),
                     Ok(1..) = server.read_buf(&mut answered) => {
-                        if String::from_utf8_lossy(&asked).contains("sendrawtransaction") {
+                        if String::from_utf8_lossy(&asked).contains(method) {
                             return;
                         }
                         client.write_all(&std::mem::take(&mut answered)).await.unwrap();
@@ -446,7 +473,7 @@ async fn a_reclaim_whose_answer_is_lost_is_not_called_unsent() {
     until("the node knows that it is ripe", async || node.deposits(ripe).await.ok().filter(is_ripe)).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy = listener.local_addr().unwrap().to_string();
-    tokio::spawn(lose_answers_to_broadcasts(listener, network.basalt_port));
+    tokio::spawn(lose_answers_to("sendrawtransaction", listener, network.basalt_port));
 
     let reclaim = ["wallet", "reclaim", RECIPIENT, "--fee-rate"];
     let error = network.run(&[&reclaim[..], &["9", "--basalt", &proxy]].concat()).await.unwrap_err();

@@ -106,6 +106,20 @@ async fn withdrawing_all_is_one_withdrawal_although_a_deposit_arrives_and_a_rest
 }
 
 #[tokio::test]
+async fn withdrawing_all_under_one_nonce_is_reported_as_made_by_a_restored_wallet_after_a_deposit() {
+    let network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--nonce", "0"];
+    restore_elsewhere(&network).await;
+    let first = network.run(&withdraw).await.unwrap();
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+    network.run(&["wallet", "deposit", "--faucet", "1btc"]).await.unwrap();
+
+    let again = network.run(&[&withdraw[..], &["--key", "restored.key"]].concat()).await.unwrap();
+
+    assert_eq!(again["id"], first["id"]);
+}
+
+#[tokio::test]
 async fn withdrawing_all_names_another_wallets_withdrawal_behind_its_own_and_goes_ahead_once_that_is_shown() {
     let network = Network::running().await;
     let restored = async |arguments: &[&str]| {
@@ -414,6 +428,14 @@ async fn the_python_example_pays_a_reference_once_although_another_machine_has_s
 #[tokio::test]
 async fn the_python_example_does_so_too_if_a_worker_deletes_the_references_row_meanwhile() {
     run_python(&Network::running().await, "deleted_row").await;
+}
+
+#[tokio::test]
+async fn the_python_example_pays_a_reference_once_although_its_database_is_used_with_a_new_key() {
+    let network = Network::running().await;
+    network.run(&["wallet", "--key", "new.key", "new"]).await.unwrap();
+    network.run(&["wallet", "--key", "new.key", "deposit", "--faucet", "1btc"]).await.unwrap();
+    run_python(&network, "new_key").await;
 }
 
 #[tokio::test]

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use bitcoin::Txid;
-use cosign::Sighting;
-use primitives::{Key, Millis, Now};
+use cosign::{Deposit, Sighting};
+use primitives::{Millis, Now};
 
 use crate::PeerId;
 use crate::context::Context;
@@ -125,14 +125,14 @@ impl PaymentRelay {
         sightings.any(|it| it.announcement.deposit.outpoint.txid == txid)
     }
 
-    /// Whether such a batch, from a peer that this node knows, names a payment to `account`.
-    pub(crate) fn has_yet_to_check_for(&self, cx: &Context, account: Key) -> bool {
+    /// Whether such a batch, from a peer that this node knows, names a new payment that `is_asked_for`.
+    pub(crate) fn has_yet_to_check_for(&self, cx: &Context, is_asked_for: impl Fn(Deposit) -> bool) -> bool {
         let known = cx.peers.values().filter(|peer| peer.is_known());
         let checking = self.checking.iter().filter(|_| self.checks_known_peer).map(|it| &it.1);
         let batches = known.filter_map(|peer| peer.payments.unchecked.as_ref()).chain(checking);
         let mut sightings = batches.flat_map(|it| &it.sightings);
         self.last_step >= self.known_peers_doubted_until
-            && sightings.any(|it| it.announcement.deposit.account == account && !cx.custody.has_seen(it))
+            && sightings.any(|it| is_asked_for(it.announcement.deposit) && !cx.custody.has_seen(it))
     }
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, message: Payments, now: Now) {

@@ -5,8 +5,8 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use bitcoin::TapNodeHash;
-use primitives::{Key, Sats};
+use bitcoin::{ScriptBuf, TapNodeHash, XOnlyPublicKey};
+use primitives::{Key, SECP, Sats};
 use serde::{Deserialize, Serialize};
 
 /// A file beside the key file, with one line of JSON for each address.
@@ -18,6 +18,14 @@ pub(super) struct Entry {
     pub(super) internal_key: Key,
     pub(super) merkle_root: TapNodeHash,
     pub(super) max_fee: Sats,
+}
+
+impl Entry {
+    /// The address of the vault that this one belongs to.
+    pub(super) fn vault(&self) -> Option<ScriptBuf> {
+        let point = XOnlyPublicKey::from_slice(&self.internal_key.0).ok()?;
+        Some(ScriptBuf::new_p2tr(&SECP, point, Some(self.merkle_root)))
+    }
 }
 
 impl AddressBook {

@@ -103,8 +103,11 @@ impl Wallet {
             // The account is read first, so the search covers every nonce that it calls saved.
             let account = with_retries(async || self.node.account(sample.account).await).await?;
             let (unfinished, last) = (command.unfinished()?, command.last()?);
-            if unfinished.is_some() || options.nonce.is_some() {
-                return Ok((account, unfinished.or(last)));
+            if unfinished.is_some() {
+                return Ok((account, unfinished));
+            }
+            if let Some(nonce) = options.nonce {
+                return Ok((account, self.all_under_nonce(order, sample.account, nonce).await?.or(last)));
             }
             let earlier = self.open_run(order, sample, last).await?;
             // Money is lost if a payment takes any but the first nonce that is not saved. Another machine may run the same command
@@ -113,6 +116,24 @@ impl Wallet {
                 return Ok((account, earlier));
             }
             wait_to_sign(&account, "that it was not signed elsewhere", options, &mut progress).await?;
+        }
+    }
+
+    /// What `withdraw all --nonce` has made on any machine. Signing it anew would give another request, if the balance has changed.
+    async fn all_under_nonce(
+        &self,
+        order: &Order,
+        account: Key,
+        nonce: u64,
+    ) -> anyhow::Result<Option<Request>> {
+        let Some(terms) = order.action.terms_of_any_amount(account).filter(|_| order.is_all) else {
+            return Ok(None);
+        };
+        match self.newest_like(account, terms, nonce).await? {
+            Some(found) if found.nonce == nonce && !self.outbox().await?.has_ordered(&found)? => {
+                Ok(Some(found))
+            }
+            _ => Ok(None),
         }
     }
 

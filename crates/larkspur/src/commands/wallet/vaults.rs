@@ -1,0 +1,33 @@
+//! The vault's addresses, as far as a wallet can tell. A reclaim that pays one is lost, because no memo names an account for it.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{OutPoint, ScriptBuf};
+use cosign::basalt::BasaltTx;
+
+#[derive(Default)]
+pub(super) struct Vaults {
+    addresses: BTreeSet<ScriptBuf>,
+    /// The unspent outputs that it has seen at those.
+    coins: BTreeSet<OutPoint>,
+}
+
+impl Vaults {
+    pub(super) fn new(addresses: impl Iterator<Item = ScriptBuf>) -> Self {
+        Self { addresses: addresses.collect(), coins: BTreeSet::new() }
+    }
+
+    pub(super) fn contains(&self, address: &ScriptBuf) -> bool {
+        self.addresses.contains(address)
+    }
+
+    /// Takes Basalt's transactions in order, and so finds the later addresses. Whatever spends from the vault pays it in output 0.
+    pub(super) fn follow(&mut self, tx: &BasaltTx) {
+        if tx.inputs.iter().filter(|input| self.coins.remove(input)).count() > 0 {
+            self.addresses.extend(tx.outputs.first().map(|output| output.script_pubkey.clone()));
+        }
+        let paid =
+            (0..).zip(&tx.outputs).filter(|(_, output)| self.addresses.contains(&output.script_pubkey));
+        self.coins.extend(paid.map(|(vout, _)| OutPoint::new(tx.txid, vout)));
+    }
+}
