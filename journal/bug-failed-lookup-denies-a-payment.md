@@ -25,7 +25,19 @@ A failed lookup of an announcement or of a burial drops it, and it is sent again
 
 A node whose lookups fail says `not_ready` to lists and to unknown transactions, once a peer has told it of a payment that it lacks. A Basalt block during a lookup does the same for about 200 ms. No format changed.
 
-A list can still lack a payment during the check itself, if only strangers have told of it or a known peer has just been wrong.
+## A batch that comes a block early
+
+We suspected this one from reading the fix, and then showed it in a test. A peer whose Basalt server was a block ahead told of a payment in that block. The node found no such output and dropped the batch.
+It then read the block, and denied the payment until the peer sent the batch again, up to 3 s later.
+
+A node now keeps each peer's last refuted batch, and checks it again whenever its tip changes. From that moment it does not deny the batch's payments. A liar gets one more check for each Basalt block, which it could have had by sending its batch again.
+`a_batch_that_came_a_block_too_early_is_checked_again_before_its_payment_is_denied` failed before.
+
+## What is still open
+
+An account's list can lack a payment during the check itself, if only strangers have told of it, or if a known peer has been wrong in the last 30 s. A peer that was a block ahead counts as wrong.
+Until its check ends a true batch looks like a false one, and false ones cost nothing. If lists waited for them, any stranger could withhold any account's list. A wait with a limit would give the same answer later, since strangers can fill the queue.
+[The devices' inventories](bug-29-wiped-node-denies-deposit.md#the-devices-inventories) bound how long the payment can be missing. `an_accounts_list_waits_for_the_check_of_a_strangers_batch` is expected to fail.
 
 ## Tests
 

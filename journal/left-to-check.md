@@ -20,6 +20,7 @@ Every first fix was checked independently, although for many that check was a re
 - The [blank pledge](bug-wiped-device-forgets-a-signature.md) of a wiped device, and showing the buried baton's address for memos ([bug 46](bug-46-twin-seals.md#a-deposit-to-a-set-that-is-then-passed-over)).
 - [Suspecting a seal](bug-old-disks-deny-an-emergency-payouts-seal.md) behind an emergency payout, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls, and following [a shorter branch](bug-false-halt-outlasts-the-repair.md) while halted.
 - Beginning a marked device's record [after a deadline](bug-first-start-after-a-deadline.md).
+- Checking [a refuted batch](bug-failed-lookup-denies-a-payment.md#a-batch-that-comes-a-block-early) again at the next Basalt block.
 - Keeping the devices' waits [during a recovery](bug-recovery-waives-pledges.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use bitcoin::Txid;
+use bitcoin::{BlockHash, Txid};
 use cosign::{Deposit, Sighting};
 use primitives::{Millis, Now};
 
@@ -37,6 +37,8 @@ pub(crate) struct PeerPayments {
     next_batch_at: Millis,
     /// Its newest batch, while that waits to be checked.
     unchecked: Option<Batch>,
+    /// Its newest batch, if that failed its check. The peer may have been a block ahead, so it is checked again at the next one.
+    refuted: Option<Batch>,
     /// What it said with the last batch that we have all of.
     heard: Progress,
     /// Whether it has sent any batch.
@@ -72,6 +74,8 @@ pub(crate) struct PaymentRelay {
     /// How long this node has had [a word](word) that it has all payments. Time in which it was behind, or checking, does not count.
     waited: Millis,
     last_step: Millis,
+    /// Basalt's tip when the refuted batches were last put back in the queue.
+    tip: Option<BlockHash>,
     /// The peer at which the last step ran out of room.
     next_to_serve: Option<PeerId>,
     next_want_at: Millis,
@@ -118,9 +122,15 @@ impl PaymentRelay {
         })
     }
 
+    /// The batch of `peer` that has yet to be checked at Basalt's present tip.
+    fn waiting<'a>(&self, cx: &Context, peer: &'a Peer) -> Option<&'a Batch> {
+        let outdated = peer.payments.refuted.as_ref().filter(|_| self.tip != cx.custody.basalt_block());
+        peer.payments.unchecked.as_ref().or(outdated)
+    }
+
     /// Whether a batch that has yet to be checked names this transaction.
     pub(crate) fn has_yet_to_check(&self, cx: &Context, txid: Txid) -> bool {
-        let waiting = cx.peers.values().filter_map(|peer| peer.payments.unchecked.as_ref());
+        let waiting = cx.peers.values().filter_map(|peer| self.waiting(cx, peer));
         let mut sightings = waiting.chain(self.checking.iter().map(|it| &it.1)).flat_map(|it| &it.sightings);
         sightings.any(|it| it.announcement.deposit.outpoint.txid == txid)
     }
@@ -129,7 +139,7 @@ impl PaymentRelay {
     pub(crate) fn has_yet_to_check_for(&self, cx: &Context, is_asked_for: impl Fn(Deposit) -> bool) -> bool {
         let known = cx.peers.values().filter(|peer| peer.is_known());
         let checking = self.checking.iter().filter(|_| self.checks_known_peer).map(|it| &it.1);
-        let batches = known.filter_map(|peer| peer.payments.unchecked.as_ref()).chain(checking);
+        let batches = known.filter_map(|peer| self.waiting(cx, peer)).chain(checking);
         let mut sightings = batches.flat_map(|it| &it.sightings);
         self.last_step >= self.known_peers_doubted_until
             && sightings.any(|it| is_asked_for(it.announcement.deposit) && !cx.custody.has_seen(it))
@@ -154,6 +164,7 @@ impl PaymentRelay {
             _ if !peer.rate_limit.has_room_for_download(now.steady) => {}
             Payments::Seen { number, sightings, progress } => {
                 peer.rate_limit.charge(2 * sightings.len(), now.steady);
+                peer.payments.refuted = None;
                 let since = peer.payments.unchecked.take().map_or(now.steady, |it| it.since);
                 let batch = Batch { number, sightings, progress, since };
                 if let Err(batch) = acknowledge(cx, from, batch) {
@@ -196,14 +207,24 @@ impl PaymentRelay {
         }
         // A batch that fails is sent again after its timeout. One of the two nodes may only have been a block behind.
         if let Some((id, batch)) = self.checking.take() {
-            let was_right = acknowledge(cx, id, batch).is_ok();
-            cx.peers.entry(id).and_modify(|peer| peer.payments.was_right = was_right);
+            let refuted = acknowledge(cx, id, batch).err();
+            let was_right = refuted.is_none();
+            if let Some(Peer { payments, .. }) = cx.peers.get_mut(&id) {
+                payments.was_right = was_right;
+                payments.refuted = refuted.filter(|_| payments.unchecked.is_none());
+            }
             if !was_right {
                 self.paused_until = now.steady + FALSE_BATCH_PAUSE;
                 self.known_peer_was_wrong = self.checks_known_peer;
                 if self.checks_known_peer {
                     self.known_peers_doubted_until = now.steady + LIST_PATIENCE;
                 }
+            }
+        }
+        if std::mem::replace(&mut self.tip, cx.custody.basalt_block()) != self.tip {
+            for Peer { payments, .. } in cx.peers.values_mut() {
+                let again = payments.refuted.take().map(|batch| Batch { since: now.steady, ..batch });
+                payments.unchecked = payments.unchecked.take().or(again);
             }
         }
         let waiting = cx.peers.iter_mut().filter(|(_, peer)| {

@@ -363,6 +363,47 @@ fn an_accounts_list_waits_for_the_check_of_a_listed_peers_batch_unless_one_has_j
     assert!(node.harness.replica.may_list_deposits(account));
 }
 
+/// The peer's Basalt server is a block ahead, and the peer does not send its batch again.
+#[test]
+fn a_batch_that_came_a_block_too_early_is_checked_again_before_its_payment_is_denied() {
+    let mut node = Wiped::new();
+    node.tell(PEER, vec![], Progress::All);
+    let mut early = node.payments[0];
+    let tx = transaction(vec![], vec![node.basalt.blocks.last().unwrap().transactions[0].outputs[0].clone()]);
+    let txid = tx.txid;
+    early.announcement.deposit.outpoint = OutPoint::new(txid, 0);
+    node.tell(PEER, vec![early], Progress::All);
+    node.run(Millis(2_000));
+    assert_eq!(node.lookups, 1);
+    assert!(node.harness.replica.may_deny_deposit(txid));
+
+    node.basalt.mine(vec![tx]);
+    let tip = node.basalt.blocks.last().map(|block| block.hash);
+    for _ in 0..2_000 / TICK.0 {
+        node.tick();
+        let (replica, custody) = (&node.harness.replica, node.harness.replica.custody());
+        let denies = replica.may_deny_deposit(txid) && !custody.has_seen(&early);
+        assert!(
+            !(denies && custody.basalt_block() == tip),
+            "it would deny a payment in a block that it has read"
+        );
+    }
+    assert!(node.harness.replica.custody().has_seen(&early));
+}
+
+/// Until the check ends, the batch looks like a lie. Waiting for those would let any stranger withhold any account's list.
+#[test]
+#[should_panic(expected = "it would leave out a payment")]
+fn an_accounts_list_waits_for_the_check_of_a_strangers_batch() {
+    let mut node = Wiped::new();
+    let account = node.payments[0].announcement.deposit.account;
+    node.tell(PEER, vec![], Progress::All);
+    node.run(Millis(500));
+
+    node.tell(PEER, node.batch(0), Progress::All);
+    assert!(!node.harness.replica.may_list_deposits(account), "it would leave out a payment");
+}
+
 #[test]
 fn a_stranger_that_never_ends_its_list_keeps_a_node_waiting_only_for_a_while() {
     let mut node = Wiped::new();
