@@ -1358,6 +1358,7 @@ fn nor_of_one_that_is_kept_back_while_its_other_signer_is_down() {
 enum Learns {
     WhenTheServersGoOn,
     FromTheOtherSigner,
+    FromTheOtherSignerAsTheServerCreeps,
     TooLate,
 }
 
@@ -1388,11 +1389,14 @@ fn restore_a_signer_behind_a_stalled_server(learns: Learns) {
     cluster.run_for(seconds(15));
     cluster.followers().for_each(|host| cluster.crash(host));
     cluster.heal();
-    if learns != Learns::FromTheOtherSigner {
+    if matches!(learns, Learns::WhenTheServersGoOn | Learns::TooLate) {
         cluster.cut_off(&[other], true);
     }
     cluster.start(old);
     run_until(cluster, |cluster| is_back(cluster, old));
+    if learns == Learns::FromTheOtherSignerAsTheServerCreeps {
+        cluster.hold_server_at(old, Some(stalled_at + 1));
+    }
     if learns == Learns::WhenTheServersGoOn {
         cluster.hosts().for_each(|host| cluster.hold_server_at(host, None));
         run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
@@ -1419,9 +1423,60 @@ fn it_seals_no_rival_before_that_if_another_device_has_seen_the_deadline() {
 }
 
 #[test]
+fn nor_if_its_own_server_then_gains_a_block() {
+    restore_a_signer_behind_a_stalled_server(Learns::FromTheOtherSignerAsTheServerCreeps);
+}
+
+#[test]
 #[should_panic(expected = "a rival is sealed")]
 fn nor_if_every_device_that_has_seen_the_deadline_is_out_of_reach() {
     restore_a_signer_behind_a_stalled_server(Learns::TooLate);
+}
+
+/// The old disk rejoins far behind on both chains, and then reads a buried payout that it had signed before the one that is kept back.
+#[test]
+fn a_payout_from_before_its_start_ends_no_doubt() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 40, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let (other, old, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
+    run_until(cluster, |cluster| cluster.devices().all(|host| lock(cluster, host).is_none()));
+    cluster.cut_off(&hosts(2..4), true);
+    run_until(cluster, |cluster| cluster.ledger().height() == 38);
+    let before = cluster.backup(old);
+    hosts(2..4).into_iter().for_each(|host| cluster.hold_server_at(host, Some(38)));
+    run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
+    let first = users.withdraw(cluster, old, 0, AMOUNT).unwrap().id();
+    run_until(cluster, |cluster| [old, loner].iter().all(|&host| is_saved_at(cluster, host, first)));
+    cluster.keep_back(1.0);
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    users.withdraw(cluster, old, 1, AMOUNT).unwrap();
+    run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
+    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+
+    cluster.crash(other);
+    cluster.swap_disk(old, &before);
+    cluster.hold_server_at(old, Some(38));
+    let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    cluster.cut_off(&hosts(1..4), true);
+    cluster.start(old);
+    run_until(cluster, |it| {
+        is_back(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
+    });
+    cluster.devices().for_each(|host| cluster.hold_server_at(host, None));
+    cluster.run_for(seconds(5));
+    cluster.heal();
+    cluster.run_for(seconds(15));
+
+    let chain = chain(cluster, old);
+    assert!(chain.tip().height > block.height && !chain.on_best_chain(block));
+    assert!(
+        chain.sealed().height < block.height,
+        "a rival is sealed while Basalt could still mine the payout"
+    );
 }
 
 /// Deposits, and once the credit is sealed returns the Basalt height from which a reorg would undo it.
