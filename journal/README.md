@@ -152,6 +152,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [new-withdrawals-hold-the-baton](bug-new-withdrawals-hold-the-baton.md): after a deadline, new withdrawals held up the handover.
 - [first-start-after-a-deadline](bug-first-start-after-a-deadline.md): devices that first met after a deadline could not vote, and a restart made their disks count as lost.
 - [recovery-waives-pledges](bug-recovery-waives-pledges.md): during a recovery, a device that was to vote nil helped to seal a rival of an emergency payout.
+- [inherited-pledge-ends-early](bug-inherited-pledge-ends-early.md): after a shallow reorg, a pledge that a device had taken on from another ended one payout too early.
 - [old-disk-forgets-a-pledge](bug-old-disk-forgets-a-pledge.md): a device with an old disk helped to seal a rival of an emergency payout that it had signed.
 - [old-disks-deny-an-emergency-payouts-seal](bug-old-disks-deny-an-emergency-payouts-seal.md): old disks denied a seal although its payout was on Basalt.
 - [payments-read-their-whole-block](bug-payments-read-their-whole-block.md): passing on a payment read the list of all payments in its block.
