@@ -162,6 +162,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [recovery-from-a-node-that-is-behind](bug-recovery-from-a-node-that-is-behind.md): `larkspur recover` answered from a node that was behind.
 - [roll-call-misses-a-seating](bug-roll-call-misses-a-seating.md): a roll call missed a change of office on a block that was sealed already.
 - [retired-device-never-ready](bug-retired-device-never-ready.md): a device that was wiped just before it left office never became ready.
+- [wiped-device-takes-back-a-settlement](bug-wiped-device-takes-back-a-settlement.md): a wiped device helped to deny a settlement that a reorg had undone.
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.
 - [several-top-ups](bug-several-top-ups.md): a recovery counted top-ups that no fee output would move.
 - [small-faults-of-starting-and-stopping](bug-small-faults-of-starting-and-stopping.md): five small faults of starting and stopping a node.

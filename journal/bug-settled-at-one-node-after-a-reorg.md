@@ -35,7 +35,7 @@ Two more changes keep that rule sound and live.
 
 Nodes are then silent until that payout is buried, or until they have evidence of the first burial. The reserve pays for the payout. A word is eight bytes longer, within version 3 of the peer protocol.
 
-One limit remains, from reading. The one device that two roll calls share can take back its settlement, if it lies, or if it loses its disk and its Basalt server has no stale blocks. The other seven devices must never have had it. Basalt's height has [the same limit](bug-final-at-one-node-only.md#what-is-still-open).
+One limit remained. The one device that two roll calls share can take back its settlement, if it lies, or if it loses its disk and its Basalt server has no stale blocks. The other seven devices must never have had it. Basalt's height has [the same limit](bug-final-at-one-node-only.md#what-is-still-open).
 
 ## Tests
 
@@ -53,3 +53,4 @@ The new ones said `not_ready` until a new payout was buried, and the withdrawal 
 
 Two other cases still denied it, in two runs of two each, and neither did without the reorg. One is the limit above: seven devices returned and reached one of the eight, which had been wiped. With its own disk there was no denial.
 The other needs no lost disk. With thresholds of 3 and 2 of 4, the two devices that return can hold a roll call by themselves. In both cases the denial ended when the cut healed, and the withdrawal was paid once.
+The first has since been [fixed](bug-wiped-device-takes-back-a-settlement.md), and the second is a known issue.

@@ -17,7 +17,7 @@ A new disk now assumes that it has signed everything that it could have. If the 
 It then votes nil until Basalt has buried a handover, or a payout that relies on a block above its tip of that moment. Either was signed after the loss, so no payout from before can follow it.
 That rule reads only the two chains, so a liar that hides its pledge gains nothing either.
 
-The device signs payouts and answers roll calls meanwhile. If seals stop and nobody withdraws, it makes a payout that pays nobody, as a locked device does.
+The device signs payouts meanwhile, but [its word does not count](bug-wiped-device-takes-back-a-settlement.md) in roll calls. If seals stop and nobody withdraws, it makes a payout that pays nobody, as a locked device does.
 
 We also weighed having eight devices pledge before any of them signs. That adds a round to every emergency payout, and still relies on the others' word.
 

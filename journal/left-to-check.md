@@ -8,7 +8,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Suspected from reading
 
-- A device that lies or loses its disk may take back an undone settlement that only seven others have ([the limit](bug-settled-at-one-node-after-a-reorg.md#the-other-direction)).
+- A new disk may still help to deny an undone settlement if it is shown too short a chain, or if it rejoins while every Basalt server in its reach has stalled under the deadline ([both cases](bug-wiped-device-takes-back-a-settlement.md#what-stays-open)).
 
 ## Repairs that have had no attack of their own
 
@@ -21,6 +21,7 @@ Every first fix was checked independently, although for many that check was a re
 - [Suspecting a seal](bug-old-disks-deny-an-emergency-payouts-seal.md) behind an emergency payout, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls, and following [a shorter branch](bug-false-halt-outlasts-the-repair.md) while halted.
 - Beginning a marked device's record [after a deadline](bug-first-start-after-a-deadline.md).
 - Checking [a refuted batch](bug-failed-lookup-denies-a-payment.md#a-batch-that-comes-a-block-early) again at the next Basalt block.
+- Leaving a [wiped device's word](bug-wiped-device-takes-back-a-settlement.md) out of roll calls after a deadline, and keeping an [inherited pledge](bug-inherited-pledge-ends-early.md) until its block is decided.
 - Keeping the devices' waits [during a recovery](bug-recovery-waives-pledges.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.

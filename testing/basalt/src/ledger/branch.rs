@@ -65,6 +65,11 @@ impl Ledger {
         Ok(branch.blocks)
     }
 
+    /// Empties the mempool, as a restart does.
+    pub fn clear_mempool(&mut self) {
+        self.mempool.drain();
+    }
+
     /// The block that a miner would find now, at Unix time `time`. It stays valid whatever the mempool does
     /// meanwhile, so adopting it later mines a transaction that may since have been replaced.
     pub fn plan_block(&self, time: u32) -> Branch {

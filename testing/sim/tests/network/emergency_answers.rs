@@ -1,14 +1,21 @@
 //! Roll calls in an emergency, where they meet the devices' locks and Basalt's reorgs.
 
-use primitives::Millis;
+use primitives::{Height, Millis};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
+use store::MemoryStore;
 
 use crate::{answers, busy_network, chain, run_until, seconds};
 
 const SURVIVORS: usize = 8;
 
+/// One of the survivors.
+const SHARED: HostId = HostId(1);
+
 fn fifteen_devices() -> Trial {
-    let federation = FederationSize::FIFTEEN;
+    network_of(FederationSize::FIFTEEN)
+}
+
+fn network_of(federation: FederationSize) -> Trial {
     let mut trial = busy_network(Topology {
         federation,
         emergency_delay_blocks: 20,
@@ -93,6 +100,100 @@ fn nor_does_one_deny_an_undone_settlement_when_five_devices_return_without_it() 
         let denies = answers(cluster, other) && chain(cluster, other).sealed().height < saved;
         assert!(!denies, "a saved withdrawal is called unsaved");
     }
+}
+
+/// The first `survivors` devices settle a block while the others are down, and a deep reorg undoes that. Returns the block's height.
+fn undo_a_settlement(trial: &mut Trial, survivors: usize) -> Height {
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    cluster.devices().skip(survivors).for_each(|host| cluster.crash(host));
+    while chain(&trial.cluster, SHARED).settled_height().is_none() {
+        assert!(trial.cluster.now() < seconds(600), "nothing was settled");
+        trial.work_for(Millis(100)).unwrap();
+    }
+    let cluster = &mut trial.cluster;
+    let saved = chain(cluster, SHARED).sealed().height;
+    assert!(answers(cluster, SHARED));
+
+    cluster.keep_back(1.0);
+    cluster.reorg_basalt(chain::BURIED_DEPTH + 2);
+    // A payout in the mempool would give the settlement away.
+    cluster.clear_mempool();
+    saved
+}
+
+/// Starts the devices that are down, with no stale blocks on their Basalt servers. They cannot reach those that run.
+fn expect_no_denial_by_those_that_return(cluster: &mut Cluster, saved: Height) {
+    let (running, returning): (Vec<_>, Vec<_>) =
+        cluster.devices().partition(|&host| cluster.replica(host).is_some());
+    cluster.cut_off(&running, true);
+    for &host in &returning {
+        cluster.drop_stale_blocks(host);
+        cluster.start(host);
+    }
+    let asked = *returning.last().unwrap();
+    for _ in 0..60 {
+        cluster.run_for(seconds(1));
+        let denies = answers(cluster, asked) && chain(cluster, asked).sealed().height < saved;
+        assert!(!denies, "a saved withdrawal is called unsaved");
+    }
+}
+
+fn await_an_answer(cluster: &mut Cluster, host: HostId) {
+    while !answers(cluster, host) {
+        assert!(cluster.now() < seconds(600), "no node answers");
+        cluster.run_for(seconds(1));
+    }
+}
+
+/// To these eight, the seven that hold the settlement could be dead. So they must answer in the end, and by themselves.
+#[test]
+fn nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped() {
+    let mut trial = fifteen_devices();
+    let saved = undo_a_settlement(&mut trial, SURVIVORS);
+    let cluster = &mut trial.cluster;
+    cluster.swap_disk(SHARED, &MemoryStore::default());
+    expect_no_denial_by_those_that_return(cluster, saved);
+
+    cluster.keep_back(0.0);
+    let asked = cluster.devices().last().unwrap();
+    await_an_answer(cluster, asked);
+    assert!(chain(cluster, asked).sealed().height >= saved);
+}
+
+/// That device cannot tell this from a restart, after which the last eight devices must answer although Basalt mines no payout.
+#[test]
+#[should_panic(expected = "a saved withdrawal is called unsaved")]
+fn nor_when_that_one_has_an_old_disk() {
+    let mut trial = fifteen_devices();
+    let old = trial.cluster.backup(SHARED);
+    let saved = undo_a_settlement(&mut trial, SURVIVORS);
+    trial.cluster.swap_disk(SHARED, &old);
+    expect_no_denial_by_those_that_return(&mut trial.cluster, saved);
+}
+
+/// The two that return see just what they would if the others had died before the deadline.
+#[test]
+#[should_panic(expected = "a saved withdrawal is called unsaved")]
+fn nor_when_two_devices_of_four_return_without_it() {
+    let mut trial = network_of(Topology::default().federation);
+    let saved = undo_a_settlement(&mut trial, 2);
+    expect_no_denial_by_those_that_return(&mut trial.cluster, saved);
+}
+
+#[test]
+fn nodes_answer_again_after_one_of_the_last_eight_devices_is_wiped_although_nobody_withdraws() {
+    let mut trial = fifteen_devices();
+    trial.finish().unwrap();
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.replica(SHARED).unwrap().is_emergency());
+    cluster.swap_disk(SHARED, &MemoryStore::default());
+    cluster.start(SHARED);
+
+    await_an_answer(cluster, SHARED);
+    await_an_answer(cluster, HostId(0));
 }
 
 /// Its word on the settlement may have left by then. If a reorg followed, nothing would bring the settlement back.
