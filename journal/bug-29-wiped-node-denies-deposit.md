@@ -33,7 +33,7 @@ wait lasts 30 s, plus 5 ms for each payment that the node has. Time that it spen
 
 No peer can add or alter a payment, but two cases still end in a false `not_found`.
 
-- **The payment is still on its way.** One node may know it, and the next not yet. [The devices' inventories](#the-devices-inventories) bound how long lying peers can keep it from a node, unless four devices lie too.
+- **The payment is still on its way.** One node may know it, and the next not yet. Once [the devices' inventories](#the-devices-inventories) name it, no peer can make a node deny it, [unless four devices lie too](#what-the-inventories-leave-open).
 - **Every disk that knew of the payment is lost.** If the address is lost too, nothing in the network says whose the output is. If the address survives, only a search of Basalt's whole UTXO set could find the payment,
   which takes Bitcoin Core minutes, and no search would find a stolen one short of reading every block again. A stranger could demand either for each free address.
 
@@ -106,7 +106,7 @@ A node that is not a device now also needs this before it denies a deposit or li
 - **Why four.** A roll call brings eight words, and four liars may be among them every time. So four cannot silence a node, and three cannot mislead it. Roll calls have the same margin for seals.
 - **Why 30 s.** A device hears of a payment before a distant node does. If the node waited for the newest inventory, a stream of payments would keep it from answering. A device changes its inventory at most every 5 s, so that nodes can fetch it.
 
-So a node that has just started lacks nothing that those devices knew about 5 s before. A running node that liars surround can deny a new payment for about 35 s, and then says `not_ready`. `a_running_node_denies_no_payment_that_the_devices_have_just_named` is the expected failure for that.
+So a node that has just started lacks nothing that those devices knew about 5 s before. A running node that liars surrounded could still deny a new payment for about 35 s. That was [fixed later](#each-question-has-its-own-inventories).
 
 ### What it costs
 
@@ -133,3 +133,41 @@ A follower whose lookups on Basalt failed denied a new payment for 30 s, and the
 
 **Dust stretches a denial, with no liar.** After 40,000 outputs of dust, a payment that was announced at one device was denied by another device and by a follower for 79 s. It queued behind dust that they had already,
 while its sender went on saying that they had all. The other devices lacked it too, so their inventories did not help. Without the dust it took under a second.
+
+## Each question has its own inventories
+
+**Cause.** Inventories counted for 30 s, because a node that waits for the newest one never answers while payments keep coming. But a question needs only the inventories that were the newest when it came, and those do not grow.
+
+**Fix.** Before a node denies a deposit, or lists those of an account or a transaction, it must have all that four devices have named in a roll call that began after the question. It waits up to 3 s for that, and then says `not_ready`.
+Devices follow this rule too. An event stream denies nothing, so it keeps the rule of 30 s.
+
+**Cost.** Nothing changes while the inventories stay the same. In a simulated ring of 16 followers with five payments a second, every question was answered, most at once and the slowest within 1.8 s.
+A node that is more than 3 s behind the devices refuses such questions, where it used to take 30 s. So the [two attacks](#what-it-costs) on its availability work sooner. No format changed.
+
+**Tests.** `a_running_node_denies_no_payment_that_the_devices_have_just_named` was the expected failure. It now asks a question, checks at every step for 10 s, and does so with three lying devices too.
+It fails with the old rule, and so does `a_question_waits_only_for_the_payments_that_were_named_when_it_came`. `followers_far_from_any_device_soon_have_the_payments_that_a_questions_roll_call_names` is the ring.
+
+## A payment behind a backlog
+
+**How it showed.** An independent tester found it on real processes, with no liar and no fault. A stranger paid 40,000 outputs of dust to a watched address, and a user then announced a payment at one device. Its peers denied that payment for 79 s.
+
+**Cause.** The payment waited at the end of the device's list, behind dust that the peers had to acknowledge at 512 outputs a second. A peer that had once been told that it had all was told so with every later batch. The other devices lacked the payment too, so their inventories did not help.
+
+**Fix.** A node takes that word back while more than 1,024 payments wait for a peer. If all of a node's peers do so, it catches up as it does after a start. If only one does, the node denies nothing for 3 s after each batch from it that brought a true new payment and promised more.
+Only the peers whose lists it would wait for after a start count for that. A liar gains no time with old or false payments.
+
+**Cost.** After a burst of dust, nodes say `not_ready` about mined deposits and unknown transactions, and streams report no deposits, for about 2 s for each 1,000 outputs. A Basalt block that is full of dust so costs about 45 s.
+An announcement is taken in that time, but its answer is `not_ready` too.
+A lying device or listed peer can keep a node at `not_ready` with one new payment every 3 s, and so can a stranger if the node has only a stranger's word. No format changed.
+
+**Tests.** `a_node_takes_that_back_while_a_long_backlog_waits_for_the_peer` and `a_running_node_denies_nothing_while_a_listed_peer_brings_new_payments_and_has_more` fail without the fix.
+In the tester's case, no node now denied the payment or left it out of a list. Both peers reported it after about 90 s.
+
+## What the inventories leave open
+
+**A payment that the devices have yet to name.** One node reports it, and another hears nothing that shows it. That lasts until the payment reaches the devices, and up to 5 s more. A backlog at a node that its peers do not list can prolong it, and so can liars around that node.
+`a_node_denies_no_payment_that_the_devices_have_yet_to_name` is the expected failure. The node that denies cannot cure this. The first node could, by reporting no payment until the devices have named it. That would delay every announcement by up to 5 s, and has not been built.
+
+**Four lying devices, and peers that lie too.** The node gets eight words. Four name what it has, and four name something that no peer gives it. Either the first four hide a payment, or the other four have made one up, and the node sees the same in both cases.
+So a rule that refuses in the first case lets four liars silence every node in the second, with no help from its peers. More words would tell the two apart, but a node cannot demand them, since it must answer while seven devices are down.
+Four liars can also make a node that is cut off deny a seal. `nor_does_it_if_four_devices_help_its_peers_to_hide_them` is the expected failure.

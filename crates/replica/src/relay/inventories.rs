@@ -2,7 +2,8 @@
 //!
 //! A payment can be proved and its absence cannot. So each device lists the outputs of the payments that it would tell a peer of, and
 //! names that *inventory* in every word of a roll call. It is a chain of pages, each of which holds the digest of the one before, so any
-//! peer can hand it on and none can shorten it. A node denies no deposit unless it has all that enough devices have lately named.
+//! peer can hand it on and none can shorten it. A node denies no deposit unless it has all that enough devices have named since the
+//! question came. Later inventories do not add to that, so a stream of payments cannot keep it from answering.
 //!
 //! The node may have more than they. To compare digests or counts would not do: new payments would keep the digests apart, and a stranger
 //! could make up the count with its own.
@@ -15,7 +16,7 @@ use primitives::{BasaltHeight, Digest, Millis, Now};
 
 use crate::PeerId;
 use crate::context::Context;
-use crate::sync::{self, Heard};
+use crate::sync::{self, Heard, Ticket};
 use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_MAX_AGE, PAGE_RETRY, TICK};
 use crate::wire::{Direct, Inventory, Output, PAGE_OUTPUTS, Page};
 
@@ -33,8 +34,8 @@ pub(crate) struct Inventories {
     own: Stocktaking,
     /// By seat, the inventories that each device has named lately, oldest first.
     named: BTreeMap<u8, Vec<Named>>,
-    /// By seat, when the last roll call began in which the device named only payments that this node has.
-    borne_out: BTreeMap<u8, Millis>,
+    /// By seat, the last roll call in which the device named only payments that this node has, and when it began.
+    borne_out: BTreeMap<u8, (Ticket, Millis)>,
     /// Each page comes with the number of its outputs, from the first on, that this node has been found to have.
     pages: BTreeMap<Digest, (Arc<Page>, usize)>,
     /// How often each missing page has been asked for, and when that is due again.
@@ -47,8 +48,8 @@ struct Named {
     /// Who brought the word. That peer fetches the same pages.
     source: Option<PeerId>,
     heard_at: Millis,
-    /// When the last roll call began that brought it, if that was on this node's own challenge.
-    current_at: Option<Millis>,
+    /// The last roll call on this node's own challenge that brought it, and when that began.
+    current_at: Option<(Ticket, Millis)>,
     is_borne_out: bool,
 }
 
@@ -69,12 +70,21 @@ impl Inventories {
         self.own.last_page
     }
 
+    /// The newest ticket since whose issue enough devices have named only payments that this node has.
+    pub(crate) fn borne_out(&self, cx: &Context) -> Ticket {
+        self.last_borne_out(cx).map(|(ticket, _)| ticket).unwrap_or_default()
+    }
+
     /// Whether this node has every payment that enough devices knew a moment ago.
-    ///
-    /// As many words of a roll call may be left out as there can be liars without stopping the seals. Of 15 devices, that leaves 4 of 8.
     pub(crate) fn are_borne_out(&self, cx: &Context, now: Now) -> bool {
-        let recent = self.borne_out.values().filter(|&&at| now.steady < at + INVENTORY_MAX_AGE);
-        recent.count() + cx.devices_that_meet_every_seal() > sync::words_needed(cx)
+        self.last_borne_out(cx).is_some_and(|(_, began)| now.steady < began + INVENTORY_MAX_AGE)
+    }
+
+    /// As many words of a roll call may be left out as there can be liars without stopping the seals. Of 15 devices, that leaves 4 of 8.
+    fn last_borne_out(&self, cx: &Context) -> Option<(Ticket, Millis)> {
+        let mut calls = Vec::from_iter(self.borne_out.values().copied());
+        calls.sort_unstable();
+        calls.into_iter().nth_back(sync::words_needed(cx) - cx.devices_that_meet_every_seal())
     }
 
     /// Takes note of the inventories that a roll call has named.
@@ -195,11 +205,8 @@ impl Inventories {
         }
     }
 
-    /// Looks up a page's worth of each device's outputs. A device only passes inventories on, since it has the others' lists at first hand.
+    /// Looks up a page's worth of each device's outputs.
     fn check(&mut self, cx: &Context) {
-        if cx.keys.is_device() {
-            return;
-        }
         let mut by_seat = std::mem::take(&mut self.named);
         for named in by_seat.values_mut() {
             let mut room = PAGE_OUTPUTS;

@@ -27,6 +27,9 @@ const BYTES_PER_UNIT: usize = 256;
 /// A device has hundreds of peers, which all want its whole list when it starts. Signing waits while a batch is read.
 const BATCHES_PER_STEP: usize = 8;
 
+/// A peer that was told that it has all payments is told otherwise once more than this many wait for it. They take 2 s to send.
+const SHORT_BACKLOG: u64 = 8 * MAX_SIGHTINGS as u64;
+
 /// How far we and one peer have got through each other's lists.
 #[derive(Debug, Default)]
 pub(crate) struct PeerPayments {
@@ -45,6 +48,8 @@ pub(crate) struct PeerPayments {
     has_begun: bool,
     /// Whether the last batch that had to be checked was true.
     was_right: bool,
+    /// If it was, when the next one is overdue.
+    next_due_at: Millis,
 }
 
 #[derive(Debug)]
@@ -108,6 +113,12 @@ fn word(cx: &Context) -> Option<Word> {
         .then_some(Word::OfStranger)
 }
 
+/// The peers that are in the middle of their lists, and as good as those that gave the `word`.
+fn unfinished_lists(cx: &Context, word: Word) -> impl Iterator<Item = &PeerPayments> {
+    let rivals = cx.peers.values().filter(move |peer| peer.is_known() || word == Word::OfStranger);
+    rivals.map(|peer| &peer.payments).filter(|it| it.has_begun && it.heard == Progress::Some)
+}
+
 impl PaymentRelay {
     /// Whether this node has the payments that other nodes know. Until then it must not say that there is no such deposit.
     ///
@@ -115,11 +126,12 @@ impl PaymentRelay {
     /// liar, so the wait has an end.
     pub(crate) fn has_caught_up(&self, cx: &Context) -> bool {
         let patience = LIST_PATIENCE + LIST_PATIENCE_PER_PAYMENT.times(cx.custody.sightings_len());
-        word(cx).is_some_and(|word| {
-            let mut rivals = cx.peers.values().filter(|peer| peer.is_known() || word == Word::OfStranger);
-            self.waited >= patience
-                || !rivals.any(|peer| peer.payments.has_begun && peer.payments.heard == Progress::Some)
-        })
+        word(cx).is_some_and(|word| self.waited >= patience || unfinished_lists(cx, word).next().is_none())
+    }
+
+    /// Whether such a peer has just brought new payments, and has more. This wait needs no end, since a liar must pay for it on Basalt.
+    pub(crate) fn awaits_more(&self, cx: &Context) -> bool {
+        word(cx).is_some_and(|word| unfinished_lists(cx, word).any(|it| self.last_step < it.next_due_at))
     }
 
     /// The batch of `peer` that has yet to be checked at Basalt's present tip.
@@ -211,6 +223,8 @@ impl PaymentRelay {
             let was_right = refuted.is_none();
             if let Some(Peer { payments, .. }) = cx.peers.get_mut(&id) {
                 payments.was_right = was_right;
+                payments.next_due_at =
+                    if was_right { now.steady + ADDRESS_BATCH_TIMEOUT } else { Millis::ZERO };
                 payments.refuted = refuted.filter(|_| payments.unchecked.is_none());
             }
             if !was_right {
@@ -257,8 +271,9 @@ impl PaymentRelay {
             let (from, told) = peer.payments.acknowledged;
             let (sightings, next, is_end) = custody.sightings(from, MAX_SIGHTINGS);
             room = room.saturating_sub(sightings.len());
-            // What is added after this node has caught up, the peer has as a rule seen in the same block.
-            let progress = if is_end || told == Progress::All { at_the_end } else { Progress::Some };
+            // The peer has as a rule seen a backlog in the same block. But it would deny any other payment that waits behind a long one.
+            let is_close = told == Progress::All && custody.sightings_end() <= next + SHORT_BACKLOG;
+            let progress = if is_end || is_close { at_the_end } else { Progress::Some };
             if sightings.is_empty() && progress == told {
                 (peer.payments.acknowledged.0, peer.payments.sent) = (next, None);
                 continue;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Txid};
 use cosign::hostile::Attack;
 use cosign::{Announcement, Deposit, Refusal};
 use primitives::{Millis, Sats};
@@ -125,11 +125,9 @@ fn payments_that_lie_at_their_address_outlast_the_loss_of_every_disk_in_turn() {
     }
 }
 
-/// Most followers are several strangers away from any device. They start with empty disks, while five payments a second are announced
-/// at two places in the ring, and the devices' inventories grow past one page. All must answer for the last 40 s, which outlasts any one
-/// inventory.
-#[test]
-fn followers_far_from_any_device_catch_up_on_payments_while_more_keep_coming() {
+/// A ring of 16 followers, and a mined transaction with 1,200 payments that nobody watches. The function announces one of them, at one of
+/// the two followers that come with it.
+fn ring_with_payments() -> (Trial, [HostId; 2], Txid, impl Fn(&mut Cluster, u32)) {
     let mut trial = Trial::new(Topology { followers: 16, epoch_blocks: 2_000, ..Topology::default() }, 0);
     let cluster = &mut trial.cluster;
     let (owner, vault) = (chain::testing::account(1).key(), cluster.genesis().first_vault().unwrap());
@@ -147,7 +145,7 @@ fn followers_far_from_any_device_catch_up_on_payments_while_more_keep_coming() {
     cluster.mine_mempool();
     let mined = cluster.ledger().height();
     cluster.run_for(seconds(2));
-    let announce = |cluster: &mut Cluster, vout: u32| {
+    let announce = move |cluster: &mut Cluster, vout: u32| {
         let deposit = Deposit { outpoint: OutPoint::new(txid, vout), amount, account: owner, max_fee };
         let is_taken = cluster.call(shops[vout as usize % 2], |replica, _| {
             let (height, tip) =
@@ -156,6 +154,39 @@ fn followers_far_from_any_device_catch_up_on_payments_while_more_keep_coming() {
         });
         assert_eq!(is_taken, Some(true));
     };
+    (trial, shops, txid, announce)
+}
+
+/// Five payments a second keep coming, and every follower is asked once a second. No client waits for more than 3 s.
+#[test]
+fn followers_far_from_any_device_soon_have_the_payments_that_a_questions_roll_call_names() {
+    let (mut trial, _, _, announce) = ring_with_payments();
+    let cluster = &mut trial.cluster;
+    (0..1_000).for_each(|vout| announce(cluster, vout));
+    cluster.run_for(seconds(20));
+
+    let followers = Vec::from_iter(cluster.followers());
+    let mut questions = Vec::new();
+    for vout in 1_000..1_200 {
+        announce(cluster, vout);
+        for &host in followers.iter().filter(|_| vout % 5 == 0) {
+            questions.push((vout, host, cluster.call(host, |replica, now| replica.call_roll(now)).unwrap()));
+        }
+        cluster.run_for(Millis(200));
+        questions
+            .retain(|&(_, host, ticket)| cluster.replica(host).unwrap().confirmed_for_payments() < ticket);
+        assert!(questions.iter().all(|&(asked, ..)| vout + 1 - asked < 15), "{questions:?} are refused");
+    }
+}
+
+/// Most followers are several strangers away from any device. They start with empty disks, while five payments a second are announced
+/// at two places in the ring, and the devices' inventories grow past one page. All must answer for the last 40 s, which outlasts any one
+/// inventory.
+#[test]
+fn followers_far_from_any_device_catch_up_on_payments_while_more_keep_coming() {
+    let (mut trial, shops, txid, announce) = ring_with_payments();
+    let cluster = &mut trial.cluster;
+    let followers = Vec::from_iter(cluster.followers());
     (0..900).for_each(|vout| announce(cluster, vout));
     cluster.run_for(seconds(20));
 

@@ -94,7 +94,7 @@ pub(super) async fn account_deposits(
 ) -> Result<Json<Page<Deposit>>> {
     quota.spend_on(query.length())?;
     let page =
-        app.read(move |view| view.deposits_of(account).map(|it| it.of_account(account, query))).await??;
+        app.read_all_payments(move |view| Ok(view.deposits_of(account)?.of_account(account, query))).await?;
     Ok(Json(Page { items: with_pending_reclaims(&app, &quota, page.items).await?, next: page.next }))
 }
 
@@ -209,7 +209,7 @@ async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
 /// A payment that has just left the mempool is in a block that this node may not have read. So it says that there is no deposit
 /// only if it has reached the tip that Basalt had afterwards.
 async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>> {
-    let mined = app.read(move |view| view.deposits()?.mined(txid)).await??;
+    let mined = app.read_all_payments(move |view| view.deposits()?.mined(txid)).await?;
     if !mined.is_empty() {
         return quota.spend_on(mined.len().min(MAX_PAGE)).map(|()| mined);
     }

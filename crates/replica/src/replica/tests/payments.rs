@@ -10,6 +10,7 @@ use cosign::{Announcement, Deposit, Sighting};
 use primitives::BasaltHeight;
 
 use super::*;
+use crate::Ticket;
 use crate::timeouts::{INVENTORY_MAX_AGE, TICK};
 use crate::wire::{Inventory, MAX_SIGHTINGS, Output};
 
@@ -42,13 +43,17 @@ impl Wiped {
     }
 
     fn with(prepare: impl FnOnce(&mut Self)) -> Self {
+        Self::with_batches(2, prepare)
+    }
+
+    fn with_batches(batches: usize, prepare: impl FnOnce(&mut Self)) -> Self {
         let mut genesis = Setup::default().genesis();
         let mut basalt = ScriptedBasalt::found(&mut genesis, &[Sats(5_000_000_000)]);
         let vault = vault::testing::derived(&genesis.first_signers().unwrap());
         let (account, amount, max_fee) = (account(1).key(), Sats(1_000), Sats(0));
         let tx = transaction(
             vec![],
-            vec![vault.deposit_address(account, max_fee).output(amount); 2 * MAX_SIGHTINGS],
+            vec![vault.deposit_address(account, max_fee).output(amount); batches * MAX_SIGHTINGS],
         );
         let sighting = |vout| {
             let deposit = Deposit { outpoint: OutPoint::new(tx.txid, vout as u32), amount, account, max_fee };
@@ -170,6 +175,26 @@ impl Wiped {
         self.harness.replica.has_heard_of_payments()
     }
 
+    fn ask(&mut self) -> Ticket {
+        self.harness.replica.call_roll(self.harness.now)
+    }
+
+    fn would_deny_to(&self, question: Ticket) -> bool {
+        self.would_deny() && self.harness.replica.confirmed_for_payments() >= question
+    }
+
+    /// Asks, and waits for longer than any client would.
+    #[track_caller]
+    fn assert_denies_nothing(&mut self) -> Ticket {
+        let question = self.ask();
+        for _ in 0..10_000 / TICK.0 {
+            self.tick();
+            assert!(!self.would_deny_to(question), "it would deny payments");
+        }
+        assert!(self.harness.replica.confirmed() >= question);
+        question
+    }
+
     fn learn_all(&mut self) {
         for (number, progress) in [(0, Progress::Some), (1, Progress::All)] {
             self.tell(PEER, self.batch(number), progress);
@@ -257,15 +282,63 @@ fn a_running_node_stops_denying_soon_after_a_stranger_has_begun_to_hide_payments
     assert!(!node.would_deny(), "it would deny payments");
 }
 
-/// It cannot tell this from a payment that is on its way. If it waited for each, a stream of them would silence it.
-#[test]
-#[should_panic(expected = "it would deny payments")]
-fn a_running_node_denies_no_payment_that_the_devices_have_just_named() {
+/// It has answered a question, and then its only peer begins to hide payments. The first `liars` devices go on naming none.
+fn with_hidden_payments(liars: usize) -> Wiped {
     let mut node = Wiped::new();
     node.tell(PEER, vec![], Progress::All);
-    node.inventories = [node.inventory(..); 8];
-    node.run(Millis(10_000));
-    assert!(!node.would_deny(), "it would deny payments");
+    let question = node.ask();
+    node.run(Millis(500));
+    assert!(node.would_deny_to(question));
+
+    let honest = node.inventory(..);
+    node.inventories[liars..].fill(honest);
+    node
+}
+
+#[test]
+fn a_running_node_denies_no_payment_that_the_devices_have_just_named() {
+    for liars in [0, 3] {
+        let mut node = with_hidden_payments(liars);
+        let question = node.assert_denies_nothing();
+        node.learn_all();
+        assert!(node.would_deny_to(question));
+    }
+}
+
+/// The node gets eight words, of which four name what it has and four name what no peer gives it. It gets just that from four liars who
+/// make up payments, and must then answer, as the tests of a stream demand. So no rule passes those tests and this one.
+#[test]
+#[should_panic(expected = "it would deny payments")]
+fn nor_does_it_if_four_devices_help_its_peers_to_hide_them() {
+    with_hidden_payments(4).assert_denies_nothing();
+}
+
+/// Another node has reported the payments, and they have yet to reach the devices' inventories. Nothing that this node hears shows that.
+#[test]
+#[should_panic(expected = "it would deny payments")]
+fn a_node_denies_no_payment_that_the_devices_have_yet_to_name() {
+    let mut node = Wiped::new();
+    node.tell(PEER, vec![], Progress::All);
+    node.assert_denies_nothing();
+}
+
+/// The node is always two payments behind the honest devices, and four liars name a page that nobody has.
+#[test]
+fn a_question_waits_only_for_the_payments_that_were_named_when_it_came() {
+    let mut node = Wiped::new();
+    let mut questions = Vec::new();
+    for known in 1..100 {
+        let honest = node.inventory(..known + 2);
+        node.inventories[..4].fill(Digest([known as u8; 32]));
+        node.inventories[4..].fill(honest);
+        questions.push(node.ask());
+        node.tell(PEER, vec![node.payments[known - 1]], Progress::All);
+        node.run(Millis(500));
+
+        let answered = questions.iter().filter(|&&it| node.would_deny_to(it)).count();
+        assert!(answered <= known.saturating_sub(2), "it would deny payments");
+        assert!(answered + 4 >= known, "it has answered {answered} of {known} questions");
+    }
 }
 
 /// The node gets each payment a second after the devices, which by then have two more. In every roll call four liars name something new:
@@ -500,6 +573,53 @@ fn a_node_that_has_just_caught_up_tells_a_peer_so_only_with_the_last_of_its_paym
             break assert_eq!(told, node.payments.len());
         }
     }
+}
+
+/// A peer had been told all, and then a burst of dust came. Any payment may be at the end of it.
+#[test]
+fn a_node_takes_that_back_while_a_long_backlog_waits_for_the_peer() {
+    let mut node = Wiped::with_batches(12, |_| {});
+    node.tell(PEER, vec![], Progress::All);
+    node.harness.replica.handle(Event::Connected(THIRD_PEER), node.harness.now);
+    let pass_on = |node: &mut Wiped| {
+        let mut batches = (0..100).flat_map(|_| node.tick());
+        let (_, number, _, progress) = batches.find(|it| it.0 == THIRD_PEER).unwrap();
+        node.receive(THIRD_PEER, Payments::Checked { number });
+        progress
+    };
+    assert_eq!(pass_on(&mut node), Progress::All);
+    for number in 0..12 {
+        node.tell(PEER, node.batch(number), Progress::All);
+        node.run(Millis(500));
+    }
+    assert!(node.has_all());
+
+    let told = [(); 12].map(|()| pass_on(&mut node));
+    assert_eq!((&told[..11], told[11]), ([Progress::Some; 11].as_slice(), Progress::All));
+}
+
+/// Its other peers have nothing to tell, and it has long stopped waiting for lists.
+#[test]
+fn a_running_node_denies_nothing_while_a_listed_peer_brings_new_payments_and_has_more() {
+    let mut node = Wiped::with_batches(4, |_| {});
+    let account = account(2).key();
+    for peer in [PEER, OTHER_PEER] {
+        node.harness.replica.handle(Event::Listed(peer), node.harness.now);
+        node.tell(peer, vec![], Progress::All);
+    }
+    node.run(Millis(60_000));
+    for number in 0..4 {
+        node.tell(OTHER_PEER, node.batch(number), Progress::Some);
+        node.run(Millis(1_000));
+        assert!(!node.harness.replica.may_list_deposits(account), "it would deny payments");
+    }
+
+    // Old payments buy a liar no time.
+    for _ in 0..4 {
+        node.tell(OTHER_PEER, node.batch(0), Progress::Some);
+        node.run(Millis(1_000));
+    }
+    assert!(node.harness.replica.may_list_deposits(account));
 }
 
 #[test]
