@@ -117,4 +117,4 @@ A second check read both repairs and found nothing. `NotFinal` now needs a commi
 
 A third check attacked the address for memos on real processes. It asked four nodes after each of 90 Basalt blocks, through two handovers, four shallow reorgs, restarts and wipes. Every answer named the buried baton's address, and all 90 deposits to those were credited.
 By reading, the changed tests and the lab pay the same addresses as before, and the checker is as strict, with both of its bounds moved by five blocks. As before, it excuses an early address after any reorg since the handover was signed.
-Also by reading, `buried_home` names the vault's first address whenever the books can undo fewer than five blocks. That is right near genesis, and would be wrong after a step back of over 20 blocks onto a shorter branch. A test then showed it at a halted node, and the first address is now named only near genesis (`a_node_that_has_stepped_far_back_does_not_take_the_first_address_for_the_buried_one`).
+Also by reading, `buried_home` names the vault's first address whenever the books can undo fewer than five blocks. That is right near genesis, and would be wrong after a step back of over 20 blocks onto a shorter branch. That step back [has since been taken out](bug-false-halt-outlasts-the-repair.md), so a node always reads more blocks than it undoes before it answers.

@@ -9,20 +9,14 @@ It stayed halted until the true chain had passed the false tip.
 
 A server whose tip was below the books was always taken to be catching up. The node never asked whether that tip was on the books' branch.
 
-## Fix
+## The fix that we took out
 
-A node that is halted by an undone credit now compares the server's tip with its own block at that height. If they differ, it goes back and reads the server's branch. Three things keep [bug 1](bug-01-stale-basalt-server.md) closed:
+We had a halted node follow its server onto a shorter branch. A second independent tester showed on real processes that this also lifts a *true* halt. After a real reorg, the nodes' server came back with a disk from before it.
+Every node stepped back and dropped its alarm, and the signers paid 12 BTC out of a vault that was short, with no operator's consent. The old bug costs only time, so we undid the fix.
 
-- A server that is only behind has the node's own block as its tip, and changes nothing.
-- Neither does one that says it is syncing, or that has yet to reach the height that the sealed block names.
-- A node that has not halted never follows a shorter branch, since it may have answered from the longer one.
-
-## Cost
-
-After a real reorg, a halted node that is given a server from before that reorg drops its alarm. It is then like any node that has yet to see the reorg, and its roll calls fail because the devices have read further.
-A node that a false branch has not halted still says `not_ready` until the true chain has passed that branch.
+**The bug is open.** In both cases a node sees a branch with the credit, then a longer one without it, and then the first again. Nothing on the two chains tells them apart. An operator can, by comparing Basalt's tip with the others,
+and then wipes the node, as the runbook now says.
 
 ## Tests
 
-In `crates/cosign/tests/custody/recovery.rs`, `a_false_halt_ends_once_the_server_is_repaired_although_the_false_branch_was_longer` failed before.
-`a_halted_node_does_not_go_back_for_a_server_that_is_only_behind` and `a_node_that_has_not_halted_does_not_go_back_for_a_server_on_a_stale_branch` cover the limits.
+In `crates/cosign/tests/custody/recovery.rs`, `a_false_halt_ends_once_the_server_is_repaired_although_the_false_branch_was_longer` is expected to fail. Any rule that made it pass by the chains alone would lift the true halt too.

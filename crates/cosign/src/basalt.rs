@@ -95,8 +95,6 @@ pub enum Fetched {
     NoneYet {
         /// The hash of Basalt's tip.
         tip: bitcoin::BlockHash,
-        /// The height of that tip.
-        height: BasaltHeight,
     },
     /// Basalt did not answer.
     Unreachable,

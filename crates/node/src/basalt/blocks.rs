@@ -55,9 +55,7 @@ pub(super) async fn fetch(
         return Err(Error::Syncing(tip.height));
     }
     let hash = match hash.parse() {
-        Err(Error::Refused { code: OUT_OF_RANGE, .. }) => {
-            return Ok(Fetched::NoneYet { tip: tip.hash, height: tip.height });
-        }
+        Err(Error::Refused { code: OUT_OF_RANGE, .. }) => return Ok(Fetched::NoneYet { tip: tip.hash }),
         hash => hash?,
     };
     let began = Instant::now();

@@ -70,7 +70,7 @@ async fn it_follows_the_chain_through_a_reorg() {
     let funded = block(&client, 2, None).await;
     assert!(funded.transactions.iter().any(|tx| tx.txid == coins[0].txid));
     assert!(
-        matches!(fetch(&client, 3, Some(funded.hash)).await, Fetched::NoneYet { tip, height } if (tip, height.0) == (funded.hash, 2))
+        matches!(fetch(&client, 3, Some(funded.hash)).await, Fetched::NoneYet { tip } if tip == funded.hash)
     );
 
     let branch = controls.reorg(1).await.unwrap();

@@ -7,7 +7,6 @@ use chain::testing::Setup;
 use cosign::basalt::{Reply, Request};
 use cosign::testing::{ScriptedBasalt, transaction};
 use cosign::{Announcement, Deposit, Sighting};
-use primitives::BasaltHeight;
 
 use super::*;
 use crate::Ticket;
@@ -86,11 +85,10 @@ impl Wiped {
             harness.replica.handle(Event::Direct { from: peer, bytes }, harness.now);
         }
         for request in std::mem::take(polls) {
-            let (tip, height) =
-                (basalt.blocks.last().unwrap().hash, BasaltHeight(basalt.blocks.len() as u32 - 1));
+            let tip = basalt.blocks.last().unwrap().hash;
             let reply = basalt.serve(&request);
-            let reply = reply
-                .unwrap_or(cosign::basalt::Reply::Block(cosign::basalt::Fetched::NoneYet { tip, height }));
+            let reply =
+                reply.unwrap_or(cosign::basalt::Reply::Block(cosign::basalt::Fetched::NoneYet { tip }));
             harness.replica.handle(Event::Basalt(reply), harness.now);
         }
         let actions = harness.replica.flush(harness.now).unwrap();
