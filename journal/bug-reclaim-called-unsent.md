@@ -15,6 +15,7 @@ Only Basalt's own refusal counts as one. After any other error the wallet fails,
 
 An independent tester broke that: if the market had fallen, the second run could not replace the first reclaim, and again said that nothing was sent. After a refusal the wallet now asks the mempool what spends the payment, and names it.
 It also looks up all payments before it sends any reclaim, so that a failed lookup cannot hide one that was sent.
+A third check found that it did not ask the mempool when the fee had become too high, and hid that it got no answer. Both are mended.
 
 ## Cost
 

@@ -13,3 +13,5 @@ An independent tester found the first on real processes, and the others by readi
 ## Cost
 
 An error in the settings no longer shows its line. A node with an empty key file must have that file taken out of its settings.
+
+A later independent check found that an error still quoted a number, or a URL that stood in a key's place. It now quotes only names and signs, and the test has both cases.

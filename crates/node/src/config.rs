@@ -244,8 +244,21 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigProblem> {
         let around = quoting.and_then(|(before, rest)| Some((before, rest.rsplit_once('"')?.1)));
         let message =
             around.map_or(error.message().into(), |(before, after)| format!("{before}string{after}"));
-        ConfigProblem::Syntax(line_at(error.span().unwrap_or_default().start), message)
+        ConfigProblem::Syntax(line_at(error.span().unwrap_or_default().start), without_values(&message))
     })
+}
+
+/// Serde puts numbers and unknown keys in backticks. Of what stands there, this keeps only names and single signs.
+fn without_values(message: &str) -> String {
+    let is_name = |text: &str| {
+        text.starts_with(|it: char| it.is_ascii_lowercase())
+            && text.chars().all(|it| it.is_ascii_alphanumeric() || it == '_')
+    };
+    let is_sign = |text: &str| text.len() <= 3 && !text.contains(char::is_alphanumeric);
+    let parts = message.split('`').enumerate();
+    let kept =
+        parts.map(|(place, part)| if place % 2 == 0 || is_name(part) || is_sign(part) { part } else { "…" });
+    Vec::from_iter(kept).join("`")
 }
 
 impl TryFrom<String> for DeviceName {
@@ -344,12 +357,15 @@ mod tests {
             format!("basalt.url = {url}"),
             format!("basalt.uri = \"{url}\""),
             format!("basalt = \"{url}\""),
+            format!("basalt.\"{url}\" = 1"),
+            "basalt.url = 987654321".into(),
             format!("basalt = {{ url = \"{url}\", p2p = 8333 }}"),
             format!("keys.identity = \"{}\"", key.as_str()),
         ] {
             let error = Config::parse(&format!("# A node\n{mistake}"), Path::new("")).unwrap_err();
             let text = format!("{error} {error:?}");
             assert!(!text.contains("hunter2") && !text.contains(key.as_str()), "{text}");
+            assert!(!text.contains("987654321"), "{text}");
             assert!(text.starts_with("line 2"), "{text}");
         }
     }

@@ -479,6 +479,8 @@ async fn a_reclaim_whose_answer_is_lost_is_not_called_unsent() {
     let error = network.run(&[&reclaim[..], &["9", "--basalt", &proxy]].concat()).await.unwrap_err();
     // The market has fallen, so the next run cannot replace that reclaim.
     let rerun = network.run(&[&reclaim[..], &["8"]].concat()).await.unwrap_err();
+    let too_dear = network.run(&[&reclaim[..], &["1000000"]].concat()).await.unwrap_err();
+    assert_eq!(too_dear.message, rerun.message);
 
     assert!(!error.what_to_do.contains("Nothing was sent"), "{error:?}");
     assert!(!rerun.what_to_do.contains("Nothing was sent"), "{rerun:?}");
