@@ -24,7 +24,7 @@ The Python checker's own sum of the loss has the same rule.
 A payment to a *deposit address* of the new set cannot be forwarded while the handover that made its connector is undone. Basalt usually mines that handover again. If it does not, the payment counts as lost, the top-up
 must cover it, and that much ends in the reserve.
 
-**We built one cure, and took it out again.** Halted signers could sign a handover that paid nobody, with a fee of at most 100,000 sat. The marked test then passed: the handover was mined, the payment was forwarded, and the loss fell from 1 BTC to 4,285 sat.
+**We built two cures, and took both out again.** In the first, halted signers could sign a handover that paid nobody, with a fee of at most 100,000 sat. The marked test then passed: the handover was mined, the payment was forwarded, and the loss fell from 1 BTC to 4,285 sat.
 But the handover took all 100,000 sat from a vault that was 0.95 BTC short, before any operator had agreed, and nothing in the vault stood behind that fee. Signers cannot see from the two chains that such a payment exists, so they would pay it after any
 double-spent deposit that fell with a handover. That breaks two guarantees, that fees never come from what users are owed and that no payout is signed until both layers resume. The bug costs operators a top-up that stays in the reserve, and no user anything, so we kept the bug.
 The payout that [fetches a top-up](bug-43-overtaken-top-up.md) is no precedent, because it comes after the operators' consent and is covered by a UTXO that the vault already has.
@@ -35,15 +35,27 @@ The other cures fail for these reasons, and we did not build them.
 - **Count the payment where it lies.** Its owner could then reclaim it and keep the advance, and a short vault would have paid withdrawals.
 - **Forward it without a connector.** Such a forward could be kept back until its set is safe to forget, and would then pay deleted keys.
 
-So a forward must spend a UTXO that the books will follow, and the new address has none. That leaves a forward that two sets sign, with the old set's connector, or a connector that the operators pay for and that the books find ahead of the baton.
-A second reading worked through both. **Neither was built, and neither is shown to be impossible.** This is why each is worse than the bug as it stands.
+### A connector that the operators pay for
 
-- **A forward that two sets sign.** Every spend has one vault, from the builder through the MuSig2 session and the collection of signatures to the proposal on the wire, so this is a second signing protocol that runs only after a deep reorg.
-  It needs the old set's quorum, whose members have left office and may have gone, and the old connector, which the undone forwards also spend. It must pay the old address, the only one that the books follow. So new deposits would go to a set that
-  is out of office, on a signature that can be kept back, and the rule for when a set is safe to forget would have to be argued again. A mistake there loses users' money, while the bug loses none.
-- **A connector that the operators pay for.** The books follow nothing at an address until the baton arrives, and then take its connector from the handover. A forward on any other connector is not killed when the set stops forwarding, so it could be kept back
-  and then pay deleted keys, which is the third cure above. To be safe, the books must adopt such a connector from blocks before the handover, choose one among any that strangers send, and have a later payout spend it, even if the baton skips that address.
-  That changes the books, the payouts, the audit and both judges. The operators would still have to pay, and to wait for two more burials.
+**What we built.** Anyone could pay 330 sat to the new address. Once that UTXO was buried, halted signers found it with the deposits ahead of the baton, and used it as the connector. The handover's rescan no longer took such a forward for a theft.
+That was about 30 lines of custody, and no format changed. We did not change the audit or the judges, and ran neither the simulation nor real processes.
+
+**What happened.** The marked test passed, with that payment added and two more blocks. The loss fell from 1 BTC to 5,085 sat. No payout was signed, and the vault paid nothing. The other 405 tests of custody passed.
+
+We then had the devices keep such a forward back, and censor all others, until its set was safe to forget. That alone did no harm. The books adopted the UTXO at the handover and swept it, which made the forward invalid.
+
+But then we let a second reorg, six deep, undo the payment of 330 sat, and kept that out of the blocks too. The books never saw it. Ten handovers and 2,100 blocks later the set was safe to forget, and its address was empty.
+Basalt then mined the payment and the forward, and **0.9999 BTC arrived at keys that could have been deleted.** Its owner could have reclaimed it until then. The bug loses no user anything, so we kept the bug.
+
+By our reasoning, no choice of UTXO repairs this. A true connector that is undone can never come back once a rival payout is buried. Without the handover, the vault has made no UTXO at the new set's addresses.
+Nothing that the vault spends conflicts with an undone payment there, so its sender can have it mined at any time. So any safe forward needs a signature of the old set as well.
+
+### What is left to try
+
+**Nothing has been built for this, and it is not shown to be impossible.** The old set's connector could stand behind the forward, in one of two ways. Each is a new kind of Basalt transaction, and needs the old set's quorum, whose members may have gone.
+
+- **A forward that two sets sign,** which pays the old address. Every spend has one vault, from the builder through the MuSig2 session to the proposal on the wire, so this is a second signing protocol that runs only after a deep reorg.
+- **A forward of the old set that also makes the new set's connector.** The new set could then not be safe to forget while the old set's connector is unspent, which changes that rule.
 
 The bug needs a deep reorg that undoes a handover, and a Basalt that does not mine it again. If the handover is only under the market, waiting or paying a miner for it avoids the top-up. Otherwise the operators' payment stays in the reserve, where it pays later fees.
 

@@ -70,14 +70,52 @@ and stays guarded for at least 2,016 blocks after it stops forwarding, so the ru
 They also depend on those signers, as the coins of the recycle do in that same hour.
 
 **What is left.** A reorg of six blocks or more, together with the rest, still loses such a deposit. The books then show no trace of the address, and signers that lack the seating cannot tell it from one that never took office.
-Handovers could name every *elected* set, seated or not, since the blocks alone show those. We have not built that. It changes what a commitment means, and the books, the audit and both judges with it.
+[We built a cure](#handovers-that-name-every-elected-set), and did not keep it.
 
 Deposit addresses are still those of the mined baton. A payment to one of a set that is passed over is not forwarded, but its owner can reclaim it. The buried baton's set has a day less in which to forward, and none if the handover skipped six sets.
-Top-ups also still go to the mined baton, where they count without a sweep, so an operator's payment in those five blocks runs the old risk.
+`a_payment_to_a_deposit_address_is_forwarded_although_its_set_is_then_passed_over` is expected to fail, and `its_owner_can_reclaim_it` passes.
 
 **Tests.** `a_deposit_to_an_address_that_was_given_out_reaches_the_vault_although_its_set_is_then_passed_over` was expected to fail. It named the new set's address itself. It now pays whichever address the node gives out,
 at each of one to five confirmations, and fails if that is the mined baton's. `so_does_it_if_a_deep_reorg_undoes_the_handover_to_that_set` plays six, and is expected to fail.
 `a_new_address_is_shown_for_memos_only_once_its_handover_is_buried` asks the API on real processes. The lab and several tests on real processes used that route to find the mined baton. They now ask `/v1/vault`, so they pay the same addresses as before.
+
+## A top-up to such a set
+
+Top-ups still went to the mined baton, so a reorg of one block could lose one in the same way. We knew that from reading, and a test has now shown it.
+
+**Fix.** `larkspur recover` and `/v1/operator/recovery` show no address until the last handover is buried (`Custody::home_for_top_ups`). The runbook now takes the address for every top-up from there. We did not send top-ups to the buried baton's address meanwhile.
+They would need a sweep when the reserve is low, by signers that have just left office and may be gone. That is far likelier than eleven hostile devices.
+
+**Cost.** An operator waits for up to five Basalt blocks after a handover. A test network that hands over every five blocks or sooner shows an address only while it is halted. `/v1/vault` still lists the mined baton's address, and a top-up to that runs the old risk.
+
+**Tests.** `a_top_up_to_an_address_that_was_given_out_reaches_the_reserve_although_a_set_is_then_passed_over` plays one to five confirmations, and fails if the mined baton's address is shown. `so_does_a_top_up_if_a_deep_reorg_undoes_the_handover_to_that_set`
+plays six, and is expected to fail. `no_address_is_shown_for_top_ups_until_the_last_handover_is_buried` asks real processes. `operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_passes` and the check of the promises now wait for an address before they pay.
+
+## Handovers that name every elected set
+
+**Signers cannot just refuse to pass a set over.** This is an argument, and nothing was built for it. A signer that holds the blocks of two elections and the second one's seating sees the same in two worlds. In one, the first winners never took office.
+In the other they did, and the devices hide the seal. Having seen the first handover mined does not separate the two. The devices can have both handovers signed before they broadcast either, and a signature never expires.
+A signer must sign in the first world, or one lapsed election would stop all handovers. So the handover that it signs in both must name the first set, or that set's coins stay outside the books until its seal turns up, which may be never.
+
+**What we built.** A handover listed as skipped every set that was elected between its two addresses, seated or not. The books' places counted elections instead of offices. We changed the chain's queries and custody, in about 60 lines.
+We did not change the audit, the API's views, the oracle or the checker, and ran neither the simulation nor real processes.
+
+**What happened.** The three marked tests passed, once they no longer required the set to be passed over. The deposit was credited, the top-up reached the reserve, and the payment was forwarded. Of the other 403 tests of custody, four failed.
+They require a node to find a set that was passed over, or to say nothing of keys until it has, and it now had an answer at once.
+
+We then wrote three attacks, which need no hidden seal. None works against the code as it stands, and all three worked against the prototype.
+
+| Attack | Result |
+|---|---|
+| After six lapsed elections, one hostile device asks for a connector for each. | The set that had held the baton seven blocks earlier stopped forwarding. |
+| A stranger pays 99 small UTXOs to winners that never took office and do not sign. | The reserve sent 729,524 sat of fee outputs there in 20 blocks. |
+| An account with an advance pays that address with a memo. | The loss fell from 3 BTC to nothing, on coins that nobody would move. |
+
+We repaired those. A named set got a connector or fee outputs, or counted against the loss, only once the node had its seating. We ran the tests of forgetting and of recovery again, and the marked tests still passed while the three attacks no longer worked.
+A fourth attack then worked. With a UTXO at such an address, the same terms gave one payout before a late seating and another after it. Signers that differ on that seating would refuse each other's payouts until it has spread. We did not repair that.
+
+**Why it was not kept.** It gives the list in a commitment [a new meaning](../docs/formats.md#versions), which takes a new version of the chain and so a new network. It also changes every handover after a lapsed election, with honest devices too, and the audit and both judges must follow.
+**The design has not failed, and is left to try** in the next version of the chain. A coordinator could name in its terms the skipped sets that it takes to be seated, which may answer the fourth attack.
 
 ## Limits that break no promise
 

@@ -4,8 +4,9 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Fixes that are left to try
 
-- Nothing has been built for a deposit to a set that is passed over after a deep reorg ([bug 46](bug-46-twin-seals.md#what-is-still-open)), or for two designs of [bug 44](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open).
 - A node could report a payment only once the devices have named it ([bug 29](bug-29-wiped-node-denies-deposit.md#what-the-inventories-leave-open)). That has not been built.
+- Bug 46: [handovers that name every elected set](bug-46-twin-seals.md#handovers-that-name-every-elected-set). A prototype passes the marked tests. It needs a new version of the chain, and has one flaw that is not repaired.
+- Bug 44: [a forward that spends the old set's connector](bug-44-honest-deposits-counted-as-lost.md#what-is-left-to-try). It needs a new kind of Basalt transaction, and nothing has been built.
 
 ## Suspected from reading
 
@@ -19,7 +20,7 @@ Every first fix was checked independently, although for many that check was a re
 - Having a node reach [what is final at all eight devices](bug-settled-at-one-node-after-a-reorg.md#the-other-direction) of a roll call.
 - [One pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch of payments, and [the devices' inventories](bug-29-wiped-node-denies-deposit.md#the-devices-inventories).
 - Holding [each question to its own inventories](bug-29-wiped-node-denies-deposit.md#each-question-has-its-own-inventories), and [telling a peer of a backlog](bug-29-wiped-node-denies-deposit.md#a-payment-behind-a-backlog).
-- The [blank pledge](bug-wiped-device-forgets-a-signature.md) of a wiped device, and showing the buried baton's address for memos ([bug 46](bug-46-twin-seals.md#a-deposit-to-a-set-that-is-then-passed-over)).
+- The [blank pledge](bug-wiped-device-forgets-a-signature.md) of a wiped device, and showing the buried baton's address for memos and no unburied one for top-ups ([bug 46](bug-46-twin-seals.md#a-deposit-to-a-set-that-is-then-passed-over)).
 - [Suspecting a seal](bug-old-disks-deny-an-emergency-payouts-seal.md) behind an emergency payout, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls, and following [a shorter branch](bug-false-halt-outlasts-the-repair.md) while halted.
 - Beginning a marked device's record [after a deadline](bug-first-start-after-a-deadline.md).
 - Checking [a refuted batch](bug-failed-lookup-denies-a-payment.md#a-batch-that-comes-a-block-early) again at the next Basalt block.

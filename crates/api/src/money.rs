@@ -177,7 +177,7 @@ pub struct VaultAddress {
 pub enum AddressRole {
     /// The baton has left it, and its UTXOs are being swept.
     Retired,
-    /// The mined baton stands here, and top-ups go here. For a deposit, ask for its address.
+    /// The mined baton stands here. For a deposit or a top-up, ask for its address.
     Current,
     /// Its signers are in office, but the handover is not mined yet. Do not deposit here.
     Incoming,

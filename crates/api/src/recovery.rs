@@ -16,7 +16,7 @@ pub struct Recovery {
     pub accepted: Option<Sats>,
     /// A top-up must exceed this.
     pub deficit: Sats,
-    /// Where to pay it: the baton's address, once the node has derived that.
+    /// Where to pay it, or any other top-up: the baton's address, once the handover to it is buried and the node has derived it.
     pub address: Option<String>,
     /// The same, as an output script.
     pub script: Option<ScriptBuf>,

@@ -99,6 +99,12 @@ def recover(stage):
         if shown.get("awaits") != "top_up":
             break
         cluster.control("market_rate", sat_per_vb=2)
+        if shown["script"] is None:
+            # No address is shown until the last handover is buried.
+            bury(stage)
+            shown = until(10, lambda: (now := recovery()).get("script") and now)
+            if not shown or shown["awaits"] != "top_up":
+                continue
         cluster.pay((shown["deficit"] + BTC, shown["script"]), rate=None)
         bury(stage)
         whole = until(10, lambda: recovery().get("awaits") == "operator")

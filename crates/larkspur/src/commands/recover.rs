@@ -44,7 +44,8 @@ async fn recover(args: &Args) -> anyhow::Result<ExitCode> {
     rows.push(("loss", Amount(recovery.loss).to_string()));
     rows.extend(recovery.accepted.map(|accepted| ("accepted", Amount(accepted).to_string())));
     rows.push(("deficit", Amount(recovery.deficit).to_string()));
-    rows.extend(recovery.address.clone().map(|address| ("vault", address)));
+    let not_yet = || "not shown until the last handover has six confirmations".into();
+    rows.push(("vault", recovery.address.clone().unwrap_or_else(not_yet)));
     rows.push(("", format!("\n{}", next_step(&recovery))));
     args.output.show(&recovery, &rows).map(|()| ExitCode::SUCCESS)
 }

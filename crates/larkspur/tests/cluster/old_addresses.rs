@@ -112,6 +112,21 @@ async fn a_new_address_is_shown_for_memos_only_once_its_handover_is_buried() {
     stage.close().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_address_is_shown_for_top_ups_until_the_last_handover_is_buried() {
+    let mut stage =
+        Stage::open(Play { coins: vec![COIN], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() }).await;
+    let epoch = stage.elect(&[stage.keys_of(0), stage.keys_of(1)].concat(), 0).await;
+    let new = stage.hand_over(epoch).await;
+    let operator = stage.cluster().operator(stage.running()[0]).unwrap();
+
+    stage.mine_basalt(BURIED_DEPTH - 2).await;
+    assert_eq!(stage.ask(async || operator.recovery().await).await.script, None);
+    stage.mine_basalt(1).await;
+    assert_eq!(stage.ask(async || operator.recovery().await).await.script, Some(new.script));
+    stage.close().await;
+}
+
 /// Requires that the node lists just those of `dust` that Basalt has not seen spent, and returns how many they are.
 async fn still_listed(stage: &Stage, dust: &[OutPoint]) -> usize {
     let listed = listed(stage, Epoch::ZERO).await;

@@ -297,6 +297,8 @@ async fn operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_pas
         (account, SyncState::Halted)
     );
 
+    let is_shown = async || Some(recover("device-1", &[]).await).filter(|it| it.address.is_some());
+    let short = until("the last handover is buried", is_shown).await;
     let vault = api::script_of(&short.address.unwrap()).unwrap();
     assert_eq!(short.script.as_ref(), Some(&vault));
     basalt.faucet(vec![pay(vault, short.loss)], None).await.unwrap();

@@ -6,7 +6,7 @@ use super::View;
 
 impl View<'_> {
     pub(in crate::http) fn recovery(&self) -> Recovery {
-        let recovery = self.custody.recovery();
+        let (recovery, home) = (self.custody.recovery(), self.custody.home_for_top_ups());
         Recovery {
             awaits: match recovery.map(|it| it.awaits) {
                 Some(cosign::Awaits::Rewind) => Awaits::Rewind,
@@ -18,8 +18,8 @@ impl View<'_> {
             loss: self.custody.loss(self.chain),
             accepted: recovery.and_then(|it| it.accepted),
             deficit: recovery.map(|it| it.deficit).unwrap_or_default(),
-            address: self.custody.home().map(|home| home.address(api::NETWORK).to_string()),
-            script: self.custody.home().map(|home| home.script_pubkey().to_owned()),
+            address: home.map(|home| home.address(api::NETWORK).to_string()),
+            script: home.map(|home| home.script_pubkey().to_owned()),
             advances: self.chain.advances().map(|(account, amount)| Advance { account, amount }).collect(),
         }
     }
