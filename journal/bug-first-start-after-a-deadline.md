@@ -21,3 +21,8 @@ Such a device votes nil until it has heard all others or a payout is buried. Bef
 ## Tests
 
 `nor_do_three_that_first_meet_after_the_deadline_and_then_lose_power` and `three_devices_that_first_meet_after_the_deadline_seal_without_the_fourth`, in `testing/sim/tests/network/lost_disks.rs`, failed before. The seed now passes.
+
+## Checked independently
+
+On real processes, three of four devices first started after the deadline, and all nodes were then killed and started again. Before the fix they waited for their operators. With it they sealed within twelve Basalt blocks.
+By reading, a restart loses the doubt but makes a new one, so a mark that a snapshot has brought back gains nothing.

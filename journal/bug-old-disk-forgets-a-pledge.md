@@ -65,3 +65,6 @@ A second independent tester broke that repair twice on real processes, with the 
 
 Both tests failed before. A liar can now keep a device that started in the last day before a deadline from voting until the deadline. We do not heed it for longer, since it could then stop seals for weeks once five devices had restarted.
 So a server that gains blocks while it is over 144 short of a deadline that has passed belongs to the open case, even if the other signers can be reached.
+
+That tester then ran both cases again on real processes, with old and with empty disks at 4 devices, and the first also with old disks at 15. With these repairs no rival was sealed and no node halted.
+A clock that is behind was not tried, nor was a server that stalls just after the deadline.

@@ -29,3 +29,11 @@ A pledge is only a device's word. One that lies, or that signed before the seal 
 
 In `testing/sim/tests/network/lost_disks.rs`, `nor_do_they_deny_a_seal_whose_pending_payout_is_by_the_emergency_leaf` and `nor_while_that_payout_waits_to_be_buried` failed before.
 `survivors_go_on_after_a_power_cut_although_their_emergency_payout_is_stuck` fails if pledges do not end the wait.
+
+## Checked independently
+
+On real processes, a sealed withdrawal was paid by the emergency leaf, and all four devices came back with old disks, cut off from the other nodes. Before the fix they called the withdrawal provisional.
+With it they answered `not_ready`, and gave the right answer once the cut had healed.
+
+The check got round the fix as it first stood. If those devices rejoined behind a Basalt server that did not yet show the payout, they suspected nothing, and did not look again when the server caught up.
+They called the withdrawal provisional until the cut healed, in both of two runs. With their own disks they answered rightly.

@@ -29,3 +29,11 @@ All are in `testing/sim/tests/network/lost_disks.rs`.
 
 - `during_a_recovery_an_old_disk_seals_no_rival_of_a_payout_that_it_has_forgotten` and `nor_does_it_during_a_recovery` failed before. An empty disk has no such test. It is bound by the same check as an old one.
 - `a_recovery_in_an_emergency_ends_although_seals_need_a_device_that_has_restarted` and the test after it show that the wait ends in both cases.
+
+## Checked independently
+
+Six recoveries were run on real processes, each with a double spend, a top-up, no withdrawals and one of four devices dead, so that every seal needed a device that doubted its disk. In four the deadline of the set in office had passed,
+and that device was restarted before the deadline, restarted during the halt, restarted with all other nodes, or wiped. In two the reorg undid a handover from an address past its deadline, and the device was restarted or wiped.
+
+Every recovery ended within nine Basalt blocks of the operators' consent. In five, seals went on, later withdrawals were paid and the audit passed. The device that was wiped in the emergency went on voting nil,
+but [it did so without a recovery too](bug-wiped-device-forgets-a-signature.md#checked-independently). A rival during a recovery, and a new device's wait, were checked only by reading.

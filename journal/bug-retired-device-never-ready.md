@@ -19,3 +19,8 @@ None.
 ## Tests
 
 `a_device_that_is_wiped_just_before_its_successor_takes_office_becomes_ready`, in `testing/sim/tests/network/replacing.rs`, fails without the fix. The seed now passes.
+
+## Checked independently
+
+This was checked only by reading, and no fault was found in it. One like it may remain. A device that leaves office also stops reviewing [a seal that it suspects](bug-old-disks-deny-an-emergency-payouts-seal.md),
+so if it learns of that seal and of its retirement at once, it may sign nothing in a later emergency until it is restarted. That was not staged.

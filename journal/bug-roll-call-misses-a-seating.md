@@ -31,3 +31,8 @@ In `testing/sim/tests/network/lost_disks.rs`, `nor_does_it_deny_a_seating_on_a_b
 
 The same tester suspected that a node whose Basalt server is syncing could deny a settlement, since its roll calls ignore Basalt's height. They still compare [what is final](bug-settled-at-one-node-after-a-reorg.md#the-other-direction).
 `a_node_without_basalt_denies_no_settlement_although_seven_devices_lag` in `stale_basalt.rs` shows that, and needed no change.
+
+## Checked independently
+
+The change to a device's word was read, and no fault was found. The case itself was not staged on real processes. Networks of 4 and 7 devices ran for two minutes each past a deadline, with restarts, cuts and Basalt reorgs, and the larger one seated two new sets.
+They denied no saved withdrawal and paid each once, but their answers about the committee were not judged.

@@ -48,3 +48,7 @@ Someone who wrote none of them then checked the changes above, and those to the 
 | `never_twice` for a wallet's withdrawals | Right, since two signed withdrawals are not one that was paid twice, and `wallet_once` still catches them. It counted only recipients, so one of two could have been paid twice in place of the other. It now compares the amounts too. |
 
 Three tests in `stale_basalt.rs` let an open poll decide where their lagging servers stopped, so one expected failure depended on the order of messages. They now stop at one height (67d6b9c4). That was checked independently, by reading: only the staging changed, and they assert what they did before.
+
+The simulation now tells a paused member when its refusal to sign begins or ends (777325ff). Someone who did not write that has checked it, and the old test was wrong. It dropped the call to a paused host, so a fault lasted into the calm
+that is meant to have none, and no correct system could have paid without that weight. The new one is as strict. No limit, seed, random draw or check has changed, and a refusal that begins during a pause now takes effect too.
+The devices that refuse for good still do. Seed 1006136 fails on a build from before the change and passes on one from after it, and the new test fails if only that change is undone.
