@@ -48,3 +48,8 @@ These are in `crates/replica/src/replica/tests/payments.rs`, and each fails with
 - `an_accounts_list_waits_for_the_check_of_a_listed_peers_batch_unless_one_has_just_lied`
 
 So does the client's `a_lookup_that_fails_is_told_apart_from_one_that_finds_nothing`. In the tester's case the node now says `not_ready` until the calls work again.
+
+## Checked independently
+
+On real processes, a follower's lookups were refused, dropped, left unanswered, cut short, and delayed by 3 and by 14 seconds. From half a second after the payment was announced elsewhere, the follower said `not_ready` until it could give the right answer.
+The first case passes too. A peer that lies was not tried.

@@ -20,3 +20,10 @@ and then wipes the node, as the runbook now says.
 ## Tests
 
 In `crates/cosign/tests/custody/recovery.rs`, `a_false_halt_ends_once_the_server_is_repaired_although_the_false_branch_was_longer` is expected to fail. Any rule that made it pass by the chains alone would lift the true halt too.
+
+## Checked independently
+
+On real processes the fix did end a false halt, for branches that were 1, 14 and 40 blocks longer. It lifted a true halt in four runs of four, in which all nodes had the old server. With the fix undone, the nodes stay halted in those cases.
+
+The same check found a narrower road to the same harm, which is older than the fix. The books were stored only at every eighth height. Halted nodes that were restarted onto the old server before the next such height began below its tip,
+followed it, and signed a payout, in three runs of three. One Basalt block later they stayed halted.

@@ -38,3 +38,10 @@ All are in `crates/larkspur/tests/product/`, and failed before the fix.
 2. `the_python_example_pays_a_reference_once_although_its_database_is_used_with_a_new_key` in `reruns.rs`.
 3. `withdrawing_all_under_one_nonce_…` in the same file.
 4. `without_a_node_it_still_refuses_to_reclaim_to_the_vault_…` in `deposits.rs`.
+
+## Checked independently
+
+On real processes, a follower that knew one of a transaction's two deposits gave neither while its lookups failed in six ways, once its peers had told it of the other.
+Without a node, the wallet refused to reclaim to each of three addresses of the vault, two of them later than any that it had noted, and it still reclaimed to an address of its own.
+`withdraw all --nonce N` found its request from two other machines, before and after a deposit. The third cost showed as well: the command succeeded with another machine's withdrawal of a tenth of the balance.
+The example was not run. By reading, the changed test of a lost answer is as strict as before.

@@ -30,3 +30,8 @@ Bitcoin Core was not run. By reading, a miner could make Core's answer at verbos
 ## Tests
 
 The three tests in `crates/node/src/basalt/tests/reclaims.rs` failed before the fix. With the tester's block, all nine nodes now answer throughout.
+
+## Checked independently
+
+The tester's block was mined again on real processes, and the eight nodes with a sound server answered each time that they were asked. At the ninth, three in four of the lookups failed. It said `not_ready`, answered within 30 seconds, and did so again after a wipe.
+A block of thousands of reclaims and a server without an index were not tried.

@@ -38,3 +38,8 @@ An operator gets no figures while fewer than 8 of the 15 devices can give their 
 - `a_node_that_has_restarted_does_not_know_its_loss_until_it_has_read_such_a_deposit_again` fails without the second condition.
 
 In the tester's case both devices now refuse, and the healthy one answers.
+
+## Checked independently
+
+The first case was run again on real processes. The device with a stalled server and the one with an empty disk refused, and a wiped device gave no figures but the right ones while it caught up.
+Nodes on a longer false branch refused too. The roll call compares only heights, so such a node answers while the devices are at its height, but it then said only that its figures were not complete. An alarm in the middle of a seal was not tried.

@@ -15,3 +15,9 @@ An independent tester found the first on real processes, and the others by readi
 An error in the settings no longer shows its line. A node with an empty key file must have that file taken out of its settings.
 
 A later independent check found that an error still quoted a number, or a URL that stood in a key's place. It now quotes only names and signs, and the test has both cases.
+
+## Checked independently
+
+On real processes, 291 starts with a flipped bit were each followed by a stop, and none ended in a panic. Empty key files and rigs of 3.3% were refused, and rigs of 3.9% were accepted.
+A device with a producer's key failed `/readyz`. By reading, nobody can bring that about by advertising a device's key.
+Of 27 mistakes in the settings, two put a password in the error: a credential that was written as a number, and a URL that stood in place of a setting's name.

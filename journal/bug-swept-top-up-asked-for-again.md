@@ -28,3 +28,8 @@ These are in `crates/cosign/tests/custody/recovery.rs`. The first two fail witho
 - `nor_is_another_asked_for_while_its_sweep_is_being_buried`
 - `nor_if_that_sweep_ends_at_an_address_that_the_baton_has_left`
 - `a_top_up_that_is_stolen_stops_counting_at_once_and_the_next_counts_only_once_it_is_buried`
+
+## Checked independently
+
+The first case was run again on real processes, and once more with three reorgs that each undid the sweep. No second top-up was asked for, the nodes that had accepted did not halt again, and withdrawals were paid afterwards.
+A stolen top-up and a sweep that a second handover overtakes were only read.

@@ -30,7 +30,6 @@ Every first fix was checked independently, although for many that check was a re
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Counting only the fee outputs that can sweep a top-up ([bug 43](bug-43-overtaken-top-up.md#the-repair-checked-independently)).
 - Counting [only fetches](bug-43-overtaken-top-up.md#only-fetches-count) against a short vault's four, and funding [several top-ups](bug-several-top-ups.md) at once.
-- Counting a top-up [while its sweep is being buried](bug-swept-top-up-asked-for-again.md).
 - Letting [no withdrawal from after a deadline](bug-new-withdrawals-hold-the-baton.md) hold the baton.
 
 ## Tests
