@@ -30,4 +30,4 @@ None.
 The first case passed on real processes, and so did an answer that was cut in half. A second run named the reclaim if the market had stayed or risen. The check found the two cases that are described above, and did not try their repair.
 
 The repair was attacked on real processes. After a fall of the market the wallet names the earlier reclaim, with and without a node. Two other cases made it say that nothing was sent while that reclaim waited in the mempool:
-the market had risen until the payment could not pay the fee, or the question to the mempool failed. No money was lost. By reading, the changed test keeps its assertions and adds two.
+the market had risen until the payment could not pay the fee, or the question to the mempool failed. No money was lost. With the mend, the wallet names the reclaim in the first case, and says in the second that Basalt did not answer. By reading, the changed test keeps its assertions and adds two.

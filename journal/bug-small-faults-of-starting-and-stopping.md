@@ -20,4 +20,4 @@ A later independent check found that an error still quoted a number, or a URL th
 
 On real processes, 291 starts with a flipped bit were each followed by a stop, and none ended in a panic. Empty key files and rigs of 3.3% were refused, and rigs of 3.9% were accepted.
 A device with a producer's key failed `/readyz`. By reading, nobody can bring that about by advertising a device's key.
-Of 27 mistakes in the settings, two put a password in the error: a credential that was written as a number, and a URL that stood in place of a setting's name.
+Of 27 mistakes in the settings, two put a password in the error: a credential that was written as a number, and a URL that stood in place of a setting's name. With the mend, none of the 27 does.
