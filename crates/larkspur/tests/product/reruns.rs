@@ -120,6 +120,21 @@ async fn withdrawing_all_under_one_nonce_is_reported_as_made_by_a_restored_walle
 }
 
 #[tokio::test]
+#[should_panic(expected = "it passed for the whole balance")]
+async fn but_another_wallets_withdrawal_of_a_named_amount_under_that_nonce_is_not() {
+    let network = Network::running().await;
+    let withdraw =
+        |amount| ["wallet", "withdraw", amount, RECIPIENT, "--max-fee", "50000sat", "--nonce", "0"];
+    restore_elsewhere(&network).await;
+    network.run(&withdraw("0.1btc")).await.unwrap();
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+
+    let all = network.run(&[&withdraw("all")[..], &["--key", "restored.key"]].concat()).await;
+
+    assert!(all.is_err(), "it passed for the whole balance");
+}
+
+#[tokio::test]
 async fn withdrawing_all_names_another_wallets_withdrawal_behind_its_own_and_goes_ahead_once_that_is_shown() {
     let network = Network::running().await;
     let restored = async |arguments: &[&str]| {
