@@ -169,6 +169,8 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [small-faults-of-the-api-and-the-wallet](bug-small-faults-of-the-api-and-the-wallet.md): six small faults of the API and the wallet.
 - [swept-top-up-asked-for-again](bug-swept-top-up-asked-for-again.md): a recovery asked for a second top-up while the first one's sweep was being buried.
 - [test-raced-basalts-start](bug-test-raced-basalts-start.md): a test of the wallet raced the start of Basalt.
+- [wiped-device-votes-nil-for-good](bug-wiped-device-votes-nil-for-good.md): after a deadline, with one device dead, a wiped one never voted again.
+- [old-disks-miss-a-late-payout](bug-old-disks-miss-a-late-payout.md): old disks denied a seal whose payout their servers showed late, and a retired device went on suspecting one.
 - [wiped-device-forgets-a-signature](bug-wiped-device-forgets-a-signature.md): a wiped device forgot its signature on an emergency payout, and helped to seal a rival.
 - [wiped-device-ready-in-an-emergency](bug-wiped-device-ready-in-an-emergency.md): in an emergency, a wiped device was ready while its disk still counted as lost.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.

@@ -36,4 +36,4 @@ On real processes, a sealed withdrawal was paid by the emergency leaf, and all f
 With it they answered `not_ready`, and gave the right answer once the cut had healed.
 
 The check got round the fix as it first stood. If those devices rejoined behind a Basalt server that did not yet show the payout, they suspected nothing, and did not look again when the server caught up.
-They called the withdrawal provisional until the cut healed, in both of two runs. With their own disks they answered rightly.
+They called the withdrawal provisional until the cut healed, in both of two runs. With their own disks they answered rightly. [They now look again.](bug-old-disks-miss-a-late-payout.md)

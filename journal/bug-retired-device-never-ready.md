@@ -23,4 +23,4 @@ None.
 ## Checked independently
 
 This was checked only by reading, and no fault was found in it. One like it may remain. A device that leaves office also stops reviewing [a seal that it suspects](bug-old-disks-deny-an-emergency-payouts-seal.md),
-so if it learns of that seal and of its retirement at once, it may sign nothing in a later emergency until it is restarted. That was not staged.
+so if it learns of that seal and of its retirement at once, it may sign nothing in a later emergency until it is restarted. It was later [staged and fixed](bug-old-disks-miss-a-late-payout.md#fix).

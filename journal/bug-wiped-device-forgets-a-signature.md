@@ -46,4 +46,4 @@ A signature that a coordinator holds back was not staged.
 The fix as it first stood had the same gap as that for old disks. A new disk that rejoined behind a Basalt server which had stalled under the deadline made no blank pledge, and helped to seal a rival, with 4 and with 15 devices.
 
 A later check on real processes found that the wait did not always end. With thresholds of 3 and 2 of 4, one device was dead past the deadline, and another was then wiped. Its blank pledge was released, but it still waited for the pledges of three others,
-so it went on voting nil while it passed `/readyz`. Seals resumed only when its operator vouched. They resumed by themselves if it kept its disk, or if the fourth device died only after it had rejoined.
+so it went on voting nil while it passed `/readyz`. Seals resumed only when its operator vouched. They resumed by themselves if it kept its disk, or if the fourth device died only after it had rejoined. [That is fixed.](bug-wiped-device-votes-nil-for-good.md)

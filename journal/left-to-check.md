@@ -17,6 +17,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
+- [Beginning a record](bug-wiped-device-votes-nil-for-good.md) when a blank pledge ends, and [checking payouts that show late](bug-old-disks-miss-a-late-payout.md).
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Having a node reach [what is final at all eight devices](bug-settled-at-one-node-after-a-reorg.md#the-other-direction) of a roll call.
 - [One pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch of payments, and [the devices' inventories](bug-29-wiped-node-denies-deposit.md#the-devices-inventories).

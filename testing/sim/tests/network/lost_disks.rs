@@ -1049,6 +1049,76 @@ fn nor_while_that_payout_waits_to_be_buried() {
     expect_no_answer_without_a_seal_that_the_emergency_leaf_has_paid(true);
 }
 
+/// Every device gets an old disk, out of the other nodes' reach, and rejoins behind a server that does not yet show the seal's payout.
+fn rejoin_before_the_payout_shows(mut trial: Trial, by_emergency: bool) -> Trial {
+    let (Trial { cluster, users, .. }, side) = (&mut trial, hosts(0..4));
+    if by_emergency {
+        run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
+        hosts(2..4).into_iter().for_each(|host| cluster.refuse_to_sign(host));
+    }
+    cluster.fill_unseen(Some(basalt::Rate::from_sat_per_vb(10_000)));
+    let id = users.withdraw(cluster, HostId(0), 0, AMOUNT).unwrap().id();
+    let height = chain(cluster, HostId(0)).tip().height;
+    run_until(cluster, |cluster| chain(cluster, HostId(0)).tip().height >= height.plus(10));
+    side.iter().for_each(|&host| cluster.call(host, |replica, _| replica.sync().unwrap()).unwrap());
+    let backups = Vec::from_iter(side.iter().map(|&host| cluster.backup(host)));
+    let follower = cluster.followers().next().unwrap();
+    run_until(cluster, |it| is_saved_at(it, follower, id) && has_pending_payout(it, HostId(0)));
+
+    let before = cluster.ledger().height();
+    cluster.mine_mempool();
+    cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(before)));
+    side.iter().for_each(|&host| cluster.swap_disk(host, &backups[usize::from(host.0)]));
+    cluster.cut_off(&side, true);
+    cluster.run_for(seconds(10));
+    for &host in &side {
+        cluster.start(host);
+        cluster.run_for(Millis(300));
+    }
+    run_until(cluster, |cluster| side.iter().all(|&host| has_rejoined(cluster, host)));
+
+    cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(before + 1)));
+    cluster.run_for(seconds(6));
+    for &host in &side {
+        assert!(!is_saved_at(cluster, host, id));
+        assert!(!answers(cluster, host), "{host} denies a seal whose payout it can see");
+    }
+    cluster.hosts().for_each(|host| cluster.hold_server_at(host, None));
+    hosts(2..4).into_iter().for_each(|host| cluster.agree_to_sign(host));
+    cluster.fill_unseen(None);
+    trial
+}
+
+#[test]
+fn nor_once_a_lagging_server_has_shown_them_that_payout() {
+    let topology = Topology { emergency_delay_blocks: 20, ..Topology::default() };
+    expect_one_history(rejoin_before_the_payout_shows(quiet_network(topology), true));
+}
+
+#[test]
+fn nor_once_it_has_shown_them_a_payout_by_both_layers() {
+    expect_one_history(rejoin_before_the_payout_shows(quiet_network(Topology::default()), false));
+}
+
+/// It hears of that seal and of its own retirement at once.
+#[test]
+fn a_device_that_has_left_office_stops_suspecting_a_seal() {
+    let mut trial = busy_network(Topology { spare_devices: 1, ..Topology::default() });
+    trial.takes_deposits = false;
+    trial.finish().unwrap();
+    trial.cluster.hosts().for_each(|host| trial.cluster.connect_to_all(host));
+    let (mut trial, retiring) = (rejoin_before_the_payout_shows(trial, false), HostId(2));
+    let suspects = |cluster: &Cluster| cluster.replica(retiring).unwrap().suspected_seal().is_some();
+    trial.cluster.heal();
+    trial.cluster.cut_off(&[retiring], true);
+    crate::replacing::replace(&mut trial, retiring.0);
+    assert!(suspects(&trial.cluster));
+
+    trial.cluster.heal();
+    run_until(&mut trial.cluster, |cluster| !cluster.replica(retiring).unwrap().is_device());
+    run_until(&mut trial.cluster, |cluster| !suspects(cluster));
+}
+
 /// Their pledges show that this payout relies on no seal, so they need not wait for Basalt to bury it.
 #[test]
 fn survivors_go_on_after_a_power_cut_although_their_emergency_payout_is_stuck() {
@@ -1282,6 +1352,19 @@ fn after_the_deadline_seals_go_on_although_they_need_a_wiped_device() {
     cluster.run_for(seconds(3));
 
     cluster.crash(HostId(3));
+    expect_another_seal(cluster, &hosts(0..3));
+}
+
+/// It cannot hear the pledges of three others, but its blank pledge has stood in for them.
+#[test]
+fn even_if_the_fourth_device_was_dead_before_the_wipe() {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 20, ..Topology::default() });
+    let (cluster, wiped) = (&mut trial.cluster, HostId(1));
+    run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
+    cluster.crash(HostId(3));
+    cluster.run_for(seconds(3));
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.start(wiped);
     expect_another_seal(cluster, &hosts(0..3));
 }
 

@@ -1,0 +1,32 @@
+# Old disks denied a seal whose payout their servers showed late
+
+## How it showed
+
+An independent tester found it on real processes. All four devices came back with old disks, out of the other nodes' reach, behind Basalt servers that did not yet show a seal's payout.
+When the servers had caught up, the devices still called the withdrawal provisional.
+
+## Cause
+
+A device [looked for such a payout](bug-old-disks-deny-an-emergency-payouts-seal.md) only once, as it rejoined.
+
+## Fix
+
+Until a block that is younger than its rejoining is final, a device now checks each new payout that relies on an older or an unknown block. If no seal, lock or pledge explains that block, it suspects a seal.
+That holds for a payout by either leaf. It holds after a plain restart too, since the devices that vouched for this one may have lagged as well. A device now also votes nil while it suspects a seal.
+
+A device that had left office never reviewed its suspicion, so it could refuse to sign in a later emergency. Two reviewers saw that from reading, and the simulation showed that the suspicion stayed.
+It now ends when the block is final.
+
+## Cost
+
+Soon after a start, a device that has not signed an emergency payout may hold back its word and its vote until a signer has told it of the pledge. If every signer is gone, it waits until the payout is buried.
+
+## What remains
+
+Answers and votes that were given while the servers lagged cannot be taken back. That is [bug 3](bug-03-old-disks.md#what-remains) as if there were no payout.
+A block's age is judged by the device's clock, so one that is far behind takes an old block for a young one and skips this check.
+
+## Tests
+
+In `testing/sim/tests/network/lost_disks.rs`, `nor_once_a_lagging_server_has_shown_them_that_payout`, `nor_once_it_has_shown_them_a_payout_by_both_layers`
+and `a_device_that_has_left_office_stops_suspecting_a_seal` each fail without their part of the fix.
