@@ -171,3 +171,10 @@ In the tester's case, no node now denied the payment or left it out of a list. B
 **Four lying devices, and peers that lie too.** The node gets eight words. Four name what it has, and four name something that no peer gives it. Either the first four hide a payment, or the other four have made one up, and the node sees the same in both cases.
 So a rule that refuses in the first case lets four liars silence every node in the second, with no help from its peers. More words would tell the two apart, but a node cannot demand them, since it must answer while seven devices are down.
 Four liars can also make a node that is cut off deny a seal. `nor_does_it_if_four_devices_help_its_peers_to_hide_them` is the expected failure.
+
+## The questions and the backlog, checked independently
+
+On real processes, two networks each took about 240 payments in five epochs, with some 35 reorgs and 20 wipes or restarts. A second after the last wipe every node answered, and all then gave the same list. No run had a lying peer.
+
+**A stranger could keep up a backlog for nothing.** It paid 3,000 outputs of dust once, and then announced those three transactions in turn, with one call a second for each node. An announcement moved its payments to the end of the list even if nothing had changed.
+With the calls at the devices, none of the four nodes that were asked answered any question about deposits. With the calls at two public nodes that listed only each other, neither did. That lasted until the calls stopped. The build before this fix answered every question in both cases.

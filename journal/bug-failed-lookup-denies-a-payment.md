@@ -53,3 +53,6 @@ So does the client's `a_lookup_that_fails_is_told_apart_from_one_that_finds_noth
 
 On real processes, a follower's lookups were refused, dropped, left unanswered, cut short, and delayed by 3 and by 14 seconds. From half a second after the payment was announced elsewhere, the follower said `not_ready` until it could give the right answer.
 The first case passes too. A peer that lies was not tried.
+
+The second check of a refuted batch was read by someone who did not write it. A peer has one such batch at most, and it waits for the same pause as any other, so a liar gains nothing by it.
+Runs with many reorgs and wipes left no node at `not_ready`, but none staged a peer that was a block ahead.

@@ -27,3 +27,5 @@ On real processes the fix did end a false halt, for branches that were 1, 14 and
 
 The same check found a narrower road to the same harm, which is older than the fix. The books were stored only at every eighth height. Halted nodes that were restarted onto the old server before the next such height began below its tip,
 followed it, and signed a payout, in three runs of three. One Basalt block later they stayed halted.
+
+A second tester ran the two cases with the old server again on real processes, after the fix was undone. All nodes stayed halted, and nothing was signed.

@@ -22,3 +22,9 @@ A pledge that the device later makes on the same fork is merged with it, and end
 ## Tests
 
 `an_inherited_pledge_outlasts_the_burial_of_its_payouts_parent`, in `crates/cosign/tests/custody/pledging.rs`, failed before the fix.
+
+## Checked independently
+
+By reading, such a pledge restricts votes and no payout, so it cannot stop an emergency. Any later settlement above its block, or past its fork, ends it.
+On real processes, three of seven devices returned and a fourth restarted, while two emergency payouts were open and a reorg had just undone the block of the first. Seals went on with the bare threshold and no further Basalt block, and both withdrawals were paid.
+A pledge on a fork that the best chain has left was only read.

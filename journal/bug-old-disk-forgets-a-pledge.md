@@ -68,3 +68,11 @@ So a server that gains blocks while it is over 144 short of a deadline that has 
 
 That tester then ran both cases again on real processes, with old and with empty disks at 4 devices, and the first also with old disks at 15. With these repairs no rival was sealed and no node halted.
 A clock that is behind was not tried, nor was a server that stalls just after the deadline.
+
+## A third road, through a handover
+
+Another independent tester ran both cases on real processes, with old and with empty disks at 4 devices. No rival was sealed and no node halted.
+
+**A handover from before the start still ended the doubt.** The server stalled after one set's deadline, when the next set was seated and its handover was not yet buried. It stayed so until that set's deadline had passed too.
+A signer with an old disk rejoined behind it, and doubted its pledges for the first set only. When the server caught up, the handover ended that doubt, and the second deadline raised none.
+A rival was sealed while every node reached every other, and in four runs of four all nodes halted once a miner took the earlier payout. Nothing was sealed if the device had its own disk, or if its server had caught up before it started.

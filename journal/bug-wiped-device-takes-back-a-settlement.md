@@ -46,3 +46,11 @@ All are in `testing/sim/tests/network/emergency_answers.rs`.
 - `nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped` failed before the fix. It goes on until those eight answer again by themselves.
 - `nodes_answer_again_after_one_of_the_last_eight_devices_is_wiped_although_nobody_withdraws` shows that the silence ends with an empty queue too.
 - `nor_when_that_one_has_an_old_disk` and `nor_when_two_devices_of_four_return_without_it` are expected to fail.
+
+## Checked independently
+
+On real processes, only as many devices were left as an emergency needs, and one of them was wiped. That was done with 15 devices and an empty queue. With seven it was done with a restart and a reorg during the wait, with a fee rate of 300, and after a power cut of every node.
+Nodes answered again by themselves after 8 to 12 Basalt blocks. The next withdrawal was paid, and seals resumed when enough devices returned. The first case, with its deep reorg, was not run again, and an empty reserve was not tried.
+
+**The wait is longer while the chain's time lags.** Only a block whose slot is [later than the device's start](bug-old-disk-forgets-a-pledge.md#two-more-roads-and-their-repairs) ends it. After a power cut of 150 s, in which Basalt stood still too, it took 53 s and 38 blocks.
+The devices made several payouts that paid nobody in that time.

@@ -21,12 +21,9 @@ Every first fix was checked independently, although for many that check was a re
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Having a node reach [what is final at all eight devices](bug-settled-at-one-node-after-a-reorg.md#the-other-direction) of a roll call.
 - [One pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch of payments, and [the devices' inventories](bug-29-wiped-node-denies-deposit.md#the-devices-inventories).
-- Holding [each question to its own inventories](bug-29-wiped-node-denies-deposit.md#each-question-has-its-own-inventories), and [telling a peer of a backlog](bug-29-wiped-node-denies-deposit.md#a-payment-behind-a-backlog).
 - The [blank pledge](bug-wiped-device-forgets-a-signature.md) of a wiped device, and showing the buried baton's address for memos and no unburied one for top-ups ([bug 46](bug-46-twin-seals.md#a-deposit-to-a-set-that-is-then-passed-over)).
-- [Suspecting a seal](bug-old-disks-deny-an-emergency-payouts-seal.md) behind an emergency payout, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls, and following [a shorter branch](bug-false-halt-outlasts-the-repair.md) while halted.
+- [Suspecting a seal](bug-old-disks-deny-an-emergency-payouts-seal.md) behind an emergency payout, and naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls.
 - Beginning a marked device's record [after a deadline](bug-first-start-after-a-deadline.md).
-- Checking [a refuted batch](bug-failed-lookup-denies-a-payment.md#a-batch-that-comes-a-block-early) again at the next Basalt block.
-- Leaving a [wiped device's word](bug-wiped-device-takes-back-a-settlement.md) out of roll calls after a deadline, and keeping an [inherited pledge](bug-inherited-pledge-ends-early.md) until its block is decided.
 - Keeping the devices' waits [during a recovery](bug-recovery-waives-pledges.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.

@@ -52,3 +52,10 @@ Three tests in `stale_basalt.rs` let an open poll decide where their lagging ser
 The simulation now tells a paused member when its refusal to sign begins or ends (777325ff). Someone who did not write that has checked it, and the old test was wrong. It dropped the call to a paused host, so a fault lasted into the calm
 that is meant to have none, and no correct system could have paid without that weight. The new one is as strict. No limit, seed, random draw or check has changed, and a refusal that begins during a pause now takes effect too.
 The devices that refuse for good still do. Seed 1006136 fails on a build from before the change and passes on one from after it, and the new test fails if only that change is undone.
+
+Two expected failures of [bug 29](bug-29-wiped-node-denies-deposit.md) were rewritten when they were fixed. Someone who wrote neither checked both, by reading.
+
+- **`a_running_node_denies_no_payment_that_the_devices_have_just_named`** (22fcc4dc) is as strict. It now judges the answer to a question that comes after the devices have named the payments, and both routes that can deny a deposit apply that same rule.
+  It checks at every step where it checked once, adds three liars, and demands an answer before and afterwards. It no longer covers event streams, which deny nothing.
+- **`a_node_that_hears_only_from_a_stranger_denies_no_payment`** (dcd655c7) has the same assertion and the same 60 s. Its devices now know the payments, which the old harness left unsaid, so it covers less than its name.
+  The rest is kept as the expected failure `a_node_denies_no_payment_that_the_devices_have_yet_to_name`, and the two together are as strict. The test after it shows that such a node does answer once it has the payments.
