@@ -178,3 +178,5 @@ On real processes, two networks each took about 240 payments in five epochs, wit
 
 **A stranger could keep up a backlog for nothing.** It paid 3,000 outputs of dust once, and then announced those three transactions in turn, with one call a second for each node. An announcement moved its payments to the end of the list even if nothing had changed.
 With the calls at the devices, none of the four nodes that were asked answered any question about deposits. With the calls at two public nodes that listed only each other, neither did. That lasted until the calls stopped. The build before this fix answered every question in both cases.
+
+A payment that is told of again now keeps its place unless something about it has changed. `a_payment_that_is_announced_again_is_not_passed_on_again` failed before that repair.

@@ -76,3 +76,5 @@ Another independent tester ran both cases on real processes, with old and with e
 **A handover from before the start still ended the doubt.** The server stalled after one set's deadline, when the next set was seated and its handover was not yet buried. It stayed so until that set's deadline had passed too.
 A signer with an old disk rejoined behind it, and doubted its pledges for the first set only. When the server caught up, the handover ended that doubt, and the second deadline raised none.
 A rival was sealed while every node reached every other, and in four runs of four all nodes halted once a miner took the earlier payout. Nothing was sealed if the device had its own disk, or if its server had caught up before it started.
+
+A device now doubts its pledges at the deadline of each set up to the one that was in office at its start. `a_device_doubts_its_pledges_again_at_the_deadline_of_a_set_that_was_seated_before_its_start` failed before that repair.

@@ -95,6 +95,10 @@ impl Sightings {
         self.len.set(self.len() + 1);
     }
 
+    pub(super) fn contains(&self, outpoint: OutPoint) -> bool {
+        PLACES.get(&*self.store, &output_key(outpoint)).is_some()
+    }
+
     pub(super) fn remove(&self, outpoint: OutPoint) {
         if let Some(place) = PLACES.get(&*self.store, &output_key(outpoint)) {
             LIST.remove(&*self.store, &place);

@@ -50,6 +50,20 @@ fn pass_on(bench: &mut Bench, from: Key, to: Key) {
     assert!(tell_of(bench, to, &sightings));
 }
 
+/// A stranger could otherwise keep up a backlog for every peer at no cost, and a node with a backlog lists no deposits.
+#[test]
+fn a_payment_that_is_announced_again_is_not_passed_on_again() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    pay(&mut bench, 0, 1, 400_000, Sats(256));
+    mine(&mut bench, 1);
+    let (told, end, _) = bench.nodes[&shop()].sightings(0, 100);
+
+    let node = bench.nodes.get_mut(&shop()).unwrap();
+    assert!(node.track(&bench.chain, told[0].announcement, 1, bench.ledger.tip()));
+
+    assert_eq!(node.sightings(end, 100).0, []);
+}
+
 /// A payment that no forward could afford, and whose owner may reclaim it in the next block.
 fn with_a_ripe_payment() -> (Bench, Deposit) {
     let mut bench = Bench::with_connector(&[COIN; 5]);

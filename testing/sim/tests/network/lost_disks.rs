@@ -1670,3 +1670,32 @@ fn so_does_a_recovery_whose_reorg_has_taken_the_baton_back_to_an_address_past_it
     assert!(!trial.cluster.replica(HostId(0)).unwrap().is_emergency());
     expect_a_recovery_although_a_needed_device_restarts(trial, fork);
 }
+
+/// The old disk rejoins behind a server that stalled after one deadline, and the baton has since reached the next set and its deadline.
+#[test]
+fn a_device_doubts_its_pledges_again_at_the_deadline_of_a_set_that_was_seated_before_its_start() {
+    let mut trial = busy_network(Topology { emergency_delay_blocks: 40, ..Topology::default() });
+    let (cluster, old) = (&mut trial.cluster, HostId(1));
+    fn custody(cluster: &Cluster) -> &cosign::Custody {
+        cluster.replica(HostId(1)).unwrap().custody()
+    }
+    let buried = |cluster: &Cluster| custody(cluster).buried_office(chain(cluster, old)).unwrap().clone();
+    cluster.keep_back(1.0);
+    run_until(cluster, |it| Some(buried(it).signers.deadline()) < custody(it).basalt_height());
+    run_until(cluster, |it| chain(it, old).office().epoch() > buried(it).epoch());
+    let first = buried(cluster).epoch();
+    cluster.crash(HostId(3));
+    cluster.crash(old);
+    cluster.start(old);
+    run_until(cluster, |it| custody(it).doubts_pledges());
+
+    // With no more seals, the set that is seated now stays in office until its own deadline.
+    cluster.crash(HostId(2));
+    cluster.keep_back(0.0);
+    cluster.replay_all();
+    run_until(cluster, |it| buried(it).epoch() > first && !custody(it).doubts_pledges());
+    run_until(cluster, |it| Some(buried(it).signers.deadline()) <= custody(it).basalt_height());
+    cluster.run_for(seconds(1));
+
+    assert!(custody(cluster).doubts_pledges());
+}
