@@ -26,6 +26,6 @@ In `crates/cosign/tests/custody/recovery.rs`, `a_false_halt_ends_once_the_server
 On real processes the fix did end a false halt, for branches that were 1, 14 and 40 blocks longer. It lifted a true halt in four runs of four, in which all nodes had the old server. With the fix undone, the nodes stay halted in those cases.
 
 The same check found a narrower road to the same harm, which is older than the fix. The books were stored only at every eighth height. Halted nodes that were restarted onto the old server before the next such height began below its tip,
-followed it, and signed a payout, in three runs of three. One Basalt block later they stayed halted.
+followed it, and signed a payout, in three runs of three. One Basalt block later they stayed halted. That is [fixed](bug-restart-lifts-a-halt.md).
 
 A second tester ran the two cases with the old server again on real processes, after the fix was undone. All nodes stayed halted, and nothing was signed.

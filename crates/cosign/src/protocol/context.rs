@@ -31,7 +31,7 @@ pub enum Action {
     Work(Job),
     /// Sync the store before any later action is carried out.
     ///
-    /// Only a pledge asks for this. A signature that rests on a seal needs no disk: a quorum of devices has synced its
+    /// Only a pledge and a recovery ask for this. A signature that rests on a seal needs no disk: a quorum of devices has synced its
     /// votes for that seal, so it would be decided again even if every node lost power.
     Sync,
 }
