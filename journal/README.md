@@ -161,6 +161,8 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [reclaims-too-slow-to-read](bug-reclaims-too-slow-to-read.md): one block of a stranger's reclaims ended every node's answers about deposits.
 - [recovery-from-a-node-that-is-behind](bug-recovery-from-a-node-that-is-behind.md): `larkspur recover` answered from a node that was behind.
 - [roll-call-misses-a-seating](bug-roll-call-misses-a-seating.md): a roll call missed a change of office on a block that was sealed already.
+- [restart-lifts-a-halt](bug-restart-lifts-a-halt.md): a restart onto a stalled Basalt server lifted a true halt.
+- [fee-raised-through-a-halt](bug-fee-raised-through-a-halt.md): the first payout after a halt paid hundreds of times the market.
 - [retired-device-never-ready](bug-retired-device-never-ready.md): a device that was wiped just before it left office never became ready.
 - [wiped-device-takes-back-a-settlement](bug-wiped-device-takes-back-a-settlement.md): a wiped device helped to deny a settlement that a reorg had undone.
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.

@@ -45,6 +45,8 @@ pub(crate) struct Mempool {
 struct Spends {
     baton: OutPoint,
     first_entered: BasaltHeight,
+    /// The rate of the last one that was replaced after a block had left it out.
+    left_out: FeeRate,
     bump: Option<Bump>,
 }
 
@@ -63,6 +65,8 @@ pub(crate) struct MempoolView<'a> {
     pub(crate) newest_baton: Baton,
     /// How many blocks have left out the pending payout and those that it replaced.
     pub(crate) missed: u32,
+    /// The rate of the newest of those payouts that a block has left out.
+    pub(crate) left_out: FeeRate,
     /// Whether deposits wait for a forward. Only a coordinator sets it.
     pub(crate) has_deposits: bool,
     /// A skipped set among theirs that has no connector. Only a coordinator sets it.
@@ -96,12 +100,17 @@ impl Mempool {
             pending: None,
             newest_baton: baton,
             missed: 0,
+            left_out: FeeRate::ZERO,
             has_deposits: false,
             awaiting_connector: None,
         };
         let snapshot = empty.with(books, snapshot.payout.as_ref());
-        let since = self.spends.as_ref().filter(|_| snapshot.pending.is_some()).map(|it| it.first_entered);
-        Some(MempoolView { missed: since.map_or(0, |it| books.height().0.saturating_sub(it.0)), ..snapshot })
+        let Some((spends, pending)) = self.spends.as_ref().zip(snapshot.pending) else {
+            return Some(snapshot);
+        };
+        let missed = books.height().0.saturating_sub(spends.first_entered.0);
+        let left_out = if pending.entered < books.height() { pending.own.rate() } else { spends.left_out };
+        Some(MempoolView { missed, left_out, ..snapshot })
     }
 
     /// The last bump of the payout that spends `baton`. It is for people: a snapshot can miss one.
@@ -139,9 +148,10 @@ impl Mempool {
             let old = self.snapshot.as_ref().and_then(|known| known.payout.as_ref());
             match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
                 Some((spends, old)) => {
-                    Spends { bump: bump(old, new, snapshot.urgent_rate).or(spends.bump), ..spends }
+                    let left_out = if old.entered < new.entered { old.own.rate() } else { spends.left_out };
+                    Spends { left_out, bump: bump(old, new, snapshot.urgent_rate).or(spends.bump), ..spends }
                 }
-                None => Spends { baton, first_entered: new.entered, bump: None },
+                None => Spends { baton, first_entered: new.entered, left_out: FeeRate::ZERO, bump: None },
             }
         });
         self.version += u64::from(self.snapshot.as_ref() != Some(&snapshot));
