@@ -22,3 +22,4 @@ One write of the books and one sync for each Basalt block of a recovery. No form
 ## Tests
 
 `nor_does_a_restart_onto_a_server_from_before_the_reorg_lift_a_halt`, in `crates/cosign/tests/custody/recovery.rs`, failed before the fix. It cuts the power of every halted node, with the reorg at each of eight heights.
+The tester's script now passes on real processes: all nodes stay halted, and refuse the withdrawal.
