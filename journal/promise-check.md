@@ -31,6 +31,7 @@
 | 14e5a71a | 3720 | `drop_index`, and the 17 acts that the whole run had not reached | 46,779 | 7, by the price of bug 38's fix. Of the others 54 held, 2 held in part, and 9 were not exercised. |
 | 14e5a71a | 3721 | Nine [mixes of ordinary faults](#mixed-faults-and-a-second-checker), with more kinds of client | 28,879 | 37 and 43, because the judge misread the new clients' calls. Of the others 47 held, 2 held in part, and 15 were not exercised. |
 | 14e5a71a | 3722 | `churn`, `empty_disks`, a rougher `deep_reorg`, `blackout` and two of those mixes, with the same clients | 22,531 | None, but the check of 37 failed on the new clients' calls, which left it undecided. 49 held, 2 held in part, and 14 were not exercised. |
+| 10640433 | 3724 | All 31 of a whole run | 97,641 | 60, by the price of bug 3's fix. Of the others 60 held, 4 held in part, and 53 was not exercised. |
 
 Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
 that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.
@@ -44,6 +45,10 @@ In that run the baton skipped one set, that of epoch 2, and the judge excused it
 
 Seed 3719 was played once, with a release build, and is the first whole run with the acts and checks that were added after seed 3712. It took 18 minutes. Promises 15, 16, 28 and 29, which earlier runs had broken, held. Promises 50 and 52 need an even seed.
 Promise 49 counts only above a quarter of the daily limit, and `fee_spike` reached 1.15 of 5 BTC. `plant.py` was not run on this record, and the run says nothing of later commits.
+
+Seed 3724 was played once, with a release build, and took 24 minutes. Its one complaint is the wait in `power_cut`. Promise 7 held, also in `refusing_signers`, where seeds 3719 and 3720 had broken it. The judge excused three epochs: the baton skipped
+the set of epoch 11 in `power_cut`, the void election 18 renewed nobody after `blackout`, and election 37 seated nobody while five devices were dead in `lagging_emergency`. Payments took over 30 s to resume after `missed_address` and `blackout`, where the harness allows
+minutes. Other fault tests were using the same disk, but we did not prove that to be the cause. `plant.py` was not run on this record, and the run says nothing of later commits.
 
 ## What broke
 
