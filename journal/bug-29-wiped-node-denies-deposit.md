@@ -180,3 +180,6 @@ On real processes, two networks each took about 240 payments in five epochs, wit
 With the calls at the devices, none of the four nodes that were asked answered any question about deposits. With the calls at two public nodes that listed only each other, neither did. That lasted until the calls stopped. The build before this fix answered every question in both cases.
 
 A payment that is told of again now keeps its place unless something about it has changed. `a_payment_that_is_announced_again_is_not_passed_on_again` failed before that repair.
+
+Another tester ran that case again on real processes, with the calls at the devices, at one public node and at two. All four nodes answered every question. So they did while Basalt mined blocks, and when the dust was paid to the account that was asked about.
+A reading of what else adds to the list found no other free way to keep up a backlog. Nobody tried one through the peer protocol.

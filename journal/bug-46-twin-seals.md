@@ -156,3 +156,6 @@ A second check read both repairs and found nothing. `NotFinal` now needs a commi
 A third check attacked the address for memos on real processes. It asked four nodes after each of 90 Basalt blocks, through two handovers, four shallow reorgs, restarts and wipes. Every answer named the buried baton's address, and all 90 deposits to those were credited.
 By reading, the changed tests and the lab pay the same addresses as before, and the checker is as strict, with both of its bounds moved by five blocks. As before, it excuses an early address after any reorg since the handover was signed.
 Also by reading, `buried_home` names the vault's first address whenever the books can undo fewer than five blocks. That is right near genesis, and would be wrong after a step back of over 20 blocks onto a shorter branch. That step back [has since been taken out](bug-false-halt-outlasts-the-repair.md), so a node always reads more blocks than it undoes before it answers.
+
+A fourth check tried the address for top-ups on real processes. A handover was mined while all nodes were halted, and they were all killed and restarted twice before it was buried. No address was shown for five blocks, and the new one was shown with the sixth.
+A top-up there ended the recovery. By reading, that wait needs only Basalt's blocks and no signer, so only a further handover can prolong it.

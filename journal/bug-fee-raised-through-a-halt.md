@@ -20,3 +20,10 @@ If a payout needs several raises after a halt, each now takes a block, as it doe
 ## Tests
 
 `a_payout_that_waited_through_a_halt_is_raised_only_once`, in `crates/cosign/tests/custody/prices.rs`, stops signing for ten blocks in a market of 40 sat/vB. Before the fix its payout paid 3,715. The runs that first showed the bug were not repeated.
+
+## Checked independently
+
+On real processes, miners took 50 sat/vB while the estimate said 2. The payout was raised fourfold from the second block on, and the fifth block mined it.
+
+**The fix as it first stood let a recipient stop those raises for nothing.** It spent its output so that the payout's chunk paid 20 sat/vB. The bid was limited by the payout's own rate of 2.2, but compared with the chunk's, so no raise seemed to be needed.
+In both of two runs, 20 blocks left the payout out, and the withdrawal showed no delay. The build from before the fix had it mined in the fifth block. In a third run another withdrawal replaced the payout, and so ended the wait.

@@ -78,3 +78,5 @@ A signer with an old disk rejoined behind it, and doubted its pledges for the fi
 A rival was sealed while every node reached every other, and in four runs of four all nodes halted once a miner took the earlier payout. Nothing was sealed if the device had its own disk, or if its server had caught up before it started.
 
 A device now doubts its pledges at the deadline of each set up to the one that was in office at its start. `a_device_doubts_its_pledges_again_at_the_deadline_of_a_set_that_was_seated_before_its_start` failed before that repair.
+
+Another tester ran that case twice more on real processes, with an old disk and four devices. No rival was sealed, Basalt paid only the earlier withdrawal, and no node halted. It was not run with an empty disk.

@@ -30,3 +30,8 @@ A block's age is judged by the device's clock, so one that is far behind takes a
 
 In `testing/sim/tests/network/lost_disks.rs`, `nor_once_a_lagging_server_has_shown_them_that_payout`, `nor_once_it_has_shown_them_a_payout_by_both_layers`
 and `a_device_that_has_left_office_stops_suspecting_a_seal` each fail without their part of the fix.
+
+## Checked independently
+
+The first case was run once more on real processes. All four devices suspected the seal once their servers had caught up, and said `not_ready` until the cut healed.
+The change was also read, and no fault was found. A payout by both layers and a device that leaves office were not staged.

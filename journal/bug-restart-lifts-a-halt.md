@@ -23,3 +23,8 @@ One write of the books and one sync for each Basalt block of a recovery. No form
 
 `nor_does_a_restart_onto_a_server_from_before_the_reorg_lift_a_halt`, in `crates/cosign/tests/custody/recovery.rs`, failed before the fix. It cuts the power of every halted node, with the reorg at each of eight heights.
 The tester's script now passes on real processes: all nodes stay halted, and refuse the withdrawal.
+
+## Checked independently
+
+The first case was run again on real processes. The nodes stayed halted on the stalled server and back on the true one, and signed nothing.
+In another run, all nodes were killed and restarted five times in the course of a recovery. They stayed halted until the operators had accepted the loss. A withdrawal was then paid, and the audit passed.

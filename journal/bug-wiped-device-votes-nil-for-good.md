@@ -21,3 +21,7 @@ None. A device that restarts before then makes a new blank pledge, as it did bef
 ## Tests
 
 `even_if_the_fourth_device_was_dead_before_the_wipe`, in `testing/sim/tests/network/lost_disks.rs`, failed before.
+
+## Checked independently
+
+The first case was run once more on real processes, and seals resumed without an operator. The change was also read, and no fault was found. No new attack on it was staged.

@@ -32,6 +32,7 @@
 | 14e5a71a | 3721 | Nine [mixes of ordinary faults](#mixed-faults-and-a-second-checker), with more kinds of client | 28,879 | 37 and 43, because the judge misread the new clients' calls. Of the others 47 held, 2 held in part, and 15 were not exercised. |
 | 14e5a71a | 3722 | `churn`, `empty_disks`, a rougher `deep_reorg`, `blackout` and two of those mixes, with the same clients | 22,531 | None, but the check of 37 failed on the new clients' calls, which left it undecided. 49 held, 2 held in part, and 14 were not exercised. |
 | 10640433 | 3724 | All 31 of a whole run | 97,641 | 60, by the price of bug 3's fix. Of the others 60 held, 4 held in part, and 53 was not exercised. |
+| b7458199 | 3725 | `deep_reorg` alone, after it was changed to wait for a top-up's address | 4,505 | None. 48 held, 2 held in part, and 16 were not exercised. By the record's times an address was shown at once, so the new wait itself did not run. |
 
 Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
 that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.

@@ -59,3 +59,8 @@ Two expected failures of [bug 29](bug-29-wiped-node-denies-deposit.md) were rewr
   It checks at every step where it checked once, adds three liars, and demands an answer before and afterwards. It no longer covers event streams, which deny nothing.
 - **`a_node_that_hears_only_from_a_stranger_denies_no_payment`** (dcd655c7) has the same assertion and the same 60 s. Its devices now know the payments, which the old harness left unsaid, so it covers less than its name.
   The rest is kept as the expected failure `a_node_denies_no_payment_that_the_devices_have_yet_to_name`, and the two together are as strict. The test after it shows that such a node does answer once it has the payments.
+
+Two recoveries now wait until an address for the top-up is shown (a582a33c). Someone who wrote neither change checked both, by reading.
+
+- **`operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_passes`** is as strict. It keeps every assertion, and fails if no address is ever shown.
+- **The act `deep_reorg`** judges each top-up as before. If no address were ever shown, it would pay none, and promise 58 would count as not exercised. The run would still fail, because payments would not resume.
