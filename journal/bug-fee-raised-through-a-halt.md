@@ -27,3 +27,5 @@ On real processes, miners took 50 sat/vB while the estimate said 2. The payout w
 
 **The fix as it first stood let a recipient stop those raises for nothing.** It spent its output so that the payout's chunk paid 20 sat/vB. The bid was limited by the payout's own rate of 2.2, but compared with the chunk's, so no raise seemed to be needed.
 In both of two runs, 20 blocks left the payout out, and the withdrawal showed no delay. The build from before the fix had it mined in the fifth block. In a third run another withdrawal replaced the payout, and so ended the wait.
+
+The limit now follows the chunk's rate if that is higher, since the block has turned that down. `a_child_that_pays_more_but_too_little_does_not_stop_those_bumps` failed before that repair.

@@ -109,7 +109,7 @@ impl Mempool {
             return Some(snapshot);
         };
         let missed = books.height().0.saturating_sub(spends.first_entered.0);
-        let left_out = if pending.entered < books.height() { pending.own.rate() } else { spends.left_out };
+        let left_out = if pending.entered < books.height() { offered(pending) } else { spends.left_out };
         Some(MempoolView { missed, left_out, ..snapshot })
     }
 
@@ -148,7 +148,7 @@ impl Mempool {
             let old = self.snapshot.as_ref().and_then(|known| known.payout.as_ref());
             match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
                 Some((spends, old)) => {
-                    let left_out = if old.entered < new.entered { old.own.rate() } else { spends.left_out };
+                    let left_out = if old.entered < new.entered { offered(old) } else { spends.left_out };
                     Spends { left_out, bump: bump(old, new, snapshot.urgent_rate).or(spends.bump), ..spends }
                 }
                 None => Spends { baton, first_entered: new.entered, left_out: FeeRate::ZERO, bump: None },
@@ -157,6 +157,11 @@ impl Mempool {
         self.version += u64::from(self.snapshot.as_ref() != Some(&snapshot));
         self.snapshot = Some(snapshot);
     }
+}
+
+/// The rate that a block turns down if it leaves the payout out. A recipient's child may have raised it.
+fn offered(payout: &PendingPayout) -> FeeRate {
+    payout.own.rate().max(payout.chunk_rate)
 }
 
 /// Whether `new` replaces `old` for another reason than to pay more withdrawals.
