@@ -12,27 +12,26 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 ## Suspected from reading
 
 - A new disk may still help to deny an undone settlement if it is shown too short a chain, or if it rejoins while every Basalt server in its reach has stalled under the deadline ([both cases](bug-wiped-device-takes-back-a-settlement.md#what-stays-open)).
+- A node that changes to an old Basalt server in the middle of a deep reorg [may follow the losing branch](bug-restart-lifts-a-halt.md), and raise no alarm.
+- A device whose clock is far behind takes payouts from before its start for new ones, as it did before [it looked at their time](bug-old-disk-forgets-a-pledge.md#two-more-roads-and-their-repairs).
+- With Bitcoin Core and no index of transactions, a miner could make one answer about a reclaim larger than a node accepts.
+- Genesis accepts a `replacement_rate` and a `max_cluster_size` that are far too high. Nobody has tried what they do.
 
 ## Repairs that have had no attack of their own
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
-- [Beginning a record](bug-wiped-device-votes-nil-for-good.md) when a blank pledge ends, and [checking payouts that show late](bug-old-disks-miss-a-late-payout.md).
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
-- Having a node reach [what is final at all eight devices](bug-settled-at-one-node-after-a-reorg.md#the-other-direction) of a roll call.
-- [One pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch of payments, and [the devices' inventories](bug-29-wiped-node-denies-deposit.md#the-devices-inventories).
-- The [blank pledge](bug-wiped-device-forgets-a-signature.md) of a wiped device, and showing the buried baton's address for memos and no unburied one for top-ups ([bug 46](bug-46-twin-seals.md#a-deposit-to-a-set-that-is-then-passed-over)).
-- [Suspecting a seal](bug-old-disks-deny-an-emergency-payouts-seal.md) behind an emergency payout, and naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls.
-- Beginning a marked device's record [after a deadline](bug-first-start-after-a-deadline.md).
-- Keeping the devices' waits [during a recovery](bug-recovery-waives-pledges.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
-- Counting only the fee outputs that can sweep a top-up ([bug 43](bug-43-overtaken-top-up.md#the-repair-checked-independently)).
-- Counting [only fetches](bug-43-overtaken-top-up.md#only-fetches-count) against a short vault's four, and funding [several top-ups](bug-several-top-ups.md) at once.
-- Letting [no withdrawal from after a deadline](bug-new-withdrawals-hold-the-baton.md) hold the baton.
+- Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
+
+These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
+[checking payouts that show late](bug-old-disks-miss-a-late-payout.md), and [an inherited pledge](bug-inherited-pledge-ends-early.md) on a fork that is abandoned. No run on real processes has had a peer that lies about payments.
 
 ## Tests
 
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
-- Most fault scenarios, 1,000 nodes and the larger model have not been run since the peer protocol went to version 3.
+- The `deep_reorg` act's wait for a top-up's address has never been reached in a run.
+- [The long runs](long-runs.md#the-runs-after-the-testers-finds) and the check of the promises are from before the last repairs. A third of the fault scenarios, the larger model, the fuzzers and the hard hour have not been run since the testers' finds were fixed.

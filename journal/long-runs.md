@@ -2,6 +2,17 @@
 
 These are the results of the longest test runs, newest first. [docs/testing.md](../docs/testing.md) describes the tools.
 
+## The runs after the testers' finds
+
+Each ran once, on one machine of 32 cores beside other work. None is at the last commit.
+
+| Run | Result |
+|---|---|
+| 1,000 nodes at b7458199, at 20× speed with seed 3402 and shared derivations | The oracle and the checker passed it. 2,130 withdrawals were paid once and in order, through four recycles. 104 nodes were killed, 51 of them wiped, and 102 paused. A silent cut parted 303 from the rest, and then all 15 devices and the 20 largest producers were killed at once. The run had no probe, so the checker's lines on freshness and streams had nothing to judge. |
+| 24 fault scenarios at 10640433, with `--seed 3401` | All passed: those for the emergency, disks, Basalt, deposit addresses, and processes, links and clocks, and `device-replaced`, `hostile-minority`, `recycle-in-flight`, `boundary-reorg`, `small-reserve`, `dust` and `slow-elections`. The others were not played. |
+| Simulation, seeds 1,004,000 to 1,005,499, at 14e5a71a | **Two failed,** with no wrong payment or answer. In 1005136 a retired device never became ready, and 1005053 was [a first start after a deadline](bug-first-start-after-a-deadline.md). Both are fixed. |
+| Simulation, seeds 1,006,000 to 1,006,999, at d5e01fe2 | **Three failed,** with no wrong payment or answer. 1006902 was that first start again, and 1006136 [a fault of the simulation](simulation.md). **1006557 still fails:** after a power cut only a hostile device held the newest seal, which is [the price of bug 3's fix](bug-03-old-disks.md). |
+
 ## Fuzzing after the formats went to version 3
 
 `scripts/fuzz` ran all 13 targets under libFuzzer, on cdca1c3 with the first repairs of [bug 18's charge](bug-18-gossip-memory.md#gossipsubs-write-buffers) under way. **None panicked, hung or broke an oracle.**
