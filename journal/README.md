@@ -170,6 +170,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [small-faults-of-starting-and-stopping](bug-small-faults-of-starting-and-stopping.md): five small faults of starting and stopping a node.
 - [small-faults-of-the-api-and-the-wallet](bug-small-faults-of-the-api-and-the-wallet.md): six small faults of the API and the wallet.
 - [swept-top-up-asked-for-again](bug-swept-top-up-asked-for-again.md): a recovery asked for a second top-up while the first one's sweep was being buried.
+- [test-raced-a-second-dial](bug-test-raced-a-second-dial.md): the test of a silent cut sent its message on a connection that was about to be replaced.
 - [test-raced-basalts-start](bug-test-raced-basalts-start.md): a test of the wallet raced the start of Basalt.
 - [wiped-device-votes-nil-for-good](bug-wiped-device-votes-nil-for-good.md): after a deadline, with one device dead, a wiped one never voted again.
 - [old-disks-miss-a-late-payout](bug-old-disks-miss-a-late-payout.md): old disks denied a seal whose payout their servers showed late, and a retired device went on suspecting one.

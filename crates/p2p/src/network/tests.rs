@@ -212,7 +212,22 @@ fn a_peer_comes_back_after_a_silent_cut() {
 
     host.meets(member.id());
     member.meets(host.id());
-    member.command(Command::Send { to: vec![host.id()], kind: StreamKind::Urgent, bytes: [2].into() });
+    let (host_id, deadline, moment) = (host.id(), Instant::now() + TIMEOUT, Duration::from_millis(50));
+    let send = |from: &Node| {
+        from.command(Command::Send { to: vec![host_id], kind: StreamKind::Urgent, bytes: [2].into() })
+    };
+    send(&member);
+    // Both may have dialled at once, and then start over. Only a new connection is a reason to send again.
+    while !host.unread.iter().any(|event| matches!(event, Event::Direct { .. })) {
+        assert!(Instant::now() < deadline);
+        host.poll(moment, |_| None::<()>);
+        if member
+            .poll(moment, |event| matches!(event, Event::Connected(it) if *it == host_id).then_some(()))
+            .is_some()
+        {
+            send(&member);
+        }
+    }
     assert_eq!(*host.next_direct(), [2]);
 }
 
