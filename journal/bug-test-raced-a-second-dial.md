@@ -11,4 +11,8 @@ That is what the network promises its replica, so the peer had come back, and th
 
 ## Fix
 
-The test sends its message again when, and only when, the sender is told of a new connection. Its time limit and what it asserts have not changed.
+The test sends another message when, and only when, the sender is told of a new connection, and the last one must arrive. Its time limit has not changed.
+
+## Checked independently
+
+A reading agreed that the old test was wrong. It found that a first replacement, which sent the same message again, could hide the loss of one copy. The messages are now numbered, as it proposed.

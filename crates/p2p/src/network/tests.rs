@@ -213,22 +213,27 @@ fn a_peer_comes_back_after_a_silent_cut() {
     host.meets(member.id());
     member.meets(host.id());
     let (host_id, deadline, moment) = (host.id(), Instant::now() + TIMEOUT, Duration::from_millis(50));
-    let send = |from: &Node| {
-        from.command(Command::Send { to: vec![host_id], kind: StreamKind::Urgent, bytes: [2].into() })
+    let send = |from: &Node, number: u8| {
+        from.command(Command::Send { to: vec![host_id], kind: StreamKind::Urgent, bytes: [number].into() })
     };
-    send(&member);
-    // Both may have dialled at once, and then start over. Only a new connection is a reason to send again.
-    while !host.unread.iter().any(|event| matches!(event, Event::Direct { .. })) {
+    let has = |node: &Node, number: u8| {
+        node.unread.iter().any(|event| matches!(event, Event::Direct { bytes, .. } if **bytes == [number]))
+    };
+    let mut last = 2;
+    send(&member, last);
+    // Both may have dialled at once, and then start over. What is sent after the last new connection must arrive.
+    while !has(&host, last) {
         assert!(Instant::now() < deadline);
         host.poll(moment, |_| None::<()>);
         if member
             .poll(moment, |event| matches!(event, Event::Connected(it) if *it == host_id).then_some(()))
             .is_some()
         {
-            send(&member);
+            last += 1;
+            send(&member, last);
         }
     }
-    assert_eq!(*host.next_direct(), [2]);
+    assert!(!has(&host, 1));
 }
 
 #[test]
