@@ -27,7 +27,7 @@ An independent tester found all four by reading, and a test on real processes th
 
 1. A node answers `not_ready` for a deposit that it knows, whenever it would for an account's list. So does `POST /deposits`, after it has taken the payment.
 2. The example's table has one more column.
-3. A request does not say that it was for `all`. So a withdrawal of a named amount from another machine, to that address and under that nonce, is shown as this command's.
+3. A request does not say that it was for `all`. So a withdrawal of a named amount from another machine, to that address and under that nonce, was shown as this command's. That has [since been fixed](bug-withdraw-all-passes-for-a-part.md).
 4. Without a node the wallet still does not know an address of the vault that is older than all that it has noted, or one that the baton has yet to reach. `--scan=HEIGHT` can hide later ones too.
 
 ## Tests

@@ -7,7 +7,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 - A node could report a payment only once the devices have named it ([bug 29](bug-29-wiped-node-denies-deposit.md#what-the-inventories-leave-open)). That has not been built.
 - Bug 46: [handovers that name every elected set](bug-46-twin-seals.md#handovers-that-name-every-elected-set). A prototype passes the marked tests. It needs a new version of the chain, and has one flaw that is not repaired. Its [patch](prototypes/bug46-name-every-elected-set.patch) is kept, with its attacks.
 - Bug 44: [a forward that spends the old set's connector](bug-44-honest-deposits-counted-as-lost.md#what-is-left-to-try). It needs a new kind of Basalt transaction, and nothing has been built. The [patch](prototypes/bug44-paid-connector.patch) of the design that failed has the attack to try on it.
-- `wallet withdraw all --nonce N` could compare the request that it finds with the account's balance of that time. No route gives a past balance.
 
 ## Suspected from reading
 

@@ -141,6 +141,18 @@ impl Request {
         Self { account, nonce, action, reference, signature }
     }
 
+    /// The same request, signed so that its owner can tell on any machine that it was meant to empty the account.
+    #[must_use]
+    pub fn marked_as_all(self, network: GenesisHash, secret: &SecretKey) -> Self {
+        let digest = request_digest(network, self.id(), &self.action);
+        Self { signature: secret.sign_with_mark(&digest, &Digest::of("withdraw-all", &network)), ..self }
+    }
+
+    /// Whether `secret` has [marked it](Self::marked_as_all). No rule of the chain reads that.
+    pub fn is_marked_as_all(&self, network: GenesisHash, secret: &SecretKey) -> bool {
+        *self == self.clone().marked_as_all(network, secret)
+    }
+
     /// A signed [`Action::Transfer`].
     pub fn transfer(network: GenesisHash, secret: &SecretKey, nonce: u64, to: Key, amount: Sats) -> Self {
         Self::sign(network, secret, nonce, Action::Transfer { to, amount })

@@ -120,7 +120,6 @@ async fn withdrawing_all_under_one_nonce_is_reported_as_made_by_a_restored_walle
 }
 
 #[tokio::test]
-#[should_panic(expected = "it passed for the whole balance")]
 async fn but_another_wallets_withdrawal_of_a_named_amount_under_that_nonce_is_not() {
     let network = Network::running().await;
     let withdraw =
@@ -132,6 +131,37 @@ async fn but_another_wallets_withdrawal_of_a_named_amount_under_that_nonce_is_no
     let all = network.run(&[&withdraw("all")[..], &["--key", "restored.key"]].concat()).await;
 
     assert!(all.is_err(), "it passed for the whole balance");
+}
+
+#[tokio::test]
+async fn withdrawing_all_under_one_reference_is_reported_as_made_by_a_restored_wallet_after_a_deposit() {
+    let network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--reference", "close"];
+    restore_elsewhere(&network).await;
+    let first = network.run(&withdraw).await.unwrap();
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+    network.run(&["wallet", "deposit", "--faucet", "1btc"]).await.unwrap();
+
+    let again = network.run(&[&withdraw[..], &["--key", "restored.key"]].concat()).await.unwrap();
+
+    assert_eq!(again["id"], first["id"]);
+}
+
+#[tokio::test]
+async fn withdrawing_all_under_one_nonce_is_reported_as_made_although_it_was_repriced() {
+    let mut network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "all", RECIPIENT, "--max-fee", "50000sat", "--nonce", "0"];
+    restore_elsewhere(&network).await;
+    MINERS.into_iter().for_each(|miner| network.kill(miner));
+    let first = network.run(&withdraw).await.unwrap();
+    network.run(&["wallet", "reprice", id_of(&first), "--max-fee", "60000sat"]).await.unwrap();
+    MINERS.into_iter().for_each(|miner| network.start(miner));
+    network.run(&["wallet", "deposit", "--faucet", "1btc"]).await.unwrap();
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+
+    let again = network.run(&[&withdraw[..], &["--key", "restored.key"]].concat()).await.unwrap();
+
+    assert_eq!(again["id"], first["id"]);
 }
 
 #[tokio::test]
@@ -316,14 +346,11 @@ async fn a_reference_is_paid_once_on_any_machine_and_at_a_node_without_the_index
     let first = withdraw("wallet.key", "1btc").await.unwrap();
 
     for key in ["restored.key", "wallet.key"] {
-        for amount in ["1btc", "all"] {
-            assert_eq!(
-                withdraw(key, amount).await.unwrap()["id"],
-                first["id"],
-                "it paid the reference again"
-            );
+        assert_eq!(withdraw(key, "1btc").await.unwrap()["id"], first["id"], "it paid the reference again");
+        for other in ["2btc", "all"] {
+            let refusal = withdraw(key, other).await.expect_err("it passed for another amount").message;
+            assert!(refusal.contains("already names") && refusal.contains(id_of(&first)), "{refusal}");
         }
-        assert!(withdraw(key, "2btc").await.unwrap_err().message.contains("already names"));
     }
     assert_eq!(requests_made(&network).await, 1);
 }

@@ -63,10 +63,9 @@ impl Wallet {
             let account = with_retries(async || self.node.account(sample.account).await).await?;
             if let Some(earlier) = self.signed_at_node(sample.account, &query).await? {
                 let id = earlier.id();
-                if (Request { nonce: earlier.nonce, action: order.repeating(&earlier), ..sample.clone() })
-                    .id()
-                    != id
-                {
+                let again =
+                    Request { nonce: earlier.nonce, action: order.repeating(&earlier), ..sample.clone() };
+                if again.id() != id || order.is_all && !self.was_for_all(&earlier).await? {
                     let problem =
                         format!("the reference {} already names another payment, {id}", sample.reference);
                     let advice = format!("Nothing was signed. See `larkspur wallet status {id}`.");
@@ -130,11 +129,14 @@ impl Wallet {
             return Ok(None);
         };
         match self.newest_like(account, terms, nonce).await? {
-            Some(found) if found.nonce == nonce && !self.outbox().await?.has_ordered(&found)? => {
-                Ok(Some(found))
-            }
+            Some(found) if found.nonce == nonce && self.was_for_all(&found).await? => Ok(Some(found)),
             _ => Ok(None),
         }
+    }
+
+    /// Whether `withdraw all` made `request`, on any machine.
+    pub(super) async fn was_for_all(&self, request: &Request) -> anyhow::Result<bool> {
+        Ok(request.is_marked_as_all(self.outbox().await?.network, &self.secret()?))
     }
 
     /// The request of an earlier run that this one is to go on with. `last` is what the command last made from this wallet.
@@ -165,7 +167,7 @@ impl Wallet {
         Err(made_already("the very same request", id).into())
     }
 
-    /// A request does not say that it was for `all`, so any withdrawal to the same address may have been. Fails if there is one that
+    /// Another client does not mark a request as for `all`, so any withdrawal to the same address may have been. Fails if there is one that
     /// this wallet has neither made nor shown as ended. Those below the nonce of `last` were looked at when it was signed.
     async fn rule_out_all_from_elsewhere(
         &self,
