@@ -2,6 +2,7 @@
 
 use audit::{Finding, Replay, Report, VaultHistory};
 use chain::Seal;
+use cosign::Rescan;
 use cosign::basalt::BasaltBlock;
 use primitives::{Height, Millis};
 
@@ -15,7 +16,9 @@ impl Cluster {
     /// that host is down, or lacks the blocks.
     pub fn audit_at(&self, host: HostId, withheld: usize) -> Option<Result<Report, Finding>> {
         let chain = self.replica(host)?.chain();
-        let history = match self.vault_history() {
+        let basalt = (0..).map_while(|height| self.ledger().block_at(height));
+        let basalt = Vec::from_iter(basalt.map(|block| BasaltBlock::from(&**block)));
+        let history = match self.vault_history(&basalt) {
             Ok(history) => history,
             Err(finding) => return Some(Err(finding)),
         };
@@ -29,21 +32,23 @@ impl Cluster {
             (1..=end.0).map(|height| chain.block_at(Height(height))).collect::<Option<_>>()?;
         let mut replay = Replay::new(self.genesis().clone(), seals).expect("genesis is sound");
         let replayed = blocks.into_iter().try_for_each(|it| replay.connect_block(it, &history, LONG_AFTER));
-        let verdict = replayed.and_then(|()| replay.reconcile(&history));
+        let verdict = replayed
+            .and_then(|()| replay.reconcile(&history, &read_again(replay.rescan_for(&history), &basalt)?));
         Some(verdict.map_err(|finding| history.theft().unwrap_or(finding)))
     }
 
-    fn vault_history(&self) -> Result<VaultHistory, Finding> {
-        let blocks = (0..).map_while(|height| self.ledger().block_at(height));
-        let blocks = Vec::from_iter(blocks.map(|block| BasaltBlock::from(&**block)));
+    fn vault_history(&self, blocks: &[BasaltBlock]) -> Result<VaultHistory, Finding> {
         let mut history = VaultHistory::open(self.genesis().clone(), &blocks[0])?;
         for block in &blocks[1..] {
-            let mut rescan = history.rescan_for(block);
-            while let Some(height) = rescan.wanted() {
-                rescan.read(&blocks[height.0 as usize]).map_err(|_| Finding::BasaltMoved)?;
-            }
-            history.connect_block(block, &rescan)?;
+            history.connect_block(block, &read_again(history.rescan_for(block), blocks)?)?;
         }
         Ok(history)
     }
+}
+
+fn read_again(mut rescan: Rescan, blocks: &[BasaltBlock]) -> Result<Rescan, Finding> {
+    while let Some(height) = rescan.wanted() {
+        rescan.read(&blocks[height.0 as usize]).map_err(|_| Finding::BasaltMoved)?;
+    }
+    Ok(rescan)
 }

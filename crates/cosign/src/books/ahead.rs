@@ -3,10 +3,12 @@
 //! A deep reorg can undo a handover, and leave the deposits that followed it. The books do not know their address until the next handover,
 //! which waits for the recovery. If they counted as lost meanwhile, the operators would have to pay for money that the vault has.
 
-use primitives::{BasaltHeight, Sats};
+use chain::Genesis;
+use primitives::BasaltHeight;
 use store::Store;
+use vault::Vault;
 
-use super::coins::{Address, Claim, Coins};
+use super::coins::{Address, Claim};
 use super::filters;
 use super::rescan::{Reorganized, Rescan};
 use crate::basalt::BasaltBlock;
@@ -20,21 +22,12 @@ pub(crate) struct Ahead {
 }
 
 impl Ahead {
-    /// Reads from `first` on.
-    pub(crate) fn new(addresses: Vec<Address>, first: BasaltHeight) -> Self {
-        let end = (BasaltHeight(first.0.saturating_sub(1)), bitcoin::hashes::Hash::all_zeros());
-        let mut rescan = Rescan {
-            addresses: Default::default(),
-            coins: Coins::default(),
-            deposit_fee: Sats::ZERO,
-            start: None,
-            next: first,
-            end,
-            last_read: None,
-            theft: None,
-        };
-        rescan.addresses.extend(addresses.iter().copied());
-        Self { addresses, rescan, claims: Vec::new() }
+    /// It reads nothing until it is [extended](Self::extend).
+    pub(crate) fn new(genesis: &Genesis, vaults: &[&Vault]) -> Self {
+        let mut rescan =
+            Rescan::ahead(genesis, vaults, (BasaltHeight::ZERO, bitcoin::hashes::Hash::all_zeros()));
+        rescan.end.0 = BasaltHeight(rescan.next.0.saturating_sub(1));
+        Self { addresses: vaults.iter().copied().map(Address::from).collect(), rescan, claims: Vec::new() }
     }
 
     pub(crate) fn is_for(&self, addresses: &[Address]) -> bool {
@@ -69,7 +62,7 @@ impl Ahead {
     fn skip(&mut self, store: &dyn Store) {
         self.rescan.skip(|height| filters::get(store, height));
         if self.wanted().is_none() {
-            self.claims = self.rescan.coins.iter().flat_map(|coin| coin.claims.iter().copied()).collect();
+            self.claims = self.rescan.claims();
         }
     }
 }

@@ -9,9 +9,11 @@
 //! [`Filter`] shows a payment to a new address or a spend from one. As a rule there is none.
 
 use bitcoin::{BlockHash, Txid};
+use chain::Genesis;
 use primitives::{BasaltHeight, Sats};
+use vault::Vault;
 
-use super::coins::Coins;
+use super::coins::{Address, Claim, Coins};
 use super::filters::Filter;
 use super::flow::{self, Addresses};
 use crate::basalt::BasaltBlock;
@@ -43,6 +45,24 @@ pub struct Rescan {
 pub struct Reorganized;
 
 impl Rescan {
+    /// For the deposits to `vaults`, oldest first, up to the block `end`. It reads the same blocks as their handover's own rescan will.
+    pub fn ahead(genesis: &Genesis, vaults: &[&Vault], end: (BasaltHeight, BlockHash)) -> Self {
+        let next = vaults.first().map_or(end.0.plus(1), |first| {
+            let elected_at =
+                first.signers().deadline().0.saturating_sub(genesis.params.emergency_delay_blocks);
+            BasaltHeight(elected_at.saturating_sub(MARGIN)).max(genesis.basalt.height.plus(1))
+        });
+        let mut addresses = Addresses::default();
+        addresses.extend(vaults.iter().copied().map(Address::from));
+        let (coins, deposit_fee) = (Coins::default(), Sats::ZERO);
+        Self { addresses, coins, deposit_fee, start: None, next, end, last_read: None, theft: None }
+    }
+
+    /// The deposits in the blocks read so far.
+    pub(crate) fn claims(&self) -> Vec<Claim> {
+        self.coins.iter().flat_map(|coin| coin.claims.iter().copied()).collect()
+    }
+
     /// Passes over the blocks that cannot matter. `filter_at` gives the filters of the books' own branch.
     pub(crate) fn skip(&mut self, filter_at: impl Fn(BasaltHeight) -> Option<Filter>) {
         while let Some(filter) = self.wanted().and_then(&filter_at)
