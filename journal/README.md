@@ -145,6 +145,9 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [final-at-one-node-only](bug-final-at-one-node-only.md): what was final at one node was not yet final at the next.
 - [four-slips-of-the-clients](bug-four-slips-of-the-clients.md): a transaction's deposits were listed in part, and three faults of the wallet and the example.
 - [withdraw-all-passes-for-a-part](bug-withdraw-all-passes-for-a-part.md): `wallet withdraw all` succeeded with a withdrawal of part of the balance.
+- [overtaken-run-pays-again](bug-overtaken-run-pays-again.md): a run of the wallet that another overtook paid a second time.
+- [example-pays-a-cancelled-request](bug-example-pays-a-cancelled-request.md): the example client paid a withdrawal that had been cancelled.
+- [undone-forward-shown-as-a-deposit](bug-undone-forward-shown-as-a-deposit.md): after a deep reorg, a forward was shown as a deposit of its own.
 - [audit-accuses-a-recovered-vault](bug-audit-accuses-a-recovered-vault.md): the audit accused a whole vault after a recovery.
 - [genesis-outgrows-basalt](bug-genesis-outgrows-basalt.md): genesis accepted payouts that Basalt does not relay.
 - [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.

@@ -3,7 +3,7 @@
 //! An unsealed block with such a credit is parked, like any other that disagrees with Basalt. A sealed one is final, so the next
 //! blocks [rewind](Rewind) the log past it. Producers do that by themselves. It takes operators to seal it.
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::OutPoint;
 use primitives::{BlockId, Height, Key, Sats};
 
 use super::Chain;
@@ -42,12 +42,7 @@ impl Chain {
         advances::undone_credit(&*self.store, deposit, account)
     }
 
-    /// The same for every output and account of one Basalt transaction.
-    pub fn undone_credits(&self, txid: Txid) -> Vec<UndoneCredit> {
-        advances::undone_credits(&*self.store, txid)
-    }
-
-    /// The same for every transaction.
+    /// The same for every deposit and account.
     pub fn all_undone_credits(&self) -> impl Iterator<Item = Credit> {
         advances::all_undone_credits(&*self.store).into_iter().map(|it| it.credit)
     }

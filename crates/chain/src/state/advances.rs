@@ -2,8 +2,8 @@
 //!
 //! No rule reads these rows. They let a node say what became of a deposit that Basalt's best chain no longer explains.
 
+use bitcoin::OutPoint;
 use bitcoin::hashes::Hash;
-use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Height, Key, Sats};
 use store::{Store, Table};
@@ -17,9 +17,6 @@ const UNDONE: Table<DepositKey, UndoneCredit> = Table::new("chain/undone");
 const REPAID: Table<[u8; 32], Sats> = Table::new("chain/repaid");
 
 type DepositKey = (([u8; 32], u64), [u8; 32]);
-
-/// More accounts than the memos of a standard transaction can name.
-const MOST_ROWS: usize = 4_096;
 
 /// A credit that a sealed rewind has taken off the log. Its account keeps what it got.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,15 +54,6 @@ pub(crate) fn seal(store: &dyn Store, block: &Block, delta: &Delta) {
 
 pub(crate) fn undone_credit(store: &dyn Store, deposit: OutPoint, account: Key) -> Option<UndoneCredit> {
     UNDONE.get(store, &key(deposit, account))
-}
-
-pub(crate) fn undone_credits(store: &dyn Store, txid: Txid) -> Vec<UndoneCredit> {
-    let first = key(OutPoint::new(txid, 0), Key([0; 32]));
-    let rows = |limit| {
-        let rows = UNDONE.scan(store, &first, limit).into_iter();
-        Vec::from_iter(rows.take_while(|row| row.credit.deposit.txid == txid))
-    };
-    if rows(1).is_empty() { Vec::new() } else { rows(MOST_ROWS) }
 }
 
 pub(crate) fn all_undone_credits(store: &dyn Store) -> Vec<UndoneCredit> {

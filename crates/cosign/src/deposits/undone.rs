@@ -123,13 +123,7 @@ impl Undone {
     }
 
     /// Takes Basalt's answer.
-    pub(crate) fn handle_block(
-        &mut self,
-        block: Option<&Block>,
-        records: &Records,
-        is_on_best_chain: impl Fn(Source) -> bool,
-        now: Millis,
-    ) {
+    pub(crate) fn handle_block(&mut self, block: Option<&Block>, records: &Records, now: Millis) {
         let Some((key, mut search)) = self.asked.take().and_then(|key| self.searches.remove_entry(&key))
         else {
             return;
@@ -141,10 +135,6 @@ impl Undone {
             search.credits.retain(|credit| {
                 let tx = by_txid.get(&credit.deposit.txid);
                 tx.iter().for_each(|tx| self.found(credit, tx, search.next, records));
-                // What lies below the fork, this node has read on the best chain. It goes on looking for its peers' sake.
-                if tx.is_none() && is_on_best_chain(parent) {
-                    records.add_credit_number(credit);
-                }
                 tx.is_none()
             });
             (search.next, search.retry) = (parent, None);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
-use chain::{Chain, Credit, UndoneCredit};
+use chain::{Chain, Credit};
 use primitives::{BasaltHeight, Epoch, Key, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
@@ -153,14 +153,6 @@ impl Reader<'_> {
         }
         for arrival in arrivals {
             rows.entry((arrival.deposit, arrival.account)).or_default().1.push(arrival);
-        }
-        // A node that never read the blocks that a reorg undid has only Larkspur's word for their deposits.
-        for UndoneCredit { credit, .. } in self.chain.undone_credits(txid) {
-            let Credit { deposit, account, amount, basalt_height, basalt_block, .. } = credit;
-            let (account, mined) = (Some(account), Source { height: basalt_height, block: basalt_block });
-            let (paid, credited, ahead) = (None, Ok(amount), Sats::ZERO);
-            let arrival = Arrival { deposit, output: deposit, account, paid, credited, ahead, mined };
-            rows.entry((deposit, account)).or_insert((None, vec![arrival]));
         }
         for reclaim in self.tracker.spenders.reclaims(txid) {
             rows.entry((reclaim.deposit, Some(reclaim.account))).or_default();

@@ -147,6 +147,23 @@ fn payments_that_share_a_credit_share_what_it_has_repaid() {
     assert_eq!((repaid[0], repaid.iter().sum::<Sats>()), (Sats::ZERO, advance));
 }
 
+/// An exchange that credits each txid once would credit these payments a second time.
+#[test]
+fn an_undone_forward_is_no_deposit_of_its_own() {
+    let (mut bench, [(deposit, _), _]) = with_an_undone_forward();
+    let DepositState::Kept { output: forward, .. } = state(&bench, &deposit) else {
+        panic!("it is not kept")
+    };
+    let said = |bench: &Bench| bench.nodes[&shop()].deposits(&bench.chain, forward.txid);
+    assert_eq!(said(&bench), []);
+
+    for keeps_stale_blocks in [true, false] {
+        bench.keeps_stale_blocks = keeps_stale_blocks;
+        wipe_the_shop(&mut bench);
+        assert_eq!(said(&bench), []);
+    }
+}
+
 /// Larkspur's credit names only the forward, which Basalt's best chain no longer holds.
 #[test]
 fn a_node_with_an_empty_disk_knows_a_saved_payment_whose_forward_a_deep_reorg_has_undone() {

@@ -6,6 +6,7 @@ use api::{Client, ErrorCode, RequestStatus, State, WaitingCause};
 use chain::{Action, Request};
 use primitives::Sats;
 use serde_json::{Value, from_value, json};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::backup::restore;
 use crate::http::{answer, recipient};
@@ -445,6 +446,31 @@ async fn a_wallet_that_was_used_on_another_network_can_withdraw_on_this_one() {
     assert_eq!(old.run(&["wallet", "resend", id_of(&there)]).await.unwrap()["id"], there["id"]);
 }
 
+/// The owner started the slow run before any had shown a result, and so cannot have meant a second payment.
+#[tokio::test]
+async fn a_run_that_is_overtaken_by_another_does_not_pay_again() {
+    let network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--wait"];
+    let gate = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut slow = network.command(&withdraw);
+    slow.env("LARKSPUR_NODE", format!("http://{}", gate.local_addr().unwrap()));
+    let mut slow = Process::start(&mut slow, &network.path("slow.log"));
+    let mut caller = gate.accept().await.unwrap().0;
+    network.run(&withdraw).await.unwrap();
+
+    let node = network.url("device-1").replace("http://", "");
+    tokio::spawn(async move {
+        loop {
+            let mut node = TcpStream::connect(&node).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut node).await });
+            caller = gate.accept().await.unwrap().0;
+        }
+    });
+    slow.succeeds().await;
+
+    assert_eq!(requests_made(&network).await, 1, "the slow run made a second withdrawal");
+}
+
 async fn run_python(network: &Network, case: &str) {
     let mut python = network.program(crate::network::repository(".venv/bin/python"));
     python.arg("-B").arg(crate::network::repository("crates/larkspur/tests/product/retries.py")).arg(case);
@@ -478,6 +504,11 @@ async fn the_python_example_pays_a_reference_once_although_its_database_is_used_
     network.run(&["wallet", "--key", "new.key", "new"]).await.unwrap();
     network.run(&["wallet", "--key", "new.key", "deposit", "--faucet", "1btc"]).await.unwrap();
     run_python(&network, "new_key").await;
+}
+
+#[tokio::test]
+async fn the_python_example_does_not_pay_a_reference_whose_request_was_cancelled() {
+    run_python(&Network::running().await, "cancelled").await;
 }
 
 #[tokio::test]

@@ -155,13 +155,15 @@ impl Wallet {
             None => self.newest_like(sample.account, sample.action.terms(sample.account), u64::MAX).await?,
         };
         let newest = last.into_iter().chain(known).max_by_key(|it| it.nonce);
-        let Some(earlier) = newest.filter(|it| !outbox.is_closed(it.id())) else { return Ok(None) };
+        let Some(earlier) = newest.filter(|it| !outbox.was_closed(it.id(), &self.at_start)) else {
+            return Ok(None);
+        };
 
         let id = earlier.id();
         let status = self.node.requests(vec![id]).await?.pop().flatten();
         let is_stuck = status.is_none_or(|it| it.waiting.is_some());
         let offers_more = |kept: Request| order.has_max_fee && order.action.max_fee() > kept.action.max_fee();
-        if is_stuck || outbox.find(id)?.is_some_and(offers_more) {
+        if is_stuck || outbox.is_closed(id) || outbox.find(id)?.is_some_and(offers_more) {
             return Ok(Some(earlier));
         }
         Err(made_already("the very same request", id).into())
@@ -182,7 +184,10 @@ impl Wallet {
             && found.nonce >= first_nonce
         {
             let id = found.id();
-            if last.is_none_or(|it| it.id() != id) && !outbox.is_closed(id) && !outbox.has_ordered(&found)? {
+            if last.is_none_or(|it| it.id() != id)
+                && !outbox.was_closed(id, &self.at_start)
+                && !outbox.has_ordered(&found)?
+            {
                 return Err(made_already("a withdrawal to that address from another wallet", id).into());
             }
             last_nonce = found.nonce.checked_sub(1);
