@@ -11,6 +11,7 @@ use primitives::Sats;
 
 use crate::books::alarm::Alarm;
 use crate::books::follower::Follower;
+use crate::books::ledger::Books;
 use crate::tx::top_ups;
 
 /// Where a node stands after Basalt has undone a credit.
@@ -54,27 +55,37 @@ impl Recovery {
             }
         };
         let (books, loss) = (follower.books(), follower.loss(chain));
-        // They count here, since only signing can fetch them. Withdrawals still wait until it has.
-        let waiting = books.map_or(Sats::ZERO, |books| top_ups::within_reach(chain.genesis(), books));
-        // They go on counting while their sweep is being buried, or the operators would be asked to pay again.
-        let swept = books.map(|books| top_ups::swept(chain.genesis(), books)).unwrap_or_default();
-        let overtaken = waiting + swept.on_the_way;
         let awaits = if !follower.backs(chain) {
             Awaits::Rewind
-        } else if books
-            .is_none_or(|books| books.spendable_reserve_with(overtaken + swept.arrived, loss) == Sats::ZERO)
-        {
+        } else if books.is_none_or(|books| {
+            let (overtaken, arrived) = overtaken_top_ups(chain, books);
+            books.spendable_reserve_with(overtaken + arrived, loss) == Sats::ZERO
+        }) {
             Awaits::TopUp
         } else if accepted < Some(loss) {
             Awaits::Operator
         } else {
             Awaits::Seal
         };
-        let deficit = books.map_or(Sats::ZERO, |books| books.deficit(loss).saturating_sub(overtaken));
-        Some(Self { awaits, accepted, deficit, alarm })
+        Some(Self { awaits, accepted, deficit: deficit(chain, follower), alarm })
     }
 
     pub(super) fn alarm(&self) -> Option<&Alarm> {
         (self.awaits != Awaits::Seal).then_some(&self.alarm)
     }
+}
+
+/// What the vault lacks, whether a credit was undone or not.
+pub(super) fn deficit(chain: &Chain, follower: &Follower) -> Sats {
+    let lacking =
+        |books: &Books| books.deficit(follower.loss(chain)).saturating_sub(overtaken_top_ups(chain, books).0);
+    follower.books().map_or(Sats::ZERO, lacking)
+}
+
+/// The top-ups that a handover has overtaken: those that have yet to reach the baton's address, and those whose sweep is being buried there.
+///
+/// They count here, since only signing can fetch them, and the operators would be asked to pay again. Withdrawals still wait for them.
+fn overtaken_top_ups(chain: &Chain, books: &Books) -> (Sats, Sats) {
+    let swept = top_ups::swept(chain.genesis(), books);
+    (top_ups::within_reach(chain.genesis(), books) + swept.on_the_way, swept.arrived)
 }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use api::{AcceptLoss, Awaits, Client, Recovery};
-use primitives::Bech32Key;
+use primitives::{Bech32Key, Sats};
 
 use crate::amount::Amount;
 use crate::output::Output;
@@ -62,6 +62,9 @@ fn next_step(recovery: &Recovery) -> String {
             recovery.loss.0
         ),
         Awaits::Seal => "This node signs again. Seals resume once enough operators of both layers have accepted.".into(),
+        Awaits::Nothing if recovery.deficit > Sats::ZERO => "No credit awaits a recovery, but the vault lacks the deficit.\n\
+             Find out why with `larkspur audit --signers`. Then pay it the deficit and a new reserve."
+            .into(),
         Awaits::Nothing => "This node has no `credit_undone` alarm, so there is nothing to do.".into(),
     }
 }

@@ -67,6 +67,37 @@ async fn an_audit_finds_the_theft_of_a_late_deposit_from_an_old_address() {
     assert_eq!(code, FAILED, "100 BTC were stolen, and the audit says:\n{text}");
 }
 
+/// No credit is undone, so there is no recovery under way.
+#[tokio::test]
+async fn an_operator_is_told_the_deficit_of_a_vault_that_a_theft_has_left_short() {
+    let mut network = Network::founded().await;
+    let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let secrets = NODES.map(|node| node::keys::read_one(&network.path(&format!("{node}.key"))).unwrap());
+    let thieves = Keyring::without_secrets(genesis.first_signers().unwrap()).knowing(secrets);
+    let (basalt, amount) = (network.basalt(), Sats(10_000_000_000));
+    let memo = chain::deposit_memo(&[(genesis.accounts[0].0, amount)]);
+    let outputs = [thieves.vault().output(amount), TxOut { value: Sats::ZERO.into(), script_pubkey: memo }];
+    until("Basalt answers", async || basalt.mine(1).await.ok()).await;
+    let deposit = OutPoint::new(basalt.faucet(outputs.to_vec(), None).await.unwrap(), 0);
+    basalt.mine(1).await.unwrap();
+    steal(&network, &thieves, deposit, &outputs[0]).await;
+    NODES.into_iter().for_each(|node| network.start(node));
+
+    let vault = until("the node has read the theft", async || {
+        network.client("device-1").vault().await.ok().filter(|it| it.owed > it.holdings)
+    })
+    .await;
+    let recover = ["recover", "--node", &network.operator_url("device-1"), "--data-dir", "device-1"];
+    let shown: api::Recovery = serde_json::from_value(network.run(&recover).await.unwrap()).unwrap();
+
+    assert_eq!(
+        (shown.awaits, shown.deficit),
+        (api::Awaits::Nothing, vault.owed.saturating_sub(vault.holdings))
+    );
+    let (_, text) = network.output(network.command(&recover)).await;
+    assert!(!text.contains("nothing to do"), "{text}");
+}
+
 async fn steal(network: &Network, thieves: &Keyring, coin: OutPoint, output: &TxOut) {
     let loot = TxOut { value: output.value - Sats(100_000).into(), script_pubkey: cosign::hostile::loot() };
     let theft = spend(thieves.vault().leaf(Tier::Normal), [coin], vec![loot]);

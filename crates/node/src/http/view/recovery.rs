@@ -17,7 +17,7 @@ impl View<'_> {
             },
             loss: self.custody.loss(self.chain),
             accepted: recovery.and_then(|it| it.accepted),
-            deficit: recovery.map(|it| it.deficit).unwrap_or_default(),
+            deficit: self.custody.deficit(self.chain),
             address: home.map(|home| home.address(api::NETWORK).to_string()),
             script: home.map(|home| home.script_pubkey().to_owned()),
             advances: self.chain.advances().map(|(account, amount)| Advance { account, amount }).collect(),
