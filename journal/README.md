@@ -149,6 +149,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [example-pays-a-cancelled-request](bug-example-pays-a-cancelled-request.md): the example client paid a withdrawal that had been cancelled.
 - [undone-forward-shown-as-a-deposit](bug-undone-forward-shown-as-a-deposit.md): after a deep reorg, a forward was shown as a deposit of its own.
 - [no-deficit-without-a-recovery](bug-no-deficit-without-a-recovery.md): `larkspur recover` showed no deficit for a vault that was short.
+- [two-untrue-successes-about-deposits](bug-two-untrue-successes-about-deposits.md): two commands about deposits succeeded untruly.
 - [audit-accuses-a-recovered-vault](bug-audit-accuses-a-recovered-vault.md): the audit accused a whole vault after a recovery.
 - [genesis-outgrows-basalt](bug-genesis-outgrows-basalt.md): genesis accepted payouts that Basalt does not relay.
 - [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.

@@ -131,7 +131,11 @@ pub(super) async fn announce(
     let vaults = app.read(move |view| view.forwarding(asked.epoch)).await??;
     let outputs = app.node.basalt.outputs(asked.txid, asked.vout).await?;
     let payments = tokio::task::spawn_blocking(move || payments_among(outputs, &vaults, asked)).await;
-    track(&app, payments.map_err(|_| crate::Stopped)?).await?;
+    let payments = payments.map_err(|_| crate::Stopped)?;
+    quota.pay_for(payments.len().saturating_sub(MAX_PAGE)).await;
+    for batch in payments.chunks(MAX_PAGE) {
+        track(&app, batch.to_vec()).await?;
+    }
 
     let mut deposits = find(&app, &quota, asked.txid).await?;
     deposits.retain(|deposit| deposit.account == Some(asked.account));
@@ -166,15 +170,12 @@ fn payments_among(
         let deposit = cosign::Deposit { outpoint, amount: output.value.into(), account, max_fee };
         Some((vault.clone(), Announcement { epoch: vault.epoch(), deposit }))
     };
-    outputs.into_iter().filter_map(payment).take(MAX_PAGE).collect()
+    outputs.into_iter().filter_map(payment).collect()
 }
 
 /// It watches before it asks Basalt. A payment is then either mined already, or in a block that this node has yet to read.
 async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
     let by_outpoint = BTreeMap::from_iter(payments.iter().map(|&(_, it)| (it.deposit.outpoint, it)));
-    if by_outpoint.is_empty() {
-        return Ok(());
-    }
     let watched = app.mutate(move |replica, _| {
         let addresses = BTreeMap::from_iter(
             payments.iter().map(|(vault, it)| ((it.epoch, it.deposit.account, it.deposit.max_fee), vault)),
