@@ -19,10 +19,32 @@ no payout and no sweep, and a signature for one that was under way is dropped as
 While any account has an advance, a node also reads Basalt for buried deposits to the offices that the buried baton has yet to reach (`crates/cosign/src/books/ahead.rs`), and takes them off the loss. That needs no signature.
 The Python checker's own sum of the loss has the same rule.
 
+## Joint forwards
+
+That left one case. A payment to a *deposit address* of the new set could not be forwarded while the handover that made its connector was undone. Basalt usually mines that handover again. If it did not, the payment counted as lost, the top-up
+had to cover it, and that much ended in the reserve.
+
+During a halt, the payments to a set that has no connector now go into a forward of the set that holds the baton (`crates/cosign/src/tx/joint.rs`). It spends that set's connector and pays that set's address, and both sets sign it.
+The deposits pay its fee, the operators do nothing, and no payout is signed.
+
+It needs no new rule for safety. The books read it as any forward, and it is void once that connector is spent, which is before the set that it pays is safe to forget. Nor does it need signers that the vault could do without, since only the baton's set can sign the next payout.
+
+We had expected a second signing protocol. But the coordinator simply has the same transaction signed twice, once by each set, and keeps each set's witnesses for its own inputs. Three details make that work.
+
+- **The transaction does not depend on the spend paths.** Its fee allows for the connector's script, and its lock time for each emergency leaf that is open. The second set can so fall back on any path.
+- **Each proposal has its own name.** The same devices sit in both sets, and by txid alone a late answer for the first would count as a bad one for the second.
+- **Each payment's sequence names its set.** A signature by the key path does not show whose it is, and the audit would have listed the wrong signers. The audit, the oracle and the checker all read it.
+
+The attack that broke [the paid connector](#a-connector-that-the-operators-pay-for) fails here, whether the devices keep the forward back or a second reorg undoes it. By the time either set is safe to forget, Basalt rejects the forward, and the payment is still its owner's.
+
+We did not build the other design, a forward of the old set that also makes the new set's connector. It could be kept back together with the new set's forward, so no later set could be safe to forget while the old connector was unspent. Someone would also have to pay for it.
+
 ## What is still open
 
-A payment to a *deposit address* of the new set cannot be forwarded while the handover that made its connector is undone. Basalt usually mines that handover again. If it does not, the payment counts as lost, the top-up
-must cover it, and that much ends in the reserve.
+The first set gets its connector from the network's first payout. If a reorg undoes that, and Basalt does not mine it again, no set has a connector, and every undone payment to a deposit address counts as lost.
+The transaction that funds the vault could make the first connector, since no reorg can undo that and leave a network. That is left to try. It changes how the books read the first block, and what founders must pay.
+
+## The cures that failed
 
 **We built two cures, and took both out again.** In the first, halted signers could sign a handover that paid nobody, with a fee of at most 100,000 sat. The marked test then passed: the handover was mined, the payment was forwarded, and the loss fell from 1 BTC to 4,285 sat.
 But the handover took all 100,000 sat from a vault that was 0.95 BTC short, before any operator had agreed, and nothing in the vault stood behind that fee. Signers cannot see from the two chains that such a payment exists, so they would pay it after any
@@ -31,7 +53,7 @@ The payout that [fetches a top-up](bug-43-overtaken-top-up.md) is no precedent, 
 
 The other cures fail for these reasons, and we did not build them.
 
-- **Send the undone handover again.** In the test Basalt has it in its mempool all along, and does not mine it because the market has risen. It is also invalid if it spent the deposit that was double-spent. Where it helps, anyone can do it, and the runbook now says so.
+- **Send the undone handover again.** In the test Basalt has it in its mempool all along, and does not mine it because the market has risen. It is also invalid if it spent the deposit that was double-spent. Where it helps, anyone can do it.
 - **Count the payment where it lies.** Its owner could then reclaim it and keep the advance, and a short vault would have paid withdrawals.
 - **Forward it without a connector.** Such a forward could be kept back until its set is safe to forget, and would then pay deleted keys.
 
@@ -48,32 +70,28 @@ But then we let a second reorg, six deep, undo the payment of 330 sat, and kept 
 Basalt then mined the payment and the forward, and **0.9999 BTC arrived at keys that could have been deleted.** Its owner could have reclaimed it until then. The bug loses no user anything, so we kept the bug.
 
 By our reasoning, no choice of UTXO repairs this. A true connector that is undone can never come back once a rival payout is buried. Without the handover, the vault has made no UTXO at the new set's addresses.
-Nothing that the vault spends conflicts with an undone payment there, so its sender can have it mined at any time. So any safe forward needs a signature of the old set as well.
-
-### What is left to try
-
-**Nothing has been built for this, and it is not shown to be impossible.** The old set's connector could stand behind the forward, in one of two ways. Each is a new kind of Basalt transaction, and needs the old set's quorum, whose members may have gone.
-
-- **A forward that two sets sign,** which pays the old address. Every spend has one vault, from the builder through the MuSig2 session to the proposal on the wire, so this is a second signing protocol that runs only after a deep reorg.
-- **A forward of the old set that also makes the new set's connector.** The new set could then not be safe to forget while the old set's connector is unspent, which changes that rule.
-
-The bug needs a deep reorg that undoes a handover, and a Basalt that does not mine it again. If the handover is only under the market, waiting or paying a miner for it avoids the top-up. Otherwise the operators' payment stays in the reserve, where it pays later fees.
+Nothing that the vault spends conflicts with an undone payment there, so its sender can have it mined at any time. So any safe forward needs a signature of the old set as well. The [patch](prototypes/bug44-paid-connector.patch) is kept, with that attack.
 
 ## Cost
 
 A halt no longer means that no signature at all is made. The owner of an undone payment is charged for its second forward, within its address's limit, and that much stays advanced. After a loss, nodes fetch a few
-blocks again at each handover. No format changed.
+blocks again at each handover.
+
+Joint forwards take the peer protocol to version 4. One pays for a connector by the script, some 700 vB, even if the key path signs. A payment whose limit cannot pay its share of that still counts as lost.
+It takes the baton's set's connector, so in each block either that set's own payments or one other set's come in. A new payment of an account with an advance may go to the baton's address, and not to the set that its owner paid.
 
 ## Tests
 
 - `operators_need_not_pay_for_a_deposit_whose_forward_was_undone`, in `testing/sim/tests/network/recovery.rs`, is the case that showed it, and fails without the fix.
 - `a_deposit_to_the_address_of_an_undone_handover_is_not_lost_while_the_baton_is_on_its_way_back`, in `crates/cosign/tests/custody/recovery.rs`, fails without it too. It replaces a test that expected the loss.
 - `a_halted_vault_leaves_a_bystanders_payment_where_its_owner_can_reclaim_it` broke a first version, which forwarded everything.
-- `a_payment_to_a_deposit_address_behind_an_undone_handover_is_not_lost_either` shows the open case, and is marked as expected to fail.
+- `a_payment_to_a_deposit_address_behind_an_undone_handover_is_not_lost_either` fails without joint forwards. So does `nor_for_one_whose_sets_connector_was_undone_with_it` in the simulation.
+- `crates/cosign/tests/custody/joint.rs` has them signed by each kind of spend path, and attacks them. Its last test shows the open case, and is marked as expected to fail.
+- On real processes, a reorg 26 deep undid a handover and the forward of 1 BTC, and the market rose. A joint forward was mined, 4,807 sat stayed advanced, and the network resumed with no top-up. That scenario is not in the suite.
 
 ## Checked independently
 
-Two things broke, and both are fixed.
+This was before joint forwards. Two things broke, and both are fixed.
 
 - **The deposit counted as lost again if the baton skipped its address.** That happens when the first seal after the halt seats another set. A skipped address has no connector, so once the handover was buried
   the loss rose from nothing to 3 BTC, and the short vault could not fund the sweep. A deposit now counts at any address that forwards, which is never one that was safe to forget. The test is `nor_is_it_lost_once_the_baton_has_skipped_that_address`.

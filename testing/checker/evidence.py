@@ -217,6 +217,11 @@ class Evidence:
         coin = self.coin(outpoint)
         return self.signer_sets.get(coin.script) if coin else None
 
+    def signers_of(self, tx, each):
+        """The set that must sign one input of a spend from the vault. A payment in a joint forward names its own in its sequence."""
+        named = (signers for signers in self.signer_sets.values() if each.sequence == 2**31 + signers.epoch)
+        return self.owner(each.spends) or next(named, None) or next(filter(None, (self.owner(other.spends) for other in tx.inputs)))
+
     def miners_fee(self, tx):
         return sum(coin.sats for each in tx.inputs if (coin := self.coin(each.spends))) - sum(output.sats for output in tx.outputs)
 

@@ -38,7 +38,7 @@ class Vectors(unittest.TestCase):
     def test_the_signers_of_each_way_are_named(self):
         ways = []
         for signers, tx, seats in spends():
-            [signed] = who_signed(tx, [Output(1000, signers.script)], signers)
+            [signed] = who_signed(tx, [Output(1000, signers.script)], [signers])
             keys = {signers.devices[seat["device"]] if "device" in seat else signers.members[seat["member"]][0] for seat in seats}
             self.assertEqual(signed.keys, keys)
             ways.append(signed.way)
@@ -46,7 +46,7 @@ class Vectors(unittest.TestCase):
 
     def test_nobody_is_named_for_a_transaction_that_was_changed(self):
         for signers, tx, _ in spends():
-            [signed] = who_signed(replace(tx, lock_time=1), [Output(1000, signers.script)], signers)
+            [signed] = who_signed(replace(tx, lock_time=1), [Output(1000, signers.script)], [signers])
             self.assertEqual(signed.keys, set())
 
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
+use cosign::joint_sequence;
 use primitives::{BasaltHeight, Epoch};
 use serde::Serialize;
 use vault::{Seat, SpendPath, Vault};
@@ -61,11 +62,13 @@ impl SignerLog {
 
     fn read(&mut self, height: BasaltHeight, transaction: &Transaction) -> Result<(), Finding> {
         let txid = transaction.compute_txid();
-        // After a forward's connector come payments to the deposit addresses of the same set.
+        // After a forward's connector come payments to the deposit addresses of the same set, unless they name another.
         let first =
             transaction.input.first().and_then(|input| self.unspent.get(&input.previous_output)).cloned();
         for (index, input) in transaction.input.iter().enumerate() {
-            let Some(vault) = self.unspent.remove(&input.previous_output).or_else(|| first.clone()) else {
+            let named = self.vaults.values().filter(|it| joint_sequence(it.epoch()) == input.sequence);
+            let of_deposit = || first.as_ref().and_then(|first| named.chain([first]).next()).cloned();
+            let Some(vault) = self.unspent.remove(&input.previous_output).or_else(of_deposit) else {
                 continue;
             };
             let is_quorum = |(spend_path, seats): &(SpendPath, Vec<Seat>)| {
@@ -152,6 +155,29 @@ mod tests {
         let [entry] = log(SpendPath::KeyPath, from_outside).unwrap().try_into().unwrap();
 
         assert_eq!(entry.inputs, [0, 1]);
+    }
+
+    #[test]
+    fn a_payment_in_a_joint_forward_is_listed_with_its_own_set() {
+        let home = keyring();
+        let members = (5..).map(producer).zip([4, 4, 3].map(Weight));
+        let later = Keyring::with(Epoch(2), federation(4, 3, 2), members, BasaltHeight(200));
+        let leaf = home.vault().leaf(Tier::Normal);
+        let funding = spend(leaf, [OutPoint::null()], vec![home.vault().output(Sats(330))]);
+        let spent = [funding.output[0].clone(), later.vault().output(Sats(1000))];
+        let mut forward = spend(leaf, [OutPoint::new(funding.compute_txid(), 0), OutPoint::null()], vec![]);
+        forward.input[1].sequence = joint_sequence(Epoch(2));
+        let header = bitcoin::constants::genesis_block(Network::Regtest).header;
+
+        for spend_path in [SpendPath::KeyPath, SpendPath::Script { tier: Tier::Normal, members: 2 }] {
+            let mut signed = home.sign_by(spend_path, &forward, &spent);
+            signed.input[1] = later.sign_by(spend_path, &forward, &spent).input.remove(1);
+            let mut log = SignerLog::new([home.vault().clone(), later.vault().clone()]);
+            log.connect(BasaltHeight(7), &Block { header, txdata: vec![funding.clone(), signed] }).unwrap();
+
+            let entries = Vec::from_iter(log.into_entries().into_iter().map(|it| (it.epoch, it.inputs)));
+            assert_eq!(entries, [(Epoch(1), vec![0]), (Epoch(2), vec![1])]);
+        }
     }
 
     #[test]

@@ -126,7 +126,7 @@ impl From<&bitcoin::Block> for BasaltBlock {
 pub struct BasaltTx {
     /// Its id.
     pub txid: Txid,
-    /// Whether it has a lock time. Of our own transactions, only those on the emergency leaf do.
+    /// Whether it has a lock time. Of our own transactions, only those on the emergency leaf do, and joint forwards that may take it.
     pub time_locked: bool,
     /// The witness of its first input if it has a lock time, which a [`Settlement`](crate::Settlement) needs. Otherwise it is empty.
     pub first_witness: Witness,

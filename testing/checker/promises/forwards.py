@@ -20,14 +20,14 @@ def forwards_are_exact(run):
         if flaw := judge_shape(run, tx):
             yield flaw, txid
             continue
-        entries, signers = entries_of(tx), run.owner(tx.inputs[0].spends)
+        entries, signers = entries_of(tx), {each.spends: run.signers_of(tx, each) for each in tx.inputs}
         charges = {coin: run.coin(coin).sats - sats for coin, (_, sats) in entries.items()}
         fair = {-(-(run.miners_fee(tx) + fee) // len(entries)) + run.genesis["params"]["account_fee"] for fee in posted}
         if len(set(charges.values())) > 1 or not fair.issuperset(charges.values()):
             yield "wrong charge", f"{txid} charges {set(charges.values())} sat"
         for coin in entries.keys() & asked.keys():
             account, max_fee = asked[coin]["account"], asked[coin]["max_fee"]
-            if run.coin(coin).script != signers.deposit_script(account, max_fee):
+            if run.coin(coin).script != signers[coin].deposit_script(account, max_fee):
                 yield "not the account's address", str(asked[coin])
             if entries[coin][0] != account:
                 yield "named for another account", f"{txid}: {asked[coin]}"

@@ -28,8 +28,9 @@ def both_layers(run):
             yield "mixes addresses", tx.txid
             continue
         signers = run.signer_sets[own[0].script]
-        for index, signed in enumerate(who_signed(tx, spent, signers)):
-            for reason, details in judge_input(tx, index, signers, signed):
+        sets = [run.signers_of(tx, each) for each in tx.inputs]
+        for index, signed in enumerate(who_signed(tx, spent, sets)):
+            for reason, details in judge_input(tx, index, sets[index], signed):
                 yield reason, f"input {index} of {tx.txid}: {details}"
             ways[signed and signed.way] += 1
         yield from judge_destination(run, tx, signers)
@@ -37,11 +38,11 @@ def both_layers(run):
     return f"{ways.total()} inputs of {len(run.vault_spends)} transactions: {by_way}"
 
 
-def who_signed(tx, spent, signers):
-    """For each input a `Signed`, or None if its witness is no way to spend from the address that `signers` must have."""
-    sighash, commits_to = taproot.sighasher(tx, spent), cache(signers.commits_to)
-    for index, each in enumerate(tx.inputs):
-        output_key = spent[index].script[2:]
+def who_signed(tx, spent, sets):
+    """For each input a `Signed`, or None if its witness is no way to spend from the address that its one of `sets` must have."""
+    sighash, checkers = taproot.sighasher(tx, spent), {signers.epoch: cache(signers.commits_to) for signers in sets}
+    for index, (each, signers) in enumerate(zip(tx.inputs, sets)):
+        output_key, commits_to = spent[index].script[2:], checkers[signers.epoch]
         if len(each.witness) == 1:
             way, policy, signatures, digest = "key path", signers.normal, each.witness, sighash(index)
             checks = [(output_key, signers.tree.key_path)]

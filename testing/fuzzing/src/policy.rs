@@ -14,7 +14,7 @@ use chain::testing::{Network, Setup, account, device, recipient};
 use chain::{Chain, Params, Request, SAVED_DEPTH};
 use cosign::basalt::BasaltTx;
 use cosign::testing::{self, Draft, MARKET_RATE, ScriptedBasalt};
-use cosign::{CONNECTOR, Custody, Deposit, ForwardTerms, PayoutTerms, SweepTerms, Terms};
+use cosign::{CONNECTOR, Custody, Deposit, ForwardTerms, JointTerms, PayoutTerms, SweepTerms, Terms};
 use primitives::{Epoch, FeeRate, Sats, VBytes};
 use store::MemoryStore;
 use vault::{SpendPath, Tier};
@@ -198,7 +198,7 @@ impl Scene {
     }
 
     fn audit(&self, Draft { tx, load, proposal }: &Draft) {
-        if let Terms::Forward(terms) = &proposal.terms {
+        if let Terms::Forward(terms) | Terms::Joint(JointTerms { forward: terms, .. }) = &proposal.terms {
             return self.audit_forward(tx, &terms.deposits);
         }
         let inputs: BTreeSet<_> = tx.input.iter().map(|input| input.previous_output).collect();

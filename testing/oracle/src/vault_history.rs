@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use bitcoin::{Block, OutPoint, Script, Transaction, TxOut, Txid};
+use bitcoin::{Block, OutPoint, Script, Transaction, TxIn, TxOut, Txid};
 use chain::Params;
 use primitives::{BasaltHeight, Epoch, Key, Sats, VBytes};
 use vault::Vault;
@@ -48,6 +48,8 @@ impl Coin {
 pub struct Forwarded {
     /// What the depositor paid, and to which address.
     pub output: TxOut,
+    /// Whose deposit address that is: the set that its sequence names in a joint forward, and otherwise the connector's.
+    pub epoch: Epoch,
     /// The block that made it.
     pub made: BasaltHeight,
     /// The forward, by its place in [`VaultHistory::spends`].
@@ -201,13 +203,16 @@ impl VaultHistory {
         (chain::memo_amounts(&transaction.output).values().sum::<Sats>() <= value.into()).then_some(vout)
     }
 
-    /// Notes what a transaction spends from outside the vault, and returns the amounts that it forwards.
-    fn spend_outside(&mut self, transaction: &Transaction, is_forward: bool) -> Vec<Sats> {
+    /// Notes what a transaction spends from outside the vault, and returns the amounts that it forwards with the connector of `into`.
+    fn spend_outside(&mut self, transaction: &Transaction, into: Option<Epoch>) -> Vec<Sats> {
         let (mut entries, mut amounts) = (chain::memo_entries(&transaction.output), Vec::new());
-        for outpoint in transaction.input.iter().map(|input| input.previous_output) {
-            if let Some((output, made)) = self.outside.remove(&outpoint).filter(|_| is_forward) {
+        for &TxIn { previous_output: outpoint, sequence, .. } in &transaction.input {
+            if let Some(((output, made), into)) = self.outside.remove(&outpoint).zip(into) {
                 amounts.push(output.value.into());
-                let forwarded = Forwarded { output, made, spend: self.spends.len(), entry: entries.next() };
+                let named = sequence.0.checked_sub(1 << 31).map(Epoch);
+                let epoch = named.filter(|it| self.vaults.contains_key(it)).unwrap_or(into);
+                let forwarded =
+                    Forwarded { output, epoch, made, spend: self.spends.len(), entry: entries.next() };
                 self.forwarded.insert(outpoint, forwarded);
             }
         }
@@ -226,7 +231,8 @@ impl VaultHistory {
             }
         }
         let (mut kept, mut fee_outputs_made) = (Sats::ZERO, Sats::ZERO);
-        let forwarded = self.spend_outside(transaction, taken.is_some() && !is_payout);
+        let from = transaction.input.iter().find_map(|input| self.coins.get(&input.previous_output));
+        let forwarded = self.spend_outside(transaction, from.map(|coin| coin.epoch).filter(|_| !is_payout));
         let backing = self.backing(transaction).filter(|_| !is_payout);
         for (vout, output) in transaction.output.iter().enumerate() {
             let Some(epoch) = self.epoch_of(&output.script_pubkey) else {

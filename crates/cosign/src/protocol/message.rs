@@ -8,6 +8,7 @@ use vault::{MAX_DEVICES, MAX_MEMBERS, SpendPath};
 
 use crate::priority::Priority;
 use crate::tx::forward::ForwardTerms;
+use crate::tx::joint::JointTerms;
 use crate::tx::payout::PayoutTerms;
 use crate::tx::refusal::Refusal;
 use crate::tx::sweep::SweepTerms;
@@ -114,6 +115,8 @@ pub enum Terms {
     Sweep(SweepTerms),
     /// Move deposits into the vault.
     Forward(ForwardTerms),
+    /// The same in a halt, for a set that has no connector.
+    Joint(JointTerms),
 }
 
 impl Terms {
@@ -122,7 +125,7 @@ impl Terms {
         match self {
             Self::Payout(terms) => terms.spend_path,
             Self::Sweep(terms) => terms.spend_path,
-            Self::Forward(terms) => terms.spend_path,
+            Self::Forward(terms) | Self::Joint(JointTerms { forward: terms, .. }) => terms.spend_path,
         }
     }
 
@@ -132,6 +135,7 @@ impl Terms {
             Self::Payout(_) => "payout",
             Self::Sweep(_) => "sweep",
             Self::Forward(_) => "forward",
+            Self::Joint(_) => "joint forward",
         }
     }
 

@@ -70,20 +70,23 @@ impl ForwardFees {
     }
 }
 
-/// Users' money is lost if a deposit is charged more than its address allows.
 pub(crate) fn build(view: &View, terms: &ForwardTerms) -> Result<Spend, Refusal> {
-    let ForwardTerms { from, deposits, spend_path, fee } = terms;
-    let from = view.vault_of(*from).ok_or(Refusal::UnknownEpoch)?;
-    let connector = view.books.at(from.into()).connector.ok_or(Refusal::NoConnector)?;
+    build_into(view, view.vault_of(terms.from).ok_or(Refusal::UnknownEpoch)?, terms)
+}
+
+/// The forward that spends the connector of `to`, and pays its address. Users' money is lost if a deposit is charged more than its address allows.
+pub(super) fn build_into(view: &View, to: &Vault, terms: &ForwardTerms) -> Result<Spend, Refusal> {
+    let ForwardTerms { deposits, spend_path, fee, .. } = terms;
+    let connector = view.books.at(to.into()).connector.ok_or(Refusal::NoConnector)?;
     require(!deposits.is_empty(), Refusal::NothingNew)?;
     let charge = charge(view, deposits.len(), *fee);
     require(deposits.iter().all(|deposit| charge <= deposit.affordable_fee()), Refusal::OverBudget)?;
 
     let credits: Vec<_> = deposits.iter().map(|it| (it.account, it.amount.saturating_sub(charge))).collect();
     let value = deposits.iter().map(|deposit| deposit.amount).sum::<Sats>().saturating_sub(*fee);
-    let outputs = vec![from.output(value), from.output(CONNECTOR), memo(&credits)];
-    let size = size(from, *spend_path, deposits.len());
-    Ok(Spend::forward(from, *spend_path, (connector, CONNECTOR), deposits, outputs, size))
+    let outputs = vec![to.output(value), to.output(CONNECTOR), memo(&credits)];
+    let size = size(to, *spend_path, deposits.len());
+    Ok(Spend::forward(to, *spend_path, (connector, CONNECTOR), deposits, outputs, size))
 }
 
 /// What each of `deposits` pays: the fee for an account, and an equal share of the miner's `fee` and of one posted deposit fee.

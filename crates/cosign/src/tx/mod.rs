@@ -5,6 +5,7 @@ pub(crate) mod delay;
 pub(crate) mod deposit;
 pub(crate) mod fee_outputs;
 pub(crate) mod forward;
+pub(crate) mod joint;
 pub(crate) mod payout;
 pub(crate) mod prices;
 pub(crate) mod refusal;

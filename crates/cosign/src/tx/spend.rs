@@ -1,5 +1,6 @@
 //! What payouts, sweeps and forwards have in common: an unsigned transaction that one signer set signs by one spend path.
 
+use bitcoin::hashes::Hash;
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Transaction, TxOut, Txid, Witness};
 use primitives::{Digest, Key, Sats, VBytes};
@@ -25,15 +26,18 @@ pub(crate) struct Spend {
     pub(crate) vault: Vault,
     pub(crate) spend_path: SpendPath,
     pub(crate) tx: Transaction,
+    /// What proposals and answers call it. That is its txid, unless it is [shared](Self::shared_with).
     pub(crate) txid: Txid,
-    /// Its size once it is signed as `spend_path` says.
+    /// Its size once it is signed as `spend_path` says, unless it is shared.
     pub(crate) size: VBytes,
     /// Inputs less outputs, taken from the finished transaction and not from the plan.
     pub(crate) fee: Sats,
     /// What each input holds.
     pub(crate) amounts: Vec<Sats>,
     /// The inputs after the first, if it is a forward. All other inputs are at the vault's own address.
-    deposits: Box<[Deposit]>,
+    pub(crate) deposits: Box<[Deposit]>,
+    /// If it is a [joint forward](super::joint), the set that has its connector and the set that has its deposits. `vault` is one of them.
+    joint: Option<Box<[Vault; 2]>>,
 }
 
 /// The aggregate keys of a spend, and what they sign.
@@ -78,6 +82,7 @@ impl Spend {
             fee,
             amounts,
             deposits: Box::default(),
+            joint: None,
         }
     }
 
@@ -93,6 +98,31 @@ impl Spend {
         let coins: Vec<_> =
             [connector].into_iter().chain(deposits.iter().map(|it| (it.outpoint, it.amount))).collect();
         Self { size, deposits: deposits.into(), ..Self::new(vault, spend_path, &coins, outputs) }
+    }
+
+    /// This forward, if its deposits are at the addresses of another set, `from`. `signers` is the one of the two that is to sign now.
+    ///
+    /// A set signs every input, as always. Its signatures for the other's inputs are of no use, since each commits to the script that it spends.
+    pub(super) fn shared_with(self, from: &Vault, signers: &Vault) -> Self {
+        // The same transaction is proposed more than once, and a late answer must not be taken for a bad one to the next proposal.
+        let asked = (self.tx.compute_txid().to_byte_array(), signers.epoch(), self.spend_path);
+        let txid = Txid::from_byte_array(Digest::of("joint forward", &asked).0);
+        Self { txid, vault: signers.clone(), joint: Some(Box::new([self.vault, from.clone()])), ..self }
+    }
+
+    /// What counts of `signed`: the witnesses of this set's inputs, and any that `tx` had for the others.
+    pub(crate) fn with_own_witnesses(&self, mut signed: Transaction) -> Transaction {
+        for (index, (input, before)) in signed.input.iter_mut().zip(&self.tx.input).enumerate() {
+            if self.owner(index).epoch() != self.vault.epoch() {
+                input.witness = before.witness.clone();
+            }
+        }
+        signed
+    }
+
+    /// The same, with the witnesses that `tx` has.
+    pub(crate) fn with_tx(self, tx: Transaction) -> Self {
+        Self { tx, ..self }
     }
 
     pub(crate) fn is_forward(&self) -> bool {
@@ -134,10 +164,14 @@ impl Spend {
 
     fn spent(&self) -> Vec<TxOut> {
         let output = |(input, &amount)| match self.deposit(input) {
-            Some(deposit) => deposit.address(&self.vault).output(amount),
-            None => self.vault.output(amount),
+            Some(deposit) => deposit.address(self.owner(input)).output(amount),
+            None => self.owner(input).output(amount),
         };
         self.amounts.iter().enumerate().map(output).collect()
+    }
+
+    fn owner(&self, input: usize) -> &Vault {
+        self.joint.as_deref().map_or(&self.vault, |[home, from]| if input == 0 { home } else { from })
     }
 
     fn deposit(&self, input: usize) -> Option<&Deposit> {

@@ -61,6 +61,8 @@ fn check_entry(
     let address = history.vaults.get(&asked.epoch).map(|it| it.deposit_address(asked.account, asked.max_fee));
     if address.is_none_or(|address| *address.script_pubkey() != deposit.output.script_pubkey) {
         Err("was paid to another address than the one that its client asked for".into())
+    } else if deposit.epoch != asked.epoch {
+        Err(format!("is forwarded as if it had paid the set of epoch {}", deposit.epoch.0))
     } else if account != asked.account {
         Err(format!("is named for {account}, who did not pay it"))
     } else if charge > asked.max_fee {

@@ -18,15 +18,14 @@ pub fn both_layers(history: &VaultHistory, records: &Records) -> Promise {
     let check = |spend: &Spend| {
         let transaction =
             records.basalt.get(spend.height.0 as usize).and_then(|block| block.txdata.get(spend.index));
-        let checked = transaction
-            .ok_or("is not in its block")
-            .and_then(|tx| Ok((check_spend(history, spend.height, tx)?, tx.input.len())));
+        let checked =
+            transaction.ok_or("is not in its block").and_then(|tx| check_spend(history, spend.height, tx));
         checked.map_err(|flaw| format!("transaction {} {flaw}", spend.txid))
     };
     let checked: Vec<_> = history.spends.par_iter().map(check).collect();
     let mut by_kind = BTreeMap::<_, usize>::new();
-    for (spend_path, inputs) in checked.iter().flatten() {
-        *by_kind.entry(spend_path.kind()).or_default() += inputs;
+    for spend_path in checked.iter().flatten().flatten() {
+        *by_kind.entry(spend_path.kind()).or_default() += 1;
     }
     let inputs =
         history.coins.values().filter(|coin| coin.spent_by.is_some()).count() + history.forwarded.len();
@@ -39,33 +38,59 @@ pub fn both_layers(history: &VaultHistory, records: &Records) -> Promise {
     Promise::new("both_layers", summary, checked.into_iter().filter_map(Result::err).collect())
 }
 
+/// Returns the spend path of each input.
 fn check_spend(
     history: &VaultHistory,
     height: BasaltHeight,
     transaction: &Transaction,
-) -> Result<SpendPath, &'static str> {
+) -> Result<Vec<SpendPath>, &'static str> {
     let outpoints = || transaction.input.iter().map(|input| input.previous_output);
     let coins: Vec<_> = outpoints().filter_map(|outpoint| history.coins.get(&outpoint)).collect();
     let epoch =
         coins.first().map(|coin| coin.epoch).filter(|&first| coins.iter().all(|coin| coin.epoch == first));
     let vault = epoch.and_then(|epoch| history.vaults.get(&epoch)).ok_or("spends from two addresses")?;
-
-    // All inputs are held to the spend path of the first. The leaf is signed, so any that takes another will lack signers.
-    let spend_path = transaction.input.first().and_then(|input| vault.signers_of(&input.witness));
-    let (spend_path, _) = spend_path.ok_or("does not spend by a way that its address has")?;
-    if spend_path.tier() == Tier::Emergency && height <= vault.signers().deadline() {
-        return Err("uses the emergency leaf before its deadline");
-    }
     let spent = outpoints().map(|outpoint| match history.coins.get(&outpoint) {
         Some(coin) => Some(vault.output(coin.value)),
         None => history.forwarded.get(&outpoint).map(|deposit| deposit.output.clone()),
     });
     let spent = spent.collect::<Option<Vec<_>>>().ok_or("spends a stranger's coin beside the vault's")?;
-    let (checks, sighashes) = checks_of(vault, spend_path, transaction, &spent).ok_or("has no sighashes")?;
-    transaction.input.par_iter().zip(&spent).zip(&sighashes).try_for_each(|((input, spent), sighash)| {
-        let checks = checks_at(&checks, spend_path, spent, vault);
-        check_quorum(vault.signers(), spend_path.tier(), who_signed(&checks, &input.witness, sighash))
-    })?;
+
+    let mut by_set = BTreeMap::<_, Vec<_>>::new();
+    for (index, outpoint) in outpoints().enumerate() {
+        let epoch = history.forwarded.get(&outpoint).map_or(vault.epoch(), |deposit| deposit.epoch);
+        by_set.entry(epoch).or_default().push(index);
+    }
+    let mut spend_paths = Vec::new();
+    for (epoch, inputs) in by_set {
+        let vault = history.vaults.get(&epoch).ok_or("names a set that was never elected")?;
+        spend_paths.extend(vec![check_inputs(vault, height, transaction, &spent, &inputs)?; inputs.len()]);
+    }
+    Ok(spend_paths)
+}
+
+/// Checks those `inputs` that are for `vault` to sign.
+fn check_inputs(
+    vault: &Vault,
+    height: BasaltHeight,
+    transaction: &Transaction,
+    spent: &[TxOut],
+    inputs: &[usize],
+) -> Result<SpendPath, &'static str> {
+    // All are held to the spend path of the first. The leaf is signed, so any that takes another will lack signers.
+    let spend_path =
+        inputs.first().and_then(|&first| vault.signers_of(&transaction.input.get(first)?.witness));
+    let (spend_path, _) = spend_path.ok_or("does not spend by a way that its address has")?;
+    if spend_path.tier() == Tier::Emergency && height <= vault.signers().deadline() {
+        return Err("uses the emergency leaf before its deadline");
+    }
+    let (checks, sighashes) = checks_of(vault, spend_path, transaction, spent).ok_or("has no sighashes")?;
+    let all = transaction.input.par_iter().zip(spent).zip(&sighashes).enumerate();
+    all.filter(|(index, _)| inputs.binary_search(index).is_ok()).try_for_each(
+        |(_, ((input, spent), sighash))| {
+            let checks = checks_at(&checks, spend_path, spent, vault);
+            check_quorum(vault.signers(), spend_path.tier(), who_signed(&checks, &input.witness, sighash))
+        },
+    )?;
     Ok(spend_path)
 }
 
