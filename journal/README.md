@@ -152,6 +152,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [two-untrue-successes-about-deposits](bug-two-untrue-successes-about-deposits.md): two commands about deposits succeeded untruly.
 - [audit-accuses-a-recovered-vault](bug-audit-accuses-a-recovered-vault.md): the audit accused a whole vault after a recovery.
 - [genesis-outgrows-basalt](bug-genesis-outgrows-basalt.md): genesis accepted payouts that Basalt does not relay.
+- [genesis-overstates-basalt](bug-genesis-overstates-basalt.md): genesis accepted relay limits under which nothing was swept, or a payout could burn a bitcoin.
 - [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.
 - [live-copy-passes-for-sound](bug-live-copy-passes-for-sound.md): a store that was copied while its node ran gave wrong answers.
 - [locked-survivors-silence-the-emergency](bug-locked-survivors-silence-the-emergency.md): locked survivors kept every wallet from the emergency path.

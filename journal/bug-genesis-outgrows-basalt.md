@@ -25,4 +25,4 @@ A network on a Basalt with other limits needs `testing = true`, so a scenario wi
 ## Checked independently
 
 On real processes, `larkspur genesis` and a node both refused each of the three settings at one past its bound, and a network at exactly the bounds saved withdrawals. `max_cluster_size` and `replacement_rate` have no upper bound.
-With a `replacement_rate` of 10,000 times Basalt's, withdrawals waited for the pending payout to be mined, and were then paid. Sweeps under that rate were not tried, nor was a network with a very large `max_cluster_size`.
+With a `replacement_rate` of 10,000 times Basalt's, withdrawals waited for the pending payout to be mined, and were then paid. Sweeps under that rate were not tried, nor was a network with a very large `max_cluster_size`. Both did harm, and [are now refused](bug-genesis-overstates-basalt.md).

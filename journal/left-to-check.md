@@ -14,7 +14,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 - A node that changes to an old Basalt server in the middle of a deep reorg [may follow the losing branch](bug-restart-lifts-a-halt.md), and raise no alarm.
 - A device whose clock is far behind takes payouts from before its start for new ones, as it did before [it looked at their time](bug-old-disk-forgets-a-pledge.md#two-more-roads-and-their-repairs).
 - With Bitcoin Core and no index of transactions, a miner could make one answer about a reclaim larger than a node accepts.
-- Genesis accepts a `replacement_rate` and a `max_cluster_size` that are far too high. Nobody has tried what they do.
 
 ## Repairs that have had no attack of their own
 

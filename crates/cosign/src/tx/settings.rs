@@ -30,6 +30,14 @@ pub fn check_relay_limits(params: &Params) -> Result<(), UnsoundSetting> {
         let otherwise = "signers would not pay for evicting the largest pin";
         return unsound("max_cluster_size", "at least", basalt.max_cluster_size.0, otherwise);
     }
+    if params.max_cluster_size > basalt.max_cluster_size {
+        let otherwise = "one hostile device could waste more of the reserve on each payout; it is in vB";
+        return unsound("max_cluster_size", "at most", basalt.max_cluster_size.0, otherwise);
+    }
+    if params.replacement_rate > basalt.replacement_rate {
+        let otherwise = "fee outputs could be too small for any sweep; it is in satoshis per 1,000 vB";
+        return unsound("replacement_rate", "at most", basalt.replacement_rate.sat_per_kvb(), otherwise);
+    }
     if params.replacement_rate < basalt.replacement_rate {
         let otherwise = "Basalt would refuse replacements; it is in satoshis per 1,000 vB";
         return unsound("replacement_rate", "at least", basalt.replacement_rate.sat_per_kvb(), otherwise);

@@ -113,3 +113,33 @@ fn random_honest_histories_come_to_rest() {
     }
     assert!(bad.is_empty(), "{bad:#?}");
 }
+
+/// Basalt's 100 satoshis for 1,000 vB, as if they were for each. No sweep may then pay what its coordinator thinks that it must.
+#[test]
+fn a_replacement_rate_far_above_basalts_is_refused_or_lets_a_late_deposit_be_credited() {
+    let params = Params { replacement_rate: FeeRate::from_sat_per_vb(100), ..Params::default() };
+    let mut bench = Bench::with(&[COIN; 5], COIN / 2, params.clone());
+    bench.hand_over();
+    crate::recycling::finish(&mut bench);
+    bench.deposit(0, &account(1), 30_000);
+    for _ in 0..3 {
+        bench.mine_slowly(8);
+        bench.hand_over();
+    }
+    let is_credited = crate::deposits::credited(&bench).len() == 1;
+    assert!(is_credited || cosign::check_relay_limits(&params).is_err(), "it is never swept");
+}
+
+/// A payout may pay for evicting a quarter of a cluster for each block, whether or not there is one.
+#[test]
+fn a_max_cluster_size_far_above_basalts_is_refused_or_lets_no_coordinator_waste_more() {
+    let params = Params { max_cluster_size: primitives::VBytes(101_000_000), ..Params::default() };
+    let mut bench = Bench::with(&[10 * COIN; 5], 10 * COIN, params.clone());
+    bench.mute = crate::bench::devices(0..15);
+    bench.mine(1);
+    bench.save(&[50_000]);
+    bench.run(Millis(600));
+    let is_signed =
+        bench.signed_for(Terms::Payout(PayoutTerms { fee: Sats(COIN), ..bench.payout_terms() })).is_ok();
+    assert!(!is_signed || cosign::check_relay_limits(&params).is_err(), "one payout burns a bitcoin");
+}

@@ -76,7 +76,9 @@ async fn founders_and_nodes_refuse_a_network_that_could_fork_or_freeze() {
         // These describe Basalt, and are not the founders' to choose.
         ("params", "max_tx_size", 101_000),
         ("params", "max_cluster_size", 100_000),
+        ("params", "max_cluster_size", 101_001),
         ("params", "replacement_rate", 1),
+        ("params", "replacement_rate", 101),
     ] {
         let mut plan = shipped.clone();
         plan[table].as_table_mut().unwrap().insert(setting.into(), value.into());
