@@ -25,7 +25,7 @@ Passing over the reclaims of unknown vaults would not have been enough, because 
 A round trip for each transaction whose output is reclaimed, and two at a server without an index. A full block holds about 10,000 reclaims. A node begins to read them when the block is mined, and refuses to answer only if it is
 not done five blocks later. A node with an empty disk reads all such blocks before it answers about deposits.
 
-Bitcoin Core was not run. By reading, a miner could make Core's answer at verbosity 2 exceed the node's limit of 64 MB, with thousands of inputs that spend scripts of 10 kB. With `-txindex` the node never asks for it.
+Bitcoin Core was not run. A miner could still make its answer at verbosity 2 exceed the node's limit of 64 MB. [That is fixed.](bug-answer-about-a-reclaim-too-large.md)
 
 ## Tests
 

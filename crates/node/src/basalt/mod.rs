@@ -1,5 +1,6 @@
 //! The node's client for Basalt. It uses only interfaces that Bitcoin Core offers.
 
+mod abridged;
 mod blocks;
 mod decoder;
 mod mempool;

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use super::abridged::Abridger;
 use crate::timeouts;
 
-/// The limit on a response, which is far above the 4 MB of a full block.
+/// The limit on what is kept of a response, which is far above the 4 MB of a full block.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// Why Basalt gave no usable answer.
@@ -83,14 +84,30 @@ impl Rpc {
 
     /// Makes the calls in one round trip. The server runs them in order, and the answers are in that order too.
     pub(super) async fn batch(&self, calls: Vec<Call<impl Serialize>>) -> Result<Vec<Answer>, Error> {
+        self.post(calls, Vec::extend_from_slice).await
+    }
+
+    /// Makes one call, and keeps only the start of each long string in the answer. Only the time for the rest is bounded.
+    pub(super) async fn abridged(&self, call: Call) -> Result<Answer, Error> {
+        let mut abridger = Abridger::default();
+        let keep =
+            |body: &mut Vec<u8>, bytes: &[u8]| body.extend(bytes.iter().filter(|&&it| abridger.keeps(it)));
+        self.post(vec![call], keep).await?.pop().ok_or_else(|| Error::unexpected("too few answers"))
+    }
+
+    async fn post(
+        &self,
+        calls: Vec<Call<impl Serialize>>,
+        mut keep: impl FnMut(&mut Vec<u8>, &[u8]),
+    ) -> Result<Vec<Answer>, Error> {
         let framed = |(id, (method, params))| RpcRequest { id, method, params };
         let calls: Vec<_> = calls.into_iter().enumerate().map(framed).collect();
         let mut body = Vec::new();
-        let keep = |bytes: &[u8]| {
-            body.extend_from_slice(bytes);
-            Ok(())
+        let take = |bytes: &[u8]| {
+            keep(&mut body, bytes);
+            check_length(body.len())
         };
-        fetch(self.http.post(self.url.clone()).json(&calls), keep).await?;
+        fetch(self.http.post(self.url.clone()).json(&calls), take).await?;
         let mut answers: Vec<Answer> = serde_json::from_slice(&body).map_err(Error::unexpected)?;
         answers.sort_by_key(|answer| answer.id);
         if !answers.iter().map(|answer| answer.id).eq(0..calls.len()) {
@@ -111,9 +128,14 @@ impl Rpc {
     pub(super) async fn block(
         &self,
         hash: BlockHash,
-        take: impl FnMut(&[u8]) -> Result<(), Error>,
+        mut take: impl FnMut(&[u8]) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let url = self.url.join(&format!("rest/block/{hash}.bin")).map_err(|_| Error::BadUrl)?;
+        let mut length = 0;
+        let take = |bytes: &[u8]| {
+            length += bytes.len();
+            check_length(length).and_then(|()| take(bytes))
+        };
         fetch(self.http.get(url), take).await
     }
 }
@@ -126,15 +148,14 @@ async fn fetch(
     if !response.status().is_success() {
         return Err(Error::Status(response.status()));
     }
-    let mut length = 0;
     while let Some(chunk) = response.chunk().await? {
-        length += chunk.len();
-        if length > MAX_ANSWER_BYTES {
-            return Err(Error::unexpected("it is too large"));
-        }
         take(&chunk)?;
     }
     Ok(())
+}
+
+fn check_length(length: usize) -> Result<(), Error> {
+    if length > MAX_ANSWER_BYTES { Err(Error::unexpected("it is too large")) } else { Ok(()) }
 }
 
 impl Answer {

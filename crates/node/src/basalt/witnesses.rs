@@ -76,8 +76,10 @@ impl Client {
 
     /// The outputs that a transaction spends. Core needs no index for that, and takes them from the undo data of `block`.
     /// Basalt has no undo data, and reads a block for each.
+    ///
+    /// A miner can make that answer over a gigabyte long, with scripts of 10 kB. Those come back cut short, and none is Taproot.
     async fn spent_by(&self, txid: Txid, block: BlockHash) -> Result<Scripts, Error> {
-        let [answer] = self.rpc.calls([("getrawtransaction", json!([txid, 2, block]))]).await?;
+        let answer = self.rpc.abridged(("getrawtransaction", json!([txid, 2, block]))).await?;
         let inputs = answer.parse::<Spender>()?.vin.into_iter();
         Ok(inputs.map(|it| (OutPoint::new(it.txid, it.vout), it.prevout.script.hex)).collect())
     }

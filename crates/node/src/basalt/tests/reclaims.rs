@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::hashes::Hash;
 use bitcoin::{Network, Txid};
+use cosign::basalt::Witnesses;
 use primitives::SecretKey;
 use serde_json::Value;
 use vault::DepositAddress;
@@ -21,6 +22,8 @@ struct Stub {
     block: Block,
     /// With an index it reads a block for each input that it describes. Without one it has undo data, and finds no parent.
     has_index: bool,
+    /// What each of the other inputs spends.
+    other_script: ScriptBuf,
     /// A request that reads more blocks than this stands for one that times out.
     reads_at_once: usize,
     /// Every request with a multiple of this number fails.
@@ -46,7 +49,8 @@ impl Stub {
             block.txdata.push(tx);
         }
         let (reads_at_once, fails_every, requests) = (usize::MAX, usize::MAX, AtomicUsize::new(0));
-        Self { address, parents, block, has_index: true, reads_at_once, fails_every, requests }
+        let other_script = always_true();
+        Self { address, parents, block, has_index: true, other_script, reads_at_once, fails_every, requests }
     }
 
     /// The result, unless there is no such transaction, and the number of blocks that were read.
@@ -57,9 +61,12 @@ impl Stub {
             "getblock" => (Some(json!(serialize_hex(&self.block))), 1),
             _ if call["params"][1] == 2 => {
                 let inputs = &self.block.txdata.iter().find(is_asked).unwrap().input;
+                let [own, other] =
+                    [self.address.script_pubkey(), &self.other_script].map(|it| hex::encode(it));
                 let describe = |TxIn { previous_output: OutPoint { txid, vout }, .. }: &TxIn| {
-                    let script = if *vout == 1 { self.address.script_pubkey().into() } else { always_true() };
-                    json!({"txid": txid, "vout": vout, "prevout": {"scriptPubKey": {"hex": script}}})
+                    let script = if *vout == 1 { &own } else { &other };
+                    let script = json!({"asm": script, "desc": format!("raw({script})"), "hex": script});
+                    json!({"txid": txid, "vout": vout, "prevout": {"scriptPubKey": script}})
                 };
                 let reads = if self.has_index { inputs.len() } else { 1 };
                 (Some(json!({"vin": Value::from_iter(inputs.iter().map(describe))})), reads)
@@ -87,6 +94,7 @@ impl Stub {
     /// A client must have found what every reclaim spends after this many tries.
     async fn expect_it_read_within(self, tries: usize) {
         let script = self.address.script_pubkey().to_owned();
+        let reclaims = Witnesses::inputs(&self.block).count();
         let stub = Arc::new(self);
         let answer = async move |request: String| stub.answer(&request);
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -95,7 +103,7 @@ impl Stub {
         for _ in 0..tries {
             if let Reply::Witnesses(Some(found)) = client.serve(Request::Witnesses(BasaltHeight(0))).await {
                 let spent = Vec::from_iter(found.of_inputs.into_values().map(|(_, _, spent)| spent));
-                return assert_eq!(spent, vec![script; RECLAIMS]);
+                return assert_eq!(spent, vec![script; reclaims]);
             }
         }
         panic!("the block was never read");
@@ -115,4 +123,16 @@ async fn nor_does_one_at_a_server_without_an_index() {
 #[tokio::test]
 async fn a_call_that_fails_does_not_undo_those_before_it() {
     Stub { reads_at_once: 1, fails_every: 5, ..Stub::new() }.expect_it_read_within(RECLAIMS).await;
+}
+
+/// Only a miner can make such scripts. Core writes each of them three times, so the answer has 72 MB.
+#[tokio::test]
+async fn a_reclaim_beside_inputs_with_the_longest_scripts_is_read_without_an_index() {
+    let mut stub = Stub { has_index: false, other_script: vec![0x61; 10_000].into(), ..Stub::new() };
+    stub.block.txdata.truncate(2);
+    let inputs = &mut stub.block.txdata[1].input;
+    let other =
+        |vout: u32| TxIn { previous_output: OutPoint::new(Txid::all_zeros(), 2 + vout), ..TxIn::default() };
+    inputs.splice(0..0, (0..1_000).map(other));
+    stub.expect_it_read_within(1).await;
 }
