@@ -169,6 +169,10 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [reclaims-too-slow-to-read](bug-reclaims-too-slow-to-read.md): one block of a stranger's reclaims ended every node's answers about deposits.
 - [recovery-from-a-node-that-is-behind](bug-recovery-from-a-node-that-is-behind.md): `larkspur recover` answered from a node that was behind.
 - [roll-call-misses-a-seating](bug-roll-call-misses-a-seating.md): a roll call missed a change of office on a block that was sealed already.
+- [new-disk-sees-the-deadline-late](bug-new-disk-sees-the-deadline-late.md): a new disk that rejoined behind a stalled Basalt server helped to deny an undone settlement.
+- [old-server-in-the-middle-of-a-reorg](bug-old-server-in-the-middle-of-a-reorg.md): a node that changed Basalt servers in the middle of a reorg followed the losing branch.
+- [clock-behind-ends-a-doubt](bug-clock-behind-ends-a-doubt.md): a device whose clock was behind took payouts from before its start for new ones.
+- [answer-about-a-reclaim-too-large](bug-answer-about-a-reclaim-too-large.md): without an index, a miner could make Bitcoin Core's answer about a reclaim too large to read.
 - [restart-lifts-a-halt](bug-restart-lifts-a-halt.md): a restart onto a stalled Basalt server lifted a true halt.
 - [fee-raised-through-a-halt](bug-fee-raised-through-a-halt.md): the first payout after a halt paid hundreds of times the market.
 - [retired-device-never-ready](bug-retired-device-never-ready.md): a device that was wiped just before it left office never became ready.

@@ -13,7 +13,7 @@ The alarm is not stored. A node works it out again from its books, and those wer
 
 While a recovery is under way, a node stores its books and syncs: when the alarm is raised, and after each block. It restarts where it was, and a server with a shorter branch then counts as behind.
 
-A node still follows a branch that is longer than its books. That includes the losing one, if the node changes servers in the middle of a deep reorg, before it has read as far as the old tip.
+A node still followed the losing branch if it changed servers in the middle of a deep reorg, before it had read as far as the old tip. [That is fixed too.](bug-old-server-in-the-middle-of-a-reorg.md)
 
 ## Cost
 

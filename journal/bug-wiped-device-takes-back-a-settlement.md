@@ -34,8 +34,7 @@ that comes and goes while C and D are paused or down. C and D see the same messa
 No wait helps, since the branch can come and go after any wait. Only a payout that is signed after the question and then buried would, at 70 minutes for each answer. A third device in each roll call would silence every node in that emergency,
 and A and B cannot hold back `saved` for the same reason. An operator who needs the guarantee must choose an emergency threshold that is a majority, such as 8 of 15.
 
-By reading, a new disk is also misled in two narrower cases. Its tip, and the payout that ends its wait, can both be below the settled block, if nobody in its reach shows it that block. It cannot tell this from a chain that ends there.
-Or its Basalt server, and those of all the devices that it hears, can have stalled under the deadline when it rejoins. It then makes no blank pledge, and counts as an old disk.
+A new disk is also misled if nobody in its reach has the settled block. One that rejoined behind Basalt servers that had stalled under the deadline was misled too, and that is fixed. [A later page](bug-new-disk-sees-the-deadline-late.md) has both cases.
 
 A client that sends `Larkspur-Seen` is safe in all of these.
 

@@ -5,15 +5,12 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 ## Fixes that are left to try
 
 - A node could report a payment only once the devices have named it ([bug 29](bug-29-wiped-node-denies-deposit.md#what-the-inventories-leave-open)). That has not been built.
+- Devices could tell each other [their time](bug-clock-behind-ends-a-doubt.md#what-stays-open), so that one whose clock alone stays behind keeps its doubt. That has not been built.
 - Bug 46: [handovers that name every elected set](bug-46-twin-seals.md#handovers-that-name-every-elected-set). A prototype passes the marked tests. It needs a new version of the chain, and has one flaw that is not repaired. Its [patch](prototypes/bug46-name-every-elected-set.patch) is kept, with its attacks.
 - Bug 44: [a connector in the founding transaction](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open), for a reorg that undoes the network's first payout. It has not been built.
 
 ## Suspected from reading
 
-- A new disk may still help to deny an undone settlement if it is shown too short a chain, or if it rejoins while every Basalt server in its reach has stalled under the deadline ([both cases](bug-wiped-device-takes-back-a-settlement.md#what-stays-open)).
-- A node that changes to an old Basalt server in the middle of a deep reorg [may follow the losing branch](bug-restart-lifts-a-halt.md), and raise no alarm.
-- A device whose clock is far behind takes payouts from before its start for new ones, as it did before [it looked at their time](bug-old-disk-forgets-a-pledge.md#two-more-roads-and-their-repairs).
-- With Bitcoin Core and no index of transactions, a miner could make one answer about a reclaim larger than a node accepts.
 
 ## Repairs that have had no attack of their own
 
@@ -30,6 +27,7 @@ These were attacked by reading alone, or little more: [one pause for all peers](
 
 ## Tests
 
+- Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
 - The `deep_reorg` act's wait for a top-up's address has never been reached in a run.

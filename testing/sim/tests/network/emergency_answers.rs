@@ -16,9 +16,13 @@ fn fifteen_devices() -> Trial {
 }
 
 fn network_of(federation: FederationSize) -> Trial {
+    network_with_deadline(federation, 20)
+}
+
+fn network_with_deadline(federation: FederationSize, emergency_delay_blocks: u32) -> Trial {
     let mut trial = busy_network(Topology {
         federation,
-        emergency_delay_blocks: 20,
+        emergency_delay_blocks,
         epoch_blocks: 10_000,
         ..Topology::default()
     });
@@ -107,6 +111,10 @@ fn undo_a_settlement(trial: &mut Trial, survivors: usize) -> Height {
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
     cluster.devices().skip(survivors).for_each(|host| cluster.crash(host));
+    undo_the_next_settlement(trial)
+}
+
+fn undo_the_next_settlement(trial: &mut Trial) -> Height {
     while chain(&trial.cluster, SHARED).settled_height().is_none() {
         assert!(trial.cluster.now() < seconds(600), "nothing was settled");
         trial.work_for(Millis(100)).unwrap();
@@ -131,7 +139,10 @@ fn expect_no_denial_by_those_that_return(cluster: &mut Cluster, saved: Height) {
         cluster.drop_stale_blocks(host);
         cluster.start(host);
     }
-    let asked = *returning.last().unwrap();
+    expect_no_denial(cluster, *returning.last().unwrap(), saved);
+}
+
+fn expect_no_denial(cluster: &mut Cluster, asked: HostId, saved: Height) {
     for _ in 0..60 {
         cluster.run_for(seconds(1));
         let denies = answers(cluster, asked) && chain(cluster, asked).sealed().height < saved;
@@ -159,6 +170,77 @@ fn nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped() {
     let asked = cluster.devices().last().unwrap();
     await_an_answer(cluster, asked);
     assert!(chain(cluster, asked).sealed().height >= saved);
+}
+
+/// The seven were only cut off. Their servers, and that of the wiped device, end just under the deadline until it has rejoined.
+fn rejoin_under_the_deadline(restarts: bool) {
+    let mut trial = fifteen_devices();
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    let under_the_deadline = Some(chain(cluster, SHARED).office().signers.deadline().0 - 1);
+    let mut returning = Vec::from_iter(cluster.devices().skip(SURVIVORS));
+    cluster.cut_off(&returning, true);
+    returning.iter().for_each(|&host| cluster.hold_server_at(host, under_the_deadline));
+    let saved = undo_the_next_settlement(&mut trial);
+
+    let cluster = &mut trial.cluster;
+    cluster.swap_disk(SHARED, &MemoryStore::default());
+    cluster.hold_server_at(SHARED, under_the_deadline);
+    returning.insert(0, SHARED);
+    returning.iter().for_each(|&host| cluster.drop_stale_blocks(host));
+    cluster.heal();
+    cluster.cut_off(&Vec::from_iter(cluster.devices().filter(|host| !returning.contains(host))), true);
+    cluster.start(SHARED);
+    run_until(cluster, |cluster| cluster.is_ready(SHARED));
+    if restarts {
+        cluster.run_for(seconds(1));
+        cluster.crash(SHARED);
+        cluster.start(SHARED);
+    }
+    returning.iter().for_each(|&host| cluster.hold_server_at(host, None));
+    let asked = *returning.last().unwrap();
+    run_until(cluster, |cluster| cluster.replica(asked).unwrap().is_emergency());
+    expect_no_denial(cluster, asked, saved);
+
+    cluster.keep_back(0.0);
+    await_an_answer(cluster, asked);
+    assert!(chain(cluster, asked).sealed().height >= saved);
+}
+
+#[test]
+fn nor_when_the_wiped_one_has_rejoined_behind_servers_that_had_stalled_under_the_deadline() {
+    rejoin_under_the_deadline(false);
+}
+
+#[test]
+fn nor_when_it_is_restarted_before_its_server_catches_up() {
+    rejoin_under_the_deadline(true);
+}
+
+/// Nobody in their reach has the settled block. They see just what they would if the other seven had died before the deadline.
+#[test]
+#[should_panic(expected = "a saved withdrawal is called unsaved")]
+fn nor_when_the_wiped_one_is_shown_only_a_chain_without_that_block() {
+    let mut trial = fifteen_devices();
+    let cluster = &mut trial.cluster;
+    let others = Vec::from_iter(cluster.producers().chain(cluster.followers()));
+    let old = Vec::from_iter(others.iter().map(|&host| (host, cluster.backup(host))));
+    undo_a_settlement(&mut trial, SURVIVORS);
+    let cluster = &mut trial.cluster;
+    let saved = chain(cluster, SHARED).sealed();
+    cluster.swap_disk(SHARED, &MemoryStore::default());
+    old.iter().for_each(|(host, disk)| cluster.swap_disk(*host, disk));
+    let (running, returning): (Vec<_>, Vec<_>) =
+        cluster.hosts().partition(|&host| cluster.replica(host).is_some());
+    cluster.cut_off(&running, true);
+    for host in returning {
+        cluster.drop_stale_blocks(host);
+        cluster.start(host);
+    }
+    cluster.keep_back(0.0);
+
+    await_an_answer(cluster, SHARED);
+    assert!(chain(cluster, SHARED).on_best_chain(saved), "a saved withdrawal is called unsaved");
 }
 
 /// That device cannot tell this from a restart, after which the last eight devices must answer although Basalt mines no payout.
@@ -194,6 +276,47 @@ fn nodes_answer_again_after_one_of_the_last_eight_devices_is_wiped_although_nobo
 
     await_an_answer(cluster, SHARED);
     await_an_answer(cluster, HostId(0));
+}
+
+/// No block is final between the wipe and the deadline, so the new disk cannot tell that its server was right.
+#[test]
+fn so_they_do_if_it_is_wiped_before_the_deadline_when_seals_have_stopped() {
+    let mut trial = network_with_deadline(FederationSize::FIFTEEN, 60);
+    trial.finish().unwrap();
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
+    cluster.swap_disk(SHARED, &MemoryStore::default());
+    cluster.start(SHARED);
+    run_until(cluster, |cluster| cluster.replica(SHARED).unwrap().has_rejoined());
+    assert!(!cluster.replica(SHARED).unwrap().is_emergency());
+    while !cluster.replica(SHARED).unwrap().is_emergency() {
+        cluster.run_for(seconds(1));
+    }
+
+    await_an_answer(cluster, SHARED);
+    await_an_answer(cluster, HostId(0));
+}
+
+#[test]
+fn a_wipe_that_a_seal_has_followed_costs_no_answers_at_the_deadline() {
+    let mut trial = network_with_deadline(FederationSize::FIFTEEN, 40);
+    let cluster = &mut trial.cluster;
+    cluster.swap_disk(SHARED, &MemoryStore::default());
+    cluster.start(SHARED);
+    let later = chain(cluster, HostId(0)).tip().height.plus(5);
+    run_until(cluster, |cluster| cluster.is_ready(SHARED) && chain(cluster, SHARED).sealed().height > later);
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
+    cluster.crash(SHARED);
+    cluster.start(SHARED);
+    cluster.keep_back(1.0);
+    assert!(!cluster.replica(HostId(0)).unwrap().is_emergency());
+    while !cluster.replica(SHARED).unwrap().is_emergency() {
+        cluster.run_for(seconds(1));
+    }
+
+    await_an_answer(cluster, SHARED);
 }
 
 /// Its word on the settlement may have left by then. If a reorg followed, nothing would bring the settlement back.

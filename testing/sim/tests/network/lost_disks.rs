@@ -1050,7 +1050,12 @@ fn nor_while_that_payout_waits_to_be_buried() {
 }
 
 /// Every device gets an old disk, out of the other nodes' reach, and rejoins behind a server that does not yet show the seal's payout.
-fn rejoin_before_the_payout_shows(mut trial: Trial, by_emergency: bool) -> Trial {
+fn rejoin_before_the_payout_shows(trial: Trial, by_emergency: bool) -> Trial {
+    rejoin_with_clocks_behind(trial, by_emergency, Millis::ZERO)
+}
+
+/// The same, and their clocks are behind by `lag` until they have rejoined.
+fn rejoin_with_clocks_behind(mut trial: Trial, by_emergency: bool, lag: Millis) -> Trial {
     let (Trial { cluster, users, .. }, side) = (&mut trial, hosts(0..4));
     if by_emergency {
         run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().is_emergency());
@@ -1072,10 +1077,12 @@ fn rejoin_before_the_payout_shows(mut trial: Trial, by_emergency: bool) -> Trial
     cluster.cut_off(&side, true);
     cluster.run_for(seconds(10));
     for &host in &side {
+        cluster.skew_clock(host, -(lag.0 as i64));
         cluster.start(host);
         cluster.run_for(Millis(300));
     }
     run_until(cluster, |cluster| side.iter().all(|&host| has_rejoined(cluster, host)));
+    side.iter().for_each(|&host| cluster.skew_clock(host, 0));
 
     cluster.hosts().for_each(|host| cluster.hold_server_at(host, Some(before + 1)));
     cluster.run_for(seconds(6));
@@ -1098,6 +1105,11 @@ fn nor_once_a_lagging_server_has_shown_them_that_payout() {
 #[test]
 fn nor_once_it_has_shown_them_a_payout_by_both_layers() {
     expect_one_history(rejoin_before_the_payout_shows(quiet_network(Topology::default()), false));
+}
+
+#[test]
+fn nor_if_their_clocks_were_behind_that_seals_block_when_they_rejoined() {
+    expect_one_history(rejoin_with_clocks_behind(quiet_network(Topology::default()), false, seconds(20)));
 }
 
 /// It hears of that seal and of its own retirement at once.
@@ -1560,6 +1572,94 @@ fn a_payout_from_before_its_start_ends_no_doubt() {
         chain.sealed().height < block.height,
         "a rival is sealed while Basalt could still mine the payout"
     );
+}
+
+/// When a clock that was far behind at the start is put right.
+#[derive(Clone, Copy, PartialEq)]
+enum PutRight {
+    BeforeThePayoutIsRead,
+    Afterwards,
+    /// The clocks of the other two devices are as far behind, and the producers pause for that long.
+    Never,
+}
+
+/// As above, but the old disk starts with its clock at the time of the backup, and has the earlier payout's block when it reads that payout.
+fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
+    let mut trial = quiet_network(Topology { emergency_delay_blocks: 40, ..Topology::default() });
+    let Trial { cluster, users, .. } = &mut trial;
+    let (other, old, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
+    run_until(cluster, |cluster| cluster.devices().all(|host| lock(cluster, host).is_none()));
+    cluster.cut_off(&hosts(2..4), true);
+    run_until(cluster, |cluster| cluster.ledger().height() == 38);
+    let (before, backed_up_at) = (cluster.backup(old), cluster.now());
+    hosts(2..4).into_iter().for_each(|host| cluster.hold_server_at(host, Some(38)));
+    run_until(cluster, |cluster| cluster.ledger().height() == 50);
+    let first = users.withdraw(cluster, old, 0, AMOUNT).unwrap().id();
+    run_until(cluster, |cluster| [old, loner].iter().all(|&host| is_saved_at(cluster, host, first)));
+    let earlier = chain(cluster, old).sealed();
+    cluster.keep_back(1.0);
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    users.withdraw(cluster, old, 1, AMOUNT).unwrap();
+    run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
+    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+
+    cluster.crash(other);
+    cluster.swap_disk(old, &before);
+    cluster.hold_server_at(old, Some(38));
+    let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    cluster.cut_off(&hosts(1..4), true);
+    let lag = cluster.now().since(backed_up_at);
+    let behind = if put_right == PutRight::Never { hosts(1..4) } else { vec![old] };
+    behind.into_iter().for_each(|host| cluster.skew_clock(host, -(lag.0 as i64)));
+    cluster.start(old);
+    run_until(cluster, |it| {
+        is_back(it, old) && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
+    });
+    match put_right {
+        PutRight::BeforeThePayoutIsRead => cluster.skew_clock(old, 0),
+        PutRight::Afterwards => {}
+        PutRight::Never => {
+            cluster.run_for(seconds(5));
+            cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::from_share(0.0)), None));
+        }
+    }
+    cluster.heal();
+    run_until(cluster, |cluster| chain(cluster, old).header(earlier).is_some());
+    cluster.devices().for_each(|host| cluster.hold_server_at(host, None));
+    run_until(cluster, |cluster| chain(cluster, old).sealed() == earlier);
+    if put_right == PutRight::Afterwards {
+        cluster.run_for(seconds(1));
+        cluster.skew_clock(old, 0);
+    }
+    cluster.run_for(lag + seconds(15));
+
+    let is_sealed = |cluster: &Cluster| chain(cluster, old).sealed().height >= block.height;
+    assert!(chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block));
+    assert!(!is_sealed(cluster), "a rival is sealed while Basalt could still mine the payout");
+    let seal = chain(cluster, old).last_seal_number();
+    cluster.keep_back(0.0);
+    run_until(cluster, |cluster| chain(cluster, old).last_seal_number() > seal);
+}
+
+#[test]
+fn nor_does_it_if_the_clock_was_behind_at_that_start() {
+    restore_a_signer_with_its_clock_behind(PutRight::BeforeThePayoutIsRead);
+}
+
+#[test]
+fn a_doubt_that_such_a_payout_has_ended_comes_back_when_the_clock_is_put_right() {
+    restore_a_signer_with_its_clock_behind(PutRight::Afterwards);
+}
+
+/// The three devices see just what they would if their clocks were right, and that payout had been signed after the start.
+#[test]
+#[should_panic(expected = "a rival is sealed")]
+fn devices_whose_clocks_stay_behind_seal_no_rival_while_the_producers_pause() {
+    restore_a_signer_with_its_clock_behind(PutRight::Never);
 }
 
 /// Deposits, and once the credit is sealed returns the Basalt height from which a reorg would undo it.

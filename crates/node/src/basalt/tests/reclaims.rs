@@ -61,8 +61,7 @@ impl Stub {
             "getblock" => (Some(json!(serialize_hex(&self.block))), 1),
             _ if call["params"][1] == 2 => {
                 let inputs = &self.block.txdata.iter().find(is_asked).unwrap().input;
-                let [own, other] =
-                    [self.address.script_pubkey(), &self.other_script].map(|it| hex::encode(it));
+                let [own, other] = [self.address.script_pubkey(), &self.other_script].map(hex::encode);
                 let describe = |TxIn { previous_output: OutPoint { txid, vout }, .. }: &TxIn| {
                     let script = if *vout == 1 { &own } else { &other };
                     let script = json!({"asm": script, "desc": format!("raw({script})"), "hex": script});
