@@ -80,3 +80,5 @@ A rival was sealed while every node reached every other, and in four runs of fou
 A device now doubts its pledges at the deadline of each set up to the one that was in office at its start. `a_device_doubts_its_pledges_again_at_the_deadline_of_a_set_that_was_seated_before_its_start` failed before that repair.
 
 Another tester ran that case twice more on real processes, with an old disk and four devices. No rival was sealed, Basalt paid only the earlier withdrawal, and no node halted. It was not run with an empty disk.
+
+A fourth road, through a seating that the device had not seen, led to [one rule for all of them](bug-old-handover-ends-a-doubt.md).

@@ -17,6 +17,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
+- Watching for deadlines [until a younger block is final](bug-old-handover-ends-a-doubt.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - [Joint forwards](bug-44-honest-deposits-counted-as-lost.md#joint-forwards). The simulation's hostile devices do not propose them.

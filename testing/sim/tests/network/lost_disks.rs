@@ -1799,3 +1799,75 @@ fn a_device_doubts_its_pledges_again_at_the_deadline_of_a_set_that_was_seated_be
 
     assert!(custody(cluster).doubts_pledges());
 }
+
+/// A device and a follower are cut off after the first deadline, and their Basalt servers stall. The others seat the next set, and two of them sign a payout
+/// after its deadline. One of those rejoins beside the first device, with a disk that knows nothing of that set.
+#[test]
+fn a_handover_from_before_its_start_ends_no_doubt_although_the_device_had_not_seen_that_set_seated() {
+    let mut trial =
+        Trial::new(Topology { emergency_delay_blocks: 25, epoch_blocks: 250, ..Topology::default() }, 0);
+    trial.takes_deposits = false;
+    trial.work_for(seconds(10)).unwrap();
+    let Trial { cluster, users, .. } = &mut trial;
+    let (other, old, far, loner) = (HostId(0), HostId(1), HostId(3), cluster.producers().last().unwrap());
+    let buried =
+        |it: &Cluster| it.replica(old).unwrap().custody().buried_office(chain(it, old)).unwrap().epoch();
+    cluster.hosts().for_each(|host| cluster.connect_to_all(host));
+    run_until(cluster, |it| it.devices().all(|host| it.replica(host).unwrap().is_emergency()));
+    let (first, stalled_at, before) = (buried(cluster), cluster.ledger().height(), cluster.backup(old));
+    assert_eq!(chain(cluster, far).office().epoch(), first);
+    let follower = cluster.followers().last().unwrap();
+    [far, follower].into_iter().for_each(|host| cluster.hold_server_at(host, Some(stalled_at)));
+    cluster.cut_off(&[far, follower], true);
+    run_until(cluster, |cluster| buried(cluster) > first);
+    run_until(cluster, |cluster| hosts(0..3).into_iter().all(|host| lock(cluster, host).is_none()));
+    cluster.cut_off(&[HostId(2)], true);
+    run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
+    cluster.run_for(seconds(10));
+    cluster.keep_back(1.0);
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    users.withdraw(cluster, old, 0, AMOUNT).unwrap();
+    run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
+    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+
+    cluster.crash(other);
+    cluster.swap_disk(old, &before);
+    cluster.hold_server_at(old, Some(stalled_at));
+    let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    cluster.cut_off(&[old, far, follower], true);
+    cluster.start(old);
+    run_until(cluster, |it| has_rejoined(it, old));
+    run_until(cluster, |it| members.iter().all(|&host| !chain(it, host).on_best_chain(block)));
+    assert_eq!(chain(cluster, old).office().epoch(), first);
+    cluster.hosts().for_each(|host| cluster.hold_server_at(host, None));
+    cluster.heal();
+    cluster.run_for(seconds(15));
+    assert!(chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block));
+    let sealed = chain(cluster, old).sealed();
+    assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
+
+    cluster.keep_back(0.0);
+    cluster.replay_all();
+    expect_another_seal(cluster, &hosts(1..4));
+    cluster.start(other);
+    expect_one_history(trial);
+}
+
+/// A snapshot brings the founding mark back, and the device's Basalt server may have shown it the deadline late.
+#[test]
+fn a_device_that_takes_its_start_for_the_first_doubts_its_pledges_at_a_deadline_before_any_seal() {
+    let topology = Topology { emergency_delay_blocks: 12, epoch_blocks: 10_000, ..Topology::default() };
+    let cluster = &mut Trial::new(topology, 0).cluster;
+    cluster.producers().chain([HostId(3)]).for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| hosts(0..3).into_iter().all(|host| has_rejoined(cluster, host)));
+    assert!(!cluster.replica(HostId(0)).unwrap().is_emergency());
+
+    run_until(cluster, |cluster| cluster.replica(HostId(0)).unwrap().custody().doubts_pledges());
+
+    cluster.producers().for_each(|host| cluster.start(host));
+    expect_another_seal(cluster, &hosts(0..3));
+}
