@@ -174,6 +174,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [clock-behind-ends-a-doubt](bug-clock-behind-ends-a-doubt.md): a device whose clock was behind took payouts from before its start for new ones.
 - [answer-about-a-reclaim-too-large](bug-answer-about-a-reclaim-too-large.md): without an index, a miner could make Bitcoin Core's answer about a reclaim too large to read.
 - [old-handover-ends-a-doubt](bug-old-handover-ends-a-doubt.md): a device that rejoined under a set that had left office never doubted its pledges for the next set.
+- [clock-ahead-at-a-start](bug-clock-ahead-at-a-start.md): one start with a clock that was ahead switched off the guard against jumps.
 - [restart-lifts-a-halt](bug-restart-lifts-a-halt.md): a restart onto a stalled Basalt server lifted a true halt.
 - [fee-raised-through-a-halt](bug-fee-raised-through-a-halt.md): the first payout after a halt paid hundreds of times the market.
 - [retired-device-never-ready](bug-retired-device-never-ready.md): a device that was wiped just before it left office never became ready.

@@ -18,6 +18,7 @@ Every first fix was checked independently, although for many that check was a re
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Watching for deadlines [until a younger block is final](bug-old-handover-ends-a-doubt.md).
+- Letting the time that a node believes [come down with its clock](bug-clock-ahead-at-a-start.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - [Joint forwards](bug-44-honest-deposits-counted-as-lost.md#joint-forwards). The simulation's hostile devices do not propose them.

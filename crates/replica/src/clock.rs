@@ -6,6 +6,8 @@
 //!
 //! The jump may have been a correction. The other signers' seals then show that, and the node believes what they have sealed.
 //!
+//! A jump back may be a correction too, so the node then stops believing the later time. It keeps only what its own tip bore out.
+//!
 //! A node that starts cannot tell a wrong clock from a long outage, and need not. It mines on from the time of its tip, again at
 //! double speed, and so neither stops the chain nor takes it far ahead. Any producer that has kept running brings it to the present
 //! with its next block. So does Basalt, roughly, if it has grown meanwhile. That keeps the chain's time from lagging by days, in which
@@ -28,6 +30,8 @@ pub(crate) struct Clock {
     mining_ceiling: Millis,
     /// The tip when it started.
     first_tip: Header,
+    /// The time of the latest tip that it has had. A clock that is put back takes that tip off the chain.
+    latest_tip: Millis,
     /// The steady time at which the ceilings held.
     at: Millis,
     is_in_doubt: bool,
@@ -40,6 +44,7 @@ impl Clock {
             ceiling: now.wall + MAX_CLOCK_SKEW,
             mining_ceiling: genesis.start_of(tip.slot) + SHORT_OUTAGE,
             first_tip: tip,
+            latest_tip: Millis::ZERO,
             at: now.steady,
             is_in_doubt: false,
             is_behind_the_seal: false,
@@ -49,7 +54,9 @@ impl Clock {
     /// `sealed` and `tip` are the wall times at which those blocks' slots began.
     pub(crate) fn advance(&mut self, now: Now, sealed: Millis, tip: Millis) {
         let gain = now.steady.since(self.at).times(2);
-        self.ceiling = (now.wall + MAX_CLOCK_SKEW).clamp(self.ceiling, self.ceiling + gain).max(sealed);
+        self.latest_tip = self.latest_tip.max(tip);
+        let borne_out = self.ceiling.min(self.latest_tip + SHORT_OUTAGE);
+        self.ceiling = (now.wall + MAX_CLOCK_SKEW).clamp(borne_out, self.ceiling + gain).max(sealed);
         self.mining_ceiling = (self.mining_ceiling + gain).max(tip);
         self.at = now.steady;
         let doubt = now.wall.since(self.ceiling);
