@@ -1,9 +1,14 @@
 //! Following a deposit from Basalt's mempool until its credit is saved.
 
+use std::time::Duration;
+
 use bitcoin::Txid;
 use primitives::{BasaltHeight, Bech32Key, Epoch, Sats};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+/// The longest that a node holds back an answer until the devices have named the payments in it.
+pub const MAX_DEPOSIT_WAIT: Duration = Duration::from_secs(25);
 
 /// Tells a node of a payment to an account's deposit address.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]

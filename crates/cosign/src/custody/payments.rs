@@ -21,6 +21,11 @@ impl Custody {
         self.follower.books().map_or((Vec::new(), from, false), |it| self.tracker.sightings(it, from, limit))
     }
 
+    /// The place of `outpoint` in that list, if it is such a payment.
+    pub fn sighting_place(&self, outpoint: OutPoint) -> Option<u64> {
+        self.tracker.sighting_place(self.follower.books()?, outpoint)
+    }
+
     /// How long that list is.
     pub fn sightings_len(&self) -> u64 {
         self.tracker.sightings.len()

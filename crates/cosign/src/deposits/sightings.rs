@@ -95,12 +95,12 @@ impl Sightings {
         self.len.set(self.len() + 1);
     }
 
-    pub(super) fn contains(&self, outpoint: OutPoint) -> bool {
-        PLACES.get(&*self.store, &output_key(outpoint)).is_some()
+    pub(super) fn place_of(&self, outpoint: OutPoint) -> Option<u64> {
+        PLACES.get(&*self.store, &output_key(outpoint))
     }
 
     pub(super) fn remove(&self, outpoint: OutPoint) {
-        if let Some(place) = PLACES.get(&*self.store, &output_key(outpoint)) {
+        if let Some(place) = self.place_of(outpoint) {
             LIST.remove(&*self.store, &place);
             PLACES.remove(&*self.store, &output_key(outpoint));
             self.len.set(self.len().saturating_sub(1));

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::time::Duration;
 
 use api::{
-    Awaits, Client, ClientError, Deposit, DepositState, ErrorCode, Event, EventStream, MAX_PAGE, PageQuery,
-    Recovery, SyncState,
+    AnnounceDeposit, Awaits, Client, ClientError, Deposit, DepositState, ErrorCode, Event, EventStream,
+    MAX_PAGE, PageQuery, Recovery, SyncState,
 };
 use bitcoin::absolute::LockTime;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
@@ -13,14 +14,14 @@ use bitcoin::hashes::Hash;
 use bitcoin::script::Builder;
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness};
-use primitives::{Epoch, Sats, SecretKey};
+use primitives::{Bech32Key, Epoch, Sats, SecretKey};
 use serde_json::{Value, from_value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use vault::Tier;
 use vault::testing::{Keyring, spend};
 
-use crate::deposits::{address, alice, memo_to_the_baton, pay, reaches, with_basalt_paused};
+use crate::deposits::{address, alice, memo_to_the_baton, pay, reaches, unwatched, with_basalt_paused};
 use crate::http::answer;
 use crate::network::{NODES, Network, RECIPIENT, TIMEOUT, until};
 use crate::no_stale_blocks;
@@ -110,6 +111,84 @@ async fn nor_does_it_leave_out_one_output_of_a_transaction_because_it_knows_anot
     };
     let told = until("it answers", async || Some(node.deposits(txid).await).filter(is_verdict)).await;
     assert_eq!(told.map(|found| found.len()).map_err(|it| it.code()), Err(Some(ErrorCode::NotReady)));
+}
+
+/// A mined payment that nobody watches, and that cannot pay for a forward.
+async fn unknown_payment(network: &Network) -> AnnounceDeposit {
+    let like = address(&network.client("producer-3"), alice(), Some(Sats(1))).await;
+    let txid = pay(network, &[(&unwatched(&like), COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+    let (epoch, max_fee) = (Some(like.epoch), Some(Sats(2)));
+    AnnounceDeposit { txid, account: Bech32Key(alice()), vout: None, epoch, max_fee }
+}
+
+#[tokio::test]
+async fn once_an_announcement_is_answered_no_node_denies_the_payment() {
+    let network = with_basalt_paused().await;
+    let (node, payment) = (network.client("producer-3"), unknown_payment(&network).await);
+
+    answer(async || node.announce_deposit(payment).await).await.unwrap();
+
+    let ask = async |name| {
+        let other = network.client(name);
+        let (found, listed) = tokio::join!(
+            answer(async || other.deposits(payment.txid).await),
+            answer(async || other.account_deposits(alice(), 10).await)
+        );
+        assert!(found.is_ok() && listed.unwrap().len() == 1, "{name} denies it");
+    };
+    futures::future::join_all(NODES.map(ask)).await;
+}
+
+/// The devices cannot check the payment while their Basalt servers look up no output.
+#[tokio::test]
+async fn no_route_reports_a_payment_before_the_devices_have_named_it() {
+    let mut network = with_basalt_paused().await;
+    let (node, payment) = (network.client("producer-3"), unknown_payment(&network).await);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let lossy = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(lose_answers_to("\"gettxout\"", listener, network.basalt_port));
+    let move_devices = |network: &mut Network, url: String| {
+        for device in &NODES[..4] {
+            network.kill(device);
+            network.configure(device, |config| config.basalt.url = url.clone());
+            network.start(device);
+        }
+    };
+    move_devices(&mut network, lossy);
+    let mut stream = answer(async || node.events_with_deposits(None, alice()).await).await.unwrap();
+
+    let refusals = async {
+        tokio::join!(
+            is_held_back(async || node.announce_deposit(payment).await),
+            is_held_back(async || node.deposits(payment.txid).await),
+            is_held_back(async || node.account_deposits(alice(), 10).await),
+        )
+    };
+    let new_streams = until("a stream reports it", async || {
+        let mut stream = node.events_with_deposits(None, alice()).await.ok()?;
+        let is_sent = reports(&mut stream, payment.txid, DepositState::Received);
+        tokio::time::timeout(Duration::from_secs(2), is_sent).await.ok()
+    });
+    tokio::select! {
+        _ = refusals => {}
+        _ = new_streams => panic!("a stream has reported it"),
+    }
+
+    let direct = format!("http://127.0.0.1:{}", network.basalt_port);
+    move_devices(&mut network, direct);
+    network.basalt().mine(1).await.unwrap();
+    assert!(reports(&mut stream, payment.txid, DepositState::Received).await);
+    reaches(&node, payment.txid, DepositState::Received).await;
+}
+
+/// Makes the call until it is refused because the devices have not named a payment.
+async fn is_held_back(call: impl AsyncFn() -> Result<Vec<Deposit>, ClientError>) {
+    until("it is held back", async || match call().await {
+        Ok(told) => (!told.is_empty()).then(|| panic!("it has reported {told:?}")),
+        Err(refusal) => refusal.to_string().contains("have yet to name").then_some(()),
+    })
+    .await
 }
 
 /// Whether the stream comes to say that `txid` is in `state`.

@@ -64,6 +64,11 @@ struct Stocktaking {
     next_at: Millis,
 }
 
+/// As many words of a roll call may be left out as there can be liars without stopping the seals. Of 15 devices, that leaves 4 of 8.
+pub(super) fn inventories_needed(cx: &Context) -> usize {
+    sync::words_needed(cx) - cx.devices_that_meet_every_seal() + 1
+}
+
 impl Inventories {
     /// What this device names in its words.
     pub(crate) fn own(&self) -> Option<Digest> {
@@ -80,11 +85,18 @@ impl Inventories {
         self.last_borne_out(cx).is_some_and(|(_, began)| now.steady < began + INVENTORY_MAX_AGE)
     }
 
-    /// As many words of a roll call may be left out as there can be liars without stopping the seals. Of 15 devices, that leaves 4 of 8.
     fn last_borne_out(&self, cx: &Context) -> Option<(Ticket, Millis)> {
         let mut calls = Vec::from_iter(self.borne_out.values().copied());
         calls.sort_unstable();
-        calls.into_iter().nth_back(sync::words_needed(cx) - cx.devices_that_meet_every_seal())
+        calls.into_iter().nth_back(inventories_needed(cx) - 1)
+    }
+
+    /// By seat, the pages of the newest inventory that this node has in full.
+    pub(super) fn newest_borne_out(&self, cx: &Context) -> impl Iterator<Item = (u8, Vec<&Page>)> {
+        self.named.iter().filter_map(|(&seat, named)| {
+            let digests = self.walk(cx, named.iter().rfind(|it| it.is_borne_out)?.last_page);
+            Some((seat, digests.iter().filter_map(|it| Some(&*self.pages.get(it)?.0)).collect()))
+        })
     }
 
     /// Takes note of the inventories that a roll call has named.

@@ -8,6 +8,7 @@
 mod addresses;
 mod blocks;
 mod inventories;
+mod naming;
 mod payments;
 mod polkas;
 mod requests;
@@ -19,6 +20,7 @@ pub use addresses::Copies;
 pub(crate) use addresses::{AddressRelay, PeerAddresses};
 pub(crate) use blocks::BlockRelay;
 pub(crate) use inventories::Inventories;
+pub(crate) use naming::Naming;
 pub(crate) use payments::{PaymentRelay, PeerPayments};
 pub(crate) use polkas::PolkaRelay;
 pub(crate) use requests::RequestRelay;
@@ -37,4 +39,5 @@ pub(crate) struct Relay {
     pub(crate) addresses: AddressRelay,
     pub(crate) payments: PaymentRelay,
     pub(crate) inventories: Inventories,
+    pub(crate) naming: Naming,
 }

@@ -6,7 +6,7 @@ use bitcoin::{OutPoint, Txid};
 use cosign::hostile::Attack;
 use cosign::{Announcement, Deposit, Refusal};
 use primitives::{Millis, Sats};
-use sim::{Cluster, HostId, Topology, Trial};
+use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
 
 use crate::{run_until, seconds};
@@ -128,7 +128,12 @@ fn payments_that_lie_at_their_address_outlast_the_loss_of_every_disk_in_turn() {
 /// A ring of 16 followers, and a mined transaction with 1,200 payments that nobody watches. The function announces one of them, at one of
 /// the two followers that come with it.
 fn ring_with_payments() -> (Trial, [HostId; 2], Txid, impl Fn(&mut Cluster, u32)) {
-    let mut trial = Trial::new(Topology { followers: 16, epoch_blocks: 2_000, ..Topology::default() }, 0);
+    ring_around(Topology::default().federation)
+}
+
+fn ring_around(federation: FederationSize) -> (Trial, [HostId; 2], Txid, impl Fn(&mut Cluster, u32)) {
+    let topology = Topology { federation, followers: 16, epoch_blocks: 2_000, ..Topology::default() };
+    let mut trial = Trial::new(topology, 0);
     let cluster = &mut trial.cluster;
     let (owner, vault) = (chain::testing::account(1).key(), cluster.genesis().first_vault().unwrap());
     let followers = Vec::from_iter(cluster.followers());
@@ -177,6 +182,45 @@ fn followers_far_from_any_device_soon_have_the_payments_that_a_questions_roll_ca
             .retain(|&(_, host, ticket)| cluster.replica(host).unwrap().confirmed_for_payments() < ticket);
         assert!(questions.iter().all(|&(asked, ..)| vout + 1 - asked < 15), "{questions:?} are refused");
     }
+}
+
+/// Five payments a second are announced for 10 s, and their node is asked about each until it reports it. Every node has it by then, and no
+/// client waits in vain.
+fn payments_are_reported_soon_and_only_once_all_nodes_have_them(devices_down: usize) {
+    let (mut trial, shops, txid, announce) = ring_around(FederationSize::FIFTEEN);
+    let cluster = &mut trial.cluster;
+    cluster.devices().skip(15 - devices_down).for_each(|device| cluster.crash(device));
+    cluster.run_for(seconds(10));
+
+    let (mut waiting, mut waits) = (Vec::new(), Vec::new());
+    for step in 0..150 {
+        if step < 50 {
+            announce(cluster, step);
+            waiting.push((OutPoint::new(txid, step), cluster.now()));
+        }
+        for shop in shops {
+            cluster.call(shop, |replica, now| replica.call_roll(now));
+        }
+        cluster.run_for(Millis(200));
+        let shop = |it: OutPoint| cluster.replica(shops[it.vout as usize % 2]).unwrap();
+        for (payment, since) in waiting.extract_if(.., |it| shop(it.0).may_report_payment(it.0)) {
+            let mut running = cluster.hosts().filter_map(|host| cluster.replica(host));
+            assert!(running.all(|it| it.custody().paid_at(payment).is_some()), "a node would deny {payment}");
+            waits.push(cluster.now().since(since));
+        }
+    }
+    println!("they waited from {:?} to {:?}", waits.iter().min(), waits.iter().max());
+    assert_eq!(waiting, []);
+}
+
+#[test]
+fn a_follower_reports_a_payment_only_once_no_other_node_would_deny_it() {
+    payments_are_reported_soon_and_only_once_all_nodes_have_them(0);
+}
+
+#[test]
+fn it_does_so_with_only_eight_devices_up() {
+    payments_are_reported_soon_and_only_once_all_nodes_have_them(7);
 }
 
 /// Most followers are several strangers away from any device. They start with empty disks, while five payments a second are announced

@@ -18,6 +18,7 @@ use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
 use crate::http::limits::ClientQuota;
+use crate::http::naming::Unnamed;
 use crate::http::view::View;
 use crate::timeouts;
 
@@ -91,11 +92,12 @@ pub(super) async fn account_deposits(
     Extension(quota): Extension<ClientQuota>,
     Path(Bech32Key(account)): Path<Bech32Key>,
     Query(query): Query<PageQuery>,
-) -> Result<Json<Page<Deposit>>> {
+) -> Result<(Extension<Unnamed>, Json<Page<Deposit>>)> {
     quota.spend_on(query.length())?;
     let page =
         app.read_all_payments(move |view| Ok(view.deposits_of(account)?.of_account(account, query))).await?;
-    Ok(Json(Page { items: with_pending_reclaims(&app, &quota, page.items).await?, next: page.next }))
+    let items = with_pending_reclaims(&app, &quota, page.items).await?;
+    Ok((Unnamed::mark(&items), Json(Page { items, next: page.next })))
 }
 
 /// Where the deposits of a Basalt transaction are.
@@ -104,7 +106,7 @@ pub(super) async fn deposits(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Path(txid): Path<Txid>,
-) -> Result<Json<Vec<Deposit>>> {
+) -> Result<(Extension<Unnamed>, Json<Vec<Deposit>>)> {
     let mut deposits = find(&app, &quota, txid).await?;
     if deposits.is_empty() {
         // A peer may have told of it since, and that may be why the node no longer doubts.
@@ -114,7 +116,7 @@ pub(super) async fn deposits(
         });
         deposits = found.await??;
     }
-    with_pending_reclaims(&app, &quota, deposits).await.map(Json)
+    Ok((Unnamed::mark(&deposits), Json(with_pending_reclaims(&app, &quota, deposits).await?)))
 }
 
 /// Announce a payment to a deposit address, so that this node has it forwarded.
@@ -125,7 +127,7 @@ pub(super) async fn announce(
     State(app): State<App>,
     Extension(quota): Extension<ClientQuota>,
     Json(asked): Json<AnnounceDeposit>,
-) -> Result<Json<Vec<Deposit>>> {
+) -> Result<(Extension<Unnamed>, Json<Vec<Deposit>>)> {
     check_account(asked.account.0)?;
     quota.spend_on(MAX_PAGE)?;
     let vaults = app.read(move |view| view.forwarding(asked.epoch)).await??;
@@ -146,7 +148,7 @@ pub(super) async fn announce(
             "Check the transaction id and the account. Check the balance too, since the payment may have been forwarded already. A payment to an address that is too old can be taken back after a week, with `larkspur wallet reclaim --scan`.",
         ));
     }
-    Ok(Json(deposits))
+    Ok((Unnamed::mark(&deposits), Json(deposits)))
 }
 
 fn check_account(account: Key) -> Result<()> {

@@ -10,7 +10,7 @@ use cosign::{Announcement, Deposit, Sighting};
 
 use super::*;
 use crate::Ticket;
-use crate::timeouts::{INVENTORY_MAX_AGE, TICK};
+use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_MAX_AGE, TICK};
 use crate::wire::{Inventory, MAX_SIGHTINGS, Output};
 
 const THIRD_PEER: PeerId = PeerId([3; 32]);
@@ -169,6 +169,13 @@ impl Wiped {
         self.payments.iter().all(|it| self.harness.replica.custody().has_seen(it))
     }
 
+    /// How many payments it would tell a client of.
+    fn reported(&self) -> usize {
+        let replica = &self.harness.replica;
+        let known = self.payments.iter().filter(|it| replica.custody().has_seen(it));
+        known.filter(|it| replica.may_report_payment(it.announcement.deposit.outpoint)).count()
+    }
+
     fn would_deny(&self) -> bool {
         self.harness.replica.has_heard_of_payments()
     }
@@ -311,13 +318,87 @@ fn nor_does_it_if_four_devices_help_its_peers_to_hide_them() {
     with_hidden_payments(4).assert_denies_nothing();
 }
 
-/// Another node has reported the payments, and they have yet to reach the devices' inventories. Nothing that this node hears shows that.
+/// One node has the payments, and the only peer of another hides them. After ten seconds the devices that the first one hears name them. Those
+/// that the second one hears do so `lag` later.
+fn no_node_denies_what_another_has_reported(lag: Millis) {
+    let (mut first, mut second) = (Wiped::new(), Wiped::new());
+    first.learn_all();
+    second.tell(PEER, vec![], Progress::All);
+    let mut later_questions = Vec::new();
+    for time in (0..30_000).step_by(TICK.0 as usize).map(Millis) {
+        if time == Millis(10_000) {
+            first.inventories = [first.inventory(..); 8];
+        }
+        if time == Millis(10_000) + lag {
+            second.inventories = [second.inventory(..); 8];
+        }
+        first.ask();
+        first.tick();
+        if first.reported() > 0 {
+            later_questions.push(second.ask());
+        }
+        second.tick();
+        assert!(!later_questions.iter().any(|&it| second.would_deny_to(it)), "it would deny payments");
+    }
+    assert_eq!(first.reported(), first.payments.len());
+}
+
+/// The last devices get the payments behind a short backlog, just after they have changed their inventories.
+#[test]
+fn a_node_denies_no_payment_that_the_devices_have_yet_to_name() {
+    no_node_denies_what_another_has_reported(Millis(2_000) + INVENTORY_INTERVAL);
+}
+
+/// To the first node those devices might as well be down, and it must then report. The second must answer on the word of any four.
 #[test]
 #[should_panic(expected = "it would deny payments")]
-fn a_node_denies_no_payment_that_the_devices_have_yet_to_name() {
+fn nor_does_it_if_four_devices_fall_far_behind_the_others() {
+    no_node_denies_what_another_has_reported(Millis(15_000));
+}
+
+#[test]
+fn three_devices_cannot_have_a_payment_reported_and_four_cannot_hold_it_back() {
     let mut node = Wiped::new();
-    node.tell(PEER, vec![], Progress::All);
-    node.assert_denies_nothing();
+    node.learn_all();
+    let all = node.inventory(..);
+    node.inventories[..3].fill(all);
+    node.run(Millis(60_000));
+    assert_eq!(node.reported(), 0);
+
+    node.inventories[3] = all;
+    node.inventories[6..].fill(Digest([7; 32]));
+    node.run(Millis(15_000));
+    assert_eq!(node.reported(), node.payments.len());
+}
+
+/// The others fill more pages than one step searches.
+#[test]
+fn a_payment_that_the_devices_never_name_holds_up_no_other() {
+    let mut node = Wiped::with_batches(6, |_| {});
+    for number in 0..6 {
+        node.tell(PEER, node.batch(number), Progress::All);
+        node.run(Millis(500));
+    }
+    node.inventories = [node.inventory(1..); 8];
+    node.run(Millis(20_000));
+
+    assert!(!node.harness.replica.may_report_payment(node.payments[0].announcement.deposit.outpoint));
+    assert_eq!(node.reported(), node.payments.len() - 1);
+}
+
+#[test]
+fn a_payment_that_is_announced_again_does_not_wait_again() {
+    let mut node = Wiped::behind_the_devices();
+    node.learn_all();
+    node.run(Millis(15_000));
+
+    let tip = node.basalt.blocks.last().unwrap().hash;
+    assert!(node.harness.replica.track_deposit(node.payments[0].announcement, 1, tip));
+    node.tell(OTHER_PEER, node.batch(0), Progress::All);
+    for _ in 0..10 {
+        assert_eq!(node.reported(), node.payments.len());
+        node.tick();
+    }
 }
 
 /// The node is always two payments behind the honest devices, and four liars name a page that nobody has.
@@ -462,17 +543,40 @@ fn a_batch_that_came_a_block_too_early_is_checked_again_before_its_payment_is_de
     assert!(node.harness.replica.custody().has_seen(&early));
 }
 
-/// Until the check ends, the batch looks like a lie. Waiting for those would let any stranger withhold any account's list.
+/// Until the check ends, the batch looks like a lie, and waiting for those would let any stranger withhold any account's list. But once
+/// another node has reported its payments, the devices name them. The lookup hangs for as long as the test looks.
 #[test]
-#[should_panic(expected = "it would leave out a payment")]
 fn an_accounts_list_waits_for_the_check_of_a_strangers_batch() {
-    let mut node = Wiped::new();
+    let (mut stranger, mut node) = (Wiped::new(), Wiped::new());
     let account = node.payments[0].announcement.deposit.account;
+    stranger.learn_all();
     node.tell(PEER, vec![], Progress::All);
     node.run(Millis(500));
 
     node.tell(PEER, node.batch(0), Progress::All);
-    assert!(!node.harness.replica.may_list_deposits(account), "it would leave out a payment");
+    let (mut lookups, mut later_questions) = (Vec::new(), Vec::new());
+    let would_list = |node: &Wiped, question| {
+        node.harness.replica.may_list_deposits(account) && node.would_deny_to(question)
+    };
+    for step in 0..200 {
+        if step == 50 {
+            for it in [&mut stranger, &mut node] {
+                it.inventories = [it.inventory(..MAX_SIGHTINGS); 8];
+            }
+        }
+        stranger.tick();
+        if stranger.reported() > 0 {
+            later_questions.push(node.ask());
+        }
+        node.tick();
+        lookups.extend(node.take_lookup());
+        assert!(!later_questions.iter().any(|&it| would_list(&node, it)), "it would leave out a payment");
+    }
+
+    node.polls.extend(lookups);
+    node.run(Millis(500));
+    assert!(node.harness.replica.custody().has_seen(&node.payments[0]));
+    assert!(would_list(&node, later_questions[0]));
 }
 
 #[test]
