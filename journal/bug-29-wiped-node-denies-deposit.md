@@ -33,7 +33,7 @@ wait lasts 30 s, plus 5 ms for each payment that the node has. Time that it spen
 
 No peer can add or alter a payment, but two cases still end in a false `not_found`.
 
-- **The payment is still on its way.** One node may know it, and the next not yet. Once [the devices' inventories](#the-devices-inventories) name it, no peer can make a node deny it, [unless four devices lie too](#what-the-inventories-leave-open).
+- **The payment is still on its way.** One node may know it, and the next not yet. So the first [waits before it reports it](#a-report-waits-for-the-devices). Once [the devices' inventories](#the-devices-inventories) name it, no peer can make a node deny it, [unless four devices lie too](#what-the-inventories-leave-open).
 - **Every disk that knew of the payment is lost.** If the address is lost too, nothing in the network says whose the output is. If the address survives, only a search of Basalt's whole UTXO set could find the payment,
   which takes Bitcoin Core minutes, and no search would find a stolen one short of reading every block again. A stranger could demand either for each free address.
 
@@ -166,7 +166,7 @@ In the tester's case, no node now denied the payment or left it out of a list. B
 ## What the inventories leave open
 
 **A payment that the devices have yet to name.** One node reports it, and another hears nothing that shows it. That lasts until the payment reaches the devices, and up to 5 s more. A backlog at a node that its peers do not list can prolong it, and so can liars around that node.
-`a_node_denies_no_payment_that_the_devices_have_yet_to_name` is the expected failure. The node that denies cannot cure this. The first node could, by reporting no payment until the devices have named it. That would delay every announcement by up to 5 s, and has not been built.
+The node that denies cannot cure this. The first node [now does](#a-report-waits-for-the-devices).
 
 **Four lying devices, and peers that lie too.** The node gets eight words. Four name what it has, and four name something that no peer gives it. Either the first four hide a payment, or the other four have made one up, and the node sees the same in both cases.
 So a rule that refuses in the first case lets four liars silence every node in the second, with no help from its peers. More words would tell the two apart, but a node cannot demand them, since it must answer while seven devices are down.
@@ -183,3 +183,41 @@ A payment that is told of again now keeps its place unless something about it ha
 
 Another tester ran that case again on real processes, with the calls at the devices, at one public node and at two. All four nodes answered every question. So they did while Basalt mined blocks, and when the dust was paid to the account that was asked about.
 A reading of what else adds to the list found no other free way to keep up a backlog. Nobody tried one through the peer protocol.
+
+## A report waits for the devices
+
+**How it showed.** An independent tester saw denials on real processes for up to 3 s after a device had the payment, and for under a second with no fault at all. `a_node_denies_no_payment_that_the_devices_have_yet_to_name` was the expected failure.
+
+**Cause.** A node reported a payment as soon as it had it. Other nodes wait only for what the devices have named.
+
+**Fix.** A node reports a payment that lies at its address, or was stolen from it, only 8 s after it has seen it in the inventories of four devices. One of four is honest, and passes it on to all the others.
+They have it within 3 s, which allows for a short backlog or one lost batch, and name it within 5 s more. The wait grows by 25 ms for each page of payments, which is the time that a device takes to list them.
+The rule holds for announcements, lookups, lists and streams. Forwarded and reclaimed payments do not wait, since Basalt shows them to every node.
+
+- **Each payment waits on its own.** One that the devices never get holds up only the answers that contain it. One that is announced again unchanged does not wait again.
+- **The node makes its answer first, and then holds it back.** If it made the answer anew, a stranger could withhold any account's list with one output of dust every few seconds. If it left the payment out, it might deny what another node has just reported.
+- **A held answer takes no permit for long answers,** or a few such calls would stop all lists. It is charged to its connection. A stream goes on with its other events.
+- **Four devices are enough.** So four liars among the eight words cannot hold a payment back, and eight devices that are up suffice. `wallet reclaim --scan` still works with the devices down.
+
+**Cost.** MEASURED
+The same wait falls on the first answers after each payment is mined, and after each start of a node. The node gives up after 25 s and says `not_ready`, although it has taken the announcement and has the payment forwarded.
+A client needs a timeout of 30 s for these calls, and ours now have it. A node whose peers keep its payments from the devices refuses the answers that hold them. No format changed.
+
+**Tests.** The expected failure had only the node that denies. It now has both, and the second one's devices name the payment 7 s late. It fails without the fix, and so do these.
+
+- `three_devices_cannot_have_a_payment_reported_and_four_cannot_hold_it_back` and `a_payment_that_the_devices_never_name_holds_up_no_other`, beside it.
+- `a_follower_reports_a_payment_only_once_no_other_node_would_deny_it` and `it_does_so_with_only_eight_devices_up`, in the simulation.
+- `no_route_reports_a_payment_before_the_devices_have_named_it` and `once_an_announcement_is_answered_no_node_denies_the_payment`, on real processes.
+
+### What the wait leaves open
+
+**Devices that fall far behind.** Four devices may lack the payment for longer than the wait, and still name their old inventories. A node that lacks it too, and hears those four, denies it. Each lying device stands in for one of them.
+Their Basalt servers might fail lookups, for example. A device that has restarted or lost its connections does not count, since it names nothing until it has the lists of seven others. `nor_does_it_if_four_devices_fall_far_behind_the_others` is the expected failure.
+
+No count of today's words can replace the wait. A denial may rest on any four devices, so a report would need 12 of 15, or all 15 against three liars. Four devices that are down would then withhold every list that holds dust, and in an emergency only eight are up.
+Nor can a denial demand more of its eight words, since four liars could then [silence every node](#what-the-inventories-leave-open).
+
+One design is left to try. A word could name only an inventory that five devices have signed, which four liars cannot make up. A denial could then demand all eight, and a report would wait until eight devices name the payment in that way.
+That would hold with no clock against any delay, but against liars only while more than eight devices are up. It needs a new version of the peer protocol, and a further round so that liars cannot hold reports back. It has not been built.
+
+**Payments in the mempool.** The devices name none of them, so `unconfirmed` at one node promises nothing about another.

@@ -33,11 +33,13 @@ It then read the block, and denied the payment until the peer sent the batch aga
 A node now keeps each peer's last refuted batch, and checks it again whenever its tip changes. From that moment it does not deny the batch's payments. A liar gets one more check for each Basalt block, which it could have had by sending its batch again.
 `a_batch_that_came_a_block_too_early_is_checked_again_before_its_payment_is_denied` failed before.
 
-## What is still open
+## A stranger's batch
 
-An account's list can lack a payment during the check itself, if only strangers have told of it, or if a known peer has been wrong in the last 30 s. A peer that was a block ahead counts as wrong.
-Until its check ends a true batch looks like a false one, and false ones cost nothing. If lists waited for them, any stranger could withhold any account's list. A wait with a limit would give the same answer later, since strangers can fill the queue.
-[The devices' inventories](bug-29-wiped-node-denies-deposit.md#the-devices-inventories) bound how long the payment can be missing. `an_accounts_list_waits_for_the_check_of_a_strangers_batch` is expected to fail.
+An account's list could lack a payment during the check itself, if only strangers had told of it, or if a known peer had been wrong in the last 30 s. A peer that was a block ahead counts as wrong.
+Until its check ends a true batch looks like a false one, and false ones cost nothing. If lists waited for them, any stranger could withhold any account's list.
+
+So the list still does not wait for such a batch. But no node now [reports a payment before the devices have named it](bug-29-wiped-node-denies-deposit.md#a-report-waits-for-the-devices), and a list does wait for what they name.
+It can therefore lack only a payment that no client has been told of. `an_accounts_list_waits_for_the_check_of_a_strangers_batch` was the expected failure. It now asks once the stranger has reported the payment, while the lookup hangs.
 
 ## Tests
 

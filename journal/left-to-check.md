@@ -4,7 +4,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Fixes that are left to try
 
-- A node could report a payment only once the devices have named it ([bug 29](bug-29-wiped-node-denies-deposit.md#what-the-inventories-leave-open)). That has not been built.
+- Bug 29: [inventories that five devices have signed](bug-29-wiped-node-denies-deposit.md#what-the-wait-leaves-open) would replace the wait of 8 s with a quorum. That needs a new version of the peer protocol, and has not been built.
 - Devices could tell each other [their time](bug-clock-behind-ends-a-doubt.md#what-stays-open), so that one whose clock alone stays behind keeps its doubt. That has not been built.
 - Bug 46: [handovers that name every elected set](bug-46-twin-seals.md#handovers-that-name-every-elected-set). A prototype passes the marked tests. It needs a new version of the chain, and has one flaw that is not repaired. Its [patch](prototypes/bug46-name-every-elected-set.patch) is kept, with its attacks.
 - Bug 44: [a connector in the founding transaction](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open), for a reorg that undoes the network's first payout. It has not been built.

@@ -189,14 +189,18 @@ fn followers_far_from_any_device_soon_have_the_payments_that_a_questions_roll_ca
 fn payments_are_reported_soon_and_only_once_all_nodes_have_them(devices_down: usize) {
     let (mut trial, shops, txid, announce) = ring_around(FederationSize::FIFTEEN);
     let cluster = &mut trial.cluster;
+    // No node answers anything if the quorum goes in the middle of a seal.
+    run_until(cluster, |it| it.devices().all(|device| it.replica(device).unwrap().lock().is_none()));
     cluster.devices().skip(15 - devices_down).for_each(|device| cluster.crash(device));
     cluster.run_for(seconds(10));
 
     let (mut waiting, mut waits) = (Vec::new(), Vec::new());
-    for step in 0..150 {
+    for step in 0..175 {
         if step < 50 {
             announce(cluster, step);
             waiting.push((OutPoint::new(txid, step), cluster.now()));
+        } else if waiting.is_empty() {
+            break;
         }
         for shop in shops {
             cluster.call(shop, |replica, now| replica.call_roll(now));
