@@ -199,15 +199,19 @@ The rule holds for announcements, lookups, lists and streams. Forwarded and recl
 - **A held answer takes no permit for long answers,** or a few such calls would stop all lists. It is charged to its connection. A stream goes on with its other events.
 - **Four devices are enough.** So four liars among the eight words cannot hold a payment back, and eight devices that are up suffice. `wallet reclaim --scan` still works with the devices down.
 
-**Cost.** MEASURED
+**Cost.** In a simulated ring of 16 followers around 15 devices, with five payments a second, an announcement waited 8.8 to 15.4 s, and up to 16.2 s with only eight devices up.
+On real processes, on an overloaded machine, a list took 10 to 14 s while a stranger kept announcing the account's dust.
 The same wait falls on the first answers after each payment is mined, and after each start of a node. The node gives up after 25 s and says `not_ready`, although it has taken the announcement and has the payment forwarded.
 A client needs a timeout of 30 s for these calls, and ours now have it. A node whose peers keep its payments from the devices refuses the answers that hold them. No format changed.
+The lab's clients give up on any call after 1.5 s, so they no longer wait for the answer to an announcement.
 
 **Tests.** The expected failure had only the node that denies. It now has both, and the second one's devices name the payment 7 s late. It fails without the fix, and so do these.
 
 - `three_devices_cannot_have_a_payment_reported_and_four_cannot_hold_it_back` and `a_payment_that_the_devices_never_name_holds_up_no_other`, beside it.
 - `a_follower_reports_a_payment_only_once_no_other_node_would_deny_it` and `it_does_so_with_only_eight_devices_up`, in the simulation.
-- `no_route_reports_a_payment_before_the_devices_have_named_it` and `once_an_announcement_is_answered_no_node_denies_the_payment`, on real processes.
+- `no_route_reports_a_payment_before_the_devices_have_named_it` on real processes.
+
+`a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its_list` covers the other side.
 
 ### What the wait leaves open
 

@@ -113,38 +113,47 @@ async fn nor_does_it_leave_out_one_output_of_a_transaction_because_it_knows_anot
     assert_eq!(told.map(|found| found.len()).map_err(|it| it.code()), Err(Some(ErrorCode::NotReady)));
 }
 
-/// A mined payment that nobody watches, and that cannot pay for a forward.
-async fn unknown_payment(network: &Network) -> AnnounceDeposit {
+/// A mined transaction with this many payments that nobody watches, and that cannot pay for a forward.
+async fn unknown_payments(network: &Network, count: usize) -> AnnounceDeposit {
     let like = address(&network.client("producer-3"), alice(), Some(Sats(1))).await;
-    let txid = pay(network, &[(&unwatched(&like), COIN)]).await;
+    let txid = pay(network, &vec![(&unwatched(&like), Sats(1_000)); count]).await;
     network.basalt().mine(1).await.unwrap();
     let (epoch, max_fee) = (Some(like.epoch), Some(Sats(2)));
     AnnounceDeposit { txid, account: Bech32Key(alice()), vout: None, epoch, max_fee }
 }
 
+/// At any time, some of the account's payments have yet to be named. There are more than the test has the patience for.
 #[tokio::test]
-async fn once_an_announcement_is_answered_no_node_denies_the_payment() {
+async fn a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its_list() {
     let network = with_basalt_paused().await;
-    let (node, payment) = (network.client("producer-3"), unknown_payment(&network).await);
-
-    answer(async || node.announce_deposit(payment).await).await.unwrap();
-
-    let ask = async |name| {
-        let other = network.client(name);
-        let (found, listed) = tokio::join!(
-            answer(async || other.deposits(payment.txid).await),
-            answer(async || other.account_deposits(alice(), 10).await)
-        );
-        assert!(found.is_ok() && listed.unwrap().len() == 1, "{name} denies it");
+    let (node, dust) = (network.client("producer-3"), unknown_payments(&network, MAX_PAGE).await);
+    let announcing = async {
+        for vout in 0.. {
+            let (node, payment) = (node.clone(), AnnounceDeposit { vout: Some(vout), ..dust });
+            tokio::spawn(async move { node.announce_deposit(payment).await });
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
     };
-    futures::future::join_all(NODES.map(ask)).await;
+    let list = async |node: &Client| node.account_deposits(alice(), MAX_PAGE).await.ok().map(|it| it.len());
+    let asking = async {
+        let listed = until("it lists some", async || list(&node).await.filter(|&it| it > 0)).await;
+        let ask = async |name| {
+            let other = network.client(name);
+            assert!(until("it lists them", async || list(&other).await).await >= listed, "{name} lacks some");
+        };
+        futures::future::join_all(NODES.map(ask)).await;
+    };
+    tokio::select! {
+        () = announcing => {}
+        () = asking => {}
+    }
 }
 
 /// The devices cannot check the payment while their Basalt servers look up no output.
 #[tokio::test]
 async fn no_route_reports_a_payment_before_the_devices_have_named_it() {
     let mut network = with_basalt_paused().await;
-    let (node, payment) = (network.client("producer-3"), unknown_payment(&network).await);
+    let (node, payment) = (network.client("producer-3"), unknown_payments(&network, 1).await);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let lossy = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(lose_answers_to("\"gettxout\"", listener, network.basalt_port));

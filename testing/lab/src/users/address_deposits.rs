@@ -226,5 +226,9 @@ async fn announce(
         epoch: Some(asked.epoch),
         max_fee: Some(asked.max_fee),
     };
-    endpoint.api.announce_deposit(payment).await.map(drop)
+    match endpoint.api.announce_deposit(payment).await {
+        // A node takes the payment at once, but answers only when the devices have named it. If it is stuck, the payment falls due again.
+        Err(api::ClientError::Unreachable(error)) if error.is_timeout() => Ok(()),
+        answer => answer.map(drop),
+    }
 }
