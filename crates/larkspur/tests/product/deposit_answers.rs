@@ -128,15 +128,20 @@ async fn a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its
     let network = with_basalt_paused().await;
     let (node, dust) = (network.client("producer-3"), unknown_payments(&network, MAX_PAGE).await);
     let announcing = async {
-        for vout in 0.. {
+        for vout in 1.. {
             let (node, payment) = (node.clone(), AnnounceDeposit { vout: Some(vout), ..dust });
             tokio::spawn(async move { node.announce_deposit(payment).await });
-            tokio::time::sleep(Duration::from_millis(500)).await;
+            // Both callers share one address, and so one rate limit.
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
     };
-    let list = async |node: &Client| node.account_deposits(alice(), MAX_PAGE).await.ok().map(|it| it.len());
+    let list = async |node: &Client| node.account_deposits(alice(), 20).await.ok().map(|it| it.len());
     let asking = async {
-        let listed = until("it lists some", async || list(&node).await.filter(|&it| it > 0)).await;
+        answer(async || node.announce_deposit(AnnounceDeposit { vout: Some(0), ..dust }).await)
+            .await
+            .unwrap();
+        let listed = until("it lists them", async || list(&node).await).await;
+        assert!(listed > 0);
         let ask = async |name| {
             let other = network.client(name);
             assert!(until("it lists them", async || list(&other).await).await >= listed, "{name} lacks some");
