@@ -26,7 +26,7 @@ We do not prevent rival seals. We make nodes converge on them. The blocks alread
 - **A set that has left office makes no block final.** Its keys may have been sold, so its seating counts only on a block that is final here already. If that seating moves the office, its devices may also differ from the present ones in one seat at most.
 - **Basalt frees a node whose office the others went round.** That office attests nothing more, so no seal can make the next seating's block final there. The node settles that block once the buried baton relies on it.
 - **Peers exchange seatings.** A status sums up its sender's offices, and a request for blocks lists the epochs that its sender has not seen seated. A peer sends a seating that later seals go round only after those, and the audit replays them in that order too.
-- **The books leave out a set that the baton passed over.** They list addresses by place, and a seating that arrives after the handover would shift every later place. Custody finds that set by a binary search over derived addresses.
+- **A late seating shifts no address.** The books list addresses by place. At first they left out a set that the baton had passed over, and custody found it by a binary search. They now [list every elected set](#handovers-that-name-every-elected-set).
   A node that lacks a set which Basalt has named still halts, but the alarm now ends when the seating comes.
 
 Most of these came from attacking the first rule on paper. Without the last, one late seating would have halted every node for good, and a wipe would not have helped, since any peer would bring it back.
@@ -39,11 +39,10 @@ seat two committees on two forks, and needed a new consensus format.
 The peer protocol and the store change, and the chain's format does not. A status is 40 bytes longer. With honest devices no seal is accepted or refused that was not before.
 
 Eleven hostile devices gain one thing. They could already keep a seating back and choose among the valid elections later, but had to stop seals meanwhile. Now seals can go on, until they seat a newer set.
-After a seating that the baton has passed, each node derives up to nine addresses for a year of history, and signs nothing meanwhile.
 
 ## What is still open
 
-Each of these takes eleven hostile devices, was possible before the fix, and has a test that is expected to fail.
+Each of these two takes eleven hostile devices, was possible before the fix, and has a test that is expected to fail.
 
 **A high number that most of the weight has seen.** Within one office, numbers still order the seals. A node that is shown a high one refuses lower ones until the next change of office, and answers no client meanwhile.
 Its attestations count only above that number, so if half the weight holds it, nothing is sealed until those members are wiped.
@@ -54,8 +53,6 @@ which `seals_only_go_forward_and_may_skip_numbers` and the simulation both check
 **A seating that the others go round, which most of the weight has seen.** Basalt frees such a node only once a handover is buried, and that needs the signatures of these very members. They too must be wiped.
 What they are shown is a block that only a past committee has attested, which is also what a private fork by sold keys looks like. A node could trust that committee for as long as it holds the baton. We did not build that,
 because the devices would then hand the baton on first, and the node could no longer tell the two apart.
-
-**A deposit to a set that is passed over after a deep reorg.** This is what is left of [the next section's case](#a-deposit-to-a-set-that-is-then-passed-over).
 
 ## A deposit to a set that is then passed over
 
@@ -69,14 +66,11 @@ and stays guarded for at least 2,016 blocks after it stops forwarding, so the ru
 **Cost.** For five Basalt blocks after each handover, deposits with a memo go to the address that the baton has left. They are credited only once its signers have swept them and the sweep is buried. One that is worth less than its own sweep waits for the dust budget.
 They also depend on those signers, as the coins of the recycle do in that same hour.
 
-**What is left.** A reorg of six blocks or more, together with the rest, still loses such a deposit. The books then show no trace of the address, and signers that lack the seating cannot tell it from one that never took office.
-[We built a cure](#handovers-that-name-every-elected-set), and did not keep it.
-
-Deposit addresses are still those of the mined baton. A payment to one of a set that is passed over is not forwarded, but its owner can reclaim it. The buried baton's set has a day less in which to forward, and none if the handover skipped six sets.
-`a_payment_to_a_deposit_address_is_forwarded_although_its_set_is_then_passed_over` is expected to fail, and `its_owner_can_reclaim_it` passes.
+**What that left.** A reorg of six blocks or more, together with the rest, still lost such a deposit. Deposit addresses are those of the mined baton, so a reorg of any depth left a payment to one unforwarded, for its owner to reclaim.
+Both are [now fixed](#handovers-that-name-every-elected-set).
 
 **Tests.** `a_deposit_to_an_address_that_was_given_out_reaches_the_vault_although_its_set_is_then_passed_over` was expected to fail. It named the new set's address itself. It now pays whichever address the node gives out,
-at each of one to five confirmations, and fails if that is the mined baton's. `so_does_it_if_a_deep_reorg_undoes_the_handover_to_that_set` plays six, and is expected to fail.
+at each of one to five confirmations, and fails if that is the mined baton's. `so_does_it_if_a_deep_reorg_undoes_the_handover_to_that_set` plays six.
 `a_new_address_is_shown_for_memos_only_once_its_handover_is_buried` asks the API on real processes. The lab and several tests on real processes used that route to find the mined baton. They now ask `/v1/vault`, so they pay the same addresses as before.
 
 ## A top-up to such a set
@@ -86,10 +80,10 @@ Top-ups still went to the mined baton, so a reorg of one block could lose one in
 **Fix.** `larkspur recover` and `/v1/operator/recovery` show no address until the last handover is buried (`Custody::home_for_top_ups`). The runbook now takes the address for every top-up from there. We did not send top-ups to the buried baton's address meanwhile.
 They would need a sweep when the reserve is low, by signers that have just left office and may be gone. That is far likelier than eleven hostile devices.
 
-**Cost.** An operator waits for up to five Basalt blocks after a handover. A test network that hands over every five blocks or sooner shows an address only while it is halted. `/v1/vault` still lists the mined baton's address, and a top-up to that runs the old risk.
+**Cost.** An operator waits for up to five Basalt blocks after a handover. A test network that hands over every five blocks or sooner shows an address only while it is halted.
 
 **Tests.** `a_top_up_to_an_address_that_was_given_out_reaches_the_reserve_although_a_set_is_then_passed_over` plays one to five confirmations, and fails if the mined baton's address is shown. `so_does_a_top_up_if_a_deep_reorg_undoes_the_handover_to_that_set`
-plays six, and is expected to fail. `no_address_is_shown_for_top_ups_until_the_last_handover_is_buried` asks real processes. `operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_passes` and the check of the promises now wait for an address before they pay.
+plays six. `no_address_is_shown_for_top_ups_until_the_last_handover_is_buried` asks real processes. `operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_passes` and the check of the promises now wait for an address before they pay.
 
 ## Handovers that name every elected set
 
@@ -97,25 +91,36 @@ plays six, and is expected to fail. `no_address_is_shown_for_top_ups_until_the_l
 In the other they did, and the devices hide the seal. Having seen the first handover mined does not separate the two. The devices can have both handovers signed before they broadcast either, and a signature never expires.
 A signer must sign in the first world, or one lapsed election would stop all handovers. So the handover that it signs in both must name the first set, or that set's coins stay outside the books until its seal turns up, which may be never.
 
-**What we built.** A handover listed as skipped every set that was elected between its two addresses, seated or not. The books' places counted elections instead of offices. We changed the chain's queries and custody, in about 60 lines.
-We did not change the audit, the API's views, the oracle or the checker, and ran neither the simulation nor real processes.
+**Fix.** A handover lists every set that was elected between its two addresses, and the books' places count elections. It marks as *lapsed* each set whose seating its signers lack. A lapsed address is the vault's like any other.
+Its deposits are swept and forwarded even if the seating is lost on every disk. The search for a set that was passed over is gone.
 
-**What happened.** The three marked tests passed, once they no longer required the set to be passed over. The deposit was credited, the top-up reached the reserve, and the payment was forwarded. Of the other 403 tests of custody, four failed.
-They require a node to find a set that was passed over, or to say nothing of keys until it has, and it now had an answer at once.
+**Four attacks.** Nearly every lapsed set never took office, and its winners may be gone. We wrote four attacks on a first prototype, and all four worked. The first three need no hidden seal.
 
-We then wrote three attacks, which need no hidden seal. None works against the code as it stands, and all three worked against the prototype.
+| Attack | What it did to the prototype | The rule now |
+|---|---|---|
+| After six lapsed elections, one hostile device asks for a connector for each. | The set that had held the baton seven blocks earlier stopped forwarding. | Lapsed sets are not counted among the seven that forward. |
+| A stranger pays 99 small UTXOs to winners that do not sign. | The reserve sent 729,524 sat of fee outputs there in 20 blocks. | A UTXO there is dust unless it is worth more than 20 of its own sweeps by the script. |
+| An account with an advance pays that address with a memo. | The loss fell from 3 BTC to nothing, on coins that nobody would move. | A deposit there counts against the loss only at a node that has the seating. |
+| A seating turns up after the handover. | The same terms gave another payout, since the first repairs gave connectors and fee outputs only to sets that the node knew to be seated. | Those rules read the mark, which is on Basalt. |
 
-| Attack | Result |
-|---|---|
-| After six lapsed elections, one hostile device asks for a connector for each. | The set that had held the baton seven blocks earlier stopped forwarding. |
-| A stranger pays 99 small UTXOs to winners that never took office and do not sign. | The reserve sent 729,524 sat of fee outputs there in 20 blocks. |
-| An account with an advance pays that address with a memo. | The loss fell from 3 BTC to nothing, on coins that nobody would move. |
+We had thought of having the coordinator name in its terms the sets that it takes to be seated. One hostile device could then have left a skipped set's coins unswept, and a seating that never turned up would still have lost the deposit.
 
-We repaired those. A named set got a connector or fee outputs, or counted against the loss, only once the node had its seating. We ran the tests of forgetting and of recovery again, and the marked tests still passed while the three attacks no longer worked.
-A fourth attack then worked. With a UTXO at such an address, the same terms gave one payout before a late seating and another after it. Signers that differ on that seating would refuse each other's payouts until it has spread. We did not repair that.
+**Cost.**
 
-**Why it was not kept.** It gives the list in a commitment [a new meaning](../docs/formats.md#versions), which takes a new version of the chain and so a new network. It also changes every handover after a lapsed election, with honest devices too, and the audit and both judges must follow.
-**The design has not failed, and is left to try** in the next version of the chain. A coordinator could name in its terms the skipped sets that it takes to be seated, which may answer the fourth attack.
+- The chain is at version 3, which needs a new network, and the store at version 4. The genesis hash keeps its tag, which the rule for versions did not allow before. Nothing that Larkspur signs has changed, and each build refuses the other's genesis file.
+  We tried a new tag. It draws every ticket of the simulation anew, which amounts to a new seed for each of its tests, and two of the first 140 no longer reached the state that they start from.
+- With honest devices too, a handover is 33 bytes longer for each election that seated nobody. About 3,000 of those in a row, or eight years, would not fit in one transaction, and the baton could not move on.
+- Every node needs those winners' address, for the handover and for the seven epochs after it. One that was running has derived it ahead. One that was not spends up to a second on each before it signs.
+- A deposit of under about 0.006 BTC (at a price of 10 sat/vB) to a set that was passed over waits for the next dust budget, usually a day. A stranger who pays more to winners that are gone draws fee outputs of a twentieth of that or less, until the price rises.
+- Signers that differ on a seating build different *handovers* until peers have passed it on, as they did before. In a recovery they can differ on the loss in the same way. If the seating never turns up, a top-up must cover a deposit there whose credit was undone, and that much stays in the reserve.
+- A node that lacks the seating tries that set for an announced payment only if the announcement gives its `epoch`.
+
+**Tests.** All are in `crates/cosign/tests/custody/passing_over.rs`. `so_does_it_if_a_deep_reorg_undoes_the_handover_to_that_set`, `so_does_a_top_up_if_a_deep_reorg_undoes_the_handover_to_that_set` and
+`a_payment_to_a_deposit_address_is_forwarded_although_its_set_is_then_passed_over` were expected failures. Each now runs with a seating that turns up and with one that is lost. The four attacks are tests there too.
+The oracle and the Python checker demand the whole list in every handover, and each has a planted fault for it. The simulation's users now pay a set that was passed over, which one test used to spare them.
+
+Four older tests changed with the rule. Two in `forgetting.rs` now expect the alarm to name the set whose seating is missing, and the second expects it at once. A third expects the same answer about keys straight after a late seating, where it expected none.
+`a_node_checks_a_payment_to_a_set_that_the_baton_has_passed_over` expects the payment to await its forward.
 
 ## Limits that break no promise
 
@@ -148,7 +153,7 @@ an index into the offices. Two things broke, and are fixed.
 - **A node that synced from honest peers raised `baton_off_chain`.** After a seating by the first committee's keys, peers held back every office in between until a second request, and the node halted for lack of them. They now come in
   the same batch, if that has room. The test is `a_seating_by_the_sold_keys_of_the_first_committee_strands_no_node_that_was_away_or_is_wiped`.
 
-The three open cases above were reproduced, and `in_both_cases_seals_resume_once_the_members_that_were_misled_are_wiped` shows the way out of two. The deposit of the third is credited if the signers know the seating.
+The three cases that were open then were reproduced, and `in_both_cases_seals_resume_once_the_members_that_were_misled_are_wiped` shows the way out of two. The deposit of the third is credited if the signers know the seating.
 `Trial::passed_over` changes no judge and one test's workload, and the loss that it steps round now has its own test. The test whose member was cut off still fails with its guard turned off.
 
 A second check read both repairs and found nothing. `NotFinal` now needs a commit by devices of which at most one has left, and an honest peer whose seating is refused with `NotSitting` is not taken for a forger. It added no test.

@@ -21,7 +21,7 @@ While seals go on, the mark lasts for about 12 blocks. A seal needs 11 devices, 
 A device that is wiped after the last seal before a deadline now waits as one does that is wiped after it. For about 70 minutes it votes nil, and does not count among the eight of a roll call. It signs payouts meanwhile, and makes one if it must.
 A start with a clock that is ahead prolongs the mark by as much.
 
-The store has a new table, `new_disk`, and goes to version 4. A store of version 3 is taken over as it is, and the earlier build then refuses it.
+The store has a new table, `new_disk`, and goes to version 4.
 
 ## What stays open
 

@@ -17,11 +17,12 @@ Each bug's file states its own cost. This page adds them up. Nothing was tuned.
 - After a deadline, a device that has been wiped, or has restarted while another is out of reach, votes nil for about 70 minutes ([an old disk's pledges](bug-old-disk-forgets-a-pledge.md)). If a wiped one is among the last eight, [nodes answer nothing](bug-wiped-device-takes-back-a-settlement.md) for as long.
 - Questions about deposits get `not_ready` while a node works through a backlog of payments, for about 2 s for each 1,000 outputs of dust ([bug 29](bug-29-wiped-node-denies-deposit.md)).
 - A memo or a top-up gets a new address only once the handover to it is buried ([bug 46](bug-46-twin-seals.md)).
+- A handover is 33 bytes longer for each election that seated nobody, and every node derives those winners' address ([bug 46](bug-46-twin-seals.md#handovers-that-name-every-elected-set)).
 - A start reads the whole store, so it takes longer as history grows ([a copy of a running node's store](bug-live-copy-passes-for-sound.md)).
 
 ## Formats
 
-The chain and the wallet's outbox are at version 2, and the peer protocol and the store at version 3, so this build needs a new network. [The changelog](../CHANGELOG.md#formats-that-the-fixes-changed) has the details.
+The store and the peer protocol are at version 4, the chain at version 3, and the wallet's outbox at version 2, so this build needs a new network. [The changelog](../CHANGELOG.md#formats-that-the-fixes-changed) has the details.
 
 ## Speed
 

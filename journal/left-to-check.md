@@ -6,7 +6,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 - Bug 29: [inventories that five devices have signed](bug-29-wiped-node-denies-deposit.md#what-the-wait-leaves-open) would replace the wait of 8 s with a quorum. That needs a new version of the peer protocol, and has not been built.
 - Devices could tell each other [their time](bug-clock-behind-ends-a-doubt.md#what-stays-open), so that one whose clock alone stays behind keeps its doubt. That has not been built.
-- Bug 46: [handovers that name every elected set](bug-46-twin-seals.md#handovers-that-name-every-elected-set). A prototype passes the marked tests. It needs a new version of the chain, and has one flaw that is not repaired. Its [patch](prototypes/bug46-name-every-elected-set.patch) is kept, with its attacks.
 - Bug 44: [a connector in the founding transaction](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open), for a reorg that undoes the network's first payout. It has not been built.
 
 ## Suspected from reading
@@ -22,6 +21,7 @@ Every first fix was checked independently, although for many that check was a re
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - [Joint forwards](bug-44-honest-deposits-counted-as-lost.md#joint-forwards). The simulation's hostile devices do not propose them.
+- [Handovers that name every elected set](bug-46-twin-seals.md#handovers-that-name-every-elected-set).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
 These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,

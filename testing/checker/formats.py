@@ -152,6 +152,10 @@ class Commitment(NamedTuple):
             return None
         return Commitment(*struct.unpack("<QQ", data[3:19]), data[19:51].hex(), *struct.unpack("<QII", data[51:67]), data[67:])
 
+    def skipped(self):
+        """The script of each address that a handover lists, and whether it says that the set has lapsed."""
+        return [(b"\x51\x20" + self.handover[at : at + 32], self.handover[at + 32 : at + 33] == b"\1") for at in range(8, len(self.handover), 33)]
+
     def script(self):
         queue = struct.pack("<QQ", self.paid, self.height) + bytes.fromhex(self.hash)
         money = struct.pack("<QII", self.fees, self.price, self.deposit_fee)

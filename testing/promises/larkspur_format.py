@@ -1,11 +1,11 @@
-"""Larkspur's requests and blocks, in versions 1 and 2 of the chain. It is written from docs/api.md and docs/formats.md."""
+"""Larkspur's requests and blocks, in versions 1 to 3 of the chain. It is written from docs/api.md and docs/formats.md."""
 
 from types import SimpleNamespace
 
 from encoding import Reader, le, tagged, unhex
 
 ACTIONS = ["transfer", "withdraw", "advertise", "cancel", "vote", "approve"]
-HEADER_BYTES = {1: 152, 2: 156}
+HEADER_BYTES = {1: 152, 2: 156, 3: 156}
 
 
 def digest(tag, data):

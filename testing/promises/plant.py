@@ -92,7 +92,7 @@ def the_baton_skips_sets_for_no_reason(record):
         tx.outs[0] = (tx.outs[0][0], record.scripts[0])
     last = record.vault.payouts[-1]
     plain = bytes.fromhex(last.outs[1][1]).partition(b"LKB")[2][:64]
-    skipped = b"".join(bytes.fromhex(script[4:]) for script in record.scripts.values())
+    skipped = b"".join(bytes.fromhex(script[4:]) + bytes(record.genesis["version"] >= 3) for script in record.scripts.values())
     data = b"LKB" + plain + bytes(8 if record.genesis["version"] >= 2 else 4) + skipped
     last.outs[1] = (0, (b"\x6a\x4d" + len(data).to_bytes(2, "little") + data).hex())
 

@@ -189,7 +189,8 @@ class Vault:
         commitment.read(4)  # The price.
         tx.deposit_fee = commitment.int(4)
         commitment.read(8 if self.version >= 2 else 4)  # A handover's epoch and `elected_at`.
-        skipped = ["5120" + key for key in iter(lambda: commitment.hex(32), "")]
+        # From version 3 on, a byte after each key says whether its set has lapsed.
+        skipped = ["5120" + entry[:64] for entry in iter(lambda: commitment.hex(33 if self.version >= 3 else 32), "")]
         for script in [tx.outs[0][1], *skipped]:
             self.named.setdefault(script, tx.height)
         self.held.setdefault(tx.outs[0][1], tx.height)

@@ -18,10 +18,24 @@ pub struct Commitment {
     pub deposit_fee: u32,
 }
 
+/// The bytes after the tag that come before a handover's skipped addresses.
+const BEFORE_SKIPPED: usize = 64 + 8;
+
 impl Commitment {
     /// The commitment in the second output, if there is one.
     pub fn of(payout: &Transaction) -> Option<Self> {
-        let push = payout.output.get(1)?.script_pubkey.instructions().nth(1)?.ok()?;
-        borsh::BorshDeserialize::deserialize(&mut push.push_bytes()?.as_bytes().strip_prefix(b"LKB")?).ok()
+        borsh::BorshDeserialize::deserialize(&mut data(payout)?).ok()
     }
+
+    /// The output keys of the addresses that it lists as skipped. A byte after each says whether its set has lapsed.
+    pub(crate) fn skipped(payout: &Transaction) -> Vec<[u8; 32]> {
+        let entries = data(payout).and_then(|data| data.get(BEFORE_SKIPPED..)).unwrap_or_default();
+        entries.chunks(32 + 1).filter_map(|entry| entry.first_chunk().copied()).collect()
+    }
+}
+
+fn data(payout: &Transaction) -> Option<&[u8]> {
+    let push = payout.output.get(1)?.script_pubkey.instructions().nth(1)?.ok()?;
+    let bitcoin::script::Instruction::PushBytes(data) = push else { return None };
+    data.as_bytes().strip_prefix(b"LKB")
 }

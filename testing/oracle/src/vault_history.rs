@@ -81,6 +81,8 @@ pub struct Spend {
     pub baton_to: Option<Epoch>,
     /// Its commitment, if it is a payout.
     pub commitment: Option<Commitment>,
+    /// The output keys that its commitment lists as skipped.
+    pub skipped: Vec<[u8; 32]>,
     /// Its outputs that leave the vault, by their places in [`VaultHistory::payments`].
     pub payments: Range<usize>,
     /// How many deposits it brings in, if it is a forward.
@@ -287,6 +289,7 @@ impl VaultHistory {
             fee_outputs_spent,
             baton_to,
             commitment: baton_to.and(Commitment::of(transaction)),
+            skipped: Commitment::skipped(transaction),
             payments: first..self.payments.len(),
             deposits: forwarded.len(),
         });

@@ -16,7 +16,7 @@ pub enum Alarm {
     #[error("the baton relies on Larkspur block {} at height {}, which is off the sealed chain", .0.hash, .0.height.0)]
     BatonOffChain(BlockId),
     /// The devices have sealed two versions of a change of office, and this node lacks the one that Basalt followed. It ends when a peer brings that.
-    #[error("the baton has named another address than that of {0}, which took office on the sealed chain")]
+    #[error("the baton and the sealed chain differ on the signer set of {0}")]
     OfficeOffChain(Epoch),
     /// Both layers signed something that no honest signer would.
     #[error("transaction {0} spent the baton and is not a payout")]

@@ -4,51 +4,77 @@
 //! else means nothing, so strangers can neither fill the books with their own coins nor attach a claim to a coin that
 //! its next owner may pay to the vault.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::Sats;
 
 use super::baton::SMALLEST_COIN;
-use super::coins::{Address, CONNECTOR, Claim, Coin};
+use super::coins::{Address, CONNECTOR, Claim, Coin, FORWARDING_SETS};
 use crate::basalt::BasaltTx;
 
-/// Addresses of the vault, in the order in which they took office.
+/// Addresses of the vault, in the order in which they were elected.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Addresses(BTreeMap<Address, u32>);
+pub(crate) struct Addresses {
+    places: BTreeMap<Address, u32>,
+    /// The places of those that were named as [lapsed](super::commitment::Skipped::has_lapsed).
+    lapsed: BTreeSet<u32>,
+}
 
 impl Addresses {
     pub(crate) fn contains(&self, address: Address) -> bool {
-        self.0.contains_key(&address)
+        self.places.contains_key(&address)
     }
 
     /// Oldest first.
     pub(crate) fn iter(&self) -> impl Iterator<Item = Address> {
-        let by_place: BTreeMap<_, _> = self.0.iter().map(|(&address, &place)| (place, address)).collect();
+        let by_place: BTreeMap<_, _> =
+            self.places.iter().map(|(&address, &place)| (place, address)).collect();
         by_place.into_values()
     }
 
     pub(crate) fn len(&self) -> u32 {
-        self.0.len() as u32
+        self.places.len() as u32
+    }
+
+    /// An address that is here already stays as it is.
+    pub(crate) fn push(&mut self, address: Address, has_lapsed: bool) {
+        if !self.contains(address) {
+            self.lapsed.extend(has_lapsed.then_some(self.len()));
+            self.places.insert(address, self.len());
+        }
     }
 
     pub(crate) fn truncate(&mut self, len: u32) {
-        self.0.retain(|_, place| *place < len);
+        self.places.retain(|_, place| *place < len);
+        self.lapsed.retain(|&place| place < len);
     }
 
     /// An address that is not here yet comes after all that are.
     pub(crate) fn place(&self, address: Address) -> u32 {
-        self.0.get(&address).copied().unwrap_or(u32::MAX)
+        self.places.get(&address).copied().unwrap_or(u32::MAX)
+    }
+
+    pub(crate) fn has_lapsed_at(&self, place: u32) -> bool {
+        self.lapsed.contains(&place)
+    }
+
+    pub(crate) fn has_lapsed(&self, address: Address) -> bool {
+        self.has_lapsed_at(self.place(address))
+    }
+
+    /// The oldest of `places` that is among the last [`FORWARDING_SETS`], if there are that many. They must come oldest first.
+    ///
+    /// Lapsed sets do not count, or a few elections that seated nobody would end the forwarding of addresses that are still given out.
+    pub(crate) fn oldest_to_forward(&self, places: impl DoubleEndedIterator<Item = u32>) -> Option<u32> {
+        places.filter(|&place| !self.has_lapsed_at(place)).nth_back(FORWARDING_SETS - 1)
     }
 }
 
 impl Extend<Address> for Addresses {
     fn extend<I: IntoIterator<Item = Address>>(&mut self, addresses: I) {
-        for address in addresses {
-            let place = self.len();
-            self.0.entry(address).or_insert(place);
-        }
+        addresses.into_iter().for_each(|address| self.push(address, false));
     }
 }
 

@@ -76,11 +76,7 @@ impl Custody {
         if let Some(vault) = self.vaults.of(epoch) {
             return tree == vault.into();
         }
-        if let Some(address) = self.vaults.places().passed_over(epoch) {
-            return tree.address() == Some(address);
-        }
-        let place = self.vaults.places().place_of(chain, epoch).filter(|_| !self.vaults.is_searching());
-        let named = place.zip(tree.address()).zip(self.follower.books());
+        let named = chain.elected_before(epoch).zip(tree.address()).zip(self.follower.books());
         named.is_some_and(|((place, address), books)| books.has_at(place, address))
     }
 
@@ -93,7 +89,7 @@ impl Custody {
         let Some(books) = self.follower.books() else { return self.hearsay = Hearsay::default() };
         for (sighting, payment) in bears_out(&mut self.hearsay, &self.tracker.records, books) {
             self.tracker.sightings.add_tree(payment.announcement.epoch, sighting.tree);
-            self.tracker.track(books, payment, |epoch| forwards(chain, books, self.vaults.places(), epoch));
+            self.tracker.track(books, payment, |epoch| forwards(chain, books, epoch));
             self.announcing.get_or_insert_default();
         }
     }

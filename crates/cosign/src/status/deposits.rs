@@ -15,7 +15,6 @@ use crate::deposits::pool::FORWARD_UNTIL_BLOCKS;
 use crate::deposits::records::{self, Arrival, Listed, Payment, Source, Uncredited};
 use crate::deposits::spenders::Reclaim;
 use crate::deposits::tracker::Tracker;
-use crate::view::places::Places;
 
 /// One account's part of one output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -139,7 +138,6 @@ pub(crate) struct Reader<'a> {
     pub(crate) tracker: &'a Tracker,
     pub(crate) follower: &'a Follower,
     pub(crate) books: &'a Books,
-    pub(crate) places: &'a Places,
     pub(crate) chain: &'a Chain,
 }
 
@@ -258,7 +256,7 @@ impl Reader<'_> {
         let state = match spent.and_then(|it| Some((it, is_reclaim(it)?))) {
             Some((it, true)) => DepositState::Reclaimed { by: it.by, height: it.mined.height },
             Some((it, false)) => DepositState::Stolen { by: it.by, height: it.mined.height },
-            None if is_young && forwards(self.chain, self.books, self.places, announcement.epoch) => {
+            None if is_young && forwards(self.chain, self.books, announcement.epoch) => {
                 DepositState::AwaitingForward { reclaim_from }
             }
             None => DepositState::NotForwarded { reclaim_from },
@@ -302,7 +300,6 @@ impl Reader<'_> {
 }
 
 /// Whether the set of `epoch` forwards, or may once the baton reaches it. It needs no derived address.
-pub(crate) fn forwards(chain: &Chain, books: &Books, places: &Places, epoch: Epoch) -> bool {
-    places.passed_over(epoch).is_none()
-        && places.place_of(chain, epoch).is_none_or(|place| books.may_forward_at(place))
+pub(crate) fn forwards(chain: &Chain, books: &Books, epoch: Epoch) -> bool {
+    chain.elected_before(epoch).is_none_or(|place| books.may_forward_at(place))
 }

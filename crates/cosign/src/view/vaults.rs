@@ -1,7 +1,7 @@
 //! The vaults that this node has derived from the signer sets in its chain.
 //!
 //! Deriving one takes up to a second, so it is a background job, and the result is stored. A node derives only what it
-//! needs: the baton's address, those of later offices, retired addresses that have coins at risk or forward, and the oldest whose
+//! needs: the baton's address, those of later sets, retired addresses that have coins at risk or forward, and the oldest whose
 //! depositors may have yet to reclaim. Until a vault is here, whatever needs it answers "not yet".
 //!
 //! Every vault here was derived by this node. An address that was taken on trust could send deposits to a thief.
@@ -9,17 +9,17 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use chain::{Chain, Office, OfficeSummary, SAVED_DEPTH};
+use chain::{Chain, OfficeSummary, SAVED_DEPTH};
 use primitives::{Epoch, Key, Millis};
 use store::{SharedStore, Table};
 use vault::{SignerSet, Vault};
 
-use super::places::Places;
+use super::places::{missing_seating, set_at};
 use crate::books::coins::Address;
 use crate::books::ledger::Books;
 use crate::priority::Priority;
 
-/// By epoch. Only signer sets that have taken office are stored.
+/// By epoch. A set is stored once it is in use, or a later election is sealed.
 const STORED: Table<u64, Vec<u8>> = Table::new("vaults");
 
 /// A signer derives an election's address once its closing block is this deep. Few reorgs go so far, and the winners
@@ -31,15 +31,14 @@ pub(crate) struct Vaults {
     own_keys: Vec<Key>,
     /// Whether this node is a device, or may become one. It must then coordinate for addresses at which it has no seat.
     is_device: bool,
-    /// The vaults in use. All have taken office.
+    /// The vaults in use. None was elected after the set in office.
     loaded: BTreeMap<Epoch, Vault>,
     /// The signer sets whose vaults are needed and not derived yet, the most pressing first.
     missing: Vec<SignerSet>,
     /// What `loaded` and `missing` were chosen from: the books' block, and the offices.
     chosen_from: Option<(bitcoin::BlockHash, OfficeSummary)>,
-    places: Places,
-    /// The places are wrong until the one set in `missing` has been derived.
-    is_searching: bool,
+    /// See [`missing_seating`].
+    missing_seating: Option<Epoch>,
     ahead: BTreeMap<Epoch, Ahead>,
     /// The jobs that are out, and since when: at most one of each priority.
     running: BTreeMap<Priority, (SignerSet, Millis)>,
@@ -63,8 +62,7 @@ impl Vaults {
             loaded,
             missing,
             chosen_from: None,
-            places: Places::default(),
-            is_searching: false,
+            missing_seating: None,
             ahead,
             running,
             is_awaited,
@@ -84,40 +82,27 @@ impl Vaults {
         self.loaded.values()
     }
 
-    /// Which office has each place in the books. Funds are lost if they decide whose keys can be deleted without [`has_all`](Self::has_all).
-    pub(crate) fn places(&self) -> &Places {
-        &self.places
-    }
-
-    /// Whether the chain has an office that the baton passed over, and this node has yet to find out which.
-    pub(crate) fn is_searching(&self) -> bool {
-        self.is_searching
-    }
-
     /// Whether every address in use has its vault, and is the one that the baton named.
     pub(crate) fn has_all(&self, chain: &Chain, books: &Books) -> bool {
-        !self.is_searching
-            && needed_offices(chain, books, &self.places).all(|office| self.of(office.epoch()).is_some())
+        needed_sets(chain, books).all(|set| self.of(set.epoch()).is_some())
             && self.off_chain(chain, books).is_none()
     }
 
-    /// An office in whose place the baton has named another address.
+    /// A set in whose place the baton has named another address, or whose seating only Basalt shows.
     ///
-    /// Members attest blocks and not offices, so the devices can show one node a seal that seats a set, and another a seal that skips it.
-    /// Funds are lost if a node that lacks the first says whose keys can be deleted.
+    /// Funds are lost if a node that has other elections than the baton's says whose keys can be deleted.
     pub(crate) fn off_chain(&self, chain: &Chain, books: &Books) -> Option<Epoch> {
-        self.iter().filter(|_| !self.is_searching).find_map(|vault| {
-            let place = self.places.place_of(chain, vault.epoch())?;
-            books.has_other_at(place, vault.into()).then_some(vault.epoch())
-        })
+        let is_misplaced = |vault: &&Vault| {
+            chain
+                .elected_before(vault.epoch())
+                .is_some_and(|place| books.has_other_at(place, (*vault).into()))
+        };
+        self.iter().find(is_misplaced).map(Vault::epoch).or(self.missing_seating)
     }
 
     /// Whether the baton's address and every later one has its vault.
     pub(crate) fn has_current(&self, chain: &Chain, books: &Books) -> bool {
-        !self.is_searching
-            && current_offices(chain, books, &self.places)
-                .iter()
-                .all(|office| self.of(office.epoch()).is_some())
+        current_sets(chain, books).all(|set| self.of(set.epoch()).is_some())
     }
 
     /// The newest epoch whose address this node could hand the baton to, whether or not its set is in office yet.
@@ -138,16 +123,10 @@ impl Vaults {
             return;
         }
         self.is_device = self.own_keys.iter().any(|&key| chain.is_device_key(key));
-        let mut places = std::mem::take(&mut self.places);
-        let suspect =
-            places.update(chain, books, |office| self.load(&office.signers).as_ref().map(Address::from));
-        (self.places, self.is_searching) = (places, suspect.is_some());
-        self.missing = Vec::from_iter(suspect.map(|office| office.signers.clone()));
-        if self.is_searching {
-            return;
-        }
+        self.missing_seating = missing_seating(chain, books);
+        self.missing.clear();
         let mut before = std::mem::take(&mut self.loaded);
-        for Office { signers, .. } in Vec::from_iter(needed_offices(chain, books, &self.places)) {
+        for signers in needed_sets(chain, books) {
             let vault = before.remove(&signers.epoch()).or_else(|| self.load(signers));
             match vault.or_else(|| self.adopt_ahead(signers)).filter(|vault| !self.lacks_tables(vault)) {
                 Some(vault) => drop(self.loaded.insert(signers.epoch(), vault)),
@@ -158,20 +137,20 @@ impl Vaults {
 
     /// Picks the elections to derive ahead. Each epoch gets one guess, which is corrected only at depth 12, so rival closing blocks
     /// cause no more work. `signs` is whether this node signs for an address in use.
-    pub(crate) fn look_ahead(&mut self, chain: &Chain, signs: impl FnOnce(&Places) -> bool) {
+    pub(crate) fn look_ahead(&mut self, chain: &Chain, signs: impl FnOnce() -> bool) {
         let is_new = |signers: &&SignerSet| signers.epoch() > chain.office().epoch();
         let oldest = chain.newest_election(chain.sealed()).map(SignerSet::epoch);
-        self.ahead.retain(|&epoch, ahead| is_new(&&ahead.signers) && Some(epoch) >= oldest);
+        self.ahead.retain(|_, ahead| is_new(&&ahead.signers));
+        // The next handover names the winners that a later election has overtaken, and should not wait for them to be derived again.
+        let overtaken = self.ahead.extract_if(.., |&epoch, _| Some(epoch) < oldest);
+        for vault in Vec::from_iter(overtaken.filter_map(|(_, ahead)| ahead.vault)) {
+            self.save(vault);
+        }
 
         let guess = chain.newest_election(chain.tip()).filter(is_new).filter(|signers| {
             let depth = chain.tip().height.since(chain.genesis().params.closing_height(signers.epoch())) + 1;
             !self.ahead.contains_key(&signers.epoch())
-                && depth
-                    >= if self.has_seat(signers) || signs(&self.places) {
-                        AHEAD_AT_DEPTH
-                    } else {
-                        self.own_turn()
-                    }
+                && depth >= if self.has_seat(signers) || signs() { AHEAD_AT_DEPTH } else { self.own_turn() }
         });
         let certain = [chain.sealed(), chain.deep()].map(|block| chain.newest_election(block).filter(is_new));
         for signers in certain.into_iter().chain([guess]).flatten() {
@@ -191,7 +170,7 @@ impl Vaults {
     pub(crate) fn next_derivation(
         &mut self,
         now: Millis,
-        signs: impl FnOnce(&Places) -> bool,
+        signs: impl FnOnce() -> bool,
     ) -> Option<(Priority, SignerSet)> {
         if self.missing.is_empty() {
             self.is_awaited.set(false);
@@ -201,7 +180,7 @@ impl Vaults {
         // A node that only follows delays no payment, so it takes only the processor time that nothing else wants.
         // One that is newly elected attests only once it has the baton's address, and takes office only by attesting.
         let is_elected = self.ahead.values().any(|ahead| self.has_seat(&ahead.signers));
-        let is_pressing = self.is_awaited.get() || is_elected || signs(&self.places);
+        let is_pressing = self.is_awaited.get() || is_elected || signs();
         let priority = if is_pressing { Priority::Address } else { Priority::Idle };
         if self.running.contains_key(&priority) || self.running.contains_key(&Priority::Address) {
             return None;
@@ -229,7 +208,6 @@ impl Vaults {
         if self.missing.contains(vault.signers()) {
             self.missing.retain(|signers| signers != vault.signers());
             self.loaded.insert(vault.epoch(), self.save(vault));
-            self.chosen_from.take_if(|_| self.is_searching);
         }
     }
 
@@ -264,35 +242,31 @@ impl Vaults {
     }
 }
 
-/// The offices whose vaults are in use: the baton's, since payouts wait for it, and then the others, newest first.
+/// The sets whose vaults are in use: the baton's, since payouts wait for it, and then the others, newest first.
 ///
-/// The books list the vault's addresses in the order of the offices, which tells which to derive.
-fn needed_offices<'a>(chain: &'a Chain, books: &Books, places: &Places) -> impl Iterator<Item = &'a Office> {
-    let mut current = current_offices(chain, books, places).iter();
-    current.next().into_iter().chain(current.rev()).chain(retired_offices(chain, books, places))
+/// The books list the vault's addresses in the order of the elections, which tells which to derive.
+fn needed_sets<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a SignerSet> {
+    let mut current = current_sets(chain, books);
+    current.next().into_iter().chain(current.rev()).chain(retired_sets(chain, books))
 }
 
-/// The offices that may be asked to sign: the baton's, later ones, and those that hold coins.
-pub(crate) fn signing_offices<'a>(
-    chain: &'a Chain,
-    books: &Books,
-    places: &Places,
-) -> impl Iterator<Item = &'a Office> {
-    let with_coins = books.places_with_coins().filter_map(|place| places.office_at(chain, place));
-    current_offices(chain, books, places).iter().chain(with_coins)
+/// The sets that may be asked to sign: the baton's, later ones that have taken office, and those that hold coins.
+pub(crate) fn signing_sets<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a SignerSet> {
+    let with_coins = books.places_with_coins().filter_map(|place| set_at(chain, place));
+    current_sets(chain, books).filter(|set| chain.office_of(set.epoch()).is_some()).chain(with_coins)
 }
 
-/// The office that has the mined baton, and those after it. There is none while the chain lags behind the books.
-fn current_offices<'a>(chain: &'a Chain, books: &Books, places: &Places) -> &'a [Office] {
-    places.offices_from(chain, books.place_of(books.baton()))
+/// The set that has the mined baton, and those that the next handover names. There is none while the chain lags behind the books.
+fn current_sets<'a>(chain: &'a Chain, books: &Books) -> impl DoubleEndedIterator<Item = &'a SignerSet> {
+    chain.elected_from(books.place_of(books.baton()))
 }
 
-/// The offices before those, if they have coins at risk or still forward. Newest first.
+/// The sets before those, if they have coins at risk or still forward. Newest first.
 ///
 /// The oldest that must guard its keys is among them, since only its address shows that the chain has the right set in that place.
-fn retired_offices<'a>(chain: &'a Chain, books: &Books, places: &Places) -> impl Iterator<Item = &'a Office> {
+fn retired_sets<'a>(chain: &'a Chain, books: &Books) -> impl Iterator<Item = &'a SignerSet> {
     let home = books.place_of(books.baton());
     let in_use = BTreeSet::from_iter(books.at_risk().into_keys().chain([books.oldest_guarded()]));
     let in_use = in_use.into_iter().filter(move |&place| place < home);
-    in_use.rev().filter_map(|place| places.office_at(chain, place))
+    in_use.rev().filter_map(|place| set_at(chain, place))
 }

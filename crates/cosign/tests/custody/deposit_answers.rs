@@ -321,7 +321,7 @@ fn a_node_checks_a_payment_to_a_set_whose_vault_it_has_not_derived() {
     finish(&mut bench);
     outlast_forwarding(&mut bench);
     wipe_the_shop(&mut bench);
-    assert!(bench.nodes[&shop()].forwarding().all(|vault| vault.epoch() > Epoch(1)));
+    assert!(bench.nodes[&shop()].forwarding(&bench.chain).all(|vault| vault.epoch() > Epoch(1)));
 
     let [sighting] = sightings(&bench, peer())[..] else { panic!() };
     let of_another_set = cosign::Announcement { epoch: Epoch(2), ..sighting.announcement };
@@ -346,12 +346,11 @@ fn a_node_checks_a_payment_to_a_set_that_the_baton_has_passed_over() {
     let outpoint = bench.send(&[vault.deposit_address(account, LIMIT).output(amount)]);
     bench.mine(1);
     bench.run(Millis(1_000));
-    assert!(bench.nodes[&shop()].is_passed_over(Epoch(2)));
 
     let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT };
     let announcement = cosign::Announcement { epoch: Epoch(2), deposit };
     assert!(tell_of(&mut bench, shop(), &[Sighting { announcement, tree: (&vault).into(), spent: None }]));
-    assert!(matches!(state(&bench, &deposit), DepositState::NotForwarded { .. }));
+    assert!(matches!(state(&bench, &deposit), DepositState::AwaitingForward { .. }));
 }
 
 /// Both nodes that saw it lose their disks, the second after it has passed on the address and before it has passed on the payment.

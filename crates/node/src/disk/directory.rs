@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use primitives::GenesisHash;
 use store::{Store, StoreError, Table};
 
-use super::version::PREVIOUS_VERSION;
 use super::{DiskStore, STORE_VERSION, version};
 
 pub(super) const STORE: &str = "store";
@@ -62,7 +61,7 @@ impl DataDir {
         }
     }
 
-    /// Opens the store, which must be new, or be of this build's version or the one before, and belong to this network.
+    /// Opens the store, which must be new, or be of this build's version and belong to this network.
     pub fn open(&self, genesis: GenesisHash) -> Result<DiskStore, DataDirError> {
         let directory = self.path.join(STORE);
         if !directory.try_exists()? || fs::read_dir(&directory)?.next().is_none() {
@@ -70,9 +69,6 @@ impl DataDir {
         }
         match version::read(&directory)? {
             [Some(STORE_VERSION), Some(STORE_VERSION)] => {}
-            [Some(PREVIOUS_VERSION | STORE_VERSION), Some(PREVIOUS_VERSION | STORE_VERSION)] => {
-                version::take_over(&directory)?
-            }
             [Some(STORE_VERSION), _] | [_, Some(STORE_VERSION)] => {
                 return Err(StoreError::Corrupt("its two files with the format version differ".into()).into());
             }

@@ -11,9 +11,6 @@ use std::path::Path;
 /// these changes. The `golden` crate records the names and the encodings.
 pub const STORE_VERSION: u32 = 4;
 
-/// A store of this version only lacks tables that may be empty, so it is [taken over](take_over) as it is. Any change to a row ends that.
-pub(super) const PREVIOUS_VERSION: u32 = 3;
-
 /// Stores before version 3 have only the first.
 const FILES: [&str; 2] = ["version", "version.copy"];
 const MAX_FILE_BYTES: u64 = 32;
@@ -23,26 +20,12 @@ pub(super) fn create(store: &Path) -> io::Result<()> {
     let temporary = store.with_extension("new");
     fs::create_dir_all(&temporary)?;
     for name in FILES {
-        write(&temporary.join(name))?;
+        let mut file = File::create(temporary.join(name))?;
+        writeln!(file, "{STORE_VERSION}")?;
+        file.sync_all()?;
     }
     File::open(&temporary)?.sync_all()?;
     fs::rename(temporary, store)
-}
-
-/// Gives a store of the previous version this one. A crash can leave one file of each.
-pub(super) fn take_over(store: &Path) -> io::Result<()> {
-    let temporary = store.join("version.new");
-    for name in FILES {
-        write(&temporary)?;
-        fs::rename(&temporary, store.join(name))?;
-    }
-    File::open(store)?.sync_all()
-}
-
-fn write(path: &Path) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    writeln!(file, "{STORE_VERSION}")?;
-    file.sync_all()
 }
 
 /// Reads the version in each file, without writing anything. It is `None` if the file is missing or holds no number.

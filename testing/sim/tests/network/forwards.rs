@@ -305,10 +305,14 @@ fn a_payment_to_a_set_that_the_baton_skipped_is_forwarded() {
     run_until(cluster, |cluster| cluster.ledger().height() > height + 1);
     cluster.fill_unseen(None);
     run_until(cluster, |cluster| home(cluster) > Some(0) && cluster.is_ready(host));
-    let forwarding = |cluster: &Cluster| cluster.replica(host).unwrap().custody().forwarding().count();
+    let forwarding = |cluster: &Cluster| {
+        let replica = cluster.replica(host).unwrap();
+        replica.custody().forwarding(replica.chain()).count()
+    };
     run_until(cluster, |cluster| forwarding(cluster) >= 3);
     let mined = (1..=cluster.ledger().height()).flat_map(|it| &cluster.ledger().block_at(it).unwrap().txdata);
-    let skipped = cluster.replica(host).unwrap().custody().forwarding().nth(1).unwrap();
+    let replica = cluster.replica(host).unwrap();
+    let skipped = replica.custody().forwarding(replica.chain()).nth(1).unwrap();
     assert!(mined.flat_map(|tx| &tx.output).all(|it| *it.script_pubkey != *skipped.script_pubkey()));
 
     let lag = forwarding(cluster) - 2;

@@ -130,7 +130,7 @@ pub(super) async fn announce(
 ) -> Result<(Extension<Unnamed>, Json<Vec<Deposit>>)> {
     check_account(asked.account.0)?;
     quota.spend_on(MAX_PAGE)?;
-    let vaults = app.read(move |view| view.forwarding(asked.epoch)).await??;
+    let vaults = app.read(move |view| view.forwarding_payments(asked.epoch)).await??;
     let outputs = app.node.basalt.outputs(asked.txid, asked.vout).await?;
     let payments = tokio::task::spawn_blocking(move || payments_among(outputs, &vaults, asked)).await;
     let payments = payments.map_err(|_| crate::Stopped)?;

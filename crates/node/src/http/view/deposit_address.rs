@@ -13,9 +13,9 @@ use crate::http::error::{HttpError, Result};
 
 impl View<'_> {
     /// The vaults of the sets that still forward, or only that of `epoch`.
-    pub(in crate::http) fn forwarding(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
+    fn forwarding(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
         let is_asked = |vault: &&Vault| epoch.is_none_or(|epoch| epoch == vault.epoch());
-        let vaults = Vec::from_iter(self.custody.forwarding().filter(is_asked).cloned());
+        let vaults = Vec::from_iter(self.custody.forwarding(self.chain).filter(is_asked).cloned());
         if epoch.is_none() || vaults.is_empty() {
             self.or_hurry(self.custody.vaults(self.chain).map(drop)).ok_or_else(HttpError::no_address)?;
         }
@@ -28,6 +28,12 @@ impl View<'_> {
                 "Leave out `epoch`. A payment to a set that has stopped forwarding can be taken back with `larkspur wallet reclaim --scan`.",
             )),
         }
+    }
+
+    /// The same for a payment that has been made. The devices may have kept back the seating of a set whose address was given out.
+    pub(in crate::http) fn forwarding_payments(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
+        let named = epoch.and_then(|epoch| self.custody.forwarding_set(epoch));
+        named.map_or_else(|| self.forwarding(epoch), |vault| Ok(vec![vault.clone()]))
     }
 
     /// The vault and the fee limit of the address that `query` means.

@@ -61,7 +61,7 @@ impl View<'_> {
         is_current: bool,
     ) -> Result<(), HttpError> {
         let Some(address) = Address::of(script) else { return Ok(()) };
-        if self.custody.is_vault(self.chain, address) {
+        if self.custody.is_vault(address) {
             return Err(HttpError::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
         if !is_current && self.chain.may_have_missed_an_office(self.genesis.slot_at(self.now.wall)) {
@@ -128,7 +128,7 @@ impl View<'_> {
             market_rate: self.custody.market_rate()?,
             deposit_fee: self.custody.baton()?.prices.deposit_fee,
             forward_fee: self.custody.forward_fees(self.chain)?.alone,
-            forwarding: self.custody.forwarding().map(Vault::epoch).collect(),
+            forwarding: self.custody.forwarding(self.chain).map(Vault::epoch).collect(),
             limit_left_for_payouts,
             limit_left_for_sweeps,
             safe_to_forget: describe_safe_to_forget(self.custody.safe_to_forget(self.chain)?),
@@ -141,12 +141,17 @@ impl View<'_> {
     }
 
     pub(in crate::http) fn coins(&self, epoch: Epoch, page: PageQuery) -> Result<Page<Coin>, HttpError> {
+        let address =
+            self.custody.named_address(self.chain, epoch).map_or_else(|| self.office_address(epoch), Ok)?;
+        Ok(Page::cut(self.custody.coins(address), page).map(|(outpoint, value)| Coin { outpoint, value }))
+    }
+
+    fn office_address(&self, epoch: Epoch) -> Result<Address, HttpError> {
         let place = self.chain.offices().iter().position(|office| office.epoch() == epoch);
         let place = place
             .ok_or_else(|| HttpError::new(ErrorCode::NotFound, format!("{epoch} has not been in office")))?;
         let address = self.or_hurry(self.custody.office_addresses(self.chain).get(place).copied());
-        let coins = self.custody.coins(address.ok_or_else(HttpError::no_address)?);
-        Ok(Page::cut(coins, page).map(|(outpoint, value)| Coin { outpoint, value }))
+        address.ok_or_else(HttpError::no_address)
     }
 
     /// Passes on what needs a derived address. If that is missing, the client will ask again, so it is wanted soon.
