@@ -14,7 +14,7 @@ groups:
         expr: up{job="larkspur"} == 0 or larkspur_ready == 0
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} is down, behind, cut off or without its seat; /readyz says which" }
+        annotations: { summary: "{{ $labels.instance }} is down, behind, cut off, without its seat or not yet back from a start; /readyz says which" }
 
       # The best-connected host's view, so that one host's bad link pages nobody.
       - alert: LarkspurQuorumLost

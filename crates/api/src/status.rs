@@ -64,7 +64,7 @@ pub struct Status {
 }
 
 impl Status {
-    /// Why `/readyz` fails, if it does: the node is not in sync, or it lacks a seat that it should hold.
+    /// The reasons for `/readyz` to fail that a status shows: the node is not in sync, or it lacks a seat that it should hold.
     pub fn why_not_ready(&self) -> Option<&str> {
         self.reason.as_deref().or_else(|| self.role.as_ref()?.missing_seat.as_deref())
     }

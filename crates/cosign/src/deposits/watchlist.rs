@@ -35,6 +35,11 @@ pub(crate) enum List {
 }
 
 impl List {
+    /// What a peer is sent. The copies come last, since a peer that has no room for them gets no further.
+    fn all_for(peer: Sender) -> [Self; 3] {
+        [Self::SharedWith(peer), Self::Own, Self::Copies]
+    }
+
     fn number(self) -> u64 {
         match self {
             Self::Own => 0,
@@ -107,14 +112,25 @@ impl Watchlist {
         self.added.get(&list.number()).copied().unwrap_or_default()
     }
 
-    /// Up to `limit` addresses from `cursor` on. The copies come last, since a peer that has no room for them gets no further.
-    pub(crate) fn after(&self, peer: Sender, mut cursor: WatchCursor, limit: usize) -> WatchBatch {
-        let mut lists = [List::SharedWith(peer), List::Own, List::Copies].into_iter().zip(&mut cursor.0);
-        let Some((list, next)) = lists.find(|(list, next)| **next < self.added(*list)) else {
+    /// The cursor after all that is on the lists for `peer` now.
+    pub(crate) fn end(&self, peer: Sender) -> WatchCursor {
+        WatchCursor(List::all_for(peer).map(|list| self.added(list)))
+    }
+
+    /// Up to `limit` addresses from `cursor` on, and before `end`.
+    pub(crate) fn after(
+        &self,
+        peer: Sender,
+        mut cursor: WatchCursor,
+        end: WatchCursor,
+        limit: usize,
+    ) -> WatchBatch {
+        let mut lists = List::all_for(peer).into_iter().zip(&mut cursor.0).zip(end.0);
+        let Some(((list, next), end)) = lists.find(|((_, next), end)| **next < *end) else {
             return WatchBatch { next: cursor, ..WatchBatch::default() };
         };
         let start = (*next).max(self.added(list).saturating_sub(list.length()));
-        *next = self.added(list).min(start + limit as u64);
+        *next = end.min(start + limit as u64);
         let addresses =
             (start..*next).filter_map(|it| ORDER.get(&*self.store, &(list.number(), it % list.length())));
         let addresses = addresses.filter_map(|it| Some((it, self.get(it)?))).collect();

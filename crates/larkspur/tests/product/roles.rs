@@ -1,9 +1,10 @@
 //! A node says what it is, and a device that is missing is known by its name.
 
 use api::{Client, RoleKind, SyncState};
-use primitives::{Bech32Key, Weight};
+use primitives::{Bech32Key, Sats, Weight};
 use reqwest::Method;
 
+use crate::deposits::{address, with_basalt_paused};
 use crate::http::call;
 use crate::network::{NODES, Network, until};
 
@@ -81,6 +82,22 @@ async fn a_device_that_also_holds_a_members_key_is_not_ready() {
     NODES.into_iter().for_each(|node| network.start(node));
 
     assert_eq!(readiness(&network, "device-4", "run them on separate nodes").await, (503, RoleKind::Device));
+}
+
+#[tokio::test]
+async fn the_metric_and_readyz_both_wait_for_the_deposit_addresses() {
+    let mut network = with_basalt_paused().await;
+    let (shop, account) = (Client::new(network.operator_url("device-1")), network.key("wallet"));
+    for hundred in 10..30 {
+        let give_out = |it| address(&shop, account, Some(Sats(100 * hundred + it)));
+        futures::future::join_all((0..100).map(give_out)).await;
+    }
+    network.kill("device-4");
+    network.start("device-4");
+
+    metrics_show(&network, "device-4", &["larkspur_ready 1"]).await;
+    let (_, reason) = call(Method::GET, format!("{}/readyz", network.operator_url("device-4")), "").await;
+    assert!(!reason.contains("deposit addresses"), "{reason}");
 }
 
 #[tokio::test]

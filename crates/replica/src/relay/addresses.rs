@@ -5,8 +5,11 @@
 //! each connection. An address that a client is waiting for goes ahead of those, and is synced before it is acknowledged.
 //!
 //! A stranger can fill the room for such copies. Two nodes that list each other keep each other's own addresses in a room apart.
+//!
+//! A node cannot tell what its disk lacks, so after each start it *refills*: it waits until its peers say that they have sent all. Only the
+//! operator waits with it, who must not wipe the next holder of an address before then.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use cosign::{Address, Copied, Sender, WatchBatch, WatchCursor};
 use primitives::{Millis, Now};
@@ -14,7 +17,9 @@ use primitives::{Millis, Now};
 use crate::PeerId;
 use crate::context::Context;
 use crate::peers::Peer;
-use crate::timeouts::{ADDRESS_BATCH_INTERVAL, ADDRESS_BATCH_TIMEOUT};
+use crate::timeouts::{
+    ADDRESS_BATCH_INTERVAL, ADDRESS_BATCH_TIMEOUT, PAUSE_THRESHOLD, REFILL_PATIENCE, REFILL_SILENCE,
+};
 use crate::wire::{Addresses, Direct, MAX_ADDRESSES};
 
 /// How many of the addresses that clients have asked for are followed. The oldest give way.
@@ -33,13 +38,63 @@ pub enum Copies {
     Stored,
 }
 
-/// How far one peer has been sent our addresses.
+/// What a peer is being sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Connected,
+    /// What we had when it connected, which ends here. Newer addresses wait, or a steady flow of them would keep it from ever getting there.
+    Backlog(WatchCursor),
+    /// The word that it has been sent the backlog.
+    AllSent,
+    /// What has been added since, and what it had no room for.
+    News,
+}
+
+/// How far we and one peer have got through each other's addresses.
 #[derive(Debug, Default)]
 pub(crate) struct PeerAddresses {
+    stage: Stage,
     acknowledged: WatchCursor,
     /// The number of the batch that is out, and the cursor after it.
     sent: Option<(u64, WatchCursor)>,
     next_batch_at: Millis,
+    /// When its last batch came, on the clock of the [`Refill`].
+    heard_at: Option<Millis>,
+    has_sent_all: bool,
+}
+
+/// The wait for the peers' addresses after a start.
+#[derive(Default)]
+struct Refill {
+    /// Time in which this node was behind or paused does not count, since it could take no address then.
+    waited: Millis,
+    last_step: Millis,
+    /// The peers that have more to send, and when each was last heard. One that has lost its connection may be back soon.
+    unfinished: BTreeMap<PeerId, Millis>,
+    /// For good, so that no peer can make a running node unready.
+    is_over: bool,
+}
+
+impl Refill {
+    fn step(&mut self, cx: &mut Context, has_read_both_chains: bool, now: Now) {
+        let elapsed = now.steady.since(std::mem::replace(&mut self.last_step, now.steady));
+        if self.is_over || !has_read_both_chains {
+            return;
+        }
+        self.waited += elapsed.min(PAUSE_THRESHOLD);
+        // The peers that count are those whose word makes an address `copied`.
+        let knows_a_peer = cx.peers.values().any(Peer::is_known);
+        for (&id, peer) in cx.peers.iter_mut() {
+            if !peer.addresses.has_sent_all && (peer.is_known() || !knows_a_peer) {
+                self.unfinished.insert(id, *peer.addresses.heard_at.get_or_insert(self.waited));
+            } else {
+                self.unfinished.remove(&id);
+            }
+        }
+        self.unfinished.retain(|_, heard_at| self.waited < *heard_at + REFILL_SILENCE);
+        self.is_over = self.unfinished.is_empty() || self.waited >= REFILL_PATIENCE;
+    }
 }
 
 #[derive(Default)]
@@ -48,9 +103,14 @@ pub(crate) struct AddressRelay {
     batches: u64,
     /// By the number of their batch, oldest first.
     awaited: VecDeque<(u64, Copies)>,
+    refill: Refill,
 }
 
 impl AddressRelay {
+    pub(crate) fn has_refilled(&self) -> bool {
+        self.refill.is_over
+    }
+
     /// Asks every peer to store a watched address now, and returns the number by which to ask for its [`copies`](Self::copies).
     pub(crate) fn copy(&mut self, cx: &mut Context, address: Address) -> Option<u64> {
         let addresses = vec![(address, cx.custody.watched(address)?)];
@@ -71,6 +131,9 @@ impl AddressRelay {
     pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, message: Addresses, now: Now) {
         let knows_a_peer = cx.peers.values().any(Peer::is_known);
         let Some(peer) = cx.peers.get_mut(&from) else { return };
+        if matches!(message, Addresses::Watch { is_awaited: false, .. }) {
+            peer.addresses.heard_at = Some(self.refill.waited);
+        }
         match message {
             // Addresses must never use up a peer's room for votes. Only one that a client awaits goes ahead of requests.
             Addresses::Watch { .. } if !peer.rate_limit.has_room_for_download(now.steady) => {}
@@ -91,41 +154,68 @@ impl AddressRelay {
                     cx.outbox.send([from], &Direct::Addresses(answer));
                 }
             }
+            Addresses::AllSent { number } => {
+                peer.addresses.has_sent_all = true;
+                cx.outbox.send([from], &Direct::Addresses(Addresses::Answer { number, is_stored: true }));
+            }
             Addresses::Answer { number, is_stored } => {
                 if let Some((_, copies)) = self.awaited.iter_mut().find(|it| it.0 == number) {
                     // Anyone can say that it has stored an address. A node takes a stranger's word only if it has no better.
                     let counts = is_stored && (peer.is_known() || !knows_a_peer);
                     *copies = (*copies).max(if counts { Copies::Stored } else { Copies::Refused });
                 }
-                // A batch that was refused is sent again after its timeout, since room may have come free.
-                if let Some((_, after)) = peer.addresses.sent.take_if(|it| it.0 == number && is_stored) {
-                    peer.addresses.acknowledged = after;
-                    peer.addresses.next_batch_at = now.steady + ADDRESS_BATCH_INTERVAL;
-                }
+                peer.addresses.take_answer(number, is_stored, now);
             }
         }
     }
 
     /// Sends the next batch to each peer that is due for one.
-    pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
+    pub(crate) fn step(&mut self, cx: &mut Context, has_read_both_chains: bool, now: Now) {
+        self.refill.step(cx, has_read_both_chains, now);
         let Context { peers, custody, chain, outbox, .. } = cx;
         for (&id, peer) in peers.iter_mut().filter(|(_, peer)| now.steady >= peer.addresses.next_batch_at) {
-            let WatchBatch { addresses, is_shared, next: after } =
-                custody.watched_after(chain, Sender(id.0), peer.addresses.acknowledged, MAX_ADDRESSES);
-            peer.addresses = if addresses.is_empty() {
-                PeerAddresses {
-                    acknowledged: after,
-                    sent: None,
-                    next_batch_at: now.steady + ADDRESS_BATCH_INTERVAL,
-                }
+            let (state, mut end) = (&mut peer.addresses, custody.end_of_watched(Sender(id.0)));
+            if state.stage == Stage::Connected {
+                state.stage = Stage::Backlog(end);
+            }
+            if state.stage == Stage::Backlog(state.acknowledged) {
+                state.stage = Stage::AllSent;
+            }
+            if let Stage::Backlog(end_of_backlog) = state.stage {
+                end = end_of_backlog;
+            }
+            let number = self.batches + 1;
+            let (message, after) = if state.stage == Stage::AllSent {
+                (Addresses::AllSent { number }, state.acknowledged)
             } else {
-                self.batches += 1;
-                let batch =
-                    Addresses::Watch { number: self.batches, is_awaited: false, is_shared, addresses };
-                outbox.send([id], &Direct::Addresses(batch));
-                let (sent, next_batch_at) = (Some((self.batches, after)), now.steady + ADDRESS_BATCH_TIMEOUT);
-                PeerAddresses { sent, next_batch_at, ..peer.addresses }
+                let WatchBatch { addresses, is_shared, next } =
+                    custody.watched_after(chain, Sender(id.0), state.acknowledged, end, MAX_ADDRESSES);
+                // In the backlog, a batch whose addresses are all too old still shows the peer that more is to come.
+                if addresses.is_empty() && (state.stage == Stage::News || next == state.acknowledged) {
+                    (state.acknowledged, state.sent) = (next, None);
+                    state.next_batch_at = now.steady + ADDRESS_BATCH_INTERVAL;
+                    continue;
+                }
+                (Addresses::Watch { number, is_awaited: false, is_shared, addresses }, next)
             };
+            self.batches = number;
+            outbox.send([id], &Direct::Addresses(message));
+            (state.sent, state.next_batch_at) = (Some((number, after)), now.steady + ADDRESS_BATCH_TIMEOUT);
         }
+    }
+}
+
+impl PeerAddresses {
+    fn take_answer(&mut self, number: u64, is_stored: bool, now: Now) {
+        let Some((_, after)) = self.sent.take_if(|it| it.0 == number) else { return };
+        // A batch that was refused is sent again after its timeout, since room may have come free.
+        if is_stored {
+            (self.acknowledged, self.next_batch_at) = (after, now.steady + ADDRESS_BATCH_INTERVAL);
+        }
+        self.stage = match self.stage {
+            Stage::Backlog(_) if !is_stored => Stage::AllSent,
+            Stage::AllSent => Stage::News,
+            stage => stage,
+        };
     }
 }

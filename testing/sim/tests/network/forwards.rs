@@ -99,6 +99,75 @@ fn two_nodes_that_list_each_other_keep_their_addresses_although_a_stranger_has_f
     assert_eq!(cluster.hosts().filter(|&host| watches(cluster, host)).count(), 2, "the lists were not full");
 }
 
+/// Has `host` watch one address for each of these fee limits.
+fn give_out(cluster: &mut Cluster, host: HostId, max_fees: std::ops::Range<u64>) -> Vec<cosign::Address> {
+    let (vault, owner) = (cluster.genesis().first_vault().unwrap(), chain::testing::account(1).key());
+    let watch = |max_fee| {
+        let is_watched =
+            cluster.call(host, |replica, _| replica.watch_deposit_address(&vault, owner, max_fee));
+        assert_eq!(is_watched, Some(true));
+        cosign::Address::of(vault.deposit_address(owner, max_fee).script_pubkey()).unwrap()
+    };
+    max_fees.map(Sats).map(watch).collect()
+}
+
+fn watches_all(cluster: &Cluster, host: HostId, addresses: &[cosign::Address]) -> bool {
+    let custody = cluster.replica(host).unwrap().custody();
+    addresses.iter().all(|&address| custody.watched(address).is_some())
+}
+
+fn passes_readyz(cluster: &Cluster, host: HostId) -> bool {
+    cluster.is_ready(host) && cluster.replica(host).unwrap().has_refilled_addresses()
+}
+
+/// The first node is restarted while it refills. All the while, every other node gives out new addresses.
+#[test]
+fn a_wiped_node_passes_readyz_only_once_it_has_its_addresses_back() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 2_000, ..Topology::default() }, 0);
+    let cluster = &mut trial.cluster;
+    let shop = cluster.followers().next().unwrap();
+    run_until(cluster, |cluster| cluster.hosts().all(|host| passes_readyz(cluster, host)));
+    let addresses = give_out(cluster, shop, 0..3_000);
+    run_until(cluster, |cluster| cluster.hosts().all(|host| watches_all(cluster, host, &addresses[2_999..])));
+
+    cluster.swap_disk(shop, &MemoryStore::default());
+    cluster.start(shop);
+    run_until(cluster, |cluster| watches_all(cluster, shop, &addresses[500..501]));
+    cluster.crash(shop);
+    cluster.start(shop);
+    let mut max_fees = 3_000..3_200;
+    while !passes_readyz(cluster, shop) {
+        let max_fee = max_fees.next().expect("new addresses keep it unready");
+        for host in Vec::from_iter(cluster.hosts().filter(|&host| host != shop)) {
+            give_out(cluster, host, max_fee..max_fee + 1);
+        }
+        cluster.run_for(Millis(200));
+    }
+    assert!(watches_all(cluster, shop, &addresses));
+}
+
+/// An address that still works lies in the place that the next copy would take.
+#[test]
+fn a_node_that_has_no_room_for_its_peers_addresses_passes_readyz() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 2_000, ..Topology::default() }, 0);
+    let cluster = &mut trial.cluster;
+    let (shop, full) = (HostId(0), cluster.followers().next().unwrap());
+    run_until(cluster, |cluster| cluster.hosts().all(|host| passes_readyz(cluster, host)));
+    let addresses = give_out(cluster, shop, 0..2);
+    let watched = cluster.replica(shop).unwrap().custody().watched(addresses[0]).unwrap();
+    let flooded = MemoryStore::default();
+    let vault = cluster.genesis().first_vault().unwrap();
+    let script = vault.deposit_address(watched.account, watched.max_fee).script_pubkey().to_bytes();
+    store::Table::new("deposits/watched").put(&flooded, script.last_chunk::<32>().unwrap(), &watched);
+    store::Table::new("deposits/watched-order").put(&flooded, &(1_u64, 0_u64), &addresses[0]);
+    store::Store::sync(&flooded).unwrap();
+
+    cluster.swap_disk(full, &flooded);
+    cluster.start(full);
+    run_until(cluster, |cluster| passes_readyz(cluster, full));
+    assert!(!watches_all(cluster, full, &addresses), "the list was not full");
+}
+
 /// They are more than one batch, and no forward can afford them.
 #[test]
 fn payments_that_lie_at_their_address_outlast_the_loss_of_every_disk_in_turn() {

@@ -13,6 +13,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use super::status::why_not_ready;
 use crate::Usage;
 use crate::block_metrics::BlockMetrics;
 use crate::http::App;
@@ -24,7 +25,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse> {
     let mut metrics = Metrics(Registry::with_prefix("larkspur"));
     let status = app.status().await?;
-    metrics.node(&status);
+    metrics.node(&status, why_not_ready(&app, &status).await?.is_none());
     metrics.role(&status);
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
@@ -51,12 +52,8 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
 struct Metrics(Registry);
 
 impl Metrics {
-    fn node(&mut self, status: &Status) {
-        self.gauge(
-            "ready",
-            "1 if the node is up to date with both chains, and holds the seat that it should",
-            u8::from(status.why_not_ready().is_none()),
-        );
+    fn node(&mut self, status: &Status, is_ready: bool) {
+        self.gauge("ready", "1 if the node passes /readyz", u8::from(is_ready));
         self.gauge("peers", "Connected peers", status.peers as f64);
         self.gauge(
             "independent_peers",

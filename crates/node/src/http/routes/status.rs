@@ -56,13 +56,24 @@ pub(super) async fn health(State(app): State<App>) -> Result<&'static str> {
     app.read_unchecked(|_| "ok\n").await
 }
 
-/// Succeeds if the node is up to date, and holds the seat that its settings call for.
+/// Succeeds if the node is up to date, holds the seat that its settings call for, and has all that it needs to stand in for another.
 pub(super) async fn readiness(State(app): State<App>) -> Result<&'static str> {
     let status = app.current_status().await?;
-    // An operator who restarts one device after another must not go on while this one cannot vouch for the next.
-    let absence = app.node.call(|replica, _| replica.absence()).await?.map(|it| format!("this node {it}"));
-    match status.why_not_ready().or(absence.as_deref()) {
+    match why_not_ready(&app, &status).await? {
         Some(reason) => Err(HttpError::new(ErrorCode::NotReady, reason)),
         None => Ok("ready\n"),
     }
+}
+
+/// Why `/readyz` fails and `larkspur_ready` is 0, if they do.
+pub(super) async fn why_not_ready(app: &App, status: &Status) -> Result<Option<String>> {
+    if let Some(reason) = status.why_not_ready() {
+        return Ok(Some(reason.into()));
+    }
+    // An operator who restarts or wipes one node after another must not go on while this one cannot vouch for the next, or lacks its addresses.
+    let (absence, has_refilled) =
+        app.node.call(|replica, _| (replica.absence(), replica.has_refilled_addresses())).await?;
+    let refill =
+        (!has_refilled).then(|| "this node is still getting deposit addresses from its peers".into());
+    Ok(absence.map(|it| format!("this node {it}")).or(refill))
 }
