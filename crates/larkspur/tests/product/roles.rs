@@ -88,7 +88,7 @@ async fn a_device_that_also_holds_a_members_key_is_not_ready() {
 async fn the_metric_and_readyz_both_wait_for_the_deposit_addresses() {
     let mut network = with_basalt_paused().await;
     let (shop, account) = (Client::new(network.operator_url("device-1")), network.key("wallet"));
-    for hundred in 10..30 {
+    for hundred in 10..30_u64 {
         let give_out = |it| address(&shop, account, Some(Sats(100 * hundred + it)));
         futures::future::join_all((0..100).map(give_out)).await;
     }
