@@ -5,11 +5,8 @@
 //! each connection. An address that a client is waiting for goes ahead of those, and is synced before it is acknowledged.
 //!
 //! A stranger can fill the room for such copies. Two nodes that list each other keep each other's own addresses in a room apart.
-//!
-//! A node cannot tell what its disk lacks, so after each start it *refills*: it waits until its peers say that they have sent all. Only the
-//! operator waits with it, who must not wipe the next holder of an address before then.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use cosign::{Address, Copied, Sender, WatchBatch, WatchCursor};
 use primitives::{Millis, Now};
@@ -17,9 +14,7 @@ use primitives::{Millis, Now};
 use crate::PeerId;
 use crate::context::Context;
 use crate::peers::Peer;
-use crate::timeouts::{
-    ADDRESS_BATCH_INTERVAL, ADDRESS_BATCH_TIMEOUT, PAUSE_THRESHOLD, REFILL_PATIENCE, REFILL_SILENCE,
-};
+use crate::timeouts::{ADDRESS_BATCH_INTERVAL, ADDRESS_BATCH_TIMEOUT};
 use crate::wire::{Addresses, Direct, MAX_ADDRESSES};
 
 /// How many of the addresses that clients have asked for are followed. The oldest give way.
@@ -59,42 +54,6 @@ pub(crate) struct PeerAddresses {
     /// The number of the batch that is out, and the cursor after it.
     sent: Option<(u64, WatchCursor)>,
     next_batch_at: Millis,
-    /// When its last batch came, on the clock of the [`Refill`].
-    heard_at: Option<Millis>,
-    has_sent_all: bool,
-}
-
-/// The wait for the peers' addresses after a start.
-#[derive(Default)]
-struct Refill {
-    /// Time in which this node was behind or paused does not count, since it could take no address then.
-    waited: Millis,
-    last_step: Millis,
-    /// The peers that have more to send, and when each was last heard. One that has lost its connection may be back soon.
-    unfinished: BTreeMap<PeerId, Millis>,
-    /// For good, so that no peer can make a running node unready.
-    is_over: bool,
-}
-
-impl Refill {
-    fn step(&mut self, cx: &mut Context, has_read_both_chains: bool, now: Now) {
-        let elapsed = now.steady.since(std::mem::replace(&mut self.last_step, now.steady));
-        if self.is_over || !has_read_both_chains {
-            return;
-        }
-        self.waited += elapsed.min(PAUSE_THRESHOLD);
-        // The peers that count are those whose word makes an address `copied`.
-        let knows_a_peer = cx.peers.values().any(Peer::is_known);
-        for (&id, peer) in cx.peers.iter_mut() {
-            if !peer.addresses.has_sent_all && (peer.is_known() || !knows_a_peer) {
-                self.unfinished.insert(id, *peer.addresses.heard_at.get_or_insert(self.waited));
-            } else {
-                self.unfinished.remove(&id);
-            }
-        }
-        self.unfinished.retain(|_, heard_at| self.waited < *heard_at + REFILL_SILENCE);
-        self.is_over = self.unfinished.is_empty() || self.waited >= REFILL_PATIENCE;
-    }
 }
 
 #[derive(Default)]
@@ -103,14 +62,9 @@ pub(crate) struct AddressRelay {
     batches: u64,
     /// By the number of their batch, oldest first.
     awaited: VecDeque<(u64, Copies)>,
-    refill: Refill,
 }
 
 impl AddressRelay {
-    pub(crate) fn has_refilled(&self) -> bool {
-        self.refill.is_over
-    }
-
     /// Asks every peer to store a watched address now, and returns the number by which to ask for its [`copies`](Self::copies).
     pub(crate) fn copy(&mut self, cx: &mut Context, address: Address) -> Option<u64> {
         let addresses = vec![(address, cx.custody.watched(address)?)];
@@ -132,7 +86,7 @@ impl AddressRelay {
         let knows_a_peer = cx.peers.values().any(Peer::is_known);
         let Some(peer) = cx.peers.get_mut(&from) else { return };
         if matches!(message, Addresses::Watch { is_awaited: false, .. }) {
-            peer.addresses.heard_at = Some(self.refill.waited);
+            peer.refill.has_just_sent = true;
         }
         match message {
             // Addresses must never use up a peer's room for votes. Only one that a client awaits goes ahead of requests.
@@ -155,7 +109,7 @@ impl AddressRelay {
                 }
             }
             Addresses::AllSent { number } => {
-                peer.addresses.has_sent_all = true;
+                peer.refill.has_sent_addresses = true;
                 cx.outbox.send([from], &Direct::Addresses(Addresses::Answer { number, is_stored: true }));
             }
             Addresses::Answer { number, is_stored } => {
@@ -170,8 +124,7 @@ impl AddressRelay {
     }
 
     /// Sends the next batch to each peer that is due for one.
-    pub(crate) fn step(&mut self, cx: &mut Context, has_read_both_chains: bool, now: Now) {
-        self.refill.step(cx, has_read_both_chains, now);
+    pub(crate) fn step(&mut self, cx: &mut Context, now: Now) {
         let Context { peers, custody, chain, outbox, .. } = cx;
         for (&id, peer) in peers.iter_mut().filter(|(_, peer)| now.steady >= peer.addresses.next_batch_at) {
             let (state, mut end) = (&mut peer.addresses, custody.end_of_watched(Sender(id.0)));

@@ -11,6 +11,7 @@ mod inventories;
 mod naming;
 mod payments;
 mod polkas;
+mod refill;
 mod requests;
 mod route;
 mod seals;
@@ -23,6 +24,7 @@ pub(crate) use inventories::Inventories;
 pub(crate) use naming::Naming;
 pub(crate) use payments::{PaymentRelay, PeerPayments};
 pub(crate) use polkas::PolkaRelay;
+pub(crate) use refill::{PeerRefill, Refill};
 pub(crate) use requests::RequestRelay;
 pub(crate) use route::Route;
 pub(crate) use seals::SealRelay;
@@ -38,6 +40,7 @@ pub(crate) struct Relay {
     pub(crate) requests: RequestRelay,
     pub(crate) addresses: AddressRelay,
     pub(crate) payments: PaymentRelay,
+    pub(crate) refill: Refill,
     pub(crate) inventories: Inventories,
     pub(crate) naming: Naming,
 }

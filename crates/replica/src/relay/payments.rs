@@ -159,7 +159,9 @@ impl PaymentRelay {
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: PeerId, message: Payments, now: Now) {
         let Some(peer) = cx.peers.get_mut(&from) else { return };
-        peer.payments.has_begun |= matches!(message, Payments::Seen { .. });
+        if matches!(message, Payments::Seen { .. }) {
+            (peer.payments.has_begun, peer.refill.has_just_sent) = (true, true);
+        }
         match message {
             Payments::Checked { number } => {
                 if let Some((_, acknowledged)) = peer.payments.sent.take_if(|it| it.0 == number) {
@@ -310,6 +312,7 @@ fn acknowledge(cx: &mut Context, from: PeerId, batch: Batch) -> Result<(), Batch
     }
     if let Some(peer) = cx.peers.get_mut(&from) {
         peer.payments.heard = batch.progress;
+        peer.refill.has_sent_payments |= batch.progress >= Progress::AllOfMine;
         cx.outbox.send([from], &Direct::Payments(Payments::Checked { number: batch.number }));
     }
     Ok(())

@@ -117,7 +117,7 @@ fn watches_all(cluster: &Cluster, host: HostId, addresses: &[cosign::Address]) -
 }
 
 fn passes_readyz(cluster: &Cluster, host: HostId) -> bool {
-    cluster.is_ready(host) && cluster.replica(host).unwrap().has_refilled_addresses()
+    cluster.is_ready(host) && cluster.replica(host).unwrap().has_refilled()
 }
 
 /// The first node is restarted while it refills. All the while, every other node gives out new addresses.
@@ -144,6 +144,30 @@ fn a_wiped_node_passes_readyz_only_once_it_has_its_addresses_back() {
         cluster.run_for(Millis(200));
     }
     assert!(watches_all(cluster, shop, &addresses));
+}
+
+/// There is only one address, and the payments to it take far longer to send.
+#[test]
+fn a_wiped_node_passes_readyz_only_once_it_has_the_payments_back_too() {
+    let mut trial = Trial::new(Topology { epoch_blocks: 2_000, ..Topology::default() }, 0);
+    let cluster = &mut trial.cluster;
+    let (shop, owner) = (cluster.followers().next().unwrap(), chain::testing::account(1).key());
+    run_until(cluster, |cluster| cluster.hosts().all(|host| passes_readyz(cluster, host)));
+    let address = give_out(cluster, shop, 0..1);
+    run_until(cluster, |cluster| cluster.hosts().all(|host| watches_all(cluster, host, &address)));
+    let vault = cluster.genesis().first_vault().unwrap();
+    let outputs = vec![vault.deposit_address(owner, Sats(0)).output(Sats(1_000)); 2_000];
+    let payment = basalt::faucet::Faucet::default().pay(cluster.ledger(), &outputs, None).unwrap();
+    cluster.broadcast(payment).unwrap();
+    let known = |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().sightings_len();
+    run_until(cluster, |cluster| cluster.hosts().all(|host| known(cluster, host) == 2_000));
+
+    for host in [shop, HostId(0)] {
+        cluster.swap_disk(host, &MemoryStore::default());
+        cluster.start(host);
+        run_until(cluster, |cluster| passes_readyz(cluster, host));
+        assert_eq!(known(cluster, host), 2_000, "{host:?}");
+    }
 }
 
 /// An address that still works lies in the place that the next copy would take.

@@ -2,10 +2,12 @@
 
 use super::*;
 use crate::timeouts::{REFILL_PATIENCE, REFILL_SILENCE};
+use crate::wire::{Payments, Progress};
 
 const MORE: Addresses =
     Addresses::Watch { number: 1, is_awaited: false, is_shared: false, addresses: vec![] };
 const ALL_SENT: Addresses = Addresses::AllSent { number: 1 };
+const NO_PAYMENTS: Payments = Payments::Seen { number: 1, sightings: vec![], progress: Progress::AllOfMine };
 
 /// Lets `time` pass at a node that has read both chains, while it is sent these messages each second. Returns whether it has refilled.
 fn has_refilled_after(harness: &mut Harness, time: Millis, messages: &[(PeerId, Addresses)]) -> bool {
@@ -14,10 +16,11 @@ fn has_refilled_after(harness: &mut Harness, time: Millis, messages: &[(PeerId, 
         let Replica { relay, cx, .. } = &mut harness.replica;
         for (peer, message) in messages {
             relay.addresses.handle(cx, *peer, message.clone(), harness.now);
+            relay.payments.handle(cx, *peer, NO_PAYMENTS, harness.now);
         }
-        relay.addresses.step(cx, true, harness.now);
+        relay.refill.step(cx, true, harness.now);
     }
-    harness.replica.has_refilled_addresses()
+    harness.replica.has_refilled()
 }
 
 fn with_a_listed_peer() -> Harness {
