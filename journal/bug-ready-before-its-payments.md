@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent tester found it on real processes, after [the same had been fixed for addresses](bug-ready-before-its-addresses.md). A stranger's 20,000 outputs of dust lay at one deposit address. A user's payment of 1 BTC
+Two independent testers found it on real processes, after [the same had been fixed for addresses](bug-ready-before-its-addresses.md). A stranger's 20,000 outputs of dust lay at one deposit address. A user's payment of 1 BTC
 waited at another, since fees were above its limit. Each of the eight nodes was then wiped in turn, each after the last had passed `/readyz`. All eight then said `not_found` of that payment, and it was not forwarded until it was announced.
 
 ## Cause
