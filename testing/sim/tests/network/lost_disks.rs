@@ -84,6 +84,7 @@ fn save_behind_one_voters_back(trial: &mut Trial, voters: &[HostId]) -> (HostId,
     run_until(cluster, |cluster| locked_on(cluster, voters, id).is_some());
     let unaware = locked_on(cluster, voters, id).unwrap();
     cluster.cut_off(&all_but(cluster, &[unaware]), false);
+    cluster.lose_messages_to(unaware);
 
     let teller = voters.iter().copied().find(|&host| host != unaware).unwrap();
     run_until(cluster, |cluster| is_saved_at(cluster, teller, id));
@@ -765,6 +766,7 @@ fn expect_to_go_on_from_one_devices_seal(is_hostile: bool) {
     cluster.start(HostId(0));
     if is_hostile {
         cluster.compromise(HostId(0));
+        cluster.hold_back_seals(HostId(0));
     }
     others.iter().for_each(|&host| cluster.start(host));
     cluster.run_for(seconds(20));
@@ -975,6 +977,13 @@ fn devices_that_are_wiped_after_their_prevotes_make_no_second_polka_in_that_roun
     expect_one_history(trial);
 }
 
+fn is_in_pending_payout(cluster: &Cluster, host: HostId, id: RequestId) -> bool {
+    let Some(RequestStatus::Recorded { seq: Some(seq), .. }) = chain(cluster, host).request_status(id) else {
+        return false;
+    };
+    cluster.replica(host).unwrap().custody().pending_baton().is_some_and(|baton| baton.paid > seq)
+}
+
 fn has_pending_payout(cluster: &Cluster, host: HostId) -> bool {
     cluster.replica(host).unwrap().custody().pending_baton().is_some()
 }
@@ -1068,7 +1077,7 @@ fn rejoin_with_clocks_behind(mut trial: Trial, by_emergency: bool, lag: Millis) 
     side.iter().for_each(|&host| cluster.call(host, |replica, _| replica.sync().unwrap()).unwrap());
     let backups = Vec::from_iter(side.iter().map(|&host| cluster.backup(host)));
     let follower = cluster.followers().next().unwrap();
-    run_until(cluster, |it| is_saved_at(it, follower, id) && has_pending_payout(it, HostId(0)));
+    run_until(cluster, |it| is_saved_at(it, follower, id) && is_in_pending_payout(it, HostId(0), id));
 
     let before = cluster.ledger().height();
     cluster.mine_mempool();
