@@ -10,6 +10,9 @@ use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness};
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 use vault::DepositAddress;
 
+use crate::books::commitment::Commitment;
+use crate::books::settlement;
+
 /// The confirmation target of [`MempoolSnapshot::urgent_rate`], in blocks.
 pub const URGENT_TARGET: u16 = 1;
 /// The confirmation target of [`MempoolSnapshot::patient_rate`]. It is far more than the sweeps that one payout's fee outputs
@@ -128,7 +131,8 @@ pub struct BasaltTx {
     pub txid: Txid,
     /// Whether it has a lock time. Of our own transactions, only those on the emergency leaf do, and joint forwards that may take it.
     pub time_locked: bool,
-    /// The witness of its first input if it has a lock time, which a [`Settlement`](crate::Settlement) needs. Otherwise it is empty.
+    /// The witness of its first input, which a [`Settlement`](crate::Settlement) needs. It is empty unless the transaction
+    /// [may settle](Self::may_settle) and the witness [fits](Self::MAX_WITNESS_BYTES).
     pub first_witness: Witness,
     /// Whether some input has waited as long as a reclaim must. Only its [witness](Witnesses) can show that it is one.
     pub may_reclaim: bool,
@@ -138,18 +142,29 @@ pub struct BasaltTx {
     pub outputs: Vec<TxOut>,
 }
 
+impl BasaltTx {
+    /// The largest witness that is kept, as it is encoded. No peer would read a settlement with a larger one.
+    pub const MAX_WITNESS_BYTES: usize = settlement::MAX_BYTES;
+
+    /// Whether it has the lock time and the commitment of an emergency payout. Anyone can make such a transaction, but no wallet does.
+    pub fn may_settle(&self) -> bool {
+        self.time_locked && Commitment::of(self).is_some()
+    }
+}
+
 impl From<&Transaction> for BasaltTx {
     fn from(tx: &Transaction) -> Self {
-        let time_locked = tx.lock_time != bitcoin::absolute::LockTime::ZERO;
-        let first_input = tx.input.first().filter(|_| time_locked);
-        Self {
+        let stripped = Self {
             txid: tx.compute_txid(),
-            time_locked,
-            first_witness: first_input.map(|input| input.witness.clone()).unwrap_or_default(),
+            time_locked: tx.lock_time != bitcoin::absolute::LockTime::ZERO,
+            first_witness: Witness::new(),
             may_reclaim: tx.input.iter().any(DepositAddress::may_reclaim),
             inputs: tx.input.iter().map(|input| input.previous_output).collect(),
             outputs: tx.output.clone(),
-        }
+        };
+        let is_kept = |it: &&TxIn| stripped.may_settle() && it.witness.size() <= Self::MAX_WITNESS_BYTES;
+        let first_witness = tx.input.first().filter(is_kept).map(|it| it.witness.clone()).unwrap_or_default();
+        Self { first_witness, ..stripped }
     }
 }
 

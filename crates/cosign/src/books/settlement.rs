@@ -19,7 +19,7 @@ const UNBURIED: Table<u64, Vec<Settlement>> = Table::new("settlements/unburied")
 
 /// No standard transaction has more inputs by the script, or larger outputs, or a larger witness for one input.
 const MAX_INPUTS: usize = 1_024;
-const MAX_BYTES: usize = 100_000;
+pub(crate) const MAX_BYTES: usize = 100_000;
 
 /// As much of a mined emergency payout as it takes to check the signatures on its first input.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bitcoin::BlockHash;
-use cosign::basalt::{BasaltBlock, Fetched};
+use cosign::basalt::{BasaltBlock, BasaltTx, Fetched};
 use primitives::BasaltHeight;
 use serde::Deserialize;
 use serde_json::json;
@@ -65,9 +65,13 @@ pub(super) async fn fetch(
 }
 
 /// Downloads a block from the peer-to-peer port, or else over REST, or else over the RPC.
+///
+/// The port gives no witnesses, so a block that may hold an emergency payout is downloaded again. It is then taken as it comes, since a
+/// stranger's transaction can look like one and have no witness.
 pub(super) async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) -> Result<BasaltBlock, Error> {
     if let Some(peer) = peer
         && let Some(block) = peer.block(hash).await
+        && !block.transactions.iter().any(BasaltTx::may_settle)
     {
         return Ok(block);
     }

@@ -1,10 +1,11 @@
-//! Decodes a Basalt block as it arrives, and steps over its witnesses.
+//! Decodes a Basalt block as it arrives, and steps over all its witnesses but those that a settlement may need.
 //!
 //! A block of sweeps is 4 MB, nearly all of it witnesses, and every node reads it. This way none of them holds more
 //! than about one transaction of it at a time.
 
 use std::collections::BTreeSet;
 
+use bitcoin::absolute::LockTime;
 use bitcoin::block::Header;
 use bitcoin::consensus::Decodable;
 use bitcoin::consensus::encode::Error;
@@ -83,19 +84,30 @@ fn transaction(bytes: &mut &[u8]) -> Result<Transaction, Error> {
     let version = next(bytes)?;
     let after_marker = bytes.strip_prefix(&WITNESS_MARKER);
     *bytes = after_marker.unwrap_or(bytes);
-    let (input, output): (Vec<TxIn>, _) = (next(bytes)?, next(bytes)?);
+    let (mut input, output): (Vec<TxIn>, _) = (next(bytes)?, next(bytes)?);
+    let mut first_witness = None;
     if after_marker.is_some() {
-        input.iter().try_for_each(|_| skip_witness(bytes))?;
+        for _ in &input {
+            first_witness.get_or_insert(skip_witness(bytes)?);
+        }
     }
-    Ok(Transaction { version, input, output, lock_time: next(bytes)? })
+    let lock_time = next(bytes)?;
+    // A miner can make one of millions of items, which would take five times its size to decode.
+    let is_wanted = |it: &&[u8]| lock_time != LockTime::ZERO && it.len() <= BasaltTx::MAX_WITNESS_BYTES;
+    if let Some((first, mut witness)) = input.first_mut().zip(first_witness.filter(is_wanted)) {
+        first.witness = next(&mut witness)?;
+    }
+    Ok(Transaction { version, input, output, lock_time })
 }
 
-fn skip_witness(bytes: &mut &[u8]) -> Result<(), Error> {
+/// Returns the bytes that it has stepped over.
+fn skip_witness<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Error> {
+    let start = *bytes;
     for _ in 0..next::<VarInt>(bytes)?.0 {
         let length = usize::try_from(next::<VarInt>(bytes)?.0).unwrap_or(usize::MAX);
         *bytes = bytes.get(length..).ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
     }
-    Ok(())
+    Ok(&start[..start.len() - bytes.len()])
 }
 
 /// The usual decoder stops at 4 MB, and the transaction that founds a vault of 100,000 coins is larger.
@@ -133,6 +145,32 @@ mod tests {
         let (block, bytes) = (block(3), serialize(&block(3)));
         for piece in 1..=bytes.len() {
             assert_eq!(decode(&bytes, piece), Some(BasaltBlock::from(&block)));
+        }
+    }
+
+    #[test]
+    fn only_what_looks_like_an_emergency_payout_keeps_its_first_witness_and_only_if_that_fits() {
+        let commitment = TxOut { script_pubkey: crate::basalt::tests::commitment(), ..TxOut::NULL };
+        // The count of so many items takes five bytes.
+        let most = BasaltTx::MAX_WITNESS_BYTES - 5;
+        for (lock_time, commits, items, is_kept) in [
+            (1, true, 3, true),
+            (1, true, most, true),
+            (1, true, most + 1, false),
+            (1, true, 3_900_000, false),
+            (1, false, 3, false),
+            (0, true, 3, false),
+        ] {
+            let mut block = block(3);
+            let tx = &mut block.txdata[1];
+            tx.lock_time = LockTime::from_consensus(lock_time);
+            tx.output.extend(commits.then(|| commitment.clone()));
+            tx.input[0].witness = Witness::from_slice(&vec![[0; 0]; items]);
+            block.header.merkle_root = block.compute_merkle_root().unwrap();
+
+            let read = decode(&serialize(&block), 500).unwrap();
+            assert_eq!(read.transactions[1].first_witness.len(), if is_kept { items } else { 0 });
+            assert!(read == BasaltBlock::from(&block));
         }
     }
 

@@ -79,9 +79,7 @@ impl Client {
                 let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up deposits"));
                 Reply::Outputs(unspent.into_iter().flatten().map(|(utxo, _)| utxo).collect())
             }
-            Request::Unspent(mut outpoints) => {
-                // No transaction has that many outputs. Core may refuse the number, and a peer could then make every try fail.
-                outpoints.retain(|it| i32::try_from(it.vout).is_ok());
+            Request::Unspent(outpoints) => {
                 let unspent = self.unspent(&outpoints).await;
                 let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up payments"));
                 unspent.map_or(Reply::Unanswered, Reply::Unspent)
@@ -119,7 +117,7 @@ impl Client {
         }
     }
 
-    /// A block with its witnesses, which a node needs only to tell a reclaim from a theft.
+    /// A block with all its witnesses, which a node needs only to tell a reclaim from a theft.
     pub async fn whole_block(&self, height: BasaltHeight) -> Result<Block, Error> {
         let [hash] = self.rpc.calls([("getblockhash", json!([height]))]).await?;
         self.block_by_hash(hash.parse()?).await

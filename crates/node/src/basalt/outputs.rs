@@ -33,6 +33,8 @@ pub(super) struct Script {
 impl Client {
     /// Those of `outpoints` that are mined and unspent, each with Basalt's tip at that moment. It takes one round trip.
     pub async fn unspent(&self, outpoints: &[OutPoint]) -> Result<Vec<(Utxo, BlockHash)>, Error> {
+        // No transaction has that many outputs. Core may refuse the number, and a peer could then make every try fail.
+        let outpoints = Vec::from_iter(outpoints.iter().copied().filter(|it| i32::try_from(it.vout).is_ok()));
         if outpoints.is_empty() {
             return Ok(Vec::new());
         }

@@ -36,6 +36,11 @@ fn output(sats: u64) -> TxOut {
     TxOut { value: Amount::from_sat(sats), script_pubkey: always_true().to_p2wsh() }
 }
 
+/// The `OP_RETURN` of a payout.
+pub(super) fn commitment() -> ScriptBuf {
+    ScriptBuf::new_op_return(<[u8; 67]>::try_from([&b"LKB"[..], &[0; 64]].concat()).unwrap())
+}
+
 fn spend(coin: OutPoint, sats: u64) -> Arc<Transaction> {
     let input =
         TxIn { previous_output: coin, witness: Witness::from_slice(&[always_true()]), ..TxIn::default() };
@@ -183,6 +188,27 @@ async fn a_lookup_that_fails_is_told_apart_from_one_that_finds_nothing() {
     let unknown = Request::OldBlock("11".repeat(32).parse().unwrap());
     assert!(matches!(down.serve(unknown.clone()).await, Reply::Unanswered));
     assert!(matches!(client.serve(unknown).await, Reply::OldBlock(None)));
+}
+
+#[tokio::test]
+async fn an_announcement_of_an_output_number_that_core_refuses_does_not_hide_the_deposits_beside_it() {
+    let answer = async |axum::Json(calls): axum::Json<Vec<serde_json::Value>>| {
+        let answer = |call: &serde_json::Value| match call["params"][1] == u32::MAX {
+            true => json!({"id": call["id"], "error": {"code": -1, "message": "JSON integer out of range"}}),
+            false => json!({"id": call["id"], "result": {
+                "bestblock": "11".repeat(32), "confirmations": 1, "value": 1.0, "scriptPubKey": {"hex": "51"},
+            }}),
+        };
+        axum::Json(Vec::from_iter(calls.iter().map(answer)))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+
+    let outpoints = Vec::from([u32::MAX, 0].map(|vout| OutPoint { vout, ..OutPoint::null() }));
+    assert!(
+        matches!(client.serve(Request::Outputs(outpoints)).await, Reply::Outputs(found) if found.len() == 1)
+    );
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ use super::*;
 async fn start_with(coins: usize, directory: &tempfile::TempDir) -> (String, SocketAddr) {
     let config = Config {
         data_dir: directory.path().into(),
+        credential: "test".into(),
         p2p_listen: Some((Ipv4Addr::LOCALHOST, 0).into()),
         genesis_outputs: vec![output(COIN); coins],
         ..Config::default()
@@ -104,4 +105,35 @@ async fn a_block_too_large_for_a_message_comes_by_rest_and_the_connection_stays(
     assert_eq!(peer.block(first.hash).await, None);
     let second = block(&client, 1, None).await;
     assert_eq!(peer.block(second.hash).await.as_ref(), Some(&*second));
+}
+
+/// The simulation hands its nodes `BasaltBlock::from` a whole block, so the client must give no less.
+#[tokio::test]
+async fn a_block_with_an_emergency_payout_comes_with_its_witness_by_rest_and_beside_the_port_for_peers() {
+    let directory = tempfile::tempdir().unwrap();
+    let (url, port) = start_with(1, &directory).await;
+    let (by_rest, by_port) = (Client::new(&url, None).unwrap(), Client::new(&url, Some(port)).unwrap());
+    by_port.peer.as_ref().unwrap().connected().await;
+    let controls = control::Client::new(url["http://".len()..].parse().unwrap(), "test").unwrap();
+    let funding = controls.faucet(vec![output(COIN); 2], None).await.unwrap();
+    controls.mine(1).await.unwrap();
+
+    // The first is an ordinary wallet's, which sets a lock time against fee sniping.
+    for (vout, is_payout) in [(0, false), (1, true)] {
+        let mut tx = (*spend(OutPoint::new(funding, vout), COIN - FEE)).clone();
+        tx.lock_time = LockTime::from_consensus(1);
+        tx.output.extend(is_payout.then(|| TxOut { value: Amount::ZERO, script_pubkey: commitment() }));
+        by_rest.broadcast(&tx).await.unwrap();
+        controls.mine(1).await.unwrap();
+
+        let height = by_rest.height().await.unwrap();
+        let whole = BasaltBlock::from(&by_rest.whole_block(height).await.unwrap());
+        let mined = whole.transactions.iter().find(|it| it.txid == tx.compute_txid()).unwrap();
+        assert!(!is_payout || mined.first_witness == tx.input[0].witness);
+        for client in [&by_rest, &by_port] {
+            assert_eq!(*block(client, height.0, None).await, whole);
+            let again = client.serve(Request::OldBlock(whole.hash)).await;
+            assert!(matches!(again, Reply::OldBlock(Some(block)) if *block == whole));
+        }
+    }
 }
