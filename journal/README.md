@@ -178,6 +178,9 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [restart-lifts-a-halt](bug-restart-lifts-a-halt.md): a restart onto a stalled Basalt server lifted a true halt.
 - [fee-raised-through-a-halt](bug-fee-raised-through-a-halt.md): the first payout after a halt paid hundreds of times the market.
 - [retired-device-never-ready](bug-retired-device-never-ready.md): a device that was wiped just before it left office never became ready.
+- [settlements-without-witnesses](bug-settlements-without-witnesses.md): the Basalt client dropped the witness that proves a settlement, so peers refused every one.
+- [answers-outrun-a-settlement](bug-answers-outrun-a-settlement.md): devices that returned denied an undone settlement although its holders were in reach.
+- [impossible-output-hides-deposits](bug-impossible-output-hides-deposits.md): with Bitcoin Core, one false announcement could fail the lookup of 511 true ones.
 - [wiped-device-takes-back-a-settlement](bug-wiped-device-takes-back-a-settlement.md): a wiped device helped to deny a settlement that a reorg had undone.
 - [settled-at-one-node-after-a-reorg](bug-settled-at-one-node-after-a-reorg.md): a node reported a settlement that a reorg had kept from the devices.
 - [several-top-ups](bug-several-top-ups.md): a recovery counted top-ups that no fee output would move.

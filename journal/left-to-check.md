@@ -10,11 +10,13 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Suspected from reading
 
+- A hostile signer of an emergency payout could sign its first input again with another hash type. If that version is mined and the quorum needs that seat, peers would refuse [its settlement](bug-settlements-without-witnesses.md) after a deep reorg.
 
 ## Repairs that have had no attack of their own
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
+- [Keeping a payout's witness](bug-settlements-without-witnesses.md), and [waiting for a peer's settlement](bug-answers-outrun-a-settlement.md).
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Watching for deadlines [until a younger block is final](bug-old-handover-ends-a-doubt.md).
 - Letting the time that a node believes [come down with its clock](bug-clock-ahead-at-a-start.md).

@@ -1,7 +1,7 @@
 //! Showing and checking the payouts that settled a block before a deep reorg undid them.
 
 use chain::Chain;
-use primitives::Now;
+use primitives::{Height, Now};
 use vault::{SpendPath, Tier};
 
 use super::Custody;
@@ -38,6 +38,22 @@ impl Custody {
     /// Stores a peer's `settlement` whose block is about to be made final here, so that this node can show it in turn.
     pub fn keep_settlement(&self, settlement: &Settlement) {
         self.follower.keep(settlement);
+    }
+
+    /// Another device has shown a [signed](Self::is_signed) settlement at `height`, which this one cannot confirm. It [may have
+    /// missed](Self::may_have_missed_a_settlement) that one until a block as high is final, for which it makes a payout if it must.
+    pub fn await_settlement_at(&mut self, height: Height) {
+        self.awaited_settlement = self.awaited_settlement.max(Some(height));
+    }
+
+    /// Whether it has been told so of this height or a greater one.
+    pub fn awaits_settlement_at(&self, height: Height) -> bool {
+        self.awaited_settlement >= Some(height)
+    }
+
+    /// Whether a block may be final at other nodes that neither chain shows to be.
+    pub fn may_have_missed_a_settlement(&self, chain: &Chain) -> bool {
+        self.awaited_settlement > Some(chain.sealed().height) || self.may_have_lost_a_settlement(chain)
     }
 
     fn spend_of(&self, settlement: &Settlement) -> Option<Spend> {

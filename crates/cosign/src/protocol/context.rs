@@ -43,6 +43,8 @@ pub(crate) struct Context<'a> {
     pub(crate) lock: Option<BlockId>,
     /// This device votes for nothing until a payout that relies on a higher block is buried.
     pub(crate) blank_up_to: Option<Height>,
+    /// This device backs no answer until a block at this height is final.
+    pub(crate) awaited_settlement: Option<Height>,
     pub(crate) live: &'a BTreeSet<Key>,
     /// The devices whose proposals this node's operator refuses.
     pub(crate) refused: &'a [Key],

@@ -3,7 +3,10 @@
 //! The payout's signatures only make a node build on the block, since it may never have been mined. The node makes the block final too,
 //! whatever polka or other payout it knows of, once its own Basalt server bears out the burial. No device's word counts, since liars
 //! could have kept the payout back while Basalt pays from a rival.
+//!
+//! Without that evidence a device cannot deny the settlement either. So it backs no answer until a block that high is final.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chain::Relation;
@@ -20,6 +23,9 @@ use crate::wire::{Direct, Status};
 pub(crate) struct SettlementRelay {
     /// The highest one from a peer that fork choice follows. This node's other peers may know nobody who settled it.
     received: Option<Arc<Settlement>>,
+    /// The seats of the devices that this node has awaited a settlement for. Each gets one wait for each start, or a liar could have it
+    /// wait for ever.
+    believed: BTreeSet<u8>,
     /// A steady time.
     send_at: Millis,
 }
@@ -66,6 +72,12 @@ impl SettlementRelay {
         if cx.custody.preferred().is_some_and(agrees) && cx.custody.was_buried(Sender(from.0), &settlement) {
             cx.custody.keep_settlement(&settlement);
             return cx.settle(block);
+        }
+        let holder = cx.peers.get(&from).filter(|peer| peer.status.is_some_and(|it| it.sealed == block));
+        if !cx.custody.awaits_settlement_at(block.height)
+            && holder.and_then(|peer| peer.device).is_some_and(|seat| self.believed.insert(seat))
+        {
+            cx.custody.await_settlement_at(block.height);
         }
         let is_better = Some(block) > self.block() && cx.may_follow(polka, block);
         if cx.chain.is_parked(block) || (is_better && !cx.chain.on_best_chain(block)) {

@@ -1,5 +1,6 @@
 //! Roll calls in an emergency, where they meet the devices' locks and Basalt's reorgs.
 
+use chain::testing::{device, producer};
 use primitives::{Height, Millis};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
@@ -261,6 +262,88 @@ fn nor_when_two_devices_of_four_return_without_it() {
     let mut trial = network_of(Topology::default().federation);
     let saved = undo_a_settlement(&mut trial, 2);
     expect_no_denial_by_those_that_return(&mut trial.cluster, saved);
+}
+
+/// Starts the devices that are down, within reach of all that run, and asks them until each has given an answer.
+fn expect_no_denial_within_reach(cluster: &mut Cluster, saved: Height) {
+    let mut returning = Vec::from_iter(cluster.devices().filter(|&host| cluster.replica(host).is_none()));
+    returning.iter().for_each(|&host| cluster.start(host));
+    cluster.keep_back(0.0);
+    while !returning.is_empty() {
+        assert!(cluster.now() < seconds(600), "no node answers");
+        cluster.run_for(Millis(20));
+        returning.retain(|&host| {
+            let answers = answers(cluster, host);
+            let denies = answers && chain(cluster, host).sealed().height < saved;
+            assert!(!denies, "a saved withdrawal is called unsaved");
+            !answers
+        });
+    }
+}
+
+/// A settlement takes some seconds to arrive and to be checked. A device that is ready before that could sign for a rival.
+#[test]
+fn two_devices_of_four_that_return_are_not_ready_before_they_have_the_settlement_of_those_in_reach() {
+    let mut trial = network_of(Topology::default().federation);
+    let saved = undo_a_settlement(&mut trial, 2);
+    let cluster = &mut trial.cluster;
+    let returning = [HostId(2), HostId(3)];
+    returning.into_iter().for_each(|host| cluster.start(host));
+    run_until(cluster, |cluster| {
+        let is_early = |host| cluster.is_ready(host) && chain(cluster, host).sealed().height < saved;
+        assert!(!returning.into_iter().any(is_early), "a device could sign for a rival");
+        returning.into_iter().all(|host| cluster.is_ready(host))
+    });
+}
+
+#[test]
+fn nor_do_they_deny_it_if_their_servers_have_no_stale_blocks() {
+    let mut trial = network_of(Topology::default().federation);
+    let saved = undo_a_settlement(&mut trial, 2);
+    let cluster = &mut trial.cluster;
+    cluster.devices().skip(2).for_each(|host| cluster.drop_stale_blocks(host));
+    expect_no_denial_within_reach(cluster, saved);
+}
+
+#[test]
+fn nor_do_seven_that_return_and_one_with_an_old_disk_while_the_others_are_in_reach() {
+    let mut trial = fifteen_devices();
+    let old = trial.cluster.backup(SHARED);
+    let saved = undo_a_settlement(&mut trial, SURVIVORS);
+    let cluster = &mut trial.cluster;
+    cluster.swap_disk(SHARED, &old);
+    cluster.devices().skip(SURVIVORS).chain([SHARED]).for_each(|host| cluster.drop_stale_blocks(host));
+    expect_no_denial_within_reach(cluster, saved);
+}
+
+/// The liar says that a block is final, shows a payout for it that was never mined, and does so again for each later block.
+#[test]
+fn a_device_with_payouts_that_it_kept_back_silences_the_others_only_once_although_nobody_withdraws() {
+    let mut trial = network_of(Topology::default().federation);
+    trial.finish().unwrap();
+    let cluster = &mut trial.cluster;
+    let (liar, honest) = (HostId(0), [HostId(1), HostId(2)]);
+    cluster.crash(HostId(3));
+    cluster.crash(liar);
+    run_until(cluster, |cluster| cluster.replica(SHARED).unwrap().is_emergency());
+    cluster.run_for(seconds(5));
+    let secrets = Vec::from_iter((0..4).map(device).chain((0..20).map(producer)));
+    let lie = |cluster: &mut Cluster| {
+        let (block, custody) = (chain(cluster, SHARED).tip(), cluster.replica(SHARED).unwrap().custody());
+        let payout = cosign::testing::withheld_payout(block, custody.home().unwrap(), &secrets);
+        cluster.claim_final(liar, block);
+        cluster.start(liar);
+        cluster.run_for(Millis(500));
+        honest.into_iter().for_each(|host| cluster.show_settlement_from(liar, host, payout.clone()));
+        cluster.crash(liar);
+    };
+
+    lie(cluster);
+    assert!(!answers(cluster, SHARED));
+    await_an_answer(cluster, SHARED);
+    cluster.run_for(seconds(5));
+    lie(cluster);
+    assert!(answers(cluster, SHARED));
 }
 
 #[test]
