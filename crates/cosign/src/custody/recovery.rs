@@ -48,7 +48,8 @@ impl Recovery {
             Some(_) if follower.holds(firm) && follower.backs(chain) => return None,
             Some(earlier) => (earlier.alarm, earlier.accepted),
             None => {
-                let deposit = firm.filter(|credit| follower.has_undone(credit))?.deposit;
+                let deposit =
+                    firm.filter(|credit| follower.has_undone(credit) && follower.can_read())?.deposit;
                 let alarm = Alarm::CreditUndone { deposit };
                 tracing::error!(%alarm, "signing has stopped");
                 (alarm, None)
