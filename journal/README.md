@@ -195,5 +195,6 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [wiped-device-ready-in-an-emergency](bug-wiped-device-ready-in-an-emergency.md): in an emergency, a wiped device was ready while its disk still counted as lost.
 - [ready-before-its-addresses](bug-ready-before-its-addresses.md): a wiped node passed `/readyz` before it had its deposit addresses back.
 - [ready-before-its-payments](bug-ready-before-its-payments.md): a wiped node passed `/readyz` before it had the payments back.
+- [restart-during-a-halt-hides-the-figures](bug-restart-during-a-halt-hides-the-figures.md): devices that restarted during a halt kept the recovery's figures from every operator.
 - [failed-read-logs-an-undone-credit](bug-failed-read-logs-an-undone-credit.md): a failed disk read logged that a reorg had undone a deposit.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.

@@ -20,4 +20,4 @@ After a start, a node fails `/readyz` for about 2 s for each 1,000 payments that
 
 ## Tests
 
-`a_wiped_node_passes_readyz_only_once_it_has_the_payments_back_too`, in `testing/sim/tests/network/forwards.rs`, fails if the wait ignores the payments.
+`a_wiped_node_passes_readyz_only_once_it_has_the_payments_back_too`, in `testing/sim/tests/network/forwards.rs`, fails if the wait ignores the payments. The first tester's case now passes on real processes: every node kept the payment, and it was forwarded.
