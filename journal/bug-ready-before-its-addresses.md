@@ -30,10 +30,18 @@ If it is connected to none, it waits for the other peers. Votes and answers do n
 The peer protocol is at version 4, so all nodes must restart together.
 
 A node cannot tell an old or half-filled disk from a whole one, so it waits after every start. That takes about 2 s for each 1,000 addresses, and about 20 minutes once a stranger has filled the list.
+Addresses that are too old count too, until newer ones take their places, so the wait also grows with ordinary use.
 A hostile device or listed peer can stretch it to two hours. An address whose only other holder is away for the whole wait comes back only when that holder does, and `/readyz` does not show that.
 
 ## Tests
 
 - `a_wiped_node_passes_readyz_only_once_it_has_its_addresses_back` and `a_node_that_has_no_room_for_its_peers_addresses_passes_readyz`, in `testing/sim/tests/network/forwards.rs`. The first fails without the wait.
 - `crates/replica/src/replica/tests/addresses.rs` has the stranger, the dead peer and the liar.
-- `the_metric_and_readyz_both_wait_for_the_deposit_addresses`, in `crates/larkspur/tests/product/roles.rs`, fails with the old metric.
+- `the_metric_and_readyz_both_wait_for_the_deposit_addresses`, in `crates/larkspur/tests/product/roles.rs`, fails without the wait.
+
+## Checked independently
+
+A tester wrote the first case anew on real processes. Each of the eight wiped nodes passed `/readyz` after 43 to 49 s. Every twentieth of the 18,835 addresses was then paid, and every node knew all of those payments.
+With 2,000 addresses of eight signer sets, some of them retired, no node waited longer than 8 s. No peer lied in these runs.
+
+The golden bytes lacked `AllSent`. And the test of the metric waited for nothing, because the metric's description matched what it looked for. It now waits for the value, at a wiped node, and then looks for the addresses.

@@ -4,8 +4,8 @@ use api::{Client, RoleKind, SyncState};
 use primitives::{Bech32Key, Sats, Weight};
 use reqwest::Method;
 
-use crate::deposits::{address, with_basalt_paused};
-use crate::http::call;
+use crate::deposits::{address, pay, with_basalt_paused};
+use crate::http::{answer, call};
 use crate::network::{NODES, Network, until};
 
 async fn metrics_show(network: &Network, node: &str, lines: &[&str]) -> String {
@@ -84,20 +84,32 @@ async fn a_device_that_also_holds_a_members_key_is_not_ready() {
     assert_eq!(readiness(&network, "device-4", "run them on separate nodes").await, (503, RoleKind::Device));
 }
 
+/// A node sees a payment in the mempool only if it watches the address itself.
 #[tokio::test]
 async fn the_metric_and_readyz_both_wait_for_the_deposit_addresses() {
     let mut network = with_basalt_paused().await;
     let (shop, account) = (Client::new(network.operator_url("device-1")), network.key("wallet"));
+    let mut newest = Vec::new();
     for hundred in 10..30_u64 {
         let give_out = |it| address(&shop, account, Some(Sats(100 * hundred + it)));
-        futures::future::join_all((0..100).map(give_out)).await;
+        newest = futures::future::join_all((0..100).map(give_out)).await;
     }
-    network.kill("device-4");
-    network.start("device-4");
+    let txid = pay(&network, &Vec::from_iter(newest.iter().map(|it| (&it.script, Sats(330))))).await;
+    for node in NODES.map(|it| network.client(it)) {
+        until("it has them", async || node.deposits(txid).await.ok().filter(|it| it.len() == newest.len()))
+            .await;
+    }
+    network.kill("producer-3");
+    std::fs::remove_dir_all(network.path("producer-3")).unwrap();
+    network.start("producer-3");
 
-    metrics_show(&network, "device-4", &["larkspur_ready 1"]).await;
-    let (_, reason) = call(Method::GET, format!("{}/readyz", network.operator_url("device-4")), "").await;
+    // The metric's description starts with the same words.
+    metrics_show(&network, "producer-3", &["\nlarkspur_ready 1"]).await;
+    let (_, reason) = call(Method::GET, format!("{}/readyz", network.operator_url("producer-3")), "").await;
     assert!(!reason.contains("deposit addresses"), "{reason}");
+    let node = network.client("producer-3");
+    let seen = answer(async || node.deposits(txid).await).await.map_or(0, |it| it.len());
+    assert_eq!(seen, newest.len(), "it was ready before it had its addresses");
 }
 
 #[tokio::test]
