@@ -27,3 +27,11 @@ Both are in `crates/larkspur/tests/product/deposits.rs`, and fail without the fi
 
 1. `the_wallet_does_not_take_an_old_deposit_for_the_awaited_one_when_a_reorg_shortens_the_list`.
 2. `an_announcement_covers_every_payment_of_a_transaction_that_has_over_a_thousand`.
+
+## Checked independently
+
+A tester wrote both cases anew on real processes. `wallet deposits --wait` went on waiting after the reorg, and succeeded with the next payment, although 25 outputs of dust came with it. Announcements of 1,010 and of 2,300 payments returned them all.
+
+The second fault remained at a Basalt server without a transaction index, which is Bitcoin Core's default. The node asked it for only the first 200 outputs, and the announcement of 300 payments succeeded with 200.
+The node now finds the transaction's block from any of those outputs that is unspent, and asks for the transaction in that block. That costs three more calls, and the server reads one block. `vout` is needed only if all 200 are spent.
+`every_output_of_a_long_transaction_is_found_without_an_index`, in `crates/node/src/basalt/tests/no_index.rs`, fails without that, and the case now returns all 300. Both use a stand-in for such a server, and Bitcoin Core was not run.

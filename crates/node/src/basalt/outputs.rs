@@ -12,7 +12,7 @@ use super::rpc::{Answer, Error};
 
 /// Core's code for a transaction that it does not have.
 const NO_SUCH_TRANSACTION: i64 = -5;
-/// How many outputs are asked for when Basalt cannot say how many a transaction has.
+/// How many of a transaction's outputs are asked for to find its block, when Basalt has no index.
 const OUTPUTS_GUESSED: u32 = 200;
 
 #[derive(Deserialize)]
@@ -23,6 +23,11 @@ struct Output {
     value: Amount,
     #[serde(rename = "scriptPubKey")]
     script: Script,
+}
+
+#[derive(Deserialize)]
+struct Header {
+    height: u32,
 }
 
 #[derive(Deserialize)]
@@ -61,13 +66,30 @@ impl Client {
         vout: Option<u32>,
     ) -> Result<Vec<(OutPoint, TxOut)>, Error> {
         let [raw] = self.rpc.calls([("getrawtransaction", json!([txid]))]).await?;
-        if let Some(tx) = transaction(&raw)? {
-            let outputs = (0..).map(|vout| OutPoint::new(txid, vout)).zip(tx.output);
-            return Ok(outputs.filter(|(it, _)| vout.is_none_or(|vout| vout == it.vout)).collect());
-        }
-        let guesses = vout.map_or(0..=OUTPUTS_GUESSED - 1, |vout| vout..=vout);
-        let unspent = self.unspent(&Vec::from_iter(guesses.map(|vout| OutPoint::new(txid, vout)))).await?;
-        Ok(unspent.into_iter().map(|(utxo, _)| (utxo.outpoint, utxo.output)).collect())
+        let tx = match transaction(&raw)? {
+            Some(tx) => tx,
+            None => {
+                let guesses = vout.map_or(0..=OUTPUTS_GUESSED - 1, |vout| vout..=vout);
+                let guesses = Vec::from_iter(guesses.map(|vout| OutPoint::new(txid, vout)));
+                match self.unspent(&guesses).await?.pop() {
+                    None => return Ok(Vec::new()),
+                    Some((utxo, _)) if vout.is_some() => return Ok(vec![(utxo.outpoint, utxo.output)]),
+                    Some((utxo, tip)) => self.transaction_of(&utxo, tip).await?,
+                }
+            }
+        };
+        let outputs = (0..).map(|vout| OutPoint::new(txid, vout)).zip(tx.output);
+        Ok(outputs.filter(|(it, _)| vout.is_none_or(|vout| vout == it.vout)).collect())
+    }
+
+    /// The transaction that made `utxo`, from the block that its confirmations at `tip` point to.
+    async fn transaction_of(&self, utxo: &Utxo, tip: BlockHash) -> Result<Transaction, Error> {
+        let [header] = self.rpc.calls([("getblockheader", json!([tip]))]).await?;
+        let height = header.parse::<Header>()?.height.saturating_sub(utxo.confirmations.saturating_sub(1));
+        let [block] = self.rpc.calls([("getblockhash", json!([height]))]).await?;
+        let call = ("getrawtransaction", json!([utxo.outpoint.txid, 0, block.parse::<BlockHash>()?]));
+        let [raw] = self.rpc.calls([call]).await?;
+        transaction(&raw)?.ok_or_else(|| Error::unexpected("a reorg has moved the transaction"))
     }
 
     /// The transaction if it is in the mempool, and Basalt's tip just afterwards.

@@ -10,6 +10,7 @@ use primitives::{BasaltHeight, Sats, VBytes};
 
 use super::*;
 
+mod no_index;
 mod peer_port;
 mod reclaims;
 

@@ -1,0 +1,44 @@
+//! Bitcoin Core without `-txindex` finds a mined transaction only if it is told the block.
+
+use serde_json::Value;
+
+use super::*;
+
+/// A client whose calls reach `basalt`, unless they need an index.
+async fn client_without_an_index(basalt: control::Client) -> Client {
+    let answer = async move |request: String| {
+        let mut answers = Vec::new();
+        for call in serde_json::from_str::<Vec<Value>>(&request).unwrap() {
+            let (method, params) = (call["method"].as_str().unwrap(), &call["params"]);
+            let mut is_found = true;
+            if method == "getrawtransaction" {
+                let tx: Value = basalt.rpc(method, json!([params[0], 1])).await.unwrap();
+                is_found = tx["blockhash"] == params[2];
+            }
+            answers.push(if is_found {
+                json!({"id": call["id"], "result": basalt.rpc::<Value>(method, params.clone()).await.unwrap()})
+            } else {
+                json!({"id": call["id"], "error": {"code": -5, "message": "No such transaction"}})
+            });
+        }
+        json!(answers).to_string()
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    client
+}
+
+#[tokio::test]
+async fn every_output_of_a_long_transaction_is_found_without_an_index() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, _, _) = start(&directory).await;
+    let txid = controls.faucet(vec![output(COIN); 300], None).await.unwrap();
+    controls.mine(3).await.unwrap();
+    let client = client_without_an_index(controls).await;
+
+    for (vout, count) in [(None, 300), (Some(250), 1)] {
+        let outputs = client.outputs(txid, vout).await.unwrap();
+        assert_eq!(outputs.iter().filter(|it| it.1 == output(COIN)).count(), count);
+    }
+}
