@@ -19,4 +19,12 @@ Each command reads the names of the outbox's files.
 
 ## Tests
 
-`a_run_that_is_overtaken_by_another_does_not_pay_again`, in `crates/larkspur/tests/product/reruns.rs`, fails without the fix. The tester's three cases pay once.
+`a_run_that_is_overtaken_by_another_does_not_pay_again`, in `crates/larkspur/tests/product/reruns.rs`, fails without the fix.
+
+## Checked independently
+
+A tester wrote the first cases anew, and ran them on real processes. `withdraw`, `withdraw all` and `transfer` each paid once, whether the slow run was suspended, waited for a paused node, or waited for an earlier request's seal.
+
+A run with a `--reference` was still overtaken. Another run made the request, its owner cancelled it, and the slow run then paid the reference under the next nonce. No node could warn it, since a cancellation names no reference.
+Such a run now also looks among the requests that its wallet has closed since it was started, and fails as cancelled. `nor_does_it_pay_a_reference_that_was_cancelled_meanwhile_although_a_later_run_does` fails without that, and the case now pays nothing.
+The run cannot learn of a cancellation that another machine has made, or that `wallet cancel` has not shown as saved. It then pays the reference once, as a new run would.

@@ -134,6 +134,22 @@ async fn but_another_wallets_withdrawal_of_a_named_amount_under_that_nonce_is_no
     assert!(all.is_err(), "it passed for the whole balance");
 }
 
+/// Signed anew, the whole balance would make the very same request.
+#[tokio::test]
+async fn nor_is_it_if_the_account_holds_just_that_much_again() {
+    let network = Network::running().await;
+    network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--nonce", "0"]).await.unwrap();
+    network.until("device-1", "it is saved", |status| status.withdrawals.saved == 1).await;
+    let (node, account) = (network.client("device-1"), network.key("wallet"));
+    let balance = answer(async || node.account(account).await).await.unwrap().saved.balance;
+    let max_fee = format!("{}sat", balance.0 - 100_000_000);
+
+    let all =
+        network.run(&["wallet", "withdraw", "all", RECIPIENT, "--max-fee", &max_fee, "--nonce", "0"]).await;
+
+    assert!(all.is_err(), "it passed for the whole balance");
+}
+
 #[tokio::test]
 async fn withdrawing_all_under_one_reference_is_reported_as_made_by_a_restored_wallet_after_a_deposit() {
     let network = Network::running().await;
@@ -446,17 +462,14 @@ async fn a_wallet_that_was_used_on_another_network_can_withdraw_on_this_one() {
     assert_eq!(old.run(&["wallet", "resend", id_of(&there)]).await.unwrap()["id"], there["id"]);
 }
 
-/// The owner started the slow run before any had shown a result, and so cannot have meant a second payment.
-#[tokio::test]
-async fn a_run_that_is_overtaken_by_another_does_not_pay_again() {
-    let network = Network::running().await;
-    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--wait"];
+/// Starts a command whose first call hangs until `meanwhile` is done. Returns whether it then succeeds.
+async fn overtake(network: &Network, command: &[&str], meanwhile: impl Future<Output = ()>) -> bool {
     let gate = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut slow = network.command(&withdraw);
+    let mut slow = network.command(command);
     slow.env("LARKSPUR_NODE", format!("http://{}", gate.local_addr().unwrap()));
     let mut slow = Process::start(&mut slow, &network.path("slow.log"));
     let mut caller = gate.accept().await.unwrap().0;
-    network.run(&withdraw).await.unwrap();
+    meanwhile.await;
 
     let node = network.url("device-1").replace("http://", "");
     tokio::spawn(async move {
@@ -466,9 +479,35 @@ async fn a_run_that_is_overtaken_by_another_does_not_pay_again() {
             caller = gate.accept().await.unwrap().0;
         }
     });
-    slow.succeeds().await;
+    slow.succeeds().await
+}
+
+/// The owner started the slow run before any had shown a result, and so cannot have meant a second payment.
+#[tokio::test]
+async fn a_run_that_is_overtaken_by_another_does_not_pay_again() {
+    let network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--wait"];
+
+    overtake(&network, &withdraw, async { _ = network.run(&withdraw).await.unwrap() }).await;
 
     assert_eq!(requests_made(&network).await, 1, "the slow run made a second withdrawal");
+}
+
+/// No node can tell the slow run of the first request, since a cancellation does not name the reference.
+#[tokio::test]
+async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile_although_a_later_run_does() {
+    let network = Network::running().await;
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1"];
+    let cancel_another_run = async {
+        let held_up = network.run(&[&withdraw[..], &["--max-fee", "1sat"]].concat()).await.unwrap();
+        network.run(&["wallet", "cancel", id_of(&held_up), "--wait"]).await.unwrap();
+    };
+
+    let has_succeeded = overtake(&network, &withdraw, cancel_another_run).await;
+
+    assert!(!has_succeeded && requests_made(&network).await == 1, "the slow run paid what was cancelled");
+    network.run(&withdraw).await.unwrap();
+    assert_eq!(requests_made(&network).await, 2);
 }
 
 async fn run_python(network: &Network, case: &str) {

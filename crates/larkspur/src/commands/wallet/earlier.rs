@@ -61,7 +61,12 @@ impl Wallet {
         loop {
             // The account is read first, so the search covers every nonce that it calls saved.
             let account = with_retries(async || self.node.account(sample.account).await).await?;
-            if let Some(earlier) = self.signed_at_node(sample.account, &query).await? {
+            let at_node = self.signed_at_node(sample.account, &query).await?;
+            // No node knows the reference of a cancelled request. A run that was started before the cancellation must not undo it.
+            let mut ended = self.outbox().await?.closed_since(&self.at_start)?.into_iter();
+            let has_reference =
+                |it: &Request| it.account == sample.account && it.reference == sample.reference;
+            if let Some(earlier) = at_node.or_else(|| ended.find(has_reference)) {
                 let id = earlier.id();
                 let again =
                     Request { nonce: earlier.nonce, action: order.repeating(&earlier), ..sample.clone() };
@@ -106,7 +111,7 @@ impl Wallet {
                 return Ok((account, unfinished));
             }
             if let Some(nonce) = options.nonce {
-                return Ok((account, self.all_under_nonce(order, sample.account, nonce).await?.or(last)));
+                return Ok((account, self.under_nonce(order, sample.account, nonce, last).await?));
             }
             let earlier = self.open_run(order, sample, last).await?;
             // Money is lost if a payment takes any but the first nonce that is not saved. Another machine may run the same command
@@ -118,20 +123,32 @@ impl Wallet {
         }
     }
 
-    /// What `withdraw all --nonce` has made on any machine. Signing it anew would give another request, if the balance has changed.
-    async fn all_under_nonce(
+    /// What a command with `--nonce` goes on with. That is `last`, which it made from this wallet, unless it is `withdraw all`.
+    ///
+    /// Signing `all` anew would give another request if the balance has changed, or by chance the very one that named its amount.
+    async fn under_nonce(
         &self,
         order: &Order,
         account: Key,
         nonce: u64,
+        last: Option<Request>,
     ) -> anyhow::Result<Option<Request>> {
         let Some(terms) = order.action.terms_of_any_amount(account).filter(|_| order.is_all) else {
-            return Ok(None);
+            return Ok(last);
         };
-        match self.newest_like(account, terms, nonce).await? {
-            Some(found) if found.nonce == nonce && self.was_for_all(&found).await? => Ok(Some(found)),
-            _ => Ok(None),
+        let Some(found) = self.newest_like(account, terms, nonce).await?.filter(|it| it.nonce == nonce)
+        else {
+            return Ok(last);
+        };
+        if self.was_for_all(&found).await? {
+            return Ok(Some(found));
         }
+        if last.is_some() {
+            return Ok(last);
+        }
+        let id = found.id();
+        let problem = format!("the account's request number {nonce} is a withdrawal of a named amount, {id}");
+        Err(advise(problem, format!("Nothing was signed. See `larkspur wallet status {id}`.")).into())
     }
 
     /// Whether `withdraw all` made `request`, on any machine.
