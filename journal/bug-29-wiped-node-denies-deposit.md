@@ -213,6 +213,11 @@ The lab's clients give up on any call after 1.5 s, so they no longer wait for th
 
 `a_stranger_that_keeps_announcing_an_accounts_dust_does_not_withhold_its_list` covers the other side.
 
+**Checked independently.** A tester announced payments at a network of 15 devices on real processes, and asked all 21 nodes for each payment and its account's list as soon as it had been reported.
+In six of ten trials, four devices and a follower were paused, killed, or killed and some of them wiped, and came back just before the questions. None of the 420 answers lacked the payment, and an announcement took 8.5 to 13.5 s.
+A payment to a retired set's address was listed at most 11 s after each node's wipe. A reorg that undoes a payment ends its wait, and the held answer then says `received`, which was true when the call began.
+The lab's change loosens no check. It only counts a call that timed out as an announcement in its report, and announces the payment again three blocks later.
+
 ### What the wait leaves open
 
 **Devices that fall far behind.** Four devices may lack the payment for longer than the wait, and still name their old inventories. A node that lacks it too, and hears those four, denies it. Each lying device stands in for one of them.

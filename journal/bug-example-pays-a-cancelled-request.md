@@ -18,4 +18,8 @@ A cancellation names a nonce and no reference. So if two payments were signed un
 
 ## Tests
 
-`the_python_example_does_not_pay_a_reference_whose_request_was_cancelled`, in `crates/larkspur/tests/product/reruns.rs`, fails without the fix. The tester's case pays nothing.
+`the_python_example_does_not_pay_a_reference_whose_request_was_cancelled`, in `crates/larkspur/tests/product/reruns.rs`, fails without the fix.
+
+## Checked independently
+
+A tester wrote the first case anew on real processes, with two workers and `wallet cancel`. Both workers raised `Cancelled`, and so did a later call after their node had lost its disk. Only the next reference was paid.

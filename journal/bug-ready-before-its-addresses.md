@@ -42,6 +42,6 @@ A hostile device or listed peer can stretch it to two hours. An address whose on
 ## Checked independently
 
 A tester wrote the first case anew on real processes. Each of the eight wiped nodes passed `/readyz` after 43 to 49 s. Every twentieth of the 18,835 addresses was then paid, and every node knew all of those payments.
-With 2,000 addresses of eight signer sets, some of them retired, no node waited longer than 8 s. No peer lied in these runs.
+With 2,000 addresses of eight signer sets, some of them retired, no node waited longer than 8 s. No peer lied in these runs, and they were made before the node also waited for payments.
 
 The golden bytes lacked `AllSent`. And the test of the metric waited for nothing, because the metric's description matched what it looked for. It now waits for the value, at a wiped node, and then looks for the addresses.

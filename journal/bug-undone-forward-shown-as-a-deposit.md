@@ -21,4 +21,9 @@ A node with an empty disk answers `not_ready` for an undone deposit with a memo,
 
 ## Tests
 
-`an_undone_forward_is_no_deposit_of_its_own`, in `crates/cosign/tests/custody/deposit_answers.rs`, fails without the fix. In the tester's case the forward now stays `not_found`.
+`an_undone_forward_is_no_deposit_of_its_own`, in `crates/cosign/tests/custody/deposit_answers.rs`, fails without the fix.
+
+## Checked independently
+
+A tester wrote the first case anew on real processes. The payment stayed saved and the forward stayed `not_found`: after the recovery, at a node with an empty disk, and after Basalt had mined the forward again.
+The search for a deposit that lies below the fork was only read.

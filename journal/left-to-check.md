@@ -24,6 +24,7 @@ Every first fix was checked independently, although for many that check was a re
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - [Joint forwards](bug-44-honest-deposits-counted-as-lost.md#joint-forwards). The simulation's hostile devices do not propose them.
 - [Handovers that name every elected set](bug-46-twin-seals.md#handovers-that-name-every-elected-set).
+- Three repairs for clients: refusing [`withdraw all` under a used nonce](bug-withdraw-all-passes-for-a-part.md#checked-independently), [a reference that was cancelled meanwhile](bug-overtaken-run-pays-again.md#checked-independently), and [announcing without an index](bug-two-untrue-successes-about-deposits.md#checked-independently).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
 These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
@@ -32,6 +33,7 @@ These were attacked by reading alone, or little more: [one pause for all peers](
 ## Tests
 
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.
+- The check of the promises gives up on a call about deposits after 1 s. So it hears no answer that [waits for the devices](bug-29-wiped-node-denies-deposit.md#a-report-waits-for-the-devices), and judges only the later ones.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
 - The `deep_reorg` act's wait for a top-up's address has never been reached in a run.
