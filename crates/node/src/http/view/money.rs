@@ -101,7 +101,7 @@ impl View<'_> {
 
     pub(in crate::http) fn vault(&self) -> Option<VaultSummary> {
         let vaults = self.or_hurry(self.custody.vaults(self.chain))?;
-        let (balance, home) = (self.custody.balance(self.chain)?, self.custody.home()?.epoch());
+        let (balance, home) = (self.custody.known_balance(self.chain)?, self.custody.home()?.epoch());
         let describe = |(vault, status): (&Vault, cosign::AddressStatus)| VaultAddress {
             epoch: status.epoch,
             role: match status.epoch.cmp(&home) {
