@@ -231,6 +231,26 @@ fn a_deposit_to_their_address_repays_no_advance_unless_they_turn_out_to_have_tak
     assert!(before > Sats::ZERO && bench.witness().loss(&bench.chain) == Sats::ZERO);
 }
 
+/// Anyone gets them a connector, by announcing a payment to one of their deposit addresses.
+#[test]
+fn nor_does_a_gift_there_pass_for_a_top_up() {
+    let (mut bench, lapsed, _) = with_a_lapsed_election();
+    let (account, amount) = (chain::testing::account(1).key(), Sats(50_000));
+    let outpoint = bench.send(&[lapsed.deposit_address(account, LIMIT).output(amount)]);
+    bench.mine(1);
+    let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT };
+    bench.tell_all(|| Event::Announced(STRANGER, vec![Announcement { epoch: Epoch(1), deposit }]));
+    bench.mine_slowly(2);
+    assert!(bench.witness().addresses().iter().any(|it| it.epoch == Epoch(1) && it.connector.is_some()));
+
+    lose_a_deposit(&mut bench, 3 * COIN);
+    let before = bench.witness().deficit(&bench.chain);
+    bench.send(&[lapsed.output(Sats(3 * COIN))]);
+    bench.mine(2 * BURIED_DEPTH);
+    let recovery = bench.witness().recovery().unwrap();
+    assert_eq!((recovery.awaits, recovery.deficit), (cosign::Awaits::TopUp, before));
+}
+
 #[test]
 fn signers_that_differ_on_their_seating_build_the_same_payout() {
     for sats in [20_000, COIN] {
