@@ -5,18 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use bitcoin::{Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
-use cosign::joint_sequence;
+use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
+use cosign::{CONNECTOR, joint_sequence};
 use primitives::{BasaltHeight, Epoch};
 use serde::Serialize;
 use vault::{Seat, SpendPath, Vault};
 
 use crate::Finding;
+use crate::vault_history::deposits_credited_by;
 
 /// Reads Basalt's blocks with their witnesses, in order, and keeps a record of every spend from the given addresses.
 pub struct SignerLog {
     vaults: BTreeMap<ScriptBuf, Vault>,
-    unspent: BTreeMap<OutPoint, Vault>,
+    unspent: BTreeMap<OutPoint, (Vault, Amount)>,
     last_block: Option<BlockHash>,
     entries: Vec<Signed>,
 }
@@ -65,12 +66,14 @@ impl SignerLog {
         // After a forward's connector come payments to the deposit addresses of the same set, unless they name another.
         let first =
             transaction.input.first().and_then(|input| self.unspent.get(&input.previous_output)).cloned();
+        // A signature by the key path would pass for any set's, so thieves could blame one that had no part.
+        let may_name = first.as_ref().is_some_and(|first| self.is_forward(transaction, first));
         for (index, input) in transaction.input.iter().enumerate() {
-            let named = self.vaults.values().filter(|it| joint_sequence(it.epoch()) == input.sequence);
-            let of_deposit = || first.as_ref().and_then(|first| named.chain([first]).next()).cloned();
-            let Some(vault) = self.unspent.remove(&input.previous_output).or_else(of_deposit) else {
-                continue;
-            };
+            let named =
+                self.vaults.values().filter(|it| may_name && joint_sequence(it.epoch()) == input.sequence);
+            let of_deposit = || first.as_ref().and_then(|(first, _)| named.chain([first]).next()).cloned();
+            let own = self.unspent.remove(&input.previous_output).map(|(vault, _)| vault);
+            let Some(vault) = own.or_else(of_deposit) else { continue };
             let is_quorum = |(spend_path, seats): &(SpendPath, Vec<Seat>)| {
                 vault.leaf(spend_path.tier()).smallest_quorum(seats.clone()).is_some()
             };
@@ -91,10 +94,18 @@ impl SignerLog {
         }
         for (vout, output) in (0..).zip(&transaction.output) {
             if let Some(vault) = self.vaults.get(&output.script_pubkey) {
-                self.unspent.insert(OutPoint { txid, vout }, vault.clone());
+                self.unspent.insert(OutPoint { txid, vout }, (vault.clone(), output.value));
             }
         }
         Ok(())
+    }
+
+    /// Whether `transaction` takes nothing from the vault but a connector, its first input, and credits all the others there.
+    fn is_forward(&self, transaction: &Transaction, (vault, amount): &(Vault, Amount)) -> bool {
+        *amount == CONNECTOR.into()
+            && transaction.input.iter().skip(1).all(|it| !self.unspent.contains_key(&it.previous_output))
+            && transaction.output.get(1) == Some(&vault.output(CONNECTOR))
+            && deposits_credited_by(&transaction.into()).is_some()
     }
 }
 
@@ -165,7 +176,10 @@ mod tests {
         let leaf = home.vault().leaf(Tier::Normal);
         let funding = spend(leaf, [OutPoint::null()], vec![home.vault().output(Sats(330))]);
         let spent = [funding.output[0].clone(), later.vault().output(Sats(1000))];
-        let mut forward = spend(leaf, [OutPoint::new(funding.compute_txid(), 0), OutPoint::null()], vec![]);
+        let memo = chain::deposit_memo(&[(producer(0).key(), Sats(500))]);
+        let mut outputs = Vec::from([Sats(900), CONNECTOR].map(|amount| home.vault().output(amount)));
+        outputs.push(bitcoin::TxOut { value: Amount::ZERO, script_pubkey: memo });
+        let mut forward = spend(leaf, [OutPoint::new(funding.compute_txid(), 0), OutPoint::null()], outputs);
         forward.input[1].sequence = joint_sequence(Epoch(2));
         let header = bitcoin::constants::genesis_block(Network::Regtest).header;
 
@@ -178,6 +192,24 @@ mod tests {
             let entries = Vec::from_iter(log.into_entries().into_iter().map(|it| (it.epoch, it.inputs)));
             assert_eq!(entries, [(Epoch(1), vec![0]), (Epoch(2), vec![1])]);
         }
+    }
+
+    /// They add an input of their own, by the key path.
+    #[test]
+    fn thieves_cannot_have_another_set_listed_by_naming_it_in_a_sequence() {
+        let thieves = keyring();
+        let members = (5..).map(producer).zip([4, 4, 3].map(Weight));
+        let honest = Keyring::with(Epoch(2), federation(4, 3, 2), members, BasaltHeight(200));
+        let (vault, leaf) = (thieves.vault(), thieves.vault().leaf(Tier::Normal));
+        let funding = spend(leaf, [OutPoint::null()], vec![vault.output(Sats(1_000_000))]);
+        let mut theft = spend(leaf, [OutPoint::new(funding.compute_txid(), 0), OutPoint::null()], vec![]);
+        theft.input[1].sequence = joint_sequence(Epoch(2));
+        let theft = thieves.sign_by(SpendPath::KeyPath, &theft, &vec![funding.output[0].clone(); 2]);
+        let header = bitcoin::constants::genesis_block(Network::Regtest).header;
+
+        let mut log = SignerLog::new([vault.clone(), honest.vault().clone()]);
+        log.connect(BasaltHeight(7), &Block { header, txdata: vec![funding, theft] }).unwrap();
+        assert_eq!(Vec::from_iter(log.into_entries().into_iter().map(|it| it.epoch)), [Epoch(1)]);
     }
 
     #[test]
