@@ -290,7 +290,14 @@ class Evidence:
         """The scripts of the addresses that have a connector at a Basalt height: the newest that a payout has given one."""
         given = (coin for coin, sats in self.beside_batons.items() if sats == CONNECTOR and self.mined_at.get(coin.txid, math.inf) <= height)
         epochs = {self.coin(coin).script: self.owner(coin).epoch for coin in given}
-        return set(sorted(epochs, key=epochs.get)[-FORWARDING_SETS:])
+        counted = sorted(epoch for script, epoch in epochs.items() if script not in self.lapsed)
+        return {script for script, epoch in epochs.items() if sum(later > epoch for later in counted) < FORWARDING_SETS}
+
+    @cached_property
+    def lapsed(self):
+        """The scripts of the addresses that a handover has listed as lapsed."""
+        commitments = filter(None, (formats.Commitment.of(payout.tx) for payout in self.mined_payouts))
+        return {script for commitment in commitments for script, has_lapsed in commitment.skipped() if has_lapsed}
 
     @cached_property
     def mined_payouts(self):

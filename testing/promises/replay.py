@@ -153,7 +153,7 @@ class Vault:
 
     def __init__(self, genesis, basalt, epoch_of, first_script):
         self.version, self.epoch_of = genesis["version"], epoch_of
-        self.txs, self.spender, self.utxos, self.fee_outputs = {}, {}, {}, set()
+        self.txs, self.spender, self.utxos, self.fee_outputs, self.lapsed = {}, {}, {}, set(), set()
         self.payouts, self.forwards, self.sweeps = [], [], []
         # By address, the height from which it held the baton, was named, and had a connector.
         self.held, self.named, self.connected = {first_script: 0}, {first_script: 0}, {first_script: 0}
@@ -190,7 +190,9 @@ class Vault:
         tx.deposit_fee = commitment.int(4)
         commitment.read(8 if self.version >= 2 else 4)  # A handover's epoch and `elected_at`.
         # From version 3 on, a byte after each key says whether its set has lapsed.
-        skipped = ["5120" + entry[:64] for entry in iter(lambda: commitment.hex(33 if self.version >= 3 else 32), "")]
+        entries = list(iter(lambda: commitment.hex(33 if self.version >= 3 else 32), ""))
+        skipped = ["5120" + entry[:64] for entry in entries]
+        self.lapsed.update("5120" + entry[:64] for entry in entries if entry[64:] == "01")
         for script in [tx.outs[0][1], *skipped]:
             self.named.setdefault(script, tx.height)
         self.held.setdefault(tx.outs[0][1], tx.height)
@@ -216,6 +218,7 @@ class Vault:
         return min((height for other, height in self.held.items() if self.epoch_of.get(other, 0) > self.epoch_of[script]), default=math.inf)
 
     def stopped_forwarding_at(self, script):
-        """The height at which seven later addresses had a connector."""
-        later = sorted(height for other, height in self.connected.items() if self.epoch_of.get(other, 0) > self.epoch_of[script])
+        """The height at which seven later addresses had a connector. Lapsed ones do not count."""
+        counted = {other: height for other, height in self.connected.items() if other not in self.lapsed}
+        later = sorted(height for other, height in counted.items() if self.epoch_of.get(other, 0) > self.epoch_of[script])
         return later[CONNECTORS - 1] if len(later) >= CONNECTORS else math.inf

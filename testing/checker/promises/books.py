@@ -121,6 +121,8 @@ def loss_at(run, credits, tip):
     buried, (_, left) = tip - CONFIRMATIONS + 1, run.credited_by(run.rewound_at)
     guarded = run.with_connectors(buried) | offices_from(run, buried, 1 - FORWARDING_SETS)
     guarded &= run.with_connectors(tip) | offices_from(run, tip, 1 - FORWARDING_SETS)
+    # Winners that never took office can have a connector too.
+    guarded &= offices_from(run, 0, 0)
     guarded |= offices_from(run, buried, 1)
     for credit in credits:
         stays = pairwise([*credit.stops, (credit.height, None)])
