@@ -251,6 +251,12 @@ class Evidence:
         return Outpoint.parse(self.genesis["basalt"]["baton"])
 
     @cached_property
+    def first_connectors(self):
+        """The connector that the founders have paid for, if they have."""
+        after = self.first_baton._replace(vout=self.first_baton.vout + 1)
+        return [after] if self.owner(after) and self.coin(after).sats == CONNECTOR else []
+
+    @cached_property
     def payouts(self):
         """The whole tree of the baton's descent, by txid. Places are counted, not read from the commitments."""
         paid_before, payouts = {self.first_baton: 0}, {}
@@ -287,9 +293,9 @@ class Evidence:
         }
 
     def with_connectors(self, height):
-        """The scripts of the addresses that have a connector at a Basalt height: the newest that a payout has given one."""
+        """The scripts of the addresses that have a connector at a Basalt height: the newest that were given one."""
         given = (coin for coin, sats in self.beside_batons.items() if sats == CONNECTOR and self.mined_at.get(coin.txid, math.inf) <= height)
-        epochs = {self.coin(coin).script: self.owner(coin).epoch for coin in given}
+        epochs = {self.coin(coin).script: self.owner(coin).epoch for coin in [*self.first_connectors, *given]}
         counted = sorted(epoch for script, epoch in epochs.items() if script not in self.lapsed)
         return {script for script, epoch in epochs.items() if sum(later > epoch for later in counted) < FORWARDING_SETS}
 

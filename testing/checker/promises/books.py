@@ -32,7 +32,7 @@ def has_outstayed(run, outpoint):
     tip, epoch = len(run.basalt) - 1, run.owner(outpoint).epoch
     moves = (payout.tx for payout in run.mined_payouts if is_handover(run, payout.tx))
     handovers = [run.mined_at[tx.txid] for tx in moves if (to := run.owner(Outpoint(tx.txid, 0))) and to.epoch > epoch]
-    is_connector = run.coin(outpoint).sats == CONNECTOR and (outpoint.txid in run.payouts or outpoint.txid in run.forwards)
+    is_connector = run.coin(outpoint).sats == CONNECTOR and (outpoint.txid in run.payouts or outpoint.txid in run.forwards or outpoint in run.first_connectors)
     retired = handovers[FORWARDING_SETS - 1 if is_connector else 0 :]
     if not retired:
         return False

@@ -34,12 +34,14 @@ pub struct Coin {
     pub is_fee_output: bool,
     /// Whether its transaction spends from the vault. If it backs a memo, that is a forward, which has taken its fee already.
     pub is_from_signers: bool,
+    /// Whether it is the output after the first baton.
+    pub is_beside_first_baton: bool,
 }
 
 impl Coin {
-    /// Whether signers made it for their forwards, so that it stays behind after a recycle.
+    /// Whether signers or the founders made it for forwards, so that it stays behind after a recycle.
     pub fn is_connector(&self) -> bool {
-        self.is_from_signers && self.value == CONNECTOR
+        (self.is_from_signers || self.is_beside_first_baton) && self.value == CONNECTOR
     }
 }
 
@@ -256,6 +258,7 @@ impl VaultHistory {
                 baton_then,
                 is_fee_output,
                 is_from_signers: taken.is_some(),
+                is_beside_first_baton: txid == self.baton.txid && vout == self.baton.vout as usize + 1,
             };
             self.coins.insert(OutPoint::new(txid, vout as u32), coin);
             kept += value;

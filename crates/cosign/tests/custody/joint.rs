@@ -276,9 +276,27 @@ fn the_payments_to_the_batons_own_set_come_in_too() {
     assert!([deposit, own].iter().all(|it| bench.ledger.confirmed(&it.outpoint).is_none()));
 }
 
-/// The reorg has gone back to before the network's first payout, so no address has a connector.
+/// The reorg has gone back to before the network's first payout, so the only connector is the one that the founders paid for.
 #[test]
-#[should_panic(expected = "the loss is put at")]
 fn a_payment_is_not_lost_although_the_reorg_has_undone_the_networks_first_payout() {
-    assert_comes_back(&mut undo(Bench::new(&[COIN; 5]), 1).0);
+    for handovers in [0, 1] {
+        assert_comes_back(&mut undo(founded_with_a_connector(), handovers).0);
+    }
+}
+
+fn founded_with_a_connector() -> Bench {
+    Bench::new(&[COIN, cosign::CONNECTOR.0, COIN, COIN, COIN, COIN])
+}
+
+#[test]
+fn the_founders_connector_is_swept_like_any_other_before_its_set_is_safe_to_forget() {
+    let mut bench = founded_with_a_connector();
+    let connector = bench.connector(0).unwrap();
+    for handovers in 1..=cosign::FORWARDING_SETS + 1 {
+        bench.elect();
+        finish(&mut bench);
+        assert_eq!(bench.connector(0), (handovers < cosign::FORWARDING_SETS).then_some(connector));
+        assert!(!bench.witness().safe_to_forget(&bench.chain).unwrap().contains(Epoch(0)));
+    }
+    assert!(bench.ledger.confirmed(&connector).is_none());
 }

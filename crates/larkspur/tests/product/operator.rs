@@ -31,6 +31,17 @@ async fn anyone_with_the_plan_builds_the_same_genesis_and_neither_it_nor_a_key_i
     assert_eq!(network.read("device-1.key"), key);
 }
 
+/// A deep reorg could undo one that a payout made, and no deposit could then be forwarded during the halt.
+#[tokio::test]
+async fn the_block_that_funds_the_vault_gives_it_its_first_connector() {
+    let network = Network::founded().await;
+    let genesis: chain::Genesis = serde_json::from_str(&network.read("genesis.json")).unwrap();
+    let basalt: basalt::server::Config = toml::from_str(&network.read("basalt.toml")).unwrap();
+
+    let after_baton = &basalt.genesis_outputs[genesis.basalt.baton.vout as usize + 1];
+    assert_eq!(*after_baton, genesis.first_vault().unwrap().output(cosign::CONNECTOR));
+}
+
 #[tokio::test]
 async fn devices_found_a_network_only_once_and_after_that_say_what_their_operators_must_do() {
     let (mut network, devices) = (Network::founded().await, &NODES[..4]);
