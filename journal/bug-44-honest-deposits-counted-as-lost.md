@@ -1,7 +1,5 @@
 # Bug 44: one double-spent deposit made operators pay for honest ones
 
-This is fixed but for one case, which the README lists.
-
 ## How it showed
 
 In a simulation, one forward carried payments of 10 and 300 BTC. A deep reorg undid it, and the smaller payment was double-spent. The larger one was mined again at its deposit address, but the nodes put the loss
@@ -39,10 +37,14 @@ The attack that broke [the paid connector](#a-connector-that-the-operators-pay-f
 
 We did not build the other design, a forward of the old set that also makes the new set's connector. It could be kept back together with the new set's forward, so no later set could be safe to forget while the old connector was unspent. Someone would also have to pay for it.
 
-## What is still open
+## The founders' connector
 
-The first set gets its connector from the network's first payout. If a reorg undoes that, and Basalt does not mine it again, no set has a connector, and every undone payment to a deposit address counts as lost.
-The transaction that funds the vault could make the first connector, since no reorg can undo that and leave a network. That is left to try. It changes how the books read the first block, and what founders must pay.
+That still left one case. The first set got its connector from the network's first payout. If a reorg undid that, and Basalt did not mine it again, no set had a connector, and every undone payment to a deposit address counted as lost.
+
+The transaction that funds the vault now makes the first connector. It is the output after the baton, and `larkspur genesis` always makes it. Every payout leaves its new address with a connector, so the baton's set now always has one.
+The attack on [a paid connector](#a-connector-that-the-operators-pay-for) needs a reorg that hides it from the books, and no reorg can undo the block that genesis names and leave a network.
+
+Founders pay 330 sat more. A genesis file that was made in another way may lack that output, as those of the lab and the simulation do, and its first set then waits for a payout as before.
 
 ## The cures that failed
 
@@ -86,8 +88,10 @@ It takes the baton's set's connector, so in each block either that set's own pay
 - `a_deposit_to_the_address_of_an_undone_handover_is_not_lost_while_the_baton_is_on_its_way_back`, in `crates/cosign/tests/custody/recovery.rs`, fails without it too. It replaces a test that expected the loss.
 - `a_halted_vault_leaves_a_bystanders_payment_where_its_owner_can_reclaim_it` broke a first version, which forwarded everything.
 - `a_payment_to_a_deposit_address_behind_an_undone_handover_is_not_lost_either` fails without joint forwards. So does `nor_for_one_whose_sets_connector_was_undone_with_it` in the simulation.
-- `crates/cosign/tests/custody/joint.rs` has them signed by each kind of spend path, and attacks them. Its last test shows the open case, and is marked as expected to fail.
+- `crates/cosign/tests/custody/joint.rs` has them signed by each kind of spend path, and attacks them. `a_payment_is_not_lost_although_the_reorg_has_undone_the_networks_first_payout` was expected to fail. Its vault is now founded with a connector, and it fails unless the books take that for one.
+  `the_block_that_funds_the_vault_gives_it_its_first_connector` checks what `larkspur genesis` writes.
 - On real processes, a reorg 26 deep undid a handover and the forward of 1 BTC, and the market rose. A joint forward was mined, 4,807 sat stayed advanced, and the network resumed with no top-up. That scenario is not in the suite.
+- In another such run, a reorg 27 deep undid the first payout, the handovers since and the forward of 9 BTC. A joint forward spent the founders' connector, and the network resumed with no top-up.
 
 ## Checked independently
 
@@ -98,3 +102,15 @@ This was before joint forwards. Two things broke, and both are fixed.
 - **The loss depended on when a node had started,** because it kept the deposit fee of that time. Signers could then have built different payouts. The test is `a_restart_does_not_change_what_such_a_deposit_takes_off_the_loss`.
 
 The checker was more lenient than the nodes: it also counted a deposit to a set that was elected and never took office. It no longer does, and a planted test covers each case of the rule.
+
+A second check attacked joint forwards. By reading, neither set's signatures are of use for anything else, no terms cause a panic, and the oracle and the checker hold each input to a quorum as before. On real processes, a reorg 24 deep undid
+a handover past a lapsed election and two more after it, with 113 credits of 83 BTC, and a device was wiped during the halt. Joint forwards brought the payments back, 33,036 sat stayed advanced, and the network resumed with no top-up.
+The oracle and `larkspur audit --signers` passed that run. The tests above pass. Two things broke, and both are fixed.
+
+- **A node that had lost its disk asked for a top-up that was not needed.** It waited until it had read the deposits behind an undone handover, but not until it had derived their address. With derivations that took 10 s longer, two wiped nodes each
+  showed a deficit of 6 BTC and the address to pay, for 5 s. At the usual speed the derivation ended first. A node now gives no answer until then, and the same run showed no such deficit. `/v1/vault` did not even wait for the reading, and now waits for both.
+  The tests are `nor_does_one_with_an_empty_disk_until_it_has_derived_that_address` and `nor_does_it_show_a_balance_sheet_before_then`.
+- **Thieves could have the audit list an honest set among the signers of their theft.** They added an input of their own by the key path, and named that set in its sequence. The audit now believes a sequence only in a forward that takes nothing
+  from the vault and credits all its payments. There it has no choice, since Basalt does not show whose a deposit address is. The test is `thieves_cannot_have_another_set_listed_by_naming_it_in_a_sequence`.
+
+By reading, an account with an advance can keep another set's payments from the one connector, with twice as many payments of its own in each block. It pays for each of them.

@@ -164,3 +164,12 @@ Also by reading, `buried_home` names the vault's first address whenever the book
 
 A fourth check tried the address for top-ups on real processes. A handover was mined while all nodes were halted, and they were all killed and restarted twice before it was buried. No address was shown for five blocks, and the new one was shown with the sixth.
 A top-up there ended the recovery. By reading, that wait needs only Basalt's blocks and no signer, so only a further handover can prolong it.
+
+A fifth check attacked the handovers that name every elected set. On real processes, two of four devices were down through several elections, nodes were wiped before and after the handover that named those winners, and Basalt reorganized four deep.
+In a second run, a reorg 24 deep undid such a handover. Every promise held in both. No run on real processes has had a payment to a lapsed set, or a hidden seating. The tests above pass, and by reading the changed ones are as strict as before. Three things broke, and are fixed.
+
+- **A gift to lapsed winners passed for a top-up.** Anyone gets them a connector by announcing a payment. A gift of 3 BTC there then took the deficit from 2.95 BTC to nothing, although nobody would move it, and the operators were told that the vault was whole.
+  No gift at a lapsed address counts now. So a true top-up to a set that was passed over must be paid again if the vault is short, and joins the reserve later. The test is `nor_does_a_gift_there_pass_for_a_top_up`.
+- **The audit passed a handover that left out elected winners,** whose deposits would then be lost. It also passed one that went back to an earlier set. The tests are `a_handover_that_leaves_out_elected_winners_is_found` and `so_is_one_that_goes_back_to_an_earlier_set`.
+  The handovers of the audit's older tests now list the sets that they skip.
+- **Both Python judges still counted lapsed sets among the seven that forward,** and the checker took a deposit there off the loss if the set had a connector. The checker has a planted case for both. The other judge has none.

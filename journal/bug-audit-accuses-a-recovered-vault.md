@@ -20,3 +20,10 @@ While an account has an advance and a handover is not buried, an audit fetches t
 ## Tests
 
 `but_not_twice_if_its_deposit_is_buried_at_an_address_whose_handover_was_undone`, in `crates/audit/src/tests.rs`, fails without the fix. It also shows that a deposit with five confirmations does not count. The tester's case passes on real processes.
+
+## Checked independently
+
+The first case was played again on real processes, with 8 BTC, and the audit passed from the first seal after the recovery on. By reading, it reads the same blocks as the nodes, up to the same depth. One thing broke, and is fixed. The deposit counts only if its set has a seating, and the node that is asked can withhold that, or lack it.
+The audit then called the vault short, and gave that as a verdict on the history. It is now undecided if the loss explains the shortfall and a set without a seating is after the buried baton's or holds a deposit.
+It still gives the amount. So a vault that is truly short after a recovery can be called undecided while an election awaits its seating.
+The tests are `nor_is_the_vault_called_short_because_the_node_withholds_that_sets_seating` and `nor_because_it_lacks_the_seating_of_a_set_that_the_baton_has_passed_over`.

@@ -24,3 +24,7 @@ Founders cannot allow for a Basalt server that is set to a higher replacement ra
 ## Tests
 
 The two tests with `far_above_basalts` in their names, in `crates/cosign/tests/custody/extremes.rs`, show each harm, and failed before the fix. `founders_and_nodes_refuse_a_network_that_could_fork_or_freeze` has a new case for each setting.
+
+## Checked independently
+
+That was a reading and a rerun of these three tests, and it found nothing. No document, scenario or file in `deploy` sets either value. The figures under "How it showed" were not measured again.

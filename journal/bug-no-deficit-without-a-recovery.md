@@ -19,3 +19,8 @@ None.
 ## Tests
 
 `an_operator_is_told_the_deficit_of_a_vault_that_a_theft_has_left_short`, in `crates/larkspur/tests/product/audit.rs`, fails without the fix. The tester's case shows the true deficit.
+
+## Checked independently
+
+The test passes. Nodes were asked ten times a second through handovers, a lapsed election, deep reorgs and recoveries on real processes, and none showed a deficit outside a halt. The figure itself could be wrong in two ways, which are older and now fixed.
+It was too high [at a node that had yet to derive an address](bug-44-honest-deposits-counted-as-lost.md#checked-independently), and too low [after a gift to lapsed winners](bug-46-twin-seals.md#checked-independently).

@@ -6,7 +6,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 - Bug 29: [inventories that five devices have signed](bug-29-wiped-node-denies-deposit.md#what-the-wait-leaves-open) would replace the wait of 8 s with a quorum. That needs a new version of the peer protocol, and has not been built.
 - Devices could tell each other [their time](bug-clock-behind-ends-a-doubt.md#what-stays-open), so that one whose clock alone stays behind keeps its doubt. That has not been built.
-- Bug 44: [a connector in the founding transaction](bug-44-honest-deposits-counted-as-lost.md#what-is-still-open), for a reorg that undoes the network's first payout. It has not been built.
 
 ## Suspected from reading
 
@@ -22,9 +21,9 @@ Every first fix was checked independently, although for many that check was a re
 - Letting the time that a node believes [come down with its clock](bug-clock-ahead-at-a-start.md).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
-- [Joint forwards](bug-44-honest-deposits-counted-as-lost.md#joint-forwards). The simulation's hostile devices do not propose them.
-- [Handovers that name every elected set](bug-46-twin-seals.md#handovers-that-name-every-elected-set).
 - Three repairs for clients: refusing [`withdraw all` under a used nonce](bug-withdraw-all-passes-for-a-part.md#checked-independently), [a reference that was cancelled meanwhile](bug-overtaken-run-pays-again.md#checked-independently), and [announcing without an index](bug-two-untrue-successes-about-deposits.md#checked-independently).
+- [The founders' connector](bug-44-honest-deposits-counted-as-lost.md#the-founders-connector).
+- What the checks of [joint forwards](bug-44-honest-deposits-counted-as-lost.md#checked-independently), [lapsed sets](bug-46-twin-seals.md#checked-independently) and [the audit](bug-audit-accuses-a-recovered-vault.md#checked-independently) repaired.
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
 These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
@@ -32,6 +31,7 @@ These were attacked by reading alone, or little more: [one pause for all peers](
 
 ## Tests
 
+- The simulation's hostile devices propose no joint forwards, and no run on real processes has had a payment to a lapsed set.
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.
 - The check of the promises gives up on a call about deposits after 1 s. So it hears no answer that [waits for the devices](bug-29-wiped-node-denies-deposit.md#a-report-waits-for-the-devices), and judges only the later ones.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
