@@ -1823,11 +1823,14 @@ fn a_handover_from_before_its_start_ends_no_doubt_although_the_device_had_not_se
         |it: &Cluster| it.replica(old).unwrap().custody().buried_office(chain(it, old)).unwrap().epoch();
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
     run_until(cluster, |it| it.devices().all(|host| it.replica(host).unwrap().is_emergency()));
-    let (first, stalled_at, before) = (buried(cluster), cluster.ledger().height(), cluster.backup(old));
+    // A node that already waits for the next block gets it, even from a server that is held.
+    let (first, stalled_at, before) = (buried(cluster), cluster.ledger().height() + 1, cluster.backup(old));
     assert_eq!(chain(cluster, far).office().epoch(), first);
     let follower = cluster.followers().last().unwrap();
     [far, follower].into_iter().for_each(|host| cluster.hold_server_at(host, Some(stalled_at)));
     cluster.cut_off(&[far, follower], true);
+    // The rest of the epoch and the burial of its handover are too long for one wait.
+    run_until(cluster, |cluster| chain(cluster, old).tip().height.0 >= 200);
     run_until(cluster, |cluster| buried(cluster) > first);
     run_until(cluster, |cluster| hosts(0..3).into_iter().all(|host| lock(cluster, host).is_none()));
     cluster.cut_off(&[HostId(2)], true);
