@@ -1498,6 +1498,10 @@ fn restore_a_signer_behind_a_stalled_server(learns: Learns) {
     }
     cluster.start(old);
     run_until(cluster, |cluster| is_back(cluster, old));
+    if matches!(learns, Learns::FromTheOtherSigner | Learns::FromTheOtherSignerAsTheServerCreeps) {
+        // A dial can fail many times, and until one succeeds the other signer is out of reach.
+        run_until(cluster, |it| it.replica(old).unwrap().peers().any(|peer| peer.id == other.peer()));
+    }
     if learns == Learns::FromTheOtherSignerAsTheServerCreeps {
         cluster.hold_server_at(old, Some(stalled_at + 1));
     }
