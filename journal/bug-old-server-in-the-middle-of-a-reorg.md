@@ -11,10 +11,10 @@ A server counted as behind only if it ended below the books. In a reorg the book
 
 ## Fix
 
-When the books lose a block, the node stores the height of the server's tip. From then on it takes no block from a server that ends below that height, and does not count as following Basalt until its books have got there.
+When the books lose a block, the node stores the server's tip. From then on it takes no block from a server that ends below that tip or beside it, and does not count as following Basalt until its books have got there.
 So it does what it would have done if it had read the whole reorg at once. An alarm that it has raised stays.
 
-It forgets that height if the server turns out to be another network's, so that a wrong `basalt.url` can be put right.
+It forgets that tip if the server turns out to be another network's, so that a wrong `basalt.url` can be put right.
 
 ## Cost
 
@@ -26,4 +26,11 @@ The store has a new table, `reorg_winner`, in version 4. It is not synced by its
 ## Tests
 
 `a_node_that_has_begun_to_read_a_reorg_does_not_go_back_to_the_losing_branch` and `nor_does_it_after_a_restart`, in `crates/cosign/tests/custody/recovery.rs`, failed before the fix. They change servers after each block of the reorg.
-The test after them covers the wrong network.
+`a_node_that_was_pointed_at_another_network_with_a_longer_chain_follows_its_own_again` covers the wrong network.
+
+## Checked independently
+
+Each of those tests fails without its part of the fix. None of this was run on real processes.
+
+The check broke the fix as it first stood, which stored only the tip's height. A node that had not read the whole reorg followed a losing branch that had grown just as long as the winner, and dropped an alarm that it had raised.
+It now stores the tip's hash too. `nor_if_the_losing_branch_has_grown_as_long_as_the_winner` failed before that repair. A losing branch that grows longer than that tip is still followed, since the node cannot tell it from a second reorg.

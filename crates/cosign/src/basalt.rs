@@ -93,6 +93,8 @@ pub enum Fetched {
         block: Arc<BasaltBlock>,
         /// The height of Basalt's tip.
         tip: BasaltHeight,
+        /// Its hash.
+        tip_hash: bitcoin::BlockHash,
     },
     /// Basalt has no block at that height yet.
     NoneYet {

@@ -145,7 +145,7 @@ fn a_rescan_that_is_sent_a_block_of_another_branch_starts_again() {
             let ledger = if (height.0, times_asked) == (paid_at, 2) { &other_branch } else { &bench.ledger };
             events.extend(ledger.block_at(height.0).map(|block| {
                 let (block, tip) = (Arc::new((&**block).into()), BasaltHeight(ledger.height()));
-                Event::Basalt(wire::Reply::Block(wire::Fetched::Block { block, tip }))
+                Event::Basalt(wire::Reply::Block(wire::Fetched::Block { block, tip, tip_hash: ledger.tip() }))
             }));
         }
     }

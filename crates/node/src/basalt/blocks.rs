@@ -61,7 +61,8 @@ pub(super) async fn fetch(
     let began = Instant::now();
     let block = Arc::new(download(rpc, peer, hash).await?);
     debug!(%height, took_ms = began.elapsed().as_millis(), "fetched a Basalt block");
-    Ok(Fetched::Block { block, tip: tip.height.max(height) })
+    let (tip, tip_hash) = if tip.height > height { (tip.height, tip.hash) } else { (height, hash) };
+    Ok(Fetched::Block { block, tip, tip_hash })
 }
 
 /// Downloads a block from the peer-to-peer port, or else over REST, or else over the RPC.
