@@ -23,3 +23,7 @@ Bitcoin Core was not run. It must still build the whole answer in its own memory
 ## Tests
 
 `a_reclaim_beside_inputs_with_the_longest_scripts_is_read_without_an_index`, in `crates/node/src/basalt/tests/reclaims.rs`, failed before the fix.
+
+## Checked independently
+
+The test fails if the answer is kept whole. The change was read, and no fault was found. A second count, for a block of inputs, of outputs or of witness items, also came to less than 25 MB. Bitcoin Core was not run.

@@ -22,3 +22,8 @@ For a minute after a clock that was ahead is put right, its node still believes 
 
 Both are in `testing/sim/tests/network/clocks.rs`. `so_it_does_although_each_was_once_started_with_its_clock_ahead` failed before the fix.
 `clocks_that_were_far_behind_for_a_moment_are_believed_again_at_once` passed before too, and guards against a limit that falls too far.
+
+## Checked independently
+
+The first test fails without the fix, and the second if the limit falls all the way with the clock. The change was read, and no fault was found.
+The first case was run once more on real processes, with four devices and three producers. Seals went on 16 s after the clocks were put back.

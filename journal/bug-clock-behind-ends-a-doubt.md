@@ -34,3 +34,9 @@ All are in `testing/sim/tests/network/lost_disks.rs`.
 
 - `nor_does_it_if_the_clock_was_behind_at_that_start`, the test after it, and `nor_if_their_clocks_were_behind_that_seals_block_when_they_rejoined` failed before the fix. All three go on until seals resume.
 - `devices_whose_clocks_stay_behind_seal_no_rival_while_the_producers_pause` is expected to fail.
+
+## Checked independently
+
+The three tests fail without the fix, and the second also if the doubt does not come back.
+
+The open case needs only one clock that is behind. An independent tester showed that in the simulation and on real processes, with four devices and a clock that was 32 s behind. A rival was sealed, Basalt mined the payout, and the devices halted.

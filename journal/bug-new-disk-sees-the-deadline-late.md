@@ -37,3 +37,9 @@ All are in `testing/sim/tests/network/emergency_answers.rs`.
 - `nor_when_the_wiped_one_has_rejoined_behind_servers_that_had_stalled_under_the_deadline` and `nor_when_it_is_restarted_before_its_server_catches_up` failed before the fix. Both go on until the nodes answer again.
 - `so_they_do_if_it_is_wiped_before_the_deadline_when_seals_have_stopped` shows that the new wait ends with an empty queue, and `a_wipe_that_a_seal_has_followed_costs_no_answers_at_the_deadline` that other wipes cost nothing.
 - `nor_when_the_wiped_one_is_shown_only_a_chain_without_that_block` is expected to fail.
+
+## Checked independently
+
+The first two tests fail without the fix, and the second also if the mark is not stored. None of this was run on real processes.
+
+The check broke the fix in the simulation, with a clock that was behind. The new disk took an old seal for a young one, and erased its mark. Its operator put the clock right and restarted it, and the nodes then denied the settlement.

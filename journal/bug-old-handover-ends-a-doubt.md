@@ -39,3 +39,10 @@ Both are in `testing/sim/tests/network/lost_disks.rs`. Both failed before the fi
 
 - `a_handover_from_before_its_start_ends_no_doubt_although_the_device_had_not_seen_that_set_seated` plays the tester's case.
 - `a_device_that_takes_its_start_for_the_first_doubts_its_pledges_at_a_deadline_before_any_seal` shows the doubt on the fifth road. Nobody has played that road as far as a rival seal.
+
+## Checked independently
+
+The first case was run once more on real processes, with an old disk and four devices. No rival was sealed, the payout's block became final, and no node halted. It was not run without the fix, nor with an empty disk.
+
+The second test fails without the fix. The first had come to fail with it too, before its old disk had rejoined. One wait was too short for an epoch and a handover, and a held server let one more block through.
+With its setup repaired it passes, and a rival is sealed in it if the fix is taken out.

@@ -17,8 +17,7 @@ Every first fix was checked independently, although for many that check was a re
 
 - [Keeping a payout's witness](bug-settlements-without-witnesses.md), and [waiting for a peer's settlement](bug-answers-outrun-a-settlement.md).
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
-- Watching for deadlines [until a younger block is final](bug-old-handover-ends-a-doubt.md).
-- Letting the time that a node believes [come down with its clock](bug-clock-ahead-at-a-start.md).
+- Storing [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently) beside its height.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Three repairs for clients: refusing [`withdraw all` under a used nonce](bug-withdraw-all-passes-for-a-part.md#checked-independently), [a reference that was cancelled meanwhile](bug-overtaken-run-pays-again.md#checked-independently), and [announcing without an index](bug-two-untrue-successes-about-deposits.md#checked-independently).
