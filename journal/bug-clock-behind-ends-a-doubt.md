@@ -11,32 +11,46 @@ Devices with old disks also [denied a seal](bug-old-disks-miss-a-late-payout.md)
 
 A device took the time of its start, and of its rejoining, from its wall clock, and never corrected them forwards.
 
+## The first fix
+
+A device measured the time since those moments on the steady clock, so that they moved when its wall clock was put right. A doubt came back if the payout that had ended it no longer looked young.
+That left a clock that stays behind. Such a device refuses the newest blocks, but if the producers pause for as long as it is behind, it catches up, and helps to seal the rival.
+
 ## Fix
 
-It now measures the time since those moments on the steady clock. When the wall clock jumps ahead, they move with it. When it jumps back they stay, unless they would be in the future.
-A doubt comes back if the payout that ended it no longer looks young. A payout that was passed over as young is checked then too.
+A device no longer asks its clock. Once it has rejoined, it has a block record a *stamp* (`replica/src/signing/stamp.rs`). That is a request which does nothing, and which carries a random number that the process drew at its start.
+A block is younger than the process if it records that stamp, or builds on one that does. The rule reads only the two chains, and it holds even if every clock is behind.
+
+Nothing less would do. Chains that the device has put nothing into look the same whether it reads them as they grow or long afterwards. The other devices could have told it their time, but that fails if their clocks are behind too.
+
+A stamp pays no fee, since a device holds no money. Only a key that is or was a device's can make one, once in a block, and a mempool holds one for each.
 
 ## Cost
 
-A clock that wrongly jumps ahead now costs what a start with that clock does. After a deadline, the device may vote nil until the chain reaches the supposed time of its start, or until the clock is put back and a later payout is buried.
-A new disk does not count in roll calls meanwhile. No format has changed.
+The chain has a new kind of request, within version 3, and blocks and searches show it as `stamp`. Each restart of a device adds one, of 117 bytes. A hostile or retired device can add one to every block.
+
+After a deadline, a doubt or a blank pledge now ends only with a payout for the stamp's block or a later one. That is usually the next block. Whoever keeps stamps out, by mining every block or by paying to fill them, prolongs the wait for as long.
+A wrong clock no longer prolongs it. A device whose stamp is final no longer doubts its pledges at a deadline, where it used to until the baton had left the set that it found in office.
 
 ## What stays open
 
-The clock stays behind. Such a device refuses the newest blocks, so it cannot vote while the chain grows. But if the producers pause for as long as it is behind, it catches up, and helps to seal the rival.
-If the clocks of the devices in its reach are behind too, they all see just what they would if the payout had been signed after the start, and must go on. No rule can close that.
+A device that takes its start for the network's first makes no stamp unless it comes to doubt its pledges. Until then it goes by its clock, corrected as in the first fix.
+So a snapshot from before the first start, restored where nobody knows of a seal and with a clock that stays behind, could take an old seal for a young one, and raise no doubt at the deadline. Nobody has played that.
 
-If only its own clock is behind, the others could tell it their time. We have not built that. It needs a new peer protocol, and devices that lie about the time could then keep a new disk silent for good in an emergency.
+Stamps at the first start would close it. We tried them, and at least three tests in the simulation no longer reached the faults that they stage, since the first blocks of every network had changed. Those tests need new setups first.
 
 ## Tests
 
-All are in `testing/sim/tests/network/lost_disks.rs`.
+These are in `testing/sim/tests/network/lost_disks.rs`, and all go on until seals resume.
 
-- `nor_does_it_if_the_clock_was_behind_at_that_start`, the test after it, and `nor_if_their_clocks_were_behind_that_seals_block_when_they_rejoined` failed before the fix. All three go on until seals resume.
-- `devices_whose_clocks_stay_behind_seal_no_rival_while_the_producers_pause` is expected to fail.
+- `nor_does_it_if_the_clock_was_behind_at_that_start`, the test after it, and `nor_if_their_clocks_were_behind_that_seals_block_when_they_rejoined` failed before the first fix.
+- `a_device_whose_clock_stays_behind_seals_no_rival_while_the_producers_pause` and the test after it, in which three clocks are behind, failed before stamps.
+
+`crates/chain/tests/chain/stamps.rs` covers who can make a stamp, and how often.
 
 ## Checked independently
 
-The three tests fail without the fix, and the second also if the doubt does not come back.
+The three tests failed without the first fix, and the second also if the doubt did not come back.
 
-The open case needs only one clock that is behind. An independent tester showed that in the simulation and on real processes, with four devices and a clock that was 32 s behind. A rival was sealed, Basalt mined the payout, and the devices halted.
+The case that it left open needed only one clock that is behind. An independent tester showed that in the simulation and on real processes, with four devices and a clock that was 32 s behind. A rival was sealed, Basalt mined the payout, and the devices halted.
+With stamps, the same run sealed no rival, the payout's block became final, and seals went on. That tester wrote the stamps, and nobody else has tried to break them.

@@ -19,7 +19,6 @@ While seals go on, the mark lasts for about 12 blocks. A seal needs 11 devices, 
 ## Cost
 
 A device that is wiped after the last seal before a deadline now waits as one does that is wiped after it. For about 70 minutes it votes nil, and does not count among the eight of a roll call. It signs payouts meanwhile, and makes one if it must.
-A start with a clock that is ahead prolongs the mark by as much.
 
 The store has a new table, `new_disk`, and goes to version 4.
 
@@ -43,3 +42,4 @@ All are in `testing/sim/tests/network/emergency_answers.rs`.
 The first two tests fail without the fix, and the second also if the mark is not stored. None of this was run on real processes.
 
 The check broke the fix in the simulation, with a clock that was behind. The new disk took an old seal for a young one, and erased its mark. Its operator put the clock right and restarted it, and the nodes then denied the settlement.
+A block now counts as younger only by [the device's stamp](bug-clock-behind-ends-a-doubt.md#fix). `nor_when_its_clock_was_behind_until_that_restart` failed before that repair.

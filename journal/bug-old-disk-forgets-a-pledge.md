@@ -60,7 +60,7 @@ had restarted before the deadline, in which case they must go on. Waiting for a 
 A second independent tester broke that repair twice on real processes, with the same harm.
 
 - **A payout from before the start ended the doubt.** A device that was behind on both chains made its doubt up to a stale tip, and then read an earlier payout above that tip. A payout now ends a doubt or a blank pledge only if its block's slot is also later than the start
-  of the process. That trusts the device's clock not to [stay behind](bug-clock-behind-ends-a-doubt.md). The test is `a_payout_from_before_its_start_ends_no_doubt`.
+  of the process. That trusted the device's clock, until [stamps](bug-clock-behind-ends-a-doubt.md#fix) took its place. The test is `a_payout_from_before_its_start_ends_no_doubt`.
 - **A lagging server gained one block,** and the device stopped heeding another that had seen the deadline. One that starts within 144 blocks of a deadline now heeds that word until its own server gets there. The test is `nor_if_its_own_server_then_gains_a_block`.
 
 Both tests failed before. A liar can now keep a device that started in the last day before a deadline from voting until the deadline. We do not heed it for longer, since it could then stop seals for weeks once five devices had restarted.

@@ -24,7 +24,7 @@ Soon after a start, a device that has not signed an emergency payout may hold ba
 ## What remains
 
 Answers and votes that were given while the servers lagged cannot be taken back. That is [bug 3](bug-03-old-disks.md#what-remains) as if there were no payout.
-A block's age is judged by the device's clock, so one that is far behind takes an old block for a young one and skips this check.
+A block's age was at first judged by the device's clock. It is now judged by [a stamp](bug-clock-behind-ends-a-doubt.md#fix).
 
 ## Tests
 

@@ -14,12 +14,12 @@ But a device that rejoins after a deadline may be any distance behind on both ch
 
 ## Fix
 
-A device now doubts its pledges at every deadline until **the final block, or that of the buried baton, is younger than its process** (`Start::is_open`). That does not depend on what it knew when it rejoined.
+A device now doubts its pledges at every deadline until **the final block, or that of the buried baton, is younger than its process** (`Rejoining::open_start`). That does not depend on what it knew when it rejoined.
 
 - Slots rise along a chain. So once a younger block is final, every block from before the start is final or has lost.
 - A payout names its block. So once one for a younger block is buried, every baton from before the start is spent.
 
-The test is made anew at each use, so the watch comes back if a clock that was behind is put right. The old condition, that the baton has left the address of the set then in office, stays as a second one, since it needs no clock.
+The device at first judged a block's age by its clock, and also waited for the baton to leave the set then in office. It now [has a block record a stamp](bug-clock-behind-ends-a-doubt.md#fix), and needs neither.
 
 The rule showed a fifth road. A device that took its start for the network's first, before a deadline, kept no watch at all. But a snapshot brings the founding mark back. Such a device now keeps the watch until a younger block is final, which is usually the first seal.
 
@@ -31,7 +31,7 @@ Emergency payouts and ordinary restarts wait for nothing new. No format has chan
 
 ## What stays open
 
-The rule needs a device to see the deadline, and its clock not to stay far behind. Those are the two known issues of [servers that lag](bug-old-disk-forgets-a-pledge.md#the-repair-for-a-server-that-lags) and [clocks that stay behind](bug-clock-behind-ends-a-doubt.md#what-stays-open).
+The rule needs a device to see the deadline. That is the known issue of [servers that lag](bug-old-disk-forgets-a-pledge.md#the-repair-for-a-server-that-lags).
 
 ## Tests
 

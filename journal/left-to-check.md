@@ -5,7 +5,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 ## Fixes that are left to try
 
 - Bug 29: [inventories that five devices have signed](bug-29-wiped-node-denies-deposit.md#what-the-wait-leaves-open) would replace the wait of 8 s with a quorum. That needs a new version of the peer protocol, and has not been built.
-- Devices could tell each other [their time](bug-clock-behind-ends-a-doubt.md#what-stays-open), so that one whose clock alone stays behind keeps its doubt. That has not been built.
+- Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#what-stays-open) too. Until then a restored founding mark goes by its clock. No test shows harm from that.
 
 ## Suspected from reading
 
@@ -17,6 +17,7 @@ Every first fix was checked independently, although for many that check was a re
 
 - [Keeping a payout's witness](bug-settlements-without-witnesses.md), and [waiting for a peer's settlement](bug-answers-outrun-a-settlement.md).
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
+- [Stamps](bug-clock-behind-ends-a-doubt.md#fix), by which a device tells which blocks are younger than its process. The simulation's hostile devices do not flood with them.
 - Storing [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently) beside its height.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.

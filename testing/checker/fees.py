@@ -24,7 +24,7 @@ def fees_by_block(run):
             if request["kind"] == "advertise":
                 is_own = block["producer"] in (key_bytes(request["account"]).hex(), request.get("replaces", {}).get("old"))
                 fees[request["id"]] = 0 if is_own and request["place"] == 0 else params["account_fee"]
-            elif request["kind"] in ("vote", "approve"):
+            elif request["kind"] in ("vote", "approve", "stamp"):
                 fees[request["id"]] = 0
             else:
                 payee = request["transfer"]["to"] if "transfer" in request else request["account"]

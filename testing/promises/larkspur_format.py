@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from encoding import Reader, le, tagged, unhex
 
-ACTIONS = ["transfer", "withdraw", "advertise", "cancel", "vote", "approve"]
+ACTIONS = ["transfer", "withdraw", "advertise", "cancel", "vote", "approve", "stamp"]
 HEADER_BYTES = {1: 152, 2: 156, 3: 156}
 
 
@@ -37,6 +37,8 @@ def read_request(reader):
     elif request.kind == "approve":
         request.change = (reader.int(4), reader.int(1), reader.hex(32))
         reader.read(68)
+    elif request.kind == "stamp":
+        reader.read(8)
     action = reader.since(start)
     if request.kind == "withdraw":
         request.max_fee = reader.int(8)

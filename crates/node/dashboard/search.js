@@ -14,6 +14,7 @@ const KINDS = {
   cancel: "Cancellation",
   vote: "Vote",
   approve: "Approval",
+  stamp: "Stamp",
 };
 
 export async function results(context, text, from) {

@@ -61,7 +61,9 @@ impl Charges {
                         )
                     }
                     (RequestKind::Advertise, _) if is_own => (Sats::ZERO, Sats::ZERO),
-                    (RequestKind::Vote | RequestKind::Approve, _) => (Sats::ZERO, Sats::ZERO),
+                    (RequestKind::Vote | RequestKind::Approve | RequestKind::Stamp, _) => {
+                        (Sats::ZERO, Sats::ZERO)
+                    }
                     (RequestKind::Advertise, _) => (Sats::ZERO, params.account_fee),
                     (RequestKind::Cancel | RequestKind::Transfer, None) => (Sats::ZERO, params.transfer_fee),
                 };

@@ -43,8 +43,9 @@ impl Chain {
     pub(super) fn keep_requests(&mut self, block: &Block) -> Vec<Request> {
         let room = BLOCKS_PER_TICKET * self.genesis.params.max_block_requests;
         let mut left_over = Vec::new();
-        // An operator may retract an approval, and no disk may bring that back. One that stands is signed again.
-        for request in block.body.requests.iter().filter(|it| !matches!(it.action, Action::Approve { .. })) {
+        // An operator may retract an approval, and no disk may bring that back. One that stands is signed again, and so is a stamp.
+        let is_kept = |it: &&Request| !matches!(it.action, Action::Approve { .. } | Action::Stamp { .. });
+        for request in block.body.requests.iter().filter(is_kept) {
             let key = key_of(request);
             let used = self.kept.used.entry(block.header.ticket()).or_default();
             if KEPT.get(&*self.store, &key).is_none() || BACKED.get(&*self.store, &key).is_some() {

@@ -27,6 +27,8 @@ impl Admission<'_> {
             Action::Advertise { .. } => params.account_fee,
             // Votes and approvals are free, because funding a member's key could reveal who holds it.
             Action::Vote { .. } | Action::Approve { .. } => Sats::ZERO,
+            // A device holds no money.
+            Action::Stamp { .. } => Sats::ZERO,
         }
     }
 
@@ -49,6 +51,9 @@ impl Admission<'_> {
             Action::Approve { proposal, elected } => {
                 device_change::check_approval(self.state, request.account, proposal.change, *elected)?
             }
+            // A replaced device is still in office until its successor's set is seated, and may need a stamp to vote for that.
+            Action::Stamp { .. } if self.state.has_seated(request.account) => {}
+            Action::Stamp { .. } => return Err(RequestError::NeedlessStamp),
             Action::Advertise { replaces } => {
                 // No key sits in both layers.
                 if self.state.is_device_key(request.account) {

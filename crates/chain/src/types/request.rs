@@ -80,6 +80,11 @@ pub enum Action {
         /// The epoch of the last election that was not void. The approval lapses at the next.
         elected: Epoch,
     },
+    /// Does nothing. It shows a device that the block which records it is younger than the device's process.
+    Stamp {
+        /// A random number that the process drew when it started.
+        run: u64,
+    },
 }
 
 /// An advertised key's consent to being replaced.
@@ -212,7 +217,8 @@ impl Request {
             Action::Transfer { .. }
             | Action::Advertise { replaces: None }
             | Action::Cancel
-            | Action::Vote { .. } => {}
+            | Action::Vote { .. }
+            | Action::Stamp { .. } => {}
             // Basalt must relay the payment, or it would block the queue for ever.
             Action::Withdraw { script, amount, .. } => {
                 let least = dust_limit(script).ok_or(RequestError::NonStandardRecipient)?;
@@ -254,9 +260,11 @@ impl Action {
                 "payment-id",
                 &(account, nonce, 1_u8, bitcoin::consensus::serialize(script), amount),
             ),
-            Self::Transfer { .. } | Self::Cancel | Self::Vote { .. } | Self::Approve { .. } => {
-                Digest::of("payment-id", &(account, nonce, self))
-            }
+            Self::Transfer { .. }
+            | Self::Cancel
+            | Self::Vote { .. }
+            | Self::Approve { .. }
+            | Self::Stamp { .. } => Digest::of("payment-id", &(account, nonce, self)),
         };
         RequestId(digest.0)
     }
@@ -276,7 +284,11 @@ impl Action {
     pub fn amount(&self) -> Sats {
         match *self {
             Self::Transfer { amount, .. } | Self::Withdraw { amount, .. } => amount,
-            Self::Advertise { .. } | Self::Cancel | Self::Vote { .. } | Self::Approve { .. } => Sats::ZERO,
+            Self::Advertise { .. }
+            | Self::Cancel
+            | Self::Vote { .. }
+            | Self::Approve { .. }
+            | Self::Stamp { .. } => Sats::ZERO,
         }
     }
 

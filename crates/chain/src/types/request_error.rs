@@ -102,6 +102,9 @@ pub enum RequestError {
         "a signer approves once between two elections, and only when no other change awaits its election"
     )]
     StaleApproval,
+    /// The stamp is a stranger's, or a device's second in one block.
+    #[error("only a device can stamp a block, and only once")]
+    NeedlessStamp,
     /// A balance or a nonce would not fit in 64 bits.
     #[error("the request would overflow an account")]
     Overflow,

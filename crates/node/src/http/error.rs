@@ -80,6 +80,7 @@ impl From<RequestError> for HttpError {
             | RequestError::NoSuchSeat(_)
             | RequestError::KeyInUse
             | RequestError::NotAnApprover
+            | RequestError::NeedlessStamp
             | RequestError::StaleApproval
             | RequestError::Overflow => ErrorCode::InvalidRequest,
         };

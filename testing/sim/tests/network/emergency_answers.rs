@@ -174,7 +174,9 @@ fn nor_when_seven_return_and_reach_one_of_the_eight_that_has_been_wiped() {
 }
 
 /// The seven were only cut off. Their servers, and that of the wiped device, end just under the deadline until it has rejoined.
-fn rejoin_under_the_deadline(restarts: bool) {
+///
+/// A clock that is behind shows the time of the network's first start, and is put right for the restart.
+fn rejoin_under_the_deadline(restarts: bool, clock_is_behind: bool) {
     let mut trial = fifteen_devices();
     let cluster = &mut trial.cluster;
     run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
@@ -191,11 +193,15 @@ fn rejoin_under_the_deadline(restarts: bool) {
     returning.iter().for_each(|&host| cluster.drop_stale_blocks(host));
     cluster.heal();
     cluster.cut_off(&Vec::from_iter(cluster.devices().filter(|host| !returning.contains(host))), true);
+    if clock_is_behind {
+        cluster.skew_clock(SHARED, -(cluster.now().0 as i64));
+    }
     cluster.start(SHARED);
     run_until(cluster, |cluster| cluster.is_ready(SHARED));
     if restarts {
         cluster.run_for(seconds(1));
         cluster.crash(SHARED);
+        cluster.skew_clock(SHARED, 0);
         cluster.start(SHARED);
     }
     returning.iter().for_each(|&host| cluster.hold_server_at(host, None));
@@ -210,12 +216,17 @@ fn rejoin_under_the_deadline(restarts: bool) {
 
 #[test]
 fn nor_when_the_wiped_one_has_rejoined_behind_servers_that_had_stalled_under_the_deadline() {
-    rejoin_under_the_deadline(false);
+    rejoin_under_the_deadline(false, false);
 }
 
 #[test]
 fn nor_when_it_is_restarted_before_its_server_catches_up() {
-    rejoin_under_the_deadline(true);
+    rejoin_under_the_deadline(true, false);
+}
+
+#[test]
+fn nor_when_its_clock_was_behind_until_that_restart() {
+    rejoin_under_the_deadline(true, true);
 }
 
 /// Nobody in their reach has the settled block. They see just what they would if the other seven had died before the deadline.

@@ -1592,8 +1592,10 @@ fn a_payout_from_before_its_start_ends_no_doubt() {
 enum PutRight {
     BeforeThePayoutIsRead,
     Afterwards,
-    /// The clocks of the other two devices are as far behind, and the producers pause for that long.
+    /// The producers pause for as long as it is behind.
     Never,
+    /// The same, and the clocks of the other two devices are as far behind.
+    NorAreTheOthers,
 }
 
 /// As above, but the old disk starts with its clock at the time of the backup, and has the earlier payout's block when it reads that payout.
@@ -1626,7 +1628,7 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
     cluster.heal();
     cluster.cut_off(&hosts(1..4), true);
     let lag = cluster.now().since(backed_up_at);
-    let behind = if put_right == PutRight::Never { hosts(1..4) } else { vec![old] };
+    let behind = if put_right == PutRight::NorAreTheOthers { hosts(1..4) } else { vec![old] };
     behind.into_iter().for_each(|host| cluster.skew_clock(host, -(lag.0 as i64)));
     cluster.start(old);
     run_until(cluster, |it| {
@@ -1635,7 +1637,7 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
     match put_right {
         PutRight::BeforeThePayoutIsRead => cluster.skew_clock(old, 0),
         PutRight::Afterwards => {}
-        PutRight::Never => {
+        PutRight::Never | PutRight::NorAreTheOthers => {
             cluster.run_for(seconds(5));
             cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::from_share(0.0)), None));
         }
@@ -1654,6 +1656,10 @@ fn restore_a_signer_with_its_clock_behind(put_right: PutRight) {
     assert!(chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block));
     assert!(!is_sealed(cluster), "a rival is sealed while Basalt could still mine the payout");
     let seal = chain(cluster, old).last_seal_number();
+    if matches!(put_right, PutRight::Never | PutRight::NorAreTheOthers) {
+        cluster.devices().for_each(|host| cluster.skew_clock(host, 0));
+        members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.3)), None));
+    }
     cluster.keep_back(0.0);
     run_until(cluster, |cluster| chain(cluster, old).last_seal_number() > seal);
 }
@@ -1664,15 +1670,18 @@ fn nor_does_it_if_the_clock_was_behind_at_that_start() {
 }
 
 #[test]
-fn a_doubt_that_such_a_payout_has_ended_comes_back_when_the_clock_is_put_right() {
+fn nor_if_that_clock_is_put_right_only_after_the_payout_has_been_read() {
     restore_a_signer_with_its_clock_behind(PutRight::Afterwards);
 }
 
-/// The three devices see just what they would if their clocks were right, and that payout had been signed after the start.
 #[test]
-#[should_panic(expected = "a rival is sealed")]
-fn devices_whose_clocks_stay_behind_seal_no_rival_while_the_producers_pause() {
+fn a_device_whose_clock_stays_behind_seals_no_rival_while_the_producers_pause() {
     restore_a_signer_with_its_clock_behind(PutRight::Never);
+}
+
+#[test]
+fn devices_whose_clocks_stay_behind_seal_no_rival_while_the_producers_pause() {
+    restore_a_signer_with_its_clock_behind(PutRight::NorAreTheOthers);
 }
 
 /// Deposits, and once the credit is sealed returns the Basalt height from which a reorg would undo it.

@@ -82,6 +82,7 @@ fn entry(queue: &Queue, height: Height, item: Item) -> Entry {
         Action::Cancel => (EntryKind::Cancel, None),
         Action::Vote { .. } => (EntryKind::Vote, None),
         Action::Approve { .. } => (EntryKind::Approve, None),
+        Action::Stamp { .. } => (EntryKind::Stamp, None),
     };
     Entry {
         to,
