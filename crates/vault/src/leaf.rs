@@ -4,8 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use bitcoin::absolute::LockTime;
+use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::constants::SCHNORR_SIGNATURE_SIZE;
-use bitcoin::{OutPoint, Script, ScriptBuf, Sequence, TapLeafHash, Transaction, TxIn, TxOut, Witness};
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::{
+    OutPoint, Script, ScriptBuf, Sequence, TapLeafHash, Transaction, TxIn, TxOut, Witness, taproot,
+};
 use primitives::{Digest, Signature, VBytes, Weight};
 
 use crate::{Seat, SighashError, SignerSet, Tier, transaction};
@@ -164,14 +168,21 @@ impl Leaf {
         Some(self.fill_seats(|seat| signatures.get(quorum.seats.binary_search(&seat).ok()?).copied()))
     }
 
-    /// Whether `witness` has the form of a spend by this leaf, and holds a quorum's good signatures over `sighash`.
-    pub fn is_satisfied_by(&self, witness: &Witness, sighash: &Digest) -> bool {
-        let has_signed = |&(seat, item): &(Seat, &[u8])| {
-            let signed = self.signers.key_at(seat).zip(item.try_into().ok());
-            signed.is_some_and(|(key, signature)| key.verify(sighash, &Signature(signature)))
+    /// Whether `witness` has the form of a spend by this leaf, and holds a quorum's good signatures for the first input of `transaction`.
+    ///
+    /// A signature counts whatever its hash type, as it does on Basalt. We use only the default, but any one signer can sign again with
+    /// another and have that version mined.
+    pub fn is_satisfied_by(&self, witness: &Witness, transaction: &Transaction, spent: &[TxOut]) -> bool {
+        let (mut cache, spent) = (SighashCache::new(transaction), Prevouts::All(spent));
+        let signer = |(seat, item): (Seat, &[u8])| {
+            let taproot::Signature { signature, sighash_type } = taproot::Signature::from_slice(item).ok()?;
+            let sighash =
+                cache.taproot_script_spend_signature_hash(0, &spent, self.hash, sighash_type).ok()?;
+            let (digest, signature) = (Digest(sighash.to_byte_array()), Signature(signature.serialize()));
+            self.signers.key_at(seat)?.verify(&digest, &signature).then_some(seat)
         };
-        let seats = self.signers.seats().rev().zip(witness).filter(has_signed);
-        self.signers_of(witness).is_some() && self.smallest_quorum(seats.map(|(seat, _)| seat)).is_some()
+        let seats = self.signers.seats().rev().zip(witness).filter_map(signer);
+        self.signers_of(witness).is_some() && self.smallest_quorum(seats).is_some()
     }
 
     /// The seats that have a signature in `witness`, if it has the form of a spend by this leaf.

@@ -23,9 +23,7 @@ impl Custody {
     /// that has yet to read Basalt to its tip believes none.
     pub fn is_signed(&self, settlement: &Settlement, now: Now) -> bool {
         let spend = self.follower.current(now.steady).and_then(|_| self.spend_of(settlement));
-        spend.is_some_and(|spend| {
-            spend.sighashes().first().is_some_and(|it| spend.leaf().is_satisfied_by(&settlement.witness, it))
-        })
+        spend.is_some_and(|it| it.leaf().is_satisfied_by(&settlement.witness, &it.tx, &it.spent()))
     }
 
     /// Whether this node's Basalt server has shown that a [signed](Self::is_signed) `settlement` was once buried. If it has not, it is

@@ -162,7 +162,8 @@ impl Spend {
         seats.filter_map(|seat| self.vault.signers().key_at(seat)).collect()
     }
 
-    fn spent(&self) -> Vec<TxOut> {
+    /// The outputs that its inputs spend.
+    pub(crate) fn spent(&self) -> Vec<TxOut> {
         let output = |(input, &amount)| match self.deposit(input) {
             Some(deposit) => deposit.address(self.owner(input)).output(amount),
             None => self.owner(input).output(amount),
