@@ -25,7 +25,7 @@ pub(crate) struct PeerRefill {
 
 #[derive(Default)]
 pub(crate) struct Refill {
-    /// Time in which this node was behind or paused does not count, since it could take nothing then.
+    /// Time in which this node was behind, paused or without Basalt does not count, since it could take nothing then.
     waited: Millis,
     last_step: Millis,
     /// The peers that have more to send, and when each was last heard. One that has lost its connection may be back soon.
@@ -39,9 +39,9 @@ impl Refill {
         self.is_over
     }
 
-    pub(crate) fn step(&mut self, cx: &mut Context, has_read_both_chains: bool, now: Now) {
+    pub(crate) fn step(&mut self, cx: &mut Context, follows_both_chains: bool, now: Now) {
         let elapsed = now.steady.since(std::mem::replace(&mut self.last_step, now.steady));
-        if self.is_over || !has_read_both_chains {
+        if self.is_over || !follows_both_chains {
             return;
         }
         self.waited += elapsed.min(PAUSE_THRESHOLD);

@@ -146,9 +146,12 @@ fn a_wiped_node_passes_readyz_only_once_it_has_its_addresses_back() {
     assert!(watches_all(cluster, shop, &addresses));
 }
 
+fn known(cluster: &Cluster, host: HostId) -> u64 {
+    cluster.replica(host).unwrap().custody().sightings_len()
+}
+
 /// There is only one address, and the payments to it take far longer to send.
-#[test]
-fn a_wiped_node_passes_readyz_only_once_it_has_the_payments_back_too() {
+fn with_2_000_payments() -> Trial {
     let mut trial = Trial::new(Topology { epoch_blocks: 2_000, ..Topology::default() }, 0);
     let cluster = &mut trial.cluster;
     let (shop, owner) = (cluster.followers().next().unwrap(), chain::testing::account(1).key());
@@ -159,15 +162,34 @@ fn a_wiped_node_passes_readyz_only_once_it_has_the_payments_back_too() {
     let outputs = vec![vault.deposit_address(owner, Sats(0)).output(Sats(1_000)); 2_000];
     let payment = basalt::faucet::Faucet::default().pay(cluster.ledger(), &outputs, None).unwrap();
     cluster.broadcast(payment).unwrap();
-    let known = |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().sightings_len();
     run_until(cluster, |cluster| cluster.hosts().all(|host| known(cluster, host) == 2_000));
+    trial
+}
 
-    for host in [shop, HostId(0)] {
+#[test]
+fn a_wiped_node_passes_readyz_only_once_it_has_the_payments_back_too() {
+    let cluster = &mut with_2_000_payments().cluster;
+    for host in [cluster.followers().next().unwrap(), HostId(0)] {
         cluster.swap_disk(host, &MemoryStore::default());
         cluster.start(host);
         run_until(cluster, |cluster| passes_readyz(cluster, host));
         assert_eq!(known(cluster, host), 2_000, "{host:?}");
     }
+}
+
+/// No peer sends a payment while it cannot reach Basalt, so that silence does not show that they are gone.
+#[test]
+fn so_it_does_although_basalt_is_out_of_every_nodes_reach_for_a_while() {
+    let cluster = &mut with_2_000_payments().cluster;
+    let wiped = cluster.followers().next().unwrap();
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.start(wiped);
+    run_until(cluster, |cluster| cluster.is_ready(wiped));
+    cluster.hide_basalt(&Vec::from_iter(cluster.hosts()));
+    cluster.run_for(seconds(60));
+    cluster.hide_basalt(&[]);
+    run_until(cluster, |cluster| passes_readyz(cluster, wiped));
+    assert_eq!(known(cluster, wiped), 2_000);
 }
 
 /// An address that still works lies in the place that the next copy would take.
