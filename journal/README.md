@@ -179,6 +179,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [fee-raised-through-a-halt](bug-fee-raised-through-a-halt.md): the first payout after a halt paid hundreds of times the market.
 - [retired-device-never-ready](bug-retired-device-never-ready.md): a device that was wiped just before it left office never became ready.
 - [settlements-without-witnesses](bug-settlements-without-witnesses.md): the Basalt client dropped the witness that proves a settlement, so peers refused every one.
+- [settlement-with-another-hash-type](bug-settlement-with-another-hash-type.md): one hostile signer could have peers refuse a true settlement.
 - [answers-outrun-a-settlement](bug-answers-outrun-a-settlement.md): devices that returned denied an undone settlement although its holders were in reach.
 - [impossible-output-hides-deposits](bug-impossible-output-hides-deposits.md): with Bitcoin Core, one false announcement could fail the lookup of 511 true ones.
 - [wiped-device-takes-back-a-settlement](bug-wiped-device-takes-back-a-settlement.md): a wiped device helped to deny a settlement that a reorg had undone.
@@ -195,6 +196,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [wiped-device-ready-in-an-emergency](bug-wiped-device-ready-in-an-emergency.md): in an emergency, a wiped device was ready while its disk still counted as lost.
 - [ready-before-its-addresses](bug-ready-before-its-addresses.md): a wiped node passed `/readyz` before it had its deposit addresses back.
 - [ready-before-its-payments](bug-ready-before-its-payments.md): a wiped node passed `/readyz` before it had the payments back.
+- [outage-ends-a-refill](bug-outage-ends-a-refill.md): an outage of Basalt let a wiped node pass `/readyz` without the payments.
 - [restart-during-a-halt-hides-the-figures](bug-restart-during-a-halt-hides-the-figures.md): devices that restarted during a halt kept the recovery's figures from every operator.
 - [failed-read-logs-an-undone-credit](bug-failed-read-logs-an-undone-credit.md): a failed disk read logged that a reorg had undone a deposit.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.

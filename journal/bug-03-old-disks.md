@@ -38,7 +38,8 @@ Availability. If fewer than five devices keep running and one of the 15 is dead,
 
 A hostile device can cause the same wait, and simulation seed 1006557 fails for that reason. A power cut left the newest seal with the hostile device alone, which named it and never handed it over. The seed passes if that device is made to serve it.
 The others cannot pass over its word, since an honest device behind a bad link would look the same, and their own disks may be old. Nor would a rule for named seals help, since the device could keep silent instead.
-`they_do_so_although_that_one_is_hostile_and_holds_it_back` is expected to fail.
+`they_do_so_although_that_one_is_hostile_and_holds_it_back` is expected to fail. Its device now withholds every seal by design, where it did so by chance.
+That was checked independently: the devices go on, and the test reports it, once they are made to count a memory whose seal they lack.
 
 ## Tests
 

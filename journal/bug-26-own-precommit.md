@@ -27,3 +27,6 @@ We read how a word is made from a saved lock, an adopted lock and a later polka,
 
 A second check made a device's own word ignore its precommit, and both tests **still passed**. They restart their devices, which then wait to rejoin and answer nothing. The first fails if that wait is removed too. The second
 passed even then, with six devices where a roll call needs eight, so we have not seen it fail. `nor_does_it_when_a_split_leaves_it_with_the_device_that_missed_the_seal` restarts nobody, and fails with the first change alone.
+
+These tests' setup has since come to drop the votes that are on their way to the device that it cuts off. A third check repeated both changes, and the same tests failed as before. With both, `four_devices_that_have_lost_their_disks_do_not_vouch_for_the_past`
+fails too. `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` does not, since it also has only six devices.

@@ -118,6 +118,8 @@ We had thought of having the coordinator name in its terms the sets that it take
 **Tests.** All are in `crates/cosign/tests/custody/passing_over.rs`. `so_does_it_if_a_deep_reorg_undoes_the_handover_to_that_set`, `so_does_a_top_up_if_a_deep_reorg_undoes_the_handover_to_that_set` and
 `a_payment_to_a_deposit_address_is_forwarded_although_its_set_is_then_passed_over` were expected failures. Each now runs with a seating that turns up and with one that is lost. The four attacks are tests there too.
 The oracle and the Python checker demand the whole list in every handover, and each has a planted fault for it. The simulation's users now pay a set that was passed over, which one test used to spare them.
+At first both judges also demanded a void election that yields no set, and so accused an honest handover. Their correction was checked independently. Each still demands exactly the list that it works out from the blocks,
+so by reading it now refuses a handover that names such an election. Both planted faults are still caught.
 
 Four older tests changed with the rule. Two in `forgetting.rs` now expect the alarm to name the set whose seating is missing, and the second expects it at once. A third expects the same answer about keys straight after a late seating, where it expected none.
 `a_node_checks_a_payment_to_a_set_that_the_baton_has_passed_over` expects the payment to await its forward.

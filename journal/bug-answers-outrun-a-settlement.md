@@ -40,3 +40,9 @@ All are in `testing/sim/tests/network/emergency_answers.rs`. These failed before
 - `nor_do_seven_that_return_and_one_with_an_old_disk_while_the_others_are_in_reach`
 
 `a_device_with_payouts_that_it_kept_back_silences_the_others_only_once_although_nobody_withdraws` shows the cost, and that it ends.
+
+## Checked independently
+
+Both waits were read, and no fault was found. On real processes, two devices of four returned after the reorg while no server would bear out the burial. No node denied the withdrawal, and all answered again.
+Two attacks in the simulation failed, and stay as tests. In `nor_does_it_silence_them_for_good_by_showing_one_to_only_one_of_the_last_eight`, liars show a payout to a single device, and the nodes answer again.
+In `a_claim_that_is_never_proved_holds_up_a_restarted_device_only_once`, a stranger keeps up its claim, and the device becomes ready and stays so.

@@ -35,3 +35,6 @@ and `a_device_that_has_left_office_stops_suspecting_a_seal` each fail without th
 
 The first case was run once more on real processes. All four devices suspected the seal once their servers had caught up, and said `not_ready` until the cut healed.
 The change was also read, and no fault was found. A payout by both layers and a device that leaves office were not staged.
+
+The tests' setup has since come to wait until the pending payout is that of their withdrawal. A second check turned each rule off again. Without the check of late payouts all three fail, and so does
+`nor_if_their_clocks_were_behind_that_seals_block_when_they_rejoined`. Without the correction for the clock only that one fails, and without the end of a retired device's suspicion only the test for that does.

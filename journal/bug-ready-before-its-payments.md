@@ -21,3 +21,7 @@ After a start, a node fails `/readyz` for about 2 s for each 1,000 payments that
 ## Tests
 
 `a_wiped_node_passes_readyz_only_once_it_has_the_payments_back_too`, in `testing/sim/tests/network/forwards.rs`, fails if the wait ignores the payments. The first tester's case now passes on real processes: every node kept the payment, and it was forwarded.
+
+## Checked independently
+
+The change was read, and a wiped node was given 10,001 payments on real processes. It passed `/readyz` only once it had them, unless [Basalt went down meanwhile](bug-outage-ends-a-refill.md), which is fixed.

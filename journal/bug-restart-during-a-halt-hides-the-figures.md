@@ -22,3 +22,8 @@ None. No format changed.
 ## Tests
 
 `devices_that_restart_during_the_alarm_keep_the_figures_from_no_operator`, in `testing/sim/tests/network/recovery.rs`, failed before the fix. It also checks that no node has a lease meanwhile, and that the recovery ends.
+
+## Checked independently
+
+The first case now passes on real processes with 15 devices, and so does one in which three of the eight come back with empty disks. Both runs ended once an operator had the deficit.
+By reading, the new word counts in no roll call that an answer or a lease rests on, and says the same about seals and Basalt as an ordinary one. No fault was found.

@@ -38,3 +38,8 @@ These failed before the fix:
 - `a_block_with_an_emergency_payout_comes_with_its_witness_by_rest_and_beside_the_port_for_peers`, in `crates/node/src/basalt/tests/peer_port.rs`.
 
 `only_what_looks_like_an_emergency_payout_keeps_its_first_witness_and_only_if_that_fits`, in `decoder.rs`, tries the bounds.
+
+## Checked independently
+
+The change was read, and tried on real processes. One run had four devices and 1,500 withdrawals, and restarted Basalt and every holder after the reorg. Another had 15 devices, the same restarts, and a wiped device.
+In both, a wiped member got the settlement from its peers, no node denied the withdrawal that was watched, and all were paid. One attack worked, and is fixed: [a signer can use another hash type](bug-settlement-with-another-hash-type.md).

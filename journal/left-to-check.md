@@ -7,15 +7,12 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 - Bug 29: [inventories that five devices have signed](bug-29-wiped-node-denies-deposit.md#what-the-wait-leaves-open) would replace the wait of 8 s with a quorum. That needs a new version of the peer protocol, and has not been built.
 - Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#what-stays-open) too. Until then a restored founding mark goes by its clock. No test shows harm from that.
 
-## Suspected from reading
-
-- A hostile signer of an emergency payout could sign its first input again with another hash type. If that version is mined and the quorum needs that seat, peers would refuse [its settlement](bug-settlements-without-witnesses.md) after a deep reorg.
-
 ## Repairs that have had no attack of their own
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
-- [Keeping a payout's witness](bug-settlements-without-witnesses.md), and [waiting for a peer's settlement](bug-answers-outrun-a-settlement.md).
+- Accepting [other hash types](bug-settlement-with-another-hash-type.md) in a settlement.
+- Pausing a node's wait for its peers' payments [while Basalt is out of reach](bug-outage-ends-a-refill.md).
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - [Stamps](bug-clock-behind-ends-a-doubt.md#fix), by which a device tells which blocks are younger than its process. The simulation's hostile devices do not flood with them.
 - Storing [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently) beside its height.
@@ -32,6 +29,7 @@ These were attacked by reading alone, or little more: [one pause for all peers](
 ## Tests
 
 - The simulation's hostile devices propose no joint forwards, and no run on real processes has had a payment to a lapsed set.
+- Nobody has seen `a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved` or `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` [fail](bug-26-own-precommit.md#checked-independently).
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.
 - The check of the promises gives up on a call about deposits after 1 s. So it hears no answer that [waits for the devices](bug-29-wiped-node-denies-deposit.md#a-report-waits-for-the-devices), and judges only the later ones.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).

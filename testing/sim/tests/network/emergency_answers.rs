@@ -357,6 +357,53 @@ fn a_device_with_payouts_that_it_kept_back_silences_the_others_only_once_althoug
     assert!(answers(cluster, SHARED));
 }
 
+/// The others see no reason for a payout, so the one that waits must have its turn to make it.
+#[test]
+fn nor_does_it_silence_them_for_good_by_showing_one_to_only_one_of_the_last_eight() {
+    let mut trial = fifteen_devices();
+    trial.finish().unwrap();
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    cluster.devices().skip(SURVIVORS).for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.replica(SHARED).unwrap().is_emergency());
+    let secrets = Vec::from_iter((0..15).map(device).chain((0..20).map(producer)));
+    for (liar, misled) in [(HostId(14), HostId(7)), (HostId(13), HostId(3))] {
+        cluster.run_for(seconds(5));
+        let (block, custody) = (chain(cluster, misled).tip(), cluster.replica(misled).unwrap().custody());
+        let payout = cosign::testing::withheld_payout(block, custody.home().unwrap(), &secrets);
+        cluster.claim_final(liar, block);
+        cluster.start(liar);
+        cluster.run_for(Millis(500));
+        cluster.show_settlement_from(liar, misled, payout);
+        cluster.crash(liar);
+        assert!(!answers(cluster, SHARED));
+        await_an_answer(cluster, SHARED);
+    }
+}
+
+#[test]
+fn a_claim_that_is_never_proved_holds_up_a_restarted_device_only_once() {
+    let mut trial = network_of(Topology::default().federation);
+    let cluster = &mut trial.cluster;
+    run_until(cluster, |cluster| cluster.devices().all(|host| !is_locked(cluster, host)));
+    cluster.devices().skip(2).for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.replica(SHARED).unwrap().is_emergency());
+    let liar = cluster.followers().next().unwrap();
+    cluster.connect_to_all(liar);
+    let tip = chain(cluster, liar).tip();
+    cluster.claim_final(liar, primitives::BlockId { height: tip.height.plus(1_000_000), ..tip });
+    cluster.crash(SHARED);
+    cluster.start(SHARED);
+    cluster.run_for(seconds(10));
+    assert!(!cluster.is_ready(SHARED));
+
+    run_until(cluster, |cluster| cluster.is_ready(SHARED));
+    for _ in 0..300 {
+        trial.work_for(Millis(200)).unwrap();
+        assert!(trial.cluster.is_ready(SHARED) && trial.cluster.is_ready(HostId(0)));
+    }
+}
+
 #[test]
 fn nodes_answer_again_after_one_of_the_last_eight_devices_is_wiped_although_nobody_withdraws() {
     let mut trial = fifteen_devices();
