@@ -41,5 +41,5 @@ The documents still said that a node without a quorum takes every request. They 
 A second check attacked the bound alone, also by reading, and it held. A later set is seated at or above its closing block, on a chain through this node's sealed block. A void election leaves the next closing height behind the node, and an empty disk
 leaves it at genesis, so both bring a roll call. Producers that mine old slots only make the chain slower than the bound. A node that is still looking for a passed-over set takes no Taproot recipient at all.
 
-Two things can defeat it, and the threat model assumes the first away. One is clocks that differ by about as long as the rest of the epoch takes to mine, whether the node's is behind or both quorums' are ahead. The other is a rival seating of an epoch before the one in office,
+Two things can defeat it, and the threat model assumes the first away. One is clocks that differ by about as long as the rest of the epoch takes to mine, whether the node's is behind or both quorums' are ahead. A node's own clock is now [trusted less](bug-old-clock-takes-a-withdrawal-to-the-vault.md). The other is a rival seating of an epoch before the one in office,
 which takes 11 hostile devices, and which a roll call would not show either.

@@ -168,3 +168,26 @@ async fn a_node_that_missed_a_change_of_office_takes_no_withdrawal_to_the_new_ad
     stage.until("it knows the address", is_refused).await;
     stage.close().await;
 }
+
+/// It cannot tell a short stop from a long one, after which its machine has booted with the time of its shutdown.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_that_has_been_cut_off_since_it_started_whatever_its_clock_says() {
+    let mut stage = Stage::open(Play { epoch_blocks: 1_000_000, ..two_pools() }).await;
+    let outsider = NodeId::Producer(1);
+    split(&mut stage, &[devices(11..15), vec![outsider]].concat()).await;
+    stage.kill([outsider]);
+    stage.revive([outsider]);
+    send_once(&stage, outsider, 0..1).await;
+
+    let (network, secret) = (stage.cluster().genesis().hash(), stage.cluster().keyring().bystander());
+    let key = bitcoin::XOnlyPublicKey::from_slice(&secret.key().0).unwrap();
+    let taproot = bitcoin::ScriptBuf::new_p2tr(&primitives::SECP, key, None);
+    let request = Request::withdraw(network, &secret, 1, taproot, Sats(1_000));
+    // Until it has derived the addresses that it knows, it refuses for that reason.
+    stage.ask(async || stage.api(outsider).known_committees().await).await;
+    let refusal = stage.api(outsider).submit(&request).await.expect_err("that could be the vault");
+    assert!(refusal.is_transient(), "{refusal}");
+
+    stage.faults().heal().unwrap();
+    stage.ask(async || stage.api(outsider).submit(&request).await).await;
+}

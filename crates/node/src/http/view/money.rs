@@ -64,7 +64,7 @@ impl View<'_> {
         if self.custody.is_vault(address) {
             return Err(HttpError::new(ErrorCode::RecipientIsVault, "the recipient is the vault itself"));
         }
-        if !is_current && self.chain.may_have_missed_an_office(self.genesis.slot_at(self.now.wall)) {
+        if !is_current && self.replica.may_have_missed_an_office(self.now) {
             return Err(Unready::no_word().into());
         }
         let knows_all = self.custody.office_addresses(self.chain).len() == self.chain.offices().len();
