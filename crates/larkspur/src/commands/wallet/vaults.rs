@@ -10,11 +10,13 @@ pub(super) struct Vaults {
     addresses: BTreeSet<ScriptBuf>,
     /// The unspent outputs that it has seen at those.
     coins: BTreeSet<OutPoint>,
+    /// Whether it has found an address that it was not given.
+    pub(super) has_found_more: bool,
 }
 
 impl Vaults {
     pub(super) fn new(addresses: impl Iterator<Item = ScriptBuf>) -> Self {
-        Self { addresses: addresses.collect(), coins: BTreeSet::new() }
+        Self { addresses: addresses.collect(), ..Self::default() }
     }
 
     pub(super) fn contains(&self, address: &ScriptBuf) -> bool {
@@ -23,8 +25,10 @@ impl Vaults {
 
     /// Takes Basalt's transactions in order, and so finds the later addresses. Whatever spends from the vault pays it in output 0.
     pub(super) fn follow(&mut self, tx: &BasaltTx) {
-        if tx.inputs.iter().filter(|input| self.coins.remove(input)).count() > 0 {
-            self.addresses.extend(tx.outputs.first().map(|output| output.script_pubkey.clone()));
+        if tx.inputs.iter().filter(|input| self.coins.remove(input)).count() > 0
+            && let Some(output) = tx.outputs.first()
+        {
+            self.has_found_more |= self.addresses.insert(output.script_pubkey.clone());
         }
         let paid =
             (0..).zip(&tx.outputs).filter(|(_, output)| self.addresses.contains(&output.script_pubkey));

@@ -1,0 +1,103 @@
+//! What `wallet reclaim` makes of a node or a Basalt server that knows too little, and of very small payments.
+
+use std::fs;
+
+use api::{DepositAddress, DepositAddressQuery};
+use bitcoin::Txid;
+use primitives::{Epoch, Sats};
+use serde_json::{Value, from_value, json};
+
+use crate::deposits::{address, pay, with_basalt_paused};
+use crate::http::answer;
+use crate::network::{NODES, Network, RECIPIENT, until};
+use crate::proxy;
+
+const COIN: Sats = Sats(1_000_000);
+
+/// One transaction with these payments to the wallet, which no forward can afford, and which the node knows to be old enough.
+async fn ripe_payments(network: &Network, amounts: &[Sats]) -> Txid {
+    let node = network.client("device-1");
+    let to = address(&node, network.key("wallet"), Some(Sats(256))).await.script;
+    let txid = pay(network, &Vec::from_iter(amounts.iter().map(|&it| (&to, it)))).await;
+    network.basalt().mine(1_008).await.unwrap();
+    let is_ripe = |all: &Vec<api::Deposit>| all[0].confirmations >= 1_008;
+    until("they are ripe", async || node.deposits(txid).await.ok().filter(is_ripe)).await;
+    txid
+}
+
+#[tokio::test]
+async fn a_scan_at_a_node_with_an_empty_disk_finds_the_noted_addresses_and_fails_for_the_sets_that_it_lacks()
+{
+    let mut network = with_basalt_paused().await;
+    let (node, account) = (network.client("device-1"), network.key("wallet"));
+    let first = DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: None };
+    let old = answer(async || node.deposit_address(account, first).await).await.unwrap();
+    let new: DepositAddress = from_value(network.run(&["wallet", "deposit"]).await.unwrap()).unwrap();
+    NODES.into_iter().for_each(|node| network.kill(node));
+    let txid = pay(&network, &[(&old.script, COIN), (&new.script, COIN)]).await;
+    network.basalt().mine(1_008).await.unwrap();
+    fs::remove_dir_all(network.path("device-1")).unwrap();
+    network.start("device-1");
+    until("it knows the first set", async || node.known_committees().await.ok()).await;
+    fs::copy(network.path("wallet.key"), network.path("restored.key")).unwrap();
+    let scan = async |key| {
+        network.output(network.command(&["wallet", "reclaim", RECIPIENT, "--scan", "--key", key])).await
+    };
+
+    let (succeeded, said) = scan("restored.key").await;
+    assert!(!succeeded && said.contains("sets that this node does not know"), "{said}");
+    assert!(said.contains(&format!("{txid}:0 is sent back")), "{said}");
+
+    let (_, said) = scan("wallet.key").await;
+    assert!(said.contains(&format!("{txid}:1 is sent back")), "{said}");
+}
+
+#[tokio::test]
+async fn a_scan_needs_no_list_of_deposits() {
+    let network = with_basalt_paused().await;
+    let txid = ripe_payments(&network, &[COIN]).await;
+    let spoil = |path: &str, _, answer: &mut Value| {
+        if path.contains("/deposits") {
+            *answer = Value::Null;
+        }
+    };
+    let node = proxy::start(network.operator_url("device-1"), spoil).await;
+    let scan = ["wallet", "reclaim", RECIPIENT, "--scan", "--node", &node];
+
+    assert_eq!(network.run(&scan).await.unwrap()[0]["deposit"], format!("{txid}:0"));
+}
+
+#[tokio::test]
+async fn a_payment_in_a_block_that_the_wallets_basalt_server_lacks_is_left_behind_and_not_left_out() {
+    let network = with_basalt_paused().await;
+    ripe_payments(&network, &[COIN]).await;
+    let later = "77".repeat(32);
+    let fields = [("txid", json!(later)), ("basalt_height", json!(1_000_000))];
+    let add_one = move |path: &str, _, answer: &mut Value| {
+        if path.contains("/deposits") {
+            let mut payment = answer["items"][0].clone();
+            fields.iter().for_each(|(name, value)| payment[name] = value.clone());
+            answer["items"].as_array_mut().unwrap().insert(0, payment);
+        }
+    };
+    let ahead = proxy::start(network.operator_url("device-1"), add_one).await;
+
+    let error = network.run(&["wallet", "reclaim", RECIPIENT, "--node", &ahead]).await.unwrap_err();
+
+    assert!(error.message.contains(&format!("{later}:0 cannot be reclaimed now")), "{error:?}");
+    assert!(error.what_to_do.contains("left behind"), "{error:?}");
+}
+
+#[tokio::test]
+async fn what_is_dust_does_not_depend_on_the_recipient_and_a_low_fee_rate_reclaims_even_that() {
+    const P2PKH: &str = "mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn";
+    let network = with_basalt_paused().await;
+    let txid = ripe_payments(&network, &[Sats(330), Sats(600)]).await;
+
+    let error = network.run(&["wallet", "reclaim", P2PKH, "--fee-rate", "1"]).await.unwrap_err();
+    assert!(error.message.contains(&format!("{txid}:1 cannot be reclaimed now")), "{error:?}");
+    assert!(error.message.contains(&format!("{txid}:0 is dust")), "{error:?}");
+
+    let outcomes = network.run(&["wallet", "reclaim", RECIPIENT, "--fee-rate", "0.1"]).await.unwrap();
+    assert!(outcomes[0]["result"] == "sent" && outcomes[1]["result"] == "sent", "{outcomes}");
+}
