@@ -11,7 +11,7 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use bitcoin::{OutPoint, TxOut, Txid};
 use cosign::Announcement;
-use primitives::{Bech32Key, Key};
+use primitives::{Bech32Key, Epoch, Key, Sats};
 use replica::Copies;
 use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 
@@ -121,7 +121,8 @@ pub(super) async fn deposits(
 
 /// Announce a payment to a deposit address, so that this node has it forwarded.
 ///
-/// It is needed only if no node watches the address. The payment may be mined or in the mempool.
+/// It is needed only if no node watches the address. The payment may be mined or in the mempool. By the time that it answers, a peer knows
+/// the payment or has stored its address.
 #[utoipa::path(post, path = "/deposits", tag = "deposits", request_body = AnnounceDeposit, responses((status = OK, body = Vec<Deposit>)))]
 pub(super) async fn announce(
     State(app): State<App>,
@@ -140,6 +141,11 @@ pub(super) async fn announce(
     }
 
     let mut deposits = find(&app, &quota, asked.txid).await?;
+    if deposits.iter().any(|it| it.state == DepositState::Unconfirmed) {
+        copy_addresses(&app, &quota, &payments).await?;
+        // A peer that had read its block by then has missed it, so the answer must wait as for any mined payment.
+        deposits = find(&app, &quota, asked.txid).await?;
+    }
     deposits.retain(|deposit| deposit.account == Some(asked.account));
     if deposits.is_empty() {
         return Err(HttpError::advise(
@@ -149,6 +155,29 @@ pub(super) async fn announce(
         ));
     }
     Ok((Unnamed::mark(&deposits), Json(deposits)))
+}
+
+/// Until a payment is mined, a node keeps only its address. The announcement would be lost with this disk unless a peer has that too.
+async fn copy_addresses(app: &App, quota: &ClientQuota, payments: &[(Vault, Announcement)]) -> Result<()> {
+    let addresses = addresses_of(payments);
+    quota.pay_for((addresses.len() * ADDRESS_COST).saturating_sub(MAX_PAGE)).await;
+    for ((_, account, max_fee), vault) in addresses {
+        let address = cosign::Address::of(vault.deposit_address(account, max_fee).script_pubkey());
+        let number = app.mutate(move |replica, _| replica.copy_deposit_address(address?)).await?;
+        if let Some(number) = number
+            && !await_copy(app, number).await?
+        {
+            let message =
+                "no other node has room for the address, so announce the payment again once it is mined";
+            return Err(HttpError::new(ErrorCode::Busy, message));
+        }
+    }
+    Ok(())
+}
+
+/// What each address of `payments` is derived from.
+fn addresses_of(payments: &[(Vault, Announcement)]) -> BTreeMap<(Epoch, Key, Sats), &Vault> {
+    payments.iter().map(|(vault, it)| ((it.epoch, it.deposit.account, it.deposit.max_fee), vault)).collect()
 }
 
 fn check_account(account: Key) -> Result<()> {
@@ -179,9 +208,7 @@ fn payments_among(
 async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
     let by_outpoint = BTreeMap::from_iter(payments.iter().map(|&(_, it)| (it.deposit.outpoint, it)));
     let watched = app.mutate(move |replica, _| {
-        let addresses = BTreeMap::from_iter(
-            payments.iter().map(|(vault, it)| ((it.epoch, it.deposit.account, it.deposit.max_fee), vault)),
-        );
+        let addresses = addresses_of(&payments);
         let watch = |((_, account, max_fee), vault)| replica.watch_deposit_address(vault, account, max_fee);
         addresses.into_iter().map(watch).filter(|&watched| !watched).count() == 0
     });
