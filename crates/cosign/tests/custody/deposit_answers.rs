@@ -276,6 +276,22 @@ fn a_node_with_an_empty_disk_knows_a_payment_that_was_stolen() {
     assert_eq!(bench.nodes[&shop()].deposits_of(&bench.chain, deposit.account, None, 10).0, before);
 }
 
+/// An open stream reads only what has changed since the last buried block.
+#[test]
+fn a_theft_that_a_node_hears_of_late_is_among_its_newest_changes() {
+    let (mut bench, deposit) = with_a_ripe_payment();
+    steal(&mut bench, &deposit);
+    bench.mine(2 * BURIED_DEPTH);
+    pass_on(&mut bench, shop(), peer());
+    wipe_the_shop(&mut bench);
+    let since = BasaltHeight(bench.ledger.height());
+
+    pass_on(&mut bench, peer(), shop());
+
+    let (changed, _) = bench.nodes[&shop()].deposits_changed(&bench.chain, deposit.account, since, None, 10);
+    assert!(matches!(changed[..], [DepositStatus { state: DepositState::Stolen { .. }, .. }]), "{changed:?}");
+}
+
 /// A node does this for each payment and each peer, so a block of thousands would otherwise keep it from everything else.
 #[test]
 fn passing_on_a_payment_takes_no_more_work_if_its_block_holds_many() {
