@@ -388,6 +388,36 @@ async fn a_reference_is_not_signed_while_an_earlier_nonce_could_still_go_to_it()
 }
 
 #[tokio::test]
+async fn a_reference_that_was_cancelled_is_paid_only_if_the_owner_names_a_later_nonce() {
+    let network = Network::running().await;
+    let withdraw = async |how: &[&str]| {
+        network.run(&[&["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "rent"], how].concat()).await
+    };
+    let waiting = withdraw(&["--max-fee", "1sat"]).await.unwrap();
+    network.run(&["wallet", "cancel", id_of(&waiting)]).await.unwrap();
+
+    let refusal = withdraw(&["--wait"]).await.expect_err("it paid what was cancelled");
+
+    assert!(refusal.cancelled && refusal.what_to_do.contains("--nonce 1"), "{refusal:?}");
+    let paid = withdraw(&["--nonce", "1", "--wait"]).await.unwrap();
+    assert_eq!(withdraw(&[]).await.unwrap()["id"], paid["id"]);
+    assert_eq!(requests_made(&network).await, 2);
+}
+
+#[tokio::test]
+async fn a_restored_wallet_can_run_its_cancellation_again() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let waiting = network.run(&["wallet", "withdraw", "1btc", RECIPIENT, "--max-fee", "1sat"]).await.unwrap();
+    let cancel = ["wallet", "cancel", id_of(&waiting), "--wait", "--key", "restored.key"];
+    let first = network.run(&cancel).await.unwrap();
+
+    assert_eq!(network.run(&cancel).await.unwrap()["id"], first["id"]);
+    let resent = network.run(&["wallet", "resend", id_of(&waiting), "--key", "restored.key"]).await;
+    assert!(resent.unwrap_err().cancelled);
+}
+
+#[tokio::test]
 async fn a_restored_wallet_reprices_a_waiting_withdrawal() {
     let network = Network::running().await;
     restore_elsewhere(&network).await;
@@ -553,4 +583,9 @@ async fn the_python_example_does_not_pay_a_reference_whose_request_was_cancelled
 #[tokio::test]
 async fn the_python_example_announces_a_payment_to_an_address_that_is_not_watched() {
     run_python(&Network::running().await, "unwatched").await;
+}
+
+#[tokio::test]
+async fn the_python_example_does_not_call_a_reference_cancelled_that_was_paid_after_all() {
+    run_python(&Network::running().await, "paid_after_all").await;
 }

@@ -80,6 +80,7 @@ impl Wallet {
             }
             let nonce = options.nonce.unwrap_or(account.next_nonce);
             if nonce <= account.saved.nonce {
+                self.rule_out_cancelled(sample, &account, options).await?;
                 return Ok((account, None));
             }
             if nonce > account.next_nonce && !options.wait {
@@ -90,6 +91,32 @@ impl Wallet {
             }
             wait_to_sign(&account, "that the reference is unused", options, &mut progress).await?;
         }
+    }
+
+    /// Fails if the last request that this wallet kept for the reference was cancelled. A retry must not undo that, so the owner has
+    /// to name a later nonce.
+    async fn rule_out_cancelled(
+        &self,
+        sample: &Request,
+        account: &Account,
+        options: &Options,
+    ) -> anyhow::Result<()> {
+        let last = self.outbox().await?.newest_with_reference_of(sample)?;
+        let Some(last) = last.filter(|it| options.nonce.is_none_or(|nonce| nonce <= it.nonce)) else {
+            return Ok(());
+        };
+        let cancellation = Action::Cancel.id(last.account, last.nonce);
+        if with_retries(async || self.node.request(cancellation).await).await?.is_none_or(|it| !it.is_saved())
+        {
+            return Ok(());
+        }
+        let message =
+            format!("the request with the reference {} was cancelled: {}", last.reference, last.id());
+        let what_to_do = format!(
+            "Nothing was signed. To pay it after all, add `--nonce {}`, or give a new --reference.",
+            account.next_nonce
+        );
+        Err(api::Error { message, what_to_do, ..api::Error::cancelled() }.into())
     }
 
     /// For a command without a reference: the account, and the request to go on with, unless a new one is to be made.
