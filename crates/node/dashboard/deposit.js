@@ -19,6 +19,9 @@ const STATES = {
 };
 const STEPS = ["unconfirmed", "received", "confirming", "credited", "saved"];
 
+/** A deposit that repays an advance is credited like any other. */
+const isHeldUp = ({ problem }) => problem && problem.cause !== "repays_advance";
+
 export async function deposit({ get }, txid, vout) {
   const back = h("a.back", { href: "#/" }, "← Overview");
   try {
@@ -43,7 +46,7 @@ export const depositCards = (deposits, inFull) =>
 
 export function depositList(title, deposits) {
   const link = ({ txid, vout }) => h("a", { href: `#/deposit/${txid}/${vout}` }, h("code", `${short(txid, 5)}:${vout}`));
-  const state = ({ state, problem }) => (problem && STEPS.includes(state) ? pill("warn", "Held up") : pill(...STATES[state]));
+  const state = (it) => (isHeldUp(it) && STEPS.includes(it.state) ? pill("warn", "Held up") : pill(...STATES[it.state]));
   const columns = [
     ["Deposit", "", link],
     ["Account", "wide", ({ account }) => account && searchLink(account, short(account, 7))],
@@ -55,13 +58,13 @@ export function depositList(title, deposits) {
 }
 
 function progress(deposit) {
-  const { state, problem, paid, amount, confirmations } = deposit;
+  const { state, paid, amount, confirmations } = deposit;
   // A payment with a memo goes straight to the vault.
   const steps = STEPS.filter((step) => step !== "received" || deposit.epoch !== null || deposit.spent_by);
   const reached = (step) => steps.indexOf(step) <= steps.indexOf(state);
   const filled = (step) =>
     step === "confirming" && state === step ? Math.min(confirmations / CONFIRMED_DEPTH, 1) : +reached(step);
-  const tone = state === "lost" ? "bad" : problem ? "warn" : ["saved", "reclaimed"].includes(state) ? "good" : "moving";
+  const tone = state === "lost" ? "bad" : isHeldUp(deposit) ? "warn" : ["saved", "reclaimed"].includes(state) ? "good" : "moving";
   const step = (name) =>
     h(`li.${reached(name) ? "reached" : ""}`, meter(filled(name)), h("b", STATES[name][1]), h("span.muted", note(deposit, name)));
   return card(

@@ -36,3 +36,7 @@ export const STATES = {
   pending: "Pending on Basalt",
   paid: "Paid",
 };
+
+/** The tone and the word of a request's state in a list. */
+export const stateInBrief = ({ state, provisional }) =>
+  provisional ? ["warn", "Provisional"] : [state, STATES[state].split(" ")[0]];

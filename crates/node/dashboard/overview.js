@@ -2,7 +2,7 @@
 
 import { chart } from "./chart.js";
 import { card, figures, h, meter, pill, table } from "./dom.js";
-import { STATES, btc, count, day, duration, percent, plural, sentence, short } from "./format.js";
+import { btc, count, day, duration, percent, plural, sentence, short, stateInBrief } from "./format.js";
 import { deviceChange } from "./federation.js";
 import { whoCanSign } from "./signers.js";
 
@@ -330,7 +330,7 @@ function newest(requests) {
             [
               "State",
               "number",
-              ({ state, depth }) => pill(state, state === "recorded" ? `Depth ${depth}` : STATES[state].split(" ")[0]),
+              (it) => (it.state === "recorded" ? pill("recorded", `Depth ${it.depth}`) : pill(...stateInBrief(it))),
             ],
           ],
           requests,

@@ -2,7 +2,7 @@
 
 import { depositCards, depositList } from "./deposit.js";
 import { card, copyable, figures, h, pill, searchLink, table } from "./dom.js";
-import { STATES, btc, count, short } from "./format.js";
+import { btc, count, short, stateInBrief } from "./format.js";
 import { withdrawal } from "./withdrawal.js";
 
 const PAGE = 25;
@@ -96,7 +96,7 @@ function list(title, text, { items, next }) {
     ["Reference", "wide", ({ reference }) => reference && link(reference, 10)],
     ["Block", "number.wide", ({ height }) => count(height)],
     ["Amount", "number", ({ amount }) => amount > 0 && btc(amount, 8, 8)],
-    ["State", "number", ({ request: it }) => (it ? pill(it.state, STATES[it.state].split(" ")[0]) : pill("good", "Saved"))],
+    ["State", "number", ({ request: it }) => (it ? pill(...stateInBrief(it)) : pill("good", "Saved"))],
   ];
   const older = next !== null && h("a", { href: `#/search/${encodeURIComponent(text)}/${next}` }, "Older →");
   return card("full", title, older, h("p.detail", h("code", text)), table(columns, items));

@@ -16,7 +16,7 @@ export async function withdrawal({ get, status }, id) {
     const blockAt = async (depth) =>
       request.depth >= depth && (await get(blockPath(request.height + depth - 1))).items[0];
     const blocks = await Promise.all([blockAt(1), blockAt(SAVED_DEPTH)]);
-    return [back, progress(request, status), details(request, blocks, status)];
+    return [back, progress(request), details(request, blocks, status)];
   } catch (error) {
     if (error.retryable !== false) throw error;
     if (error.cancelled)
@@ -27,21 +27,20 @@ export async function withdrawal({ get, status }, id) {
   }
 }
 
-function progress(request, { alarms, withdrawals }) {
-  const { state, withdrawal } = request;
+function progress(request) {
+  const { state, provisional, withdrawal } = request;
   const isWithdrawal = withdrawal || state === "submitted";
   const steps = Object.keys(STATES).slice(0, isWithdrawal ? 5 : 3);
   const reached = steps.indexOf(state);
   // In an emergency a withdrawal can be paid before it is saved.
-  const unsealed = alarms.some(({ name }) => name === "emergency") && withdrawal?.seq >= withdrawals.saved;
-  const passed = (step) => steps.indexOf(step) <= reached && !(step === "saved" && state !== "saved" && unsealed);
-  const done = reached === steps.length - 1;
-  const tone = done ? "good" : withdrawal?.delay || request.waiting ? "warn" : "moving";
+  const passed = (step) => steps.indexOf(step) <= reached && !(step === "saved" && provisional);
+  const done = reached === steps.length - 1 && !provisional;
+  const tone = done ? "good" : provisional || withdrawal?.delay || request.waiting ? "warn" : "moving";
   return card(
     "hero.full",
     withdrawal ? `Withdrawal #${count(withdrawal.seq)} · ${btc(withdrawal.amount)}` : "Request",
     null,
-    h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), STATES[state]),
+    h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), STATES[state], provisional && ", but not saved"),
     h("p.detail", outlook(request)),
     h(
       "ol.steps",
@@ -59,7 +58,8 @@ function progress(request, { alarms, withdrawals }) {
 
 const filled = ({ depth }, step, reached) => (reached ? 1 : step === "saved" ? Math.min(depth / SAVED_DEPTH, 0.95) : 0);
 
-function outlook({ state, waiting, withdrawal }) {
+function outlook({ state, provisional, waiting, withdrawal }) {
+  if (provisional) return "It is being paid in an emergency, with no seal, so a reorg can still undo it.";
   if (waiting?.cause === "fee_too_low")
     return `It is waiting. ${sentence(waiting.message)} Its sender can wait for the price to fall, offer more, or cancel it.`;
   if (waiting) return `It is waiting. ${sentence(waiting.message)}`;
