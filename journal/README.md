@@ -199,4 +199,10 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [outage-ends-a-refill](bug-outage-ends-a-refill.md): an outage of Basalt let a wiped node pass `/readyz` without the payments.
 - [restart-during-a-halt-hides-the-figures](bug-restart-during-a-halt-hides-the-figures.md): devices that restarted during a halt kept the recovery's figures from every operator.
 - [failed-read-logs-an-undone-credit](bug-failed-read-logs-an-undone-credit.md): a failed disk read logged that a reorg had undone a deposit.
+- [old-clock-takes-a-withdrawal-to-the-vault](bug-old-clock-takes-a-withdrawal-to-the-vault.md): a cut-off node that booted with an old clock took a withdrawal to the vault.
+- [reclaim-misses-payments](bug-reclaim-misses-payments.md): `wallet reclaim` succeeded although it left payments behind.
+- [announcement-dies-with-its-node](bug-announcement-dies-with-its-node.md): the announcement of an unconfirmed payment was lost with its node's disk.
+- [stream-misses-a-late-theft](bug-stream-misses-a-late-theft.md): an open stream never reported a theft that its node heard of late.
+- [reruns-after-a-cancellation](bug-reruns-after-a-cancellation.md): the wallet paid a cancelled reference when it was run again, and two smaller slips.
+- [dashboard-misreads-two-states](bug-dashboard-misreads-two-states.md): the dashboard showed a provisional payment as done, and a deposit that repaid an advance as held up.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.
