@@ -26,5 +26,5 @@ Each command reads the names of the outbox's files.
 A tester wrote the first cases anew, and ran them on real processes. `withdraw`, `withdraw all` and `transfer` each paid once, whether the slow run was suspended, waited for a paused node, or waited for an earlier request's seal.
 
 A run with a `--reference` was still overtaken. Another run made the request, its owner cancelled it, and the slow run then paid the reference under the next nonce. No node could warn it, since a cancellation names no reference.
-Such a run now also looks among the requests that its wallet has closed since it was started, and fails as cancelled. `nor_does_it_pay_a_reference_that_was_cancelled_meanwhile_although_a_later_run_does` fails without that, and the case now pays nothing.
-The run cannot learn of a cancellation that another machine has made, or that `wallet cancel` has not shown as saved. It then pays the reference once, as a new run would.
+Now [no run pays a cancelled reference](bug-reruns-after-a-cancellation.md) unless its owner names a later nonce, and `nor_does_it_pay_a_reference_that_was_cancelled_meanwhile` holds this case.
+A wallet that has neither signed nor cancelled the request cannot learn of that. It then pays the reference once.

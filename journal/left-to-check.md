@@ -18,9 +18,10 @@ Every first fix was checked independently, although for many that check was a re
 - Storing [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently) beside its height.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
-- Three repairs for clients: refusing [`withdraw all` under a used nonce](bug-withdraw-all-passes-for-a-part.md#checked-independently), [a reference that was cancelled meanwhile](bug-overtaken-run-pays-again.md#checked-independently), and [announcing without an index](bug-two-untrue-successes-about-deposits.md#checked-independently).
+- Three repairs for clients: refusing [`withdraw all` under a used nonce](bug-withdraw-all-passes-for-a-part.md#checked-independently), [a cancelled reference](bug-reruns-after-a-cancellation.md), and [announcing without an index](bug-two-untrue-successes-about-deposits.md#checked-independently).
 - [The founders' connector](bug-44-honest-deposits-counted-as-lost.md#the-founders-connector).
 - What the checks of [joint forwards](bug-44-honest-deposits-counted-as-lost.md#checked-independently), [lapsed sets](bug-46-twin-seals.md#checked-independently) and [the audit](bug-audit-accuses-a-recovered-vault.md#checked-independently) repaired.
+- The fixes for [an old clock](bug-old-clock-takes-a-withdrawal-to-the-vault.md), [reclaims](bug-reclaim-misses-payments.md), [announcements](bug-announcement-dies-with-its-node.md), [a late theft](bug-stream-misses-a-late-theft.md) and [the dashboard](bug-dashboard-misreads-two-states.md).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
 These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,

@@ -525,7 +525,7 @@ async fn a_run_that_is_overtaken_by_another_does_not_pay_again() {
 
 /// No node can tell the slow run of the first request, since a cancellation does not name the reference.
 #[tokio::test]
-async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile_although_a_later_run_does() {
+async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile() {
     let network = Network::running().await;
     let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1"];
     let cancel_another_run = async {
@@ -536,8 +536,6 @@ async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile_although_a_lat
     let has_succeeded = overtake(&network, &withdraw, cancel_another_run).await;
 
     assert!(!has_succeeded && requests_made(&network).await == 1, "the slow run paid what was cancelled");
-    network.run(&withdraw).await.unwrap();
-    assert_eq!(requests_made(&network).await, 2);
 }
 
 async fn run_python(network: &Network, case: &str) {

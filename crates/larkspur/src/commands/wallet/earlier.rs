@@ -61,12 +61,7 @@ impl Wallet {
         loop {
             // The account is read first, so the search covers every nonce that it calls saved.
             let account = with_retries(async || self.node.account(sample.account).await).await?;
-            let at_node = self.signed_at_node(sample.account, &query).await?;
-            // No node knows the reference of a cancelled request. A run that was started before the cancellation must not undo it.
-            let mut ended = self.outbox().await?.closed_since(&self.at_start)?.into_iter();
-            let has_reference =
-                |it: &Request| it.account == sample.account && it.reference == sample.reference;
-            if let Some(earlier) = at_node.or_else(|| ended.find(has_reference)) {
+            if let Some(earlier) = self.signed_at_node(sample.account, &query).await? {
                 let id = earlier.id();
                 let again =
                     Request { nonce: earlier.nonce, action: order.repeating(&earlier), ..sample.clone() };
