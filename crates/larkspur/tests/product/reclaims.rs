@@ -38,10 +38,16 @@ async fn a_scan_at_a_node_with_an_empty_disk_finds_the_noted_addresses_and_fails
     network.basalt().mine(1_008).await.unwrap();
     fs::remove_dir_all(network.path("device-1")).unwrap();
     network.start("device-1");
-    until("it knows the first set", async || node.known_committees().await.ok()).await;
+    // This port has no rate limit.
+    let url = network.operator_url("device-1");
+    until("it knows the first set", async || api::Client::new(&url).known_committees().await.ok()).await;
     fs::copy(network.path("wallet.key"), network.path("restored.key")).unwrap();
     let scan = async |key| {
-        network.output(network.command(&["wallet", "reclaim", RECIPIENT, "--scan", "--key", key])).await
+        network
+            .output(
+                network.command(&["wallet", "reclaim", RECIPIENT, "--scan", "--node", &url, "--key", key]),
+            )
+            .await
     };
 
     let (succeeded, said) = scan("restored.key").await;
