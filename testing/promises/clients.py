@@ -8,6 +8,7 @@ import shutil
 import threading
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from types import SimpleNamespace
 
@@ -62,7 +63,7 @@ class Crowd:
         self.cluster = cluster
         self.small.save(cluster.out / "small.key")
         kinds = [Worker] * WORKERS + [Watcher] * 4 + [Reader, Depositor, DepositFollower, WalletUser, ReferenceUser, Listener, Listener]
-        kinds += [PatientWatcher, PatientWatcher, RestoredUser, DepositWatcher]
+        kinds += [PatientWatcher, PatientWatcher, RestoredUser, DepositWatcher] + [PaymentWatcher] * 4
         for index, kind in enumerate(kinds):
             threading.Thread(target=kind(self, index).guard, daemon=True).start()
 
@@ -221,6 +222,23 @@ class DepositWatcher(Watcher):
         closed = [deposit.txid for deposit in self.crowd.deposits if deposit.closed]
         if txids := self.rng.choice([closed, closed[-10:], self.crowd.unforwarded]):
             self.get(f"/deposits/{self.rng.choice(txids)}")
+
+
+class PaymentWatcher(Watcher):
+    """Waits as long as docs/api.md says for the first report of a new payment, and then at once asks other nodes about it."""
+
+    patience = 30
+
+    def step(self):
+        time.sleep(0.2)
+        newest = [deposit.txid for deposit in self.crowd.deposits[-30:] if deposit.via == "address"] + self.crowd.unforwarded[-2:]
+        if not newest:
+            return
+        path = f"/deposits/{self.rng.choice(newest)}"
+        entries = self.get(path, node=Client.pick(self), timeout=self.patience)
+        if any(entry["state"] in ("received", "not_forwarded") for entry in entries or []):
+            with ThreadPoolExecutor(4) as pool:
+                list(pool.map(lambda node: self.get(path, node=node, timeout=self.patience), [self.pick() for _ in range(4)]))
 
 
 class Reader(Client):

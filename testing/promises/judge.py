@@ -13,7 +13,7 @@ from record import Record
 
 # The list is frozen, so the checks that were written after it are named here.
 LATER_CHECKS = {
-    15: ["status_fresh"],
+    15: ["status_fresh", "payments_stay_known"],
     16: ["knows_what_is_paid", "knows_payments"],
     30: ["paid_monotonic"],
     33: ["behind_says_so"],

@@ -283,6 +283,11 @@ def a_restarted_node_denies_a_payment(record):
     deny_deposit(record, lambda entry: entry["state"] == "received" and not record.unmined[entry["txid"]], born=3)
 
 
+@caught_by("payments_stay_known")
+def a_running_node_denies_a_payment(record):
+    deny_deposit(record, lambda entry: entry["state"] == "received" and not record.unmined[entry["txid"]], born=-100)
+
+
 @caught_by("distinct_nonces")
 def a_nonce_is_used_twice(record):
     first, second = [tx for _, tx in record.accepted if tx.txid in {payout.txid for payout in record.vault.payouts[1:3]}][:2]

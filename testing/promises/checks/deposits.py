@@ -48,7 +48,8 @@ def forwarded(record):
     for deposit in record.lines["deposit"]:
         if deposit.via == "address" and deposit.good and deposit.txid in record.vault.txs:
             payment = f"{deposit.amount} sat in {deposit.txid}, to the address of epoch {deposit.epoch} from {deposit.node}"
-            yield (deposit.txid, 0) in forwards, f"{payment}, paid {record.when(deposit.t)}, were never forwarded"
+            outpoint = (deposit.txid, getattr(deposit, "vout", 0))
+            yield outpoint in forwards, f"{payment}, paid {record.when(deposit.t)}, were never forwarded"
 
 
 def forward_fees(record):
@@ -113,8 +114,17 @@ def stays_final(record):
 
 def knows_payments(record):
     """A node that has come back does not deny a payment which was known to be mined at its deposit address, and which no reorg undid."""
+    return _no_denied_payments(record, lambda call: call.born - 2)
+
+
+def payments_stay_known(record):
+    """Nor does any node, in a call that begins after the first report. There is no allowance."""
+    return _no_denied_payments(record, lambda call: call.t0)
+
+
+def _no_denied_payments(record, known_by):
     for call, entry, claim, said in _later_answers(record, lambda entry: entry["state"] in ("received", "not_forwarded")):
-        if said < call.born - 2 and not record.unmined[claim["txid"]]:
+        if said < known_by(call) and not record.unmined[claim["txid"]]:
             yield (
                 entry,
                 entry
