@@ -2,12 +2,13 @@
 
 from .attackers import fee_spike, flood, hostile_devices, hostile_minority
 from .basalt import basalt_behind, basalt_down, deep_reorg, reclaim
+from .deposits import dusty_wipe, rolling_wipe, undone_handover
 from .disks import amnesia, empty_disks, mass_amnesia, missed_address, old_disks, total_amnesia
 from .elections import hashrate_quits, replace_device, void_election
 from .ends import begin, drop_index, end
 from .links import boundary_fork, even_split, forgetful_split, silent_cuts, uneven_split
 from .processes import blackout, churn, clock_jump, outage, power_cut
-from .quorums import emergency, lagging_emergency, no_quorum, refusing_signers
+from .quorums import emergency, lagging_emergency, no_quorum, refusing_signers, undone_settlement
 from .wallets import restored_wallet
 
 SHUFFLED = [
@@ -30,6 +31,10 @@ OTHERS = [
     refusing_signers,
     hostile_devices,
     total_amnesia,
+    rolling_wipe,
+    dusty_wipe,
+    undone_handover,
+    undone_settlement,
 ]
 BY_NAME = {act.__name__: act for act in SHUFFLED + OTHERS}
 

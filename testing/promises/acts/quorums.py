@@ -7,6 +7,7 @@ from cluster import EPOCH_BLOCKS
 from larkspur_format import is_saved
 from stage import stops_payments, until
 
+from .basalt import bury
 from .links import withdraw_at
 
 
@@ -70,6 +71,41 @@ def lagging_emergency(stage):
             with ThreadPoolExecutor(len(laggards)) as pool:
                 list(pool.map(lambda node: status_at(stage, node, id), laggards))
         cluster.split([])
+
+
+@stops_payments
+def undone_settlement(stage):
+    """Eight devices settle withdrawals in an emergency, and Basalt undoes and forgets those payouts. Devices that were down or wiped must then sign."""
+    cluster = stage.cluster
+    stage.drain_deposits()
+    bury(stage)
+    stage.at(EPOCH_BLOCKS // 2)
+    deadline, devices = stage.office()["deadline"], stage.devices(15)
+    dead, absent, lost, wiped = devices[:5], devices[5:7], devices[7:8], devices[8:9]
+    absent += stage.rng.sample(cluster.producers[14:], 2)
+    wiped += stage.rng.sample([node for node in cluster.producers[8:] if node not in absent], 2) + cluster.followers[1:]
+    cluster.control("pause")
+    cluster.fault("kill", dead)
+    stage.mine_to(deadline + 1)
+    stage.mine(8, pause=1)
+    cluster.fault("kill", absent)
+    fork, before = cluster.rpc("getblockcount"), stage.count("recorded")
+    # The later payouts settle blocks which count the earlier ones as buried. A node's own Basalt will not bear those out.
+    stage.mine(20, pause=1.5)
+    cluster.note("emergency_pays", until(20, lambda: stage.count("saved") > before), "eight devices settle withdrawals after the deadline")
+    cluster.fault("kill", lost + wiped)
+    cluster.fault("wipe", wiped)
+    cluster.control("market_rate", sat_per_vb=40)
+    cluster.control("reorg", depth=cluster.rpc("getblockcount") - fork)
+    cluster.restart([cluster.basalt])
+    until(10, lambda: cluster.rpc("getblockcount") is not None)
+    cluster.control("pause")
+    cluster.fault("start", absent + wiped)
+    time.sleep(15)
+    recorded = stage.count("recorded")
+    paid = stage.mine_until(90, lambda: stage.count("paid") > recorded, pause=2)
+    cluster.note("emergency_pays", paid, f"payments after a reorg has undone a settlement: {stage.explain([absent[0], wiped[0]])}")
+    stage.mine(8, pause=1)
 
 
 def status_at(stage, node, id):
