@@ -33,6 +33,11 @@
 | 14e5a71a | 3722 | `churn`, `empty_disks`, a rougher `deep_reorg`, `blackout` and two of those mixes, with the same clients | 22,531 | None, but the check of 37 failed on the new clients' calls, which left it undecided. 49 held, 2 held in part, and 14 were not exercised. |
 | 10640433 | 3724 | All 31 of a whole run | 97,641 | 60, by the price of bug 3's fix. Of the others 60 held, 4 held in part, and 53 was not exercised. |
 | b7458199 | 3725 | `deep_reorg` alone, after it was changed to wait for a top-up's address | 4,505 | None. 48 held, 2 held in part, and 16 were not exercised. By the record's times an address was shown at once, so the new wait itself did not run. |
+| 841e3218 | 3727 | It was interrupted, and gave no verdict. | | |
+| 7c1d386b | 3741 | A whole run, which was stopped in its twelfth act because the CI needed its cores. It was not judged. `power_cut` had broken promise 60 as usual. | | |
+| 7c1d386b | 3741 | All 31 of a whole run | 83,534 | 60, by the price of bug 3's fix, and 12, by a wrong expectation in `lagging_emergency`. Of the others 59 held, 3 held in part, and 52 and 53 were not exercised. |
+| 0cc8aa7a | 3743 | `drop_index` and a first `undone_handover`, which failed because it asked halted nodes for the committee. Nobody then followed the runbook, so the nodes stayed halted. It was stopped, and not judged. | | |
+| b652b5d7 | 3743 | `drop_index`, `undone_handover`, `undone_settlement`, `rolling_wipe` | 23,019 | No verdict. It was stopped during `rolling_wipe` for lack of time. The other acts' live checks had passed: halted signers forwarded the undone payments again, and payments resumed after both reorgs. |
 
 Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
 that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.
@@ -51,10 +56,26 @@ Seed 3724 was played once, with a release build, and took 24 minutes. Its one co
 the set of epoch 11 in `power_cut`, the void election 18 renewed nobody after `blackout`, and election 37 seated nobody while five devices were dead in `lagging_emergency`. Payments took over 30 s to resume after `missed_address` and `blackout`, where the harness allows
 minutes. Other fault tests were using the same disk, but we did not prove that to be the cause. `plant.py` was not run on this record, and the run says nothing of later commits.
 
+Seed 3741 was played to its end once, and took 33 minutes. Its release build was of a draft of 7c1d386b, which differs only in writing one `+=` as a sum. It was the first run with clients that wait 30 s for a new payment's report, as the API now asks,
+and with `payments_stay_known`, which found none of 5,849 later answers wrong. Three faults of `plant.py` were planted in its record, among them the new one for that check, and all three were caught.
+
+With seed 3743, other work took about two thirds of the cores. In `rolling_wipe` the follower needed 145 s for its addresses, and gave out 5,627 of the 8,000 with a copy. The first two waves took 96 s and 62 s. Seals stopped from the first wave on.
+The wiped devices passed `/readyz` although their logs said that they vote nil until a later payout is buried, and the act keeps Basalt paused. That is likely because an emergency had only just ended, so play `rolling_wipe` before `undone_settlement`.
+An attempt to judge the stopped run got no Larkspur block from the node that it asked, so its 29 broken promises, which all need that chain or the run's end, mean nothing. The checks that need neither had no complaint, among them `never_stale`, `stays_final`,
+`payments_stay_known`, `never_twice`, `no_false_halt` and `deep_halts`.
+Neither `rolling_wipe` nor `undone_settlement` has been played on a build from before the fixes, so nothing shows yet that they would catch those bugs.
+
 ## What broke
 
 **Promise 60, in `power_cut`.** After every device was killed, 11 came back with their disks, and waited for the other four. They went on, and paid, once five operators had followed the runbook. That wait is the price of the fixes for bugs 2 and 3,
 and is among the [known issues](../README.md#known-issues). The frozen promise says that 11 devices are enough, so every run with that act reports it as broken.
+
+**Promise 12, with seed 3741.** In `lagging_emergency` the act waited 60 s for each of three withdrawals to be called `pending`, and got only `not_ready`. But Basalt's log shows each in a payout within 6 s, and all three were paid. So the emergency path worked.
+The nodes had no word from enough devices that were sure of the newest seal, and answered again once the first emergency payout had six confirmations. The runbook says that of a quorum that is lost in the middle of a seal, although we did not confirm that from the devices' votes.
+The act mines only after each wait, so those blocks took it over three minutes. It should look for the payout on Basalt, and not ask the nodes. It is unchanged, and the verdict stands.
+
+**Promises 15, 16, 18 and 40, outside a run.** While `rolling_wipe` was being written, a reading showed that `/readyz` waited for addresses and [not for payments](bug-ready-before-its-payments.md). A script with eight real nodes lost a payment in both of two runs at 7c1d386b,
+and kept it without the dust. At 99743f24 it kept the payment, and each wiped node needed 53 to 90 s to pass `/readyz` on a busy machine. The act `dusty_wipe` is that case, and has not been played yet.
 
 **Promise 7, with seed 3702.** The set of epoch 1 never took office. The machine had a load of over 140, and that set's address took 24 s to derive, which is a whole epoch here. The judge does not excuse that, but its complaint now gives that time.
 
