@@ -142,7 +142,6 @@ impl Client {
     }
 
     /// The height of the server's tip.
-    /// The height of the server's best block.
     pub async fn height(&self) -> Result<BasaltHeight, Error> {
         let [count] = self.rpc.calls([("getblockcount", serde_json::json!([]))]).await?;
         count.parse()
