@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
-use cosign::{CONNECTOR, joint_sequence};
+use cosign::{CONNECTOR, joint_epoch};
 use primitives::{BasaltHeight, Epoch};
 use serde::Serialize;
 use vault::{Seat, SpendPath, Vault};
@@ -20,6 +20,7 @@ pub struct SignerLog {
     unspent: BTreeMap<OutPoint, (Vault, Amount)>,
     last_block: Option<BlockHash>,
     entries: Vec<Signed>,
+    finding: Option<Finding>,
 }
 
 /// Inputs of one transaction that the same signers signed in the same way.
@@ -44,7 +45,7 @@ impl SignerLog {
     /// The vaults must not be pruned.
     pub fn new(vaults: impl IntoIterator<Item = Vault>) -> Self {
         let vaults = vaults.into_iter().map(|vault| (vault.script_pubkey().into(), vault)).collect();
-        Self { vaults, unspent: BTreeMap::new(), last_block: None, entries: Vec::new() }
+        Self { vaults, unspent: BTreeMap::new(), last_block: None, entries: Vec::new(), finding: None }
     }
 
     /// Reads the next block.
@@ -53,15 +54,23 @@ impl SignerLog {
         {
             return Err(Finding::BasaltMoved);
         }
-        block.txdata.iter().try_for_each(|transaction| self.read(height, transaction))
+        block.txdata.iter().for_each(|transaction| self.read(height, transaction));
+        Ok(())
     }
 
-    /// All spends so far, oldest first.
-    pub fn into_entries(self) -> Vec<Signed> {
-        self.entries
+    /// All spends so far, oldest first, and the worst that is known of an input whose signers it cannot name.
+    ///
+    /// Such an input does not end the list, or thieves would add one of their own to hide whose keys they used.
+    pub fn finish(self) -> (Vec<Signed>, Option<Finding>) {
+        (self.entries, self.finding)
     }
 
-    fn read(&mut self, height: BasaltHeight, transaction: &Transaction) -> Result<(), Finding> {
+    fn note(&mut self, finding: Finding) {
+        self.finding.take_if(|known| finding.is_conclusive() && !known.is_conclusive());
+        self.finding.get_or_insert(finding);
+    }
+
+    fn read(&mut self, height: BasaltHeight, transaction: &Transaction) {
         let txid = transaction.compute_txid();
         // After a forward's connector come payments to the deposit addresses of the same set, unless they name another.
         let first =
@@ -69,16 +78,26 @@ impl SignerLog {
         // A signature by the key path would pass for any set's, so thieves could blame one that had no part.
         let may_name = first.as_ref().is_some_and(|first| self.is_forward(transaction, first));
         for (index, input) in transaction.input.iter().enumerate() {
-            let named =
-                self.vaults.values().filter(|it| may_name && joint_sequence(it.epoch()) == input.sequence);
-            let of_deposit = || first.as_ref().and_then(|(first, _)| named.chain([first]).next()).cloned();
             let own = self.unspent.remove(&input.previous_output).map(|(vault, _)| vault);
-            let Some(vault) = own.or_else(of_deposit) else { continue };
+            let vault = match joint_epoch(input.sequence).filter(|_| may_name && own.is_none()) {
+                Some(named) => {
+                    let vault = self.vaults.values().find(|it| it.epoch() == named).cloned();
+                    // No handover has named that set yet, so nothing else shows that the node withholds its seating.
+                    if vault.is_none() {
+                        self.note(Finding::SignersUnknown(txid, named));
+                    }
+                    vault
+                }
+                None => own.or_else(|| first.as_ref().map(|(first, _)| first.clone())),
+            };
+            let Some(vault) = vault else { continue };
             let is_quorum = |(spend_path, seats): &(SpendPath, Vec<Seat>)| {
                 vault.leaf(spend_path.tier()).smallest_quorum(seats.clone()).is_some()
             };
-            let (spend_path, seats) =
-                vault.signers_of(&input.witness).filter(is_quorum).ok_or(Finding::Unsigned(txid, index))?;
+            let Some((spend_path, seats)) = vault.signers_of(&input.witness).filter(is_quorum) else {
+                self.note(Finding::Unsigned(txid, index));
+                continue;
+            };
             let epoch = vault.epoch();
             match self.entries.last_mut() {
                 Some(last)
@@ -97,7 +116,6 @@ impl SignerLog {
                 self.unspent.insert(OutPoint { txid, vout }, (vault.clone(), output.value));
             }
         }
-        Ok(())
     }
 
     /// Whether `transaction` takes nothing from the vault but a connector, its first input, and credits all the others there.
@@ -112,6 +130,7 @@ impl SignerLog {
 #[cfg(test)]
 mod tests {
     use bitcoin::{Network, Witness};
+    use cosign::joint_sequence;
     use primitives::{Sats, Weight};
     use vault::Tier;
     use vault::testing::{Keyring, federation, producer, spend};
@@ -135,7 +154,8 @@ mod tests {
 
         let mut log = SignerLog::new([vault.clone()]);
         log.connect(BasaltHeight(7), &Block { header, txdata: vec![funding, signed] })?;
-        Ok(log.into_entries())
+        let (entries, finding) = log.finish();
+        finding.map_or(Ok(entries), Err)
     }
 
     #[test]
@@ -168,8 +188,8 @@ mod tests {
         assert_eq!(entry.inputs, [0, 1]);
     }
 
-    #[test]
-    fn a_payment_in_a_joint_forward_is_listed_with_its_own_set() {
+    /// The sets and inputs that are listed for a joint forward, if the log has the vaults of this many of its two sets.
+    fn joint_log(spend_path: SpendPath, known: usize) -> (Vec<(Epoch, Vec<usize>)>, Option<Finding>) {
         let home = keyring();
         let members = (5..).map(producer).zip([4, 4, 3].map(Weight));
         let later = Keyring::with(Epoch(2), federation(4, 3, 2), members, BasaltHeight(200));
@@ -183,15 +203,49 @@ mod tests {
         forward.input[1].sequence = joint_sequence(Epoch(2));
         let header = bitcoin::constants::genesis_block(Network::Regtest).header;
 
-        for spend_path in [SpendPath::KeyPath, SpendPath::Script { tier: Tier::Normal, members: 2 }] {
-            let mut signed = home.sign_by(spend_path, &forward, &spent);
-            signed.input[1] = later.sign_by(spend_path, &forward, &spent).input.remove(1);
-            let mut log = SignerLog::new([home.vault().clone(), later.vault().clone()]);
-            log.connect(BasaltHeight(7), &Block { header, txdata: vec![funding.clone(), signed] }).unwrap();
+        let mut signed = home.sign_by(spend_path, &forward, &spent);
+        signed.input[1] = later.sign_by(spend_path, &forward, &spent).input.remove(1);
+        let mut log = SignerLog::new([home.vault().clone(), later.vault().clone()].into_iter().take(known));
+        log.connect(BasaltHeight(7), &Block { header, txdata: vec![funding, signed] }).unwrap();
+        let (entries, finding) = log.finish();
+        (entries.into_iter().map(|it| (it.epoch, it.inputs)).collect(), finding)
+    }
 
-            let entries = Vec::from_iter(log.into_entries().into_iter().map(|it| (it.epoch, it.inputs)));
-            assert_eq!(entries, [(Epoch(1), vec![0]), (Epoch(2), vec![1])]);
+    const BY_SCRIPT: SpendPath = SpendPath::Script { tier: Tier::Normal, members: 2 };
+
+    #[test]
+    fn a_payment_in_a_joint_forward_is_listed_with_its_own_set() {
+        for spend_path in [SpendPath::KeyPath, BY_SCRIPT] {
+            assert_eq!(joint_log(spend_path, 2), (vec![(Epoch(1), vec![0]), (Epoch(2), vec![1])], None));
         }
+    }
+
+    #[test]
+    fn nobody_is_accused_or_listed_for_it_if_the_node_withholds_that_sets_seating() {
+        for spend_path in [BY_SCRIPT, SpendPath::KeyPath] {
+            let (entries, finding) = joint_log(spend_path, 1);
+
+            assert_eq!(finding.as_ref().map(Finding::is_conclusive), Some(false), "{finding:?}");
+            assert_eq!(entries, [(Epoch(1), vec![0])]);
+        }
+    }
+
+    #[test]
+    fn thieves_cannot_hide_whose_keys_they_used_by_adding_an_input_of_another_kind() {
+        let thieves = keyring();
+        let (vault, leaf) = (thieves.vault(), thieves.vault().leaf(Tier::Normal));
+        let funding = spend(leaf, [OutPoint::null()], vec![vault.output(Sats(1_000_000)); 3]);
+        let coin = |vout| OutPoint::new(funding.compute_txid(), vout);
+        let theft = spend(leaf, [coin(0), OutPoint::null(), coin(1)], vec![]);
+        let mut theft = thieves.sign_by(SpendPath::KeyPath, &theft, &funding.output);
+        theft.input[1].witness = Witness::from_slice(&[&[0x30; 71][..], &[2; 33]]);
+        let (txid, header) =
+            (theft.compute_txid(), bitcoin::constants::genesis_block(Network::Regtest).header);
+
+        let mut log = SignerLog::new([vault.clone()]);
+        log.connect(BasaltHeight(7), &Block { header, txdata: vec![funding, theft] }).unwrap();
+        let (entries, finding) = log.finish();
+        assert_eq!((&entries[0].inputs, finding), (&vec![0, 2], Some(Finding::Unsigned(txid, 1))));
     }
 
     /// They add an input of their own, by the key path.
@@ -209,7 +263,8 @@ mod tests {
 
         let mut log = SignerLog::new([vault.clone(), honest.vault().clone()]);
         log.connect(BasaltHeight(7), &Block { header, txdata: vec![funding, theft] }).unwrap();
-        assert_eq!(Vec::from_iter(log.into_entries().into_iter().map(|it| it.epoch)), [Epoch(1)]);
+        let (entries, finding) = log.finish();
+        assert_eq!((Vec::from_iter(entries.into_iter().map(|it| it.epoch)), finding), (vec![Epoch(1)], None));
     }
 
     #[test]

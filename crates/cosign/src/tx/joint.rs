@@ -34,6 +34,12 @@ pub fn joint_sequence(from: Epoch) -> Sequence {
     Sequence(NO_RELATIVE_LOCK | from.0)
 }
 
+/// The set that `sequence` names. The sequence of every other input that honest signers make names none.
+pub fn joint_epoch(sequence: Sequence) -> Option<Epoch> {
+    let epoch = sequence.0.checked_sub(NO_RELATIVE_LOCK).map(Epoch);
+    epoch.filter(|_| sequence != Sequence::ENABLE_RBF_NO_LOCKTIME)
+}
+
 /// The set that holds the baton, if the payments to `from` must use its connector.
 pub(crate) fn partner<'a>(view: &View<'a>, from: &Vault) -> Option<&'a Vault> {
     let lacks_one = view.forwards(from) && view.books.at(from.into()).connector.is_none();
