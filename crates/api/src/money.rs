@@ -100,6 +100,8 @@ pub struct VaultSummary {
     pub owed: Sats,
     /// What the vault holds beyond that. It pays Basalt's fees.
     pub reserve: Sats,
+    /// The part of it that can pay them. The rest was paid to old addresses and awaits a sweep, and their signers may be gone.
+    pub secure_reserve: Sats,
     /// What the reserve has sent to old addresses to pay for sweeps. What they do not need comes back.
     pub fee_outputs: Sats,
     /// This node's estimate of Basalt's market fee rate, in satoshis per 1,000 vB.

@@ -57,7 +57,7 @@ const answer = (tone, headline, detail) => [
   h("p.detail", detail),
 ];
 
-function money({ holdings, owed, reserve }) {
+function money({ holdings, owed, secure_reserve: reserve }) {
   const whole = Math.max(holdings, owed, 1);
   const verdict =
     holdings >= owed

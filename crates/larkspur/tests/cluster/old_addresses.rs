@@ -127,6 +127,28 @@ async fn no_address_is_shown_for_top_ups_until_the_last_handover_is_buried() {
     stage.close().await;
 }
 
+/// Operators would otherwise top up by too little, or by nothing, and get no alert.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gift_to_signers_that_are_gone_is_not_shown_as_left_for_fees() {
+    let shares = vec![vec![0.2; 5], vec![0.0; 5]];
+    let play = Play { pools: shares, coins: vec![COIN], epoch_blocks: Play::SHORT_EPOCH, ..Play::default() };
+    let mut stage = Stage::open(play).await;
+    stage.set_hashrates(&[(1, 1.0)]).await;
+    pass_to(&mut stage, 1, 1).await;
+    stage.kill(pools([0]));
+
+    let gift = COIN.saturating_mul(30);
+    stage.deposit(&stage.committees().await[0].script, None, gift).await;
+    stage.mine_basalt(BURIED_DEPTH).await;
+    let holds_it = |vault: &api::VaultSummary| vault.addresses.iter().any(|it| it.value >= gift);
+    let has_read_it = async || stage.witness().vault().await.ok().filter(holds_it);
+    let vault = stage.until("the gift is in the books", has_read_it).await;
+    assert_eq!(vault.secure_reserve, vault.reserve.saturating_sub(gift));
+
+    stage.revive(pools([0]));
+    stage.close().await;
+}
+
 /// Requires that the node lists just those of `dust` that Basalt has not seen spent, and returns how many they are.
 async fn still_listed(stage: &Stage, dust: &[OutPoint]) -> usize {
     let listed = listed(stage, Epoch::ZERO).await;

@@ -241,7 +241,7 @@ impl Metrics {
     fn vault(&mut self, vault: &VaultSummary, status: &Status, daily_fee_limit: Sats) {
         self.gauge("vault_sats", "What the vault holds", vault.holdings.0 as f64);
         self.gauge("owed_sats", "What Larkspur owes", vault.owed.0 as f64);
-        self.gauge("reserve_sats", "What is left for Basalt's fees", vault.reserve.0 as f64);
+        self.gauge("reserve_sats", "What is left for Basalt's fees", vault.secure_reserve.0 as f64);
         self.gauge("fee_limit_sats", "Each half of the daily fee limit", (daily_fee_limit.0 / 2) as f64);
         let left = vault.limit_left_for_payouts.min(vault.limit_left_for_sweeps);
         self.gauge(

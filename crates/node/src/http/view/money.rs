@@ -124,6 +124,7 @@ impl View<'_> {
             holdings: balance.held,
             owed: balance.owed + balance.uncredited,
             reserve: balance.reserve,
+            secure_reserve: self.custody.secure_reserve(self.chain)?,
             fee_outputs: balance.fee_outputs,
             market_rate: self.custody.market_rate()?,
             deposit_fee: self.custody.baton()?.prices.deposit_fee,
