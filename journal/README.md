@@ -151,6 +151,8 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [no-deficit-without-a-recovery](bug-no-deficit-without-a-recovery.md): `larkspur recover` showed no deficit for a vault that was short.
 - [two-untrue-successes-about-deposits](bug-two-untrue-successes-about-deposits.md): two commands about deposits succeeded untruly.
 - [audit-accuses-a-recovered-vault](bug-audit-accuses-a-recovered-vault.md): the audit accused a whole vault after a recovery.
+- [audit-cannot-place-an-input](bug-audit-cannot-place-an-input.md): an input that the audit could not place accused honest signers, or hid thieves.
+- [gift-hides-an-empty-reserve](bug-gift-hides-an-empty-reserve.md): a gift to signers that were gone hid an empty reserve.
 - [genesis-outgrows-basalt](bug-genesis-outgrows-basalt.md): genesis accepted payouts that Basalt does not relay.
 - [genesis-overstates-basalt](bug-genesis-overstates-basalt.md): genesis accepted relay limits under which nothing was swept, or a payout could burn a bitcoin.
 - [lab-depositors-underbid](bug-lab-depositors-underbid.md): the lab's depositors could bid too little, and were then never mined.

@@ -114,3 +114,8 @@ The oracle and `larkspur audit --signers` passed that run. The tests above pass.
   from the vault and credits all its payments. There it has no choice, since Basalt does not show whose a deposit address is. The test is `thieves_cannot_have_another_set_listed_by_naming_it_in_a_sequence`.
 
 By reading, an account with an advance can keep another set's payments from the one connector, with twice as many payments of its own in each block. It pays for each of them.
+
+A third check attacked those two repairs and the founders' connector. On real processes, a vault that was founded with it passed the audit at genesis, after a forward, and after a reorg that undid a handover and a forward of 20 BTC.
+A joint forward brought that payment back with one device down, and the network resumed with no top-up. With the default limit of 4,096 sat and a market of 25 sat/vB it still counted as lost, as [the cost](#cost) says.
+That reorg left the first payout alone. The waits for a derivation and a reading were only read. By reading, the changed tests and judges are as strict as before, except that the judges let the founders' connector stay like any other.
+The list of signers [broke in two ways](bug-audit-cannot-place-an-input.md), and both are fixed.

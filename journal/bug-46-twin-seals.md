@@ -175,3 +175,6 @@ In a second run, a reorg 24 deep undid such a handover. Every promise held in bo
 - **The audit passed a handover that left out elected winners,** whose deposits would then be lost. It also passed one that went back to an earlier set. The tests are `a_handover_that_leaves_out_elected_winners_is_found` and `so_is_one_that_goes_back_to_an_earlier_set`.
   The handovers of the audit's older tests now list the sets that they skip.
 - **Both Python judges still counted lapsed sets among the seven that forward,** and the checker took a deposit there off the loss if the set had a connector. The checker has a planted case for both. The other judge has none.
+
+A sixth check read those three repairs, and found nothing. The audit takes the order of handovers from the elections that the signers use, whether they lapsed, were void or renewed a set, and a withheld seating leaves it undecided before it looks at that order.
+It passed honest histories on real processes, one with a deep reorg. None of those had a renewal or a change of device. Where no set has lapsed, the judges count as they did. A gift to any signers that are gone [hid an empty reserve](bug-gift-hides-an-empty-reserve.md), which is fixed.

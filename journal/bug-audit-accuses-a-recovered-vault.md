@@ -27,3 +27,5 @@ The first case was played again on real processes, with 8 BTC, and the audit pas
 The audit then called the vault short, and gave that as a verdict on the history. It is now undecided if the loss explains the shortfall and a set without a seating is after the buried baton's or holds a deposit.
 It still gives the amount. So a vault that is truly short after a recovery can be called undecided while an election awaits its seating.
 The tests are `nor_is_the_vault_called_short_because_the_node_withholds_that_sets_seating` and `nor_because_it_lacks_the_seating_of_a_set_that_the_baton_has_passed_over`.
+
+A second check read that repair, and found no history that passes because of it. A theft still comes before an undecided shortfall. With `--signers`, a withheld seating [could still get honest signers accused](bug-audit-cannot-place-an-input.md), which is fixed.

@@ -7,6 +7,10 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 - Bug 29: [inventories that five devices have signed](bug-29-wiped-node-denies-deposit.md#what-the-wait-leaves-open) would replace the wait of 8 s with a quorum. That needs a new version of the peer protocol, and has not been built.
 - Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#what-stays-open) too. Until then a restored founding mark goes by its clock. No test shows harm from that.
 
+## Suspected from reading
+
+- If a second deep reorg undoes blocks that a node has read for [deposits behind an undone handover](bug-44-honest-deposits-counted-as-lost.md#fix), it starts that reading again only at its next event. Until then it could show too high a deficit.
+
 ## Repairs that have had no attack of their own
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
@@ -19,13 +23,13 @@ Every first fix was checked independently, although for many that check was a re
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Three repairs for clients: refusing [`withdraw all` under a used nonce](bug-withdraw-all-passes-for-a-part.md#checked-independently), [a cancelled reference](bug-reruns-after-a-cancellation.md), and [announcing without an index](bug-two-untrue-successes-about-deposits.md#checked-independently).
-- [The founders' connector](bug-44-honest-deposits-counted-as-lost.md#the-founders-connector).
-- What the checks of [joint forwards](bug-44-honest-deposits-counted-as-lost.md#checked-independently), [lapsed sets](bug-46-twin-seals.md#checked-independently) and [the audit](bug-audit-accuses-a-recovered-vault.md#checked-independently) repaired.
+- Showing [the secure reserve](bug-gift-hides-an-empty-reserve.md), and the audit's reading on past [an input that it cannot place](bug-audit-cannot-place-an-input.md).
 - The fixes for [an old clock](bug-old-clock-takes-a-withdrawal-to-the-vault.md), [reclaims](bug-reclaim-misses-payments.md), [announcements](bug-announcement-dies-with-its-node.md), [a late theft](bug-stream-misses-a-late-theft.md) and [the dashboard](bug-dashboard-misreads-two-states.md).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
 These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
 [checking payouts that show late](bug-old-disks-miss-a-late-payout.md), and [an inherited pledge](bug-inherited-pledge-ends-early.md) on a fork that is abandoned. No run on real processes has had a peer that lies about payments.
+The same goes for [the waits before a deficit is shown](bug-44-honest-deposits-counted-as-lost.md#checked-independently), and for [gifts to lapsed sets and the audit's order of handovers](bug-46-twin-seals.md#checked-independently).
 
 ## Tests
 
