@@ -188,6 +188,12 @@ impl Network {
         self.processes.remove(node).unwrap();
     }
 
+    /// Sends a node the signal with this name, such as `STOP`.
+    pub(crate) fn signal(&self, node: &str, name: &str) {
+        let kill = format!("kill -{name} {}", self.processes[node].0.id());
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    }
+
     pub(crate) fn peak_mib(&self, node: &str) -> u64 {
         node::Usage::of(self.processes[node].0.id()).unwrap().peak_kib / 1024
     }

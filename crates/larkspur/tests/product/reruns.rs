@@ -57,7 +57,14 @@ async fn a_withdrawal_that_came_to_wait_and_is_run_again_with_a_higher_maximum_f
     let quoted = answer(async || node.status().await).await.unwrap().prices.withdrawal_fee;
     let first = withdraw(&network, quoted.saturating_mul(2)).await;
     assert_eq!((&first["state"], &first["waiting"]), (&json!("submitted"), &Value::Null));
+    // A miner that got the request before it had read those Basalt blocks would record it at the old price.
+    let tip = basalt.rpc("getblockcount", json!([])).await.unwrap();
+    NODES[..4].iter().for_each(|device| network.signal(device, "STOP"));
     MINERS.into_iter().for_each(|miner| network.start(miner));
+    for miner in MINERS {
+        network.until(miner, "it has read Basalt", |status| status.basalt_height == Some(tip)).await;
+    }
+    NODES[..4].iter().for_each(|device| network.signal(device, "CONT"));
     let is_too_low =
         |it: &RequestStatus| it.waiting.as_ref().is_some_and(|it| it.cause == WaitingCause::FeeTooLow);
     until("its owner sees that it waits", async || request(&node, &first["id"]).await.filter(is_too_low))
