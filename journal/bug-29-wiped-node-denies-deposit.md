@@ -190,7 +190,7 @@ A reading of what else adds to the list found no other free way to keep up a bac
 
 **Cause.** A node reported a payment as soon as it had it. Other nodes wait only for what the devices have named.
 
-**Fix.** A node reports a payment that lies at its address, or was stolen from it, only 8 s after it has seen it in the inventories of four devices. One of four is honest, and passes it on to all the others.
+**Fix.** A node reports a payment that lies at its address, or was stolen from it, only 8 s ([now 10 s](#a-device-that-is-behind-names-no-inventory)) after it has seen it in the inventories of four devices. One of four is honest, and passes it on to all the others.
 They have it within 3 s, which allows for a short backlog or one lost batch, and name it within 5 s more. The wait grows by 25 ms for each page of payments, which is the time that a device takes to list them.
 The rule holds for announcements, lookups, lists and streams. Forwarded and reclaimed payments do not wait, since Basalt shows them to every node.
 
@@ -220,13 +220,47 @@ The lab's change loosens no check. It only counts a call that timed out as an an
 
 ### What the wait leaves open
 
-**Devices that fall far behind.** Four devices may lack the payment for longer than the wait, and still name their old inventories. A node that lacks it too, and hears those four, denies it. Each lying device stands in for one of them.
-Their Basalt servers might fail lookups, for example. A device that has restarted or lost its connections does not count, since it names nothing until it has the lists of seven others. `nor_does_it_if_four_devices_fall_far_behind_the_others` is the expected failure.
+**Devices that fall far behind.** Four devices could lack the payment for longer than the wait, and still name their old inventories. A node that lacked it too, and heard those four, denied it. That was [fixed next](#a-device-that-is-behind-names-no-inventory).
 
 No count of today's words can replace the wait. A denial may rest on any four devices, so a report would need 12 of 15, or all 15 against three liars. Four devices that are down would then withhold every list that holds dust, and in an emergency only eight are up.
 Nor can a denial demand more of its eight words, since four liars could then [silence every node](#what-the-inventories-leave-open).
 
-One design is left to try. A word could name only an inventory that five devices have signed, which four liars cannot make up. A denial could then demand all eight, and a report would wait until eight devices name the payment in that way.
-That would hold with no clock against any delay, but against liars only while more than eight devices are up. It needs a new version of the peer protocol, and a further round so that liars cannot hold reports back. It has not been built.
-
 **Payments in the mempool.** The devices name none of them, so `unconfirmed` at one node promises nothing about another.
+
+## A device that is behind names no inventory
+
+**How it showed.** It was found by reading, and `nor_does_it_if_four_devices_fall_far_behind_the_others` was the expected failure. In the simulation, with the lookups of four devices and the followers failing, a follower denied a payment that another had reported.
+
+**Cause.** A device took silence to mean that there were no new payments. Once it had caught up, it named its inventory for as long as its connections lasted.
+
+**Fix.** A node hears only the first eight words, but a device can wait for any seven other devices. So the devices do the counting, and each makes two promises with its inventory.
+
+- **Eight devices have all that is in it.** The device names a new inventory only once seven others have acknowledged the end of its list. Each of them has synced the payments to its disk first.
+- **It holds all that eight devices had at most 10 s ago.** Each second, the device asks every other whether it has all their payments. The other answers once the end of its list has been acknowledged, and the answer counts once the asker has read Basalt as far.
+  An inventory expires 10 s after the questions on which it rests, and the device then names none.
+
+A node reports a payment 10.1 s after it has seen it in four inventories. By the first promise, eight devices had it when that wait began. By the second, every inventory that is named after the wait holds all that some eight devices had since then.
+Any two sets of eight share a device, so each of those inventories holds the payment. No message has to arrive in time for this. It needs only steady clocks that run at the same rate, to within 1%.
+
+Eight honest devices give each other all the answers that they need, so four liars can withhold nothing by keeping theirs back. The rules for a denial and the words of a roll call are unchanged.
+We chose this over inventories that five devices sign. That design needs no clock, but it needs a new round of signatures and larger words, and does no better against liars while only eight devices are up.
+
+**Cost.** In the simulated ring, an announcement now waits 11.2 to 18.2 s, where it waited 8.8 to 16.2 s. Each device sends each other two small messages a second, which are new in version 4 of the peer protocol. It also syncs its store in each step that adds a payment.
+A node says `not_ready` about deposits while five of the eight devices that it hears name no inventory or lie. That now includes devices that are behind, and all devices while a backlog keeps their lists from ending.
+From reading, some 150,000 outputs of dust make an inventory take so long to list that it expires before the next, for as long as new payments keep coming.
+
+**Tests.** These three are in the simulation, and each failed before the fix.
+
+- `no_node_denies_a_reported_payment_however_far_four_or_seven_devices_fall_behind` replaces the expected failure. That test scripted the devices' words, so it could not show a device that names nothing. The new one also checks that four such devices silence no other node.
+- `a_payment_is_not_reported_while_eight_devices_lack_it` covers the first promise.
+- `a_device_that_has_acknowledged_a_payment_still_has_it_after_a_power_cut` covers the sync.
+
+`nor_does_it_if_they_name_their_old_inventories_until_those_expire` keeps the scripted case, with devices that are 10 s late. No run on real processes has had devices that were behind, and none has had a device that lies in these answers.
+
+### What the majorities leave open
+
+**A device that had the payment, and no longer stands for it.** It may have lost its disk, have been replaced, or lie. One such device and seven that are behind make eight that lack the payment. Each further one stands in for a device that is behind.
+
+No rule can close this while eight devices must be enough. Suppose that only eight are up, so that a node must report on their word. Seven of them then go down, the other seven come up, and the eighth loses its disk or lies.
+The eight that are now up say just what they would if the payment had never been made, and a node must answer on their word too.
+`nor_is_it_denied_if_seven_devices_are_behind_and_an_eighth_loses_its_disk` is the expected failure.

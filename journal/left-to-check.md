@@ -4,7 +4,6 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Fixes that are left to try
 
-- Bug 29: [inventories that five devices have signed](bug-29-wiped-node-denies-deposit.md#what-the-wait-leaves-open) would replace the wait of 8 s with a quorum. That needs a new version of the peer protocol, and has not been built.
 - Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#what-stays-open) too. Until then a restored founding mark goes by its clock. No test shows harm from that.
 
 ## Suspected from reading
@@ -36,6 +35,7 @@ The same goes for [the waits before a deficit is shown](bug-44-honest-deposits-c
 - The simulation's hostile devices propose no joint forwards, and no run on real processes has had a payment to a lapsed set.
 - Nobody has seen `a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved` or `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` [fail](bug-26-own-precommit.md#checked-independently).
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.
+- Only the simulation has had [devices that are behind on payments](bug-29-wiped-node-denies-deposit.md#a-device-that-is-behind-names-no-inventory). Nobody has run that fix with a large backlog of dust, or with a device that lies about what it has.
 - The check of the promises gives up on a call about deposits after 1 s. So it hears no answer that [waits for the devices](bug-29-wiped-node-denies-deposit.md#a-report-waits-for-the-devices), and judges only the later ones.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.

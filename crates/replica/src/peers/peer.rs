@@ -6,7 +6,7 @@ use primitives::{BlockId, Epoch, Key, Millis, SealNumber};
 use vault::Federation;
 
 use super::rate_limit::RateLimit;
-use crate::relay::{PeerAddresses, PeerPayments, PeerRefill};
+use crate::relay::{PeerAddresses, PeerComparisons, PeerPayments, PeerRefill};
 use crate::timeouts::{DOWNLOAD_BACKOFF, DOWNLOAD_TIMEOUT, LEASE, ROLL_CALL_RETRY, ROLL_CALL_STUCK};
 use crate::wire::{Memory, Status, Timestamp};
 use crate::{PeerId, SyncState};
@@ -55,6 +55,7 @@ pub(crate) struct Peer {
     pub(crate) download: PeerDownload,
     pub(crate) addresses: PeerAddresses,
     pub(crate) payments: PeerPayments,
+    pub(crate) comparisons: PeerComparisons,
     pub(crate) refill: PeerRefill,
     pub(crate) roll_calls: PeerRollCalls,
     /// What it has told this device since that started, if it is a device too.

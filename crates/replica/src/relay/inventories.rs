@@ -7,6 +7,9 @@
 //!
 //! The node may have more than they. To compare digests or counts would not do: new payments would keep the digests apart, and a stranger
 //! could make up the count with its own.
+//!
+//! A device makes two promises with an inventory, and [checks](super::comparisons) both. A majority of the devices have all that is in it.
+//! And it holds all that a majority had at most [`INVENTORY_LEASE`] ago. A device that cannot promise that names none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,10 +17,11 @@ use std::sync::Arc;
 use bitcoin::{BlockHash, OutPoint};
 use primitives::{BasaltHeight, Digest, Millis, Now};
 
+use super::comparisons;
 use crate::PeerId;
 use crate::context::Context;
 use crate::sync::{self, Heard, Ticket};
-use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_MAX_AGE, PAGE_RETRY, TICK};
+use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_LEASE, INVENTORY_MAX_AGE, PAGE_RETRY, TICK};
 use crate::wire::{Direct, Inventory, Output, PAGE_OUTPUTS, Page};
 
 /// As many as an honest device makes before the first is too old.
@@ -57,10 +61,15 @@ struct Named {
 #[derive(Default)]
 struct Stocktaking {
     last_page: Option<Digest>,
+    expires_at: Millis,
     /// Basalt's tip when it last began to go through its list, and the place that it has reached.
     read: (Option<BlockHash>, u64),
+    /// When it began, it had all that a majority of the devices had at this time.
+    complete_as_of: Millis,
     /// What it has found, while it is at work. In this order the devices have the same pages, and new payments change only the last.
     found: Option<BTreeSet<(BasaltHeight, OutPoint)>>,
+    /// The last page of the next inventory and when that was made, until a majority of the devices have its payments.
+    draft: Option<(Digest, Millis)>,
     next_at: Millis,
 }
 
@@ -71,8 +80,8 @@ pub(super) fn inventories_needed(cx: &Context) -> usize {
 
 impl Inventories {
     /// What this device names in its words.
-    pub(crate) fn own(&self) -> Option<Digest> {
-        self.own.last_page
+    pub(crate) fn own(&self, now: Now) -> Option<Digest> {
+        self.own.last_page.filter(|_| now.steady < self.own.expires_at)
     }
 
     /// The newest ticket since whose issue enough devices have named only payments that this node has.
@@ -143,7 +152,10 @@ impl Inventories {
         if !cx.keys.is_device() || !has_caught_up {
             self.own = Stocktaking { next_at: self.own.next_at, ..Stocktaking::default() };
         } else if cx.custody.follows_basalt(now) {
-            self.take_stock(cx, now);
+            match self.own.draft {
+                None => self.take_stock(cx, now),
+                Some(draft) => self.adopt(cx, draft, now),
+            }
         }
         if now.steady >= self.next_fetch_at {
             self.next_fetch_at = now.steady + TICK;
@@ -157,10 +169,15 @@ impl Inventories {
     fn take_stock(&mut self, cx: &Context, now: Now) {
         let (own, tip) = (&mut self.own, cx.custody.basalt_block());
         if own.found.is_none() {
-            if now.steady < own.next_at || own.read == (tip, cx.custody.sightings_end()) {
+            let Some(complete_as_of) = comparisons::we_have_all_as_of(cx, now) else { return };
+            if own.read == (tip, cx.custody.sightings_end()) {
+                own.expires_at = complete_as_of + INVENTORY_LEASE;
                 return;
             }
-            own.read = (tip, 0);
+            if now.steady < own.next_at {
+                return;
+            }
+            (own.read, own.complete_as_of) = ((tip, 0), complete_as_of);
         }
         let (sightings, next, is_end) = cx.custody.sightings(own.read.1, PAGE_OUTPUTS);
         let outputs = sightings.iter().map(|it| it.announcement.deposit.outpoint);
@@ -176,8 +193,18 @@ impl Inventories {
             earlier = page.digest();
             self.pages.insert(earlier, (page.into(), outputs.len()));
         }
-        if own.last_page.replace(earlier).is_some_and(|old| old != earlier) {
-            own.next_at = now.steady + INVENTORY_INTERVAL;
+        own.draft = Some((earlier, now.steady));
+    }
+
+    /// Makes the draft this device's inventory, once a majority of the devices have its payments.
+    fn adopt(&mut self, cx: &Context, (last_page, made_at): (Digest, Millis), now: Now) {
+        if comparisons::they_have_all_as_of(cx, now) < Some(made_at) {
+            return;
+        }
+        let own = &mut self.own;
+        (own.draft, own.expires_at) = (None, own.complete_as_of + INVENTORY_LEASE);
+        if own.last_page.replace(last_page).is_some_and(|old| old != last_page) {
+            own.next_at = made_at + INVENTORY_INTERVAL;
         }
     }
 
@@ -192,7 +219,8 @@ impl Inventories {
         for named in self.named.values_mut() {
             named.retain(|it| now.steady < it.heard_at + INVENTORY_MAX_AGE);
         }
-        let last_pages = self.named.values().flatten().map(|it| it.last_page).chain(self.own.last_page);
+        let own = self.own.last_page.into_iter().chain(self.own.draft.map(|it| it.0));
+        let last_pages = self.named.values().flatten().map(|it| it.last_page).chain(own);
         let kept =
             BTreeSet::from_iter(BTreeSet::from_iter(last_pages).into_iter().flat_map(|it| self.walk(cx, it)));
         self.pages.retain(|digest, _| kept.contains(digest));

@@ -7,6 +7,7 @@
 
 mod addresses;
 mod blocks;
+mod comparisons;
 mod inventories;
 mod naming;
 mod payments;
@@ -20,6 +21,7 @@ mod settlements;
 pub use addresses::Copies;
 pub(crate) use addresses::{AddressRelay, PeerAddresses};
 pub(crate) use blocks::BlockRelay;
+pub(crate) use comparisons::PeerComparisons;
 pub(crate) use inventories::Inventories;
 pub(crate) use naming::Naming;
 pub(crate) use payments::{PaymentRelay, PeerPayments};

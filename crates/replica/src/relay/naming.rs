@@ -1,7 +1,8 @@
 //! The payments that this node has and must not report yet, because another node could still deny them.
 //!
 //! A node denies nothing that the devices' [inventories](super::inventories) name. So a payment that neither chain explains is reported only
-//! once enough devices have named it to include an honest one, and the others have had the time to get it from that one and name it too.
+//! once enough devices have named it to include an honest one, which shows that a majority of the devices have it, and all older inventories
+//! have expired. Any two majorities have a device in common, so each later inventory holds the payment, however far behind a device may be.
 //!
 //! It cannot wait for the others' words. A denial may rest on any 4 of 15 devices, so it would need 12, and only 8 may be up.
 
@@ -29,7 +30,7 @@ pub(crate) struct Naming {
     next_place: u64,
     /// Those that too few devices have named, with a bit for the seat of each that has.
     unnamed: BTreeMap<OutPoint, u128>,
-    /// Those that enough have named, and when the rest will have.
+    /// Those that enough have named, and when the inventories that lack them will have expired.
     named: BTreeMap<OutPoint, Millis>,
     next_page: usize,
     last_looked_up: Option<OutPoint>,
@@ -59,6 +60,7 @@ impl Naming {
 
     /// Goes round and round each device's inventory, since a payment that changes waits anew although no page does.
     fn search(&mut self, cx: &Context, inventories: &Inventories, now: Now) {
+        // Liars can make up a majority. The others then still get the payment from the honest device, and this allows for listing it.
         let stocktaking = SIGNER_TICK.times(cx.custody.sightings_len() / PAGE_OUTPUTS as u64);
         let (due, needed) = (now.steady + NAMING_TIME + stocktaking, inventories_needed(cx));
         for (seat, pages) in inventories.newest_borne_out(cx) {

@@ -11,6 +11,7 @@ use bitcoin::{BlockHash, Txid};
 use cosign::{Deposit, Sighting};
 use primitives::{Millis, Now};
 
+use super::comparisons;
 use crate::PeerId;
 use crate::context::Context;
 use crate::peers::Peer;
@@ -37,6 +38,10 @@ pub(crate) struct PeerPayments {
     acknowledged: (u64, Progress),
     /// The number of the batch that is out, and what its acknowledgement will mean.
     sent: Option<(u64, (u64, Progress))>,
+    /// When that batch was read, if it ends our list and we had caught up.
+    sent_all_at: Option<Millis>,
+    /// It has every payment that we had at this time.
+    pub(super) has_all_as_of: Option<Millis>,
     next_batch_at: Millis,
     /// Its newest batch, while that waits to be checked.
     unchecked: Option<Batch>,
@@ -83,6 +88,8 @@ pub(crate) struct PaymentRelay {
     tip: Option<BlockHash>,
     /// The peer at which the last step ran out of room.
     next_to_serve: Option<PeerId>,
+    /// The end of this node's list at the last step.
+    saved_up_to: u64,
     next_want_at: Millis,
     /// The last transaction that the peers were asked for.
     last_wanted: Option<Txid>,
@@ -172,8 +179,10 @@ impl PaymentRelay {
                     };
                     (peer.payments.acknowledged, peer.payments.next_batch_at) =
                         (acknowledged, now.steady + pause);
+                    peer.payments.has_all_as_of = peer.payments.has_all_as_of.max(peer.payments.sent_all_at);
                 }
             }
+            Payments::Compare(message) => comparisons::handle(peer, message, now),
             // Payments must never use up a peer's room for votes.
             _ if !peer.rate_limit.has_room_for_download(now.steady) => {}
             Payments::Seen { number, sightings, progress } => {
@@ -210,6 +219,15 @@ impl PaymentRelay {
             self.check(cx, now);
             self.send(cx, now);
             self.want(cx, now);
+            comparisons::step(cx, now);
+        }
+    }
+
+    /// A report counts on the devices that have acknowledged a payment, so a crash must not take it from them. Call it before anything is sent.
+    pub(crate) fn save_new_payments(&mut self, cx: &mut Context) {
+        let end = cx.custody.sightings_end();
+        if std::mem::replace(&mut self.saved_up_to, end) != end && cx.keys.is_device() {
+            cx.outbox.hold_for_sync();
         }
     }
 
@@ -276,7 +294,9 @@ impl PaymentRelay {
             // The peer has as a rule seen a backlog in the same block. But it would deny any other payment that waits behind a long one.
             let is_close = told == Progress::All && custody.sightings_end() <= next + SHORT_BACKLOG;
             let progress = if is_end || is_close { at_the_end } else { Progress::Some };
+            peer.payments.sent_all_at = (is_end && progress == Progress::All).then_some(now.steady);
             if sightings.is_empty() && progress == told {
+                peer.payments.has_all_as_of = peer.payments.has_all_as_of.max(peer.payments.sent_all_at);
                 (peer.payments.acknowledged.0, peer.payments.sent) = (next, None);
                 continue;
             }

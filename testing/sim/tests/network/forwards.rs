@@ -342,6 +342,126 @@ fn it_does_so_with_only_eight_devices_up() {
     payments_are_reported_soon_and_only_once_all_nodes_have_them(7);
 }
 
+/// A payment that one follower has been told of, and that the other followers and some devices cannot check.
+struct Lagging {
+    trial: Trial,
+    payment: OutPoint,
+    shop: HostId,
+    /// It is so far from the shop and the devices that no peer even tells it of the payment.
+    far: HostId,
+    /// Whose lookups fail.
+    behind: Vec<HostId>,
+}
+
+impl Lagging {
+    fn with_devices_behind(devices: usize) -> Self {
+        let (mut trial, [shop, far], txid, announce) = ring_around(FederationSize::FIFTEEN);
+        let cluster = &mut trial.cluster;
+        let followers = cluster.followers().filter(|&it| it != shop);
+        let behind = Vec::from_iter(cluster.devices().take(devices).chain(followers));
+        cluster.fail_lookups(&behind);
+        announce(cluster, 0);
+        Self { trial, payment: OutPoint::new(txid, 0), shop, far, behind }
+    }
+
+    /// Asks the shop for as long as a client would wait.
+    fn is_reported(&mut self) -> bool {
+        let cluster = &mut self.trial.cluster;
+        (0..25_000 / 200).any(|_| {
+            cluster.call(self.shop, |replica, now| replica.call_roll(now));
+            cluster.run_for(Millis(200));
+            cluster.replica(self.shop).unwrap().may_report_payment(self.payment)
+        })
+    }
+
+    /// Asks the far follower for 20 s. Any one of its roll calls may bring the words of the devices that are behind.
+    fn assert_is_not_denied(&mut self) {
+        let (cluster, payment) = (&mut self.trial.cluster, self.payment);
+        let question = cluster.call(self.far, |replica, now| replica.call_roll(now)).unwrap();
+        for _ in 0..20_000 / 200 {
+            cluster.call(self.far, |replica, now| replica.call_roll(now));
+            cluster.run_for(Millis(200));
+            let far = cluster.replica(self.far).unwrap();
+            let answers = far.may_deny_deposit(payment.txid) && far.confirmed_for_payments() >= question;
+            assert!(!answers || far.custody().paid_at(payment).is_some(), "it would deny the payment");
+        }
+        assert!(cluster.replica(self.far).unwrap().confirmed() >= question);
+    }
+
+    fn assert_recovers(&mut self) {
+        self.trial.cluster.fail_lookups(&[]);
+        assert!(self.is_reported());
+        self.assert_answers(self.far);
+    }
+
+    fn assert_answers(&mut self, host: HostId) {
+        let cluster = &mut self.trial.cluster;
+        let question = cluster.call(host, |replica, now| replica.call_roll(now)).unwrap();
+        run_until(cluster, |it| it.replica(host).unwrap().confirmed_for_payments() >= question);
+        assert!(cluster.replica(host).unwrap().custody().paid_at(self.payment).is_some());
+    }
+}
+
+#[test]
+fn no_node_denies_a_reported_payment_however_far_four_or_seven_devices_fall_behind() {
+    for devices in [4, 7] {
+        let mut lagging = Lagging::with_devices_behind(devices);
+        assert!(lagging.is_reported());
+        lagging.assert_is_not_denied();
+        if devices == 4 {
+            lagging.assert_answers(lagging.shop);
+        }
+        lagging.assert_recovers();
+    }
+}
+
+/// Those eight could answer a question among themselves.
+#[test]
+fn a_payment_is_not_reported_while_eight_devices_lack_it() {
+    let mut lagging = Lagging::with_devices_behind(8);
+    assert!(!lagging.is_reported(), "it was reported");
+    lagging.assert_recovers();
+}
+
+#[test]
+fn a_device_that_has_acknowledged_a_payment_still_has_it_after_a_power_cut() {
+    let (mut trial, _, txid, announce) = ring_with_payments();
+    let cluster = &mut trial.cluster;
+    let (device, payment) = (cluster.devices().next().unwrap(), OutPoint::new(txid, 0));
+    let has_it = |cluster: &Cluster| cluster.replica(device).unwrap().custody().paid_at(payment).is_some();
+    announce(cluster, 0);
+    assert!((0..10_000).any(|_| {
+        cluster.run_for(Millis(1));
+        has_it(cluster)
+    }));
+
+    cluster.crash(device);
+    cluster.fail_lookups(&[device]);
+    cluster.start(device);
+    run_until(cluster, |it| it.is_ready(device));
+    assert!(has_it(cluster), "it has lost the payment");
+}
+
+/// Eight devices had the payment. Seven of them are down, and the eighth has lost it. To the eight that are up, it was never made.
+#[test]
+#[should_panic(expected = "it would deny the payment")]
+fn nor_is_it_denied_if_seven_devices_are_behind_and_an_eighth_loses_its_disk() {
+    let mut lagging = Lagging::with_devices_behind(7);
+    assert!(lagging.is_reported());
+    let cluster = &mut lagging.trial.cluster;
+    let wiped = cluster.devices().nth(7).unwrap();
+    lagging.behind.push(wiped);
+    cluster.fail_lookups(&lagging.behind);
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.start(wiped);
+    run_until(cluster, |it| it.is_ready(wiped));
+    run_until(cluster, |it| it.devices().all(|device| it.replica(device).unwrap().lock().is_none()));
+    cluster.devices().skip(8).for_each(|device| cluster.crash(device));
+    cluster.run_for(seconds(30));
+
+    lagging.assert_is_not_denied();
+}
+
 /// Most followers are several strangers away from any device. They start with empty disks, while five payments a second are announced
 /// at two places in the ring, and the devices' inventories grow past one page. All must answer for the last 40 s, which outlasts any one
 /// inventory.

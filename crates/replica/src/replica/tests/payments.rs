@@ -10,7 +10,7 @@ use cosign::{Announcement, Deposit, Sighting};
 
 use super::*;
 use crate::Ticket;
-use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_MAX_AGE, TICK};
+use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_LEASE, INVENTORY_MAX_AGE, TICK};
 use crate::wire::{Inventory, MAX_SIGHTINGS, Output};
 
 const THIRD_PEER: PeerId = PeerId([3; 32]);
@@ -349,11 +349,10 @@ fn a_node_denies_no_payment_that_the_devices_have_yet_to_name() {
     no_node_denies_what_another_has_reported(Millis(2_000) + INVENTORY_INTERVAL);
 }
 
-/// To the first node those devices might as well be down, and it must then report. The second must answer on the word of any four.
+/// A device that is further behind names no inventory by then. The simulation shows that, since it takes real devices.
 #[test]
-#[should_panic(expected = "it would deny payments")]
-fn nor_does_it_if_four_devices_fall_far_behind_the_others() {
-    no_node_denies_what_another_has_reported(Millis(15_000));
+fn nor_does_it_if_they_name_their_old_inventories_until_those_expire() {
+    no_node_denies_what_another_has_reported(INVENTORY_LEASE);
 }
 
 #[test]
