@@ -1803,6 +1803,8 @@ fn a_device_doubts_its_pledges_again_at_the_deadline_of_a_set_that_was_seated_be
     }
     let buried = |cluster: &Cluster| custody(cluster).buried_office(chain(cluster, old)).unwrap().clone();
     cluster.keep_back(1.0);
+    // Forty Basalt blocks take as long on average as one wait may.
+    run_until(cluster, |it| it.ledger().height() >= 20);
     run_until(cluster, |it| Some(buried(it).signers.deadline()) < custody(it).basalt_height());
     run_until(cluster, |it| chain(it, old).office().epoch() > buried(it).epoch());
     let first = buried(cluster).epoch();
