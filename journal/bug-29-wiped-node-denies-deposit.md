@@ -257,6 +257,8 @@ From reading, some 150,000 outputs of dust make an inventory take so long to lis
 
 `nor_does_it_if_they_name_their_old_inventories_until_those_expire` keeps the scripted case, with devices that are 10 s late. No run on real processes has had devices that were behind, and none has had a device that lies in these answers.
 
+The new messages shifted the simulation's random numbers, and three unrelated tests then no longer reached the state that they start from. They had reached it by luck, and now do so by design. What they assert is unchanged.
+
 ### What the majorities leave open
 
 **A device that had the payment, and no longer stands for it.** It may have lost its disk, have been replaced, or lie. One such device and seven that are behind make eight that lack the payment. Each further one stands in for a device that is behind.

@@ -950,6 +950,8 @@ fn nor_do_they_while_the_first_seal_is_being_decided() {
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
     run_until(cluster, |cluster| cluster.devices().all(|host| is_back(cluster, host)));
     assert!(cluster.devices().all(|host| chain(cluster, host).last_seal().is_none()));
+    // So soon after its start, a device that connects anew asks what the others remember, and the leader would then abandon the round.
+    cluster.wait_for_paused_hosts();
     expect_no_second_seal(trial, |_| MemoryStore::shared(), true);
 }
 
