@@ -257,7 +257,7 @@ From reading, some 150,000 outputs of dust make an inventory take so long to lis
 
 `nor_does_it_if_they_name_their_old_inventories_until_those_expire` keeps the scripted case, with devices that are 10 s late. No run on real processes has had devices that were behind, and none has had a device that lies in these answers.
 
-The new messages shifted the simulation's random numbers, and three unrelated tests then no longer reached the state that they start from. They had reached it by luck, and now do so by design. What they assert is unchanged.
+The new messages shifted the simulation's random numbers, and four unrelated tests then no longer reached the state that they start from. They had reached it by luck. Three now do so by design, and the fourth searches for longer. What they assert is unchanged.
 
 ### What the majorities leave open
 
