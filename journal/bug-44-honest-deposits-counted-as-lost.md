@@ -119,3 +119,6 @@ A third check attacked those two repairs and the founders' connector. On real pr
 A joint forward brought that payment back with one device down, and the network resumed with no top-up. With the default limit of 4,096 sat and a market of 25 sat/vB it still counted as lost, as [the cost](#cost) says.
 That reorg left the first payout alone. The waits for a derivation and a reading were only read. By reading, the changed tests and judges are as strict as before, except that the judges let the founders' connector stay like any other.
 The list of signers [broke in two ways](bug-audit-cannot-place-an-input.md), and both are fixed.
+
+A reading suggested that a second deep reorg could make a node show too high a deficit for a moment, before it starts to look for such deposits again. It cannot, since the node is then still behind Basalt's tip and shows nothing.
+`nor_does_one_whose_reading_a_second_deep_reorg_has_undone` checks that after every event.

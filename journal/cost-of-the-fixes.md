@@ -17,6 +17,10 @@ Each bug's file states its own cost. This page adds them up. Nothing was tuned.
 - After a deadline, a device that has been wiped, or has restarted while another is out of reach, votes nil for about 70 minutes ([an old disk's pledges](bug-old-disk-forgets-a-pledge.md)). If a wiped one is among the last eight, [nodes answer nothing](bug-wiped-device-takes-back-a-settlement.md) for as long.
 - That wait now also needs a block to record the device's [stamp](bug-clock-behind-ends-a-doubt.md#cost), which is a free request that it makes after each restart.
 - Questions about deposits get `not_ready` while a node works through a backlog of payments, for about 2 s for each 1,000 outputs of dust ([bug 29](bug-29-wiped-node-denies-deposit.md)).
+- A node reports a payment at a deposit address 11 to 18 s after it has learned of it, and a client needs a timeout of 30 s for such calls ([bug 29](bug-29-wiped-node-denies-deposit.md#a-report-waits-for-the-devices)).
+- After every start, a node fails `/readyz` for about 2 s for each 1,000 [deposit addresses](bug-ready-before-its-addresses.md) or [payments](bug-ready-before-its-payments.md) that its peers hold.
+- In an emergency, anyone can delay a node that has just caught up by 15 s, and a hostile device can silence the nodes for about 70 minutes after each start ([an undone settlement](bug-answers-outrun-a-settlement.md#cost)).
+- A node that starts while roll calls fail takes no withdrawal to a Taproot address ([an old clock](bug-old-clock-takes-a-withdrawal-to-the-vault.md)).
 - A memo or a top-up gets a new address only once the handover to it is buried ([bug 46](bug-46-twin-seals.md)).
 - A handover is 33 bytes longer for each election that seated nobody, and every node derives those winners' address ([bug 46](bug-46-twin-seals.md#handovers-that-name-every-elected-set)).
 - A start reads the whole store, so it takes longer as history grows ([a copy of a running node's store](bug-live-copy-passes-for-sound.md)).

@@ -8,7 +8,9 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Suspected from reading
 
-- If a second deep reorg undoes blocks that a node has read for [deposits behind an undone handover](bug-44-honest-deposits-counted-as-lost.md#fix), it starts that reading again only at its next event. Until then it could show too high a deficit.
+- A hostile device might hand a rejoining device a lock without its attestations, since only the polka is checked. That should at most delay a seal.
+
+A wiped device passes `/readyz` while it still votes nil for its blank pledge, which it can have until the handover that ends an emergency is buried. In one run, wiping four devices at a time then stopped the seals until a later payout was buried. Nothing was lost or answered wrongly.
 
 ## Repairs that have had no attack of their own
 
