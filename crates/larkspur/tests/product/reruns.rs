@@ -543,6 +543,8 @@ async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile() {
     let has_succeeded = overtake(&network, &withdraw, cancel_another_run).await;
 
     assert!(!has_succeeded && requests_made(&network).await == 1, "the slow run paid what was cancelled");
+    assert!(network.read("slow.log").contains("was cancelled"), "it failed for another reason");
+    assert!(network.run(&withdraw).await.expect_err("a later run paid it").cancelled);
 }
 
 async fn run_python(network: &Network, case: &str) {
@@ -593,4 +595,9 @@ async fn the_python_example_announces_a_payment_to_an_address_that_is_not_watche
 #[tokio::test]
 async fn the_python_example_does_not_call_a_reference_cancelled_that_was_paid_after_all() {
     run_python(&Network::running().await, "paid_after_all").await;
+}
+
+#[tokio::test]
+async fn the_python_example_does_not_pay_a_reference_whose_second_request_was_cancelled_too() {
+    run_python(&Network::running().await, "cancelled_twice").await;
 }
