@@ -107,7 +107,7 @@ pub(super) async fn deposits(
     Extension(quota): Extension<ClientQuota>,
     Path(txid): Path<Txid>,
 ) -> Result<(Extension<Unnamed>, Json<Vec<Deposit>>)> {
-    let mut deposits = find(&app, &quota, txid).await?;
+    let mut deposits = find(&app, Some(&quota), txid).await?;
     if deposits.is_empty() {
         // A peer may have told of it since, and that may be why the node no longer doubts.
         let found = app.read(move |view| {
@@ -140,12 +140,14 @@ pub(super) async fn announce(
         track(&app, batch.to_vec()).await?;
     }
 
-    let mut deposits = find(&app, &quota, asked.txid).await?;
+    // The waits for the quota leave none of it, so a lookup that needed some could be refused on every try.
+    let mut deposits = find(&app, None, asked.txid).await?;
     if deposits.iter().any(|it| it.state == DepositState::Unconfirmed) {
         copy_addresses(&app, &quota, &payments).await?;
         // A peer that had read its block by then has missed it, so the answer must wait as for any mined payment.
-        deposits = find(&app, &quota, asked.txid).await?;
+        deposits = find(&app, None, asked.txid).await?;
     }
+    quota.pay_for(deposits.len().min(MAX_PAGE)).await;
     deposits.retain(|deposit| deposit.account == Some(asked.account));
     if deposits.is_empty() {
         return Err(HttpError::advise(
@@ -237,13 +239,14 @@ async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
 }
 
 /// A payment that has just left the mempool is in a block that this node may not have read. So it says that there is no deposit
-/// only if it has reached the tip that Basalt had afterwards.
-async fn find(app: &App, quota: &ClientQuota, txid: Txid) -> Result<Vec<Deposit>> {
+/// only if it has reached the tip that Basalt had afterwards. Without a `quota`, it is the caller that charges.
+async fn find(app: &App, quota: Option<&ClientQuota>, txid: Txid) -> Result<Vec<Deposit>> {
+    let spend_on = |items| quota.map_or(Ok(()), |it| it.spend_on(items));
     let mined = app.read_all_payments(move |view| view.deposits()?.mined(txid)).await?;
     if !mined.is_empty() {
-        return quota.spend_on(mined.len().min(MAX_PAGE)).map(|()| mined);
+        return spend_on(mined.len().min(MAX_PAGE)).map(|()| mined);
     }
-    quota.spend_on(LOOKUP_COST)?;
+    spend_on(LOOKUP_COST)?;
     let (pending, tip) = app.node.basalt.in_mempool(txid).await?;
     let found = app.read(move |view| {
         let reader = view.deposits()?;
