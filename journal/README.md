@@ -205,6 +205,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [old-clock-takes-a-withdrawal-to-the-vault](bug-old-clock-takes-a-withdrawal-to-the-vault.md): a cut-off node that booted with an old clock took a withdrawal to the vault.
 - [reclaim-misses-payments](bug-reclaim-misses-payments.md): `wallet reclaim` succeeded although it left payments behind.
 - [announcement-dies-with-its-node](bug-announcement-dies-with-its-node.md): the announcement of an unconfirmed payment was lost with its node's disk.
+- [announcement-uses-up-its-quota](bug-announcement-uses-up-its-quota.md): a large announcement was refused for the quota that it had used up itself.
 - [stream-misses-a-late-theft](bug-stream-misses-a-late-theft.md): an open stream never reported a theft that its node heard of late.
 - [reruns-after-a-cancellation](bug-reruns-after-a-cancellation.md): the wallet paid a cancelled reference when it was run again, and two smaller slips.
 - [dashboard-misreads-two-states](bug-dashboard-misreads-two-states.md): the dashboard showed a provisional payment as done, and a deposit that repaid an advance as held up.

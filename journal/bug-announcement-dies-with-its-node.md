@@ -19,3 +19,8 @@ Such an announcement takes one more round trip, a peer's sync and a second looku
 ## Tests
 
 `the_announcement_of_an_unconfirmed_payment_outlasts_its_node`, in `crates/larkspur/tests/product/deposits.rs`, fails without the fix. The tester's case now holds.
+
+## Checked independently
+
+On real processes, a node took announcements of up to 16 addresses in one unconfirmed transaction, and one while a device was down. In eight tries, a block raced the announcement and the node was then wiped.
+Each time the call waited as for a mined payment, and the payment was credited. No run had peers without room. The check also found that [an announcement could use up its own quota](bug-announcement-uses-up-its-quota.md).

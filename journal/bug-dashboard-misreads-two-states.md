@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `a_provisional_payment_is_not_shown_as_done_nor_a_deposit_that_repaid_an_advance_as_held_up`, in `crates/larkspur/tests/product/dashboard.rs`, gives the pages those answers in a browser. It fails without the fix.
+
+## Checked independently
+
+A tester read the fix, and found nothing. No browser was run.

@@ -21,3 +21,8 @@ The rule still assumes that the steady clock runs, which it does not in a virtua
 ## Tests
 
 `nor_does_one_that_has_been_cut_off_since_it_started_whatever_its_clock_says`, in `crates/larkspur/tests/cluster/splits.rs`, fails without the fix. `the_wall_clock_alone_does_not_show_that_no_set_has_taken_office`, in the replica's tests, also pins the count on the steady clock. In the tester's case the node now answers `not_ready`.
+
+## Checked independently
+
+A tester ran the first case again, and looked for new refusals on real processes with four devices. With two of them down, and in an emergency, running and restarted followers took withdrawals to Taproot, and all were paid.
+With three down, a running follower still took them. A restarted one refused only those, as the cost says, and took them once the devices were back.

@@ -20,3 +20,7 @@ A node whose server goes down before the wait has ended fails `/readyz` until th
 ## Tests
 
 `so_it_does_although_basalt_is_out_of_every_nodes_reach_for_a_while`, in `testing/sim/tests/network/forwards.rs`, fails without the fix. In the first case, the node now passes `/readyz` 38 s after the outage, and reports the last payment 8.3 s later.
+
+## Checked independently
+
+A tester read the fix, and found nothing. The silence of a peer and the limit on the whole wait both use the clock that now stands still. Nothing was run.

@@ -32,3 +32,8 @@ Nothing on Basalt shows a set that is in office but has yet to get the baton. If
 ## Tests
 
 Each case has a test in `crates/larkspur/tests/product/reclaims.rs` that fails without the fix. The tester's cases of the empty disk and the small payments now hold.
+
+## Checked independently
+
+A tester ran the cases of the empty disk and the small payments again on real processes. Then every device was killed, after handovers, forwards and payouts. A restored wallet's scan took back the payments of three sets,
+and did not fail for a set that it lacked. It could be run again, and `--fee-rate 0.1` took back the dust. Cases 2 and 4 were only read.

@@ -31,3 +31,15 @@ These tests in `crates/larkspur/tests/product/reruns.rs` fail without the fix, a
 - `a_reference_that_was_cancelled_is_paid_only_if_the_owner_names_a_later_nonce`
 - `a_restored_wallet_can_run_its_cancellation_again`
 - `the_python_example_does_not_call_a_reference_cancelled_that_was_paid_after_all`
+
+## Checked independently
+
+On real processes, a withdrawal under a reference was cancelled from the same wallet or from another, and then run again at eight nodes at once. Every run failed as cancelled, also for `withdraw all`. So did the runs after a second cancellation.
+Eight runs from two wallets with two later nonces then made one payment.
+
+The third fix had a fault. The example deleted its row before it went on with the later request. If that was cancelled too just then, nothing recalled either cancellation, and the example paid the reference.
+It now moves the row to the later request. `the_python_example_does_not_pay_a_reference_whose_second_request_was_cancelled_too` fails without that.
+
+A cancellation names only a nonce. So the wallet also calls a reference cancelled if it was refused, say for the balance, and another request then took that nonce and was cancelled. That pays nothing, a node says the same of the refused request, and `--nonce` pays it.
+
+`nor_does_it_pay_a_reference_that_was_cancelled_meanwhile` used to require that a later run pay the reference, which the new rule forbids. It now also requires that a later run fail as cancelled, and that the slow run has failed for that reason. It fails without the rule.

@@ -22,3 +22,7 @@ None. No format has changed.
 
 `it_proves_its_block_although_one_signer_has_signed_it_again_with_another_hash_type`, in `crates/cosign/tests/custody/emergency.rs`, has Basalt mine each of the six other types, and fails without the fix.
 It also checks that such a payout proves no other block. The first case now passes on real processes.
+
+## Checked independently
+
+A tester read the fix, and found nothing. A signature of 65 bytes changes neither the form that the witness must have, nor whether it fits in a settlement. Nothing was run.

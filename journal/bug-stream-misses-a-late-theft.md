@@ -19,3 +19,7 @@ A stream keeps a few hundred bytes for each theft from its account, and is charg
 ## Tests
 
 `a_theft_that_a_node_hears_of_late_is_among_its_newest_changes`, in custody's `deposit_answers.rs`, and `an_old_theft_that_several_rounds_meet_is_reported_once`, in the node's `deposit_feed.rs`, fail without the fix. The tester's case now holds.
+
+## Checked independently
+
+A tester read the fix, and ran the first case again on real processes. The stream reported the theft once.

@@ -35,3 +35,5 @@ A tester wrote both cases anew on real processes. `wallet deposits --wait` went 
 The second fault remained at a Basalt server without a transaction index, which is Bitcoin Core's default. The node asked it for only the first 200 outputs, and the announcement of 300 payments succeeded with 200.
 The node now finds the transaction's block from any of those outputs that is unspent, and asks for the transaction in that block. That costs three more calls, and the server reads one block. `vout` is needed only if all 200 are spent.
 `every_output_of_a_long_transaction_is_found_without_an_index`, in `crates/node/src/basalt/tests/no_index.rs`, fails without that, and the case now returns all 300. Both use a stand-in for such a server, and Bitcoin Core was not run.
+
+A second tester read that repair, and ran the case again with the stand-in. Announcing 2,300 payments mostly failed, because [the call used up its own quota](bug-announcement-uses-up-its-quota.md).

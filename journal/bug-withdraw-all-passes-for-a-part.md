@@ -33,3 +33,5 @@ The changed test is as strict as before: it requires one request in all, and the
 
 One case was left. The wallet ignored an unmarked request under its nonce, and signed the present balance. If that gave the same amount, it was the same request, and the command succeeded with 0.6 BTC still in the account.
 It now fails as soon as it finds such a request, with the code `other` where it mostly said `nonce_used`. `nor_is_it_if_the_account_holds_just_that_much_again` fails without that, and the case now ends in a refusal.
+
+A second tester read that repair, and ran `all --nonce` on real processes from two wallets. It failed under the nonce of a named amount, and found its own request after the balance had changed.

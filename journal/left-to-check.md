@@ -16,19 +16,17 @@ A wiped device passes `/readyz` while it still votes nil for its blank pledge, w
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
-- Accepting [other hash types](bug-settlement-with-another-hash-type.md) in a settlement.
-- Pausing a node's wait for its peers' payments [while Basalt is out of reach](bug-outage-ends-a-refill.md).
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - [Stamps](bug-clock-behind-ends-a-doubt.md#fix), by which a device tells which blocks are younger than its process. The simulation's hostile devices do not flood with them.
 - Storing [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently) beside its height.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
-- Three repairs for clients: refusing [`withdraw all` under a used nonce](bug-withdraw-all-passes-for-a-part.md#checked-independently), [a cancelled reference](bug-reruns-after-a-cancellation.md), and [announcing without an index](bug-two-untrue-successes-about-deposits.md#checked-independently).
+- Two repairs for clients: [the example's row after a second cancellation](bug-reruns-after-a-cancellation.md#checked-independently), and [the quota of an announcement](bug-announcement-uses-up-its-quota.md).
 - Showing [the secure reserve](bug-gift-hides-an-empty-reserve.md), and the audit's reading on past [an input that it cannot place](bug-audit-cannot-place-an-input.md).
-- The fixes for [an old clock](bug-old-clock-takes-a-withdrawal-to-the-vault.md), [reclaims](bug-reclaim-misses-payments.md), [announcements](bug-announcement-dies-with-its-node.md), [a late theft](bug-stream-misses-a-late-theft.md) and [the dashboard](bug-dashboard-misreads-two-states.md).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
 These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
+[other hash types](bug-settlement-with-another-hash-type.md) in a settlement, pausing a wait [while Basalt is out of reach](bug-outage-ends-a-refill.md), [the dashboard's two states](bug-dashboard-misreads-two-states.md),
 [checking payouts that show late](bug-old-disks-miss-a-late-payout.md), and [an inherited pledge](bug-inherited-pledge-ends-early.md) on a fork that is abandoned. No run on real processes has had a peer that lies about payments.
 The same goes for [the waits before a deficit is shown](bug-44-honest-deposits-counted-as-lost.md#checked-independently), and for [gifts to lapsed sets and the audit's order of handovers](bug-46-twin-seals.md#checked-independently).
 
