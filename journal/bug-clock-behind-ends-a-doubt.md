@@ -32,12 +32,15 @@ The chain has a new kind of request, within version 3, and blocks and searches s
 After a deadline, a doubt or a blank pledge now ends only with a payout for the stamp's block or a later one. That is usually the next block. Whoever keeps stamps out, by mining every block or by paying to fill them, prolongs the wait for as long.
 A wrong clock no longer prolongs it. A device whose stamp is final no longer doubts its pledges at a deadline, where it used to until the baton had left the set that it found in office.
 
-## What stays open
+## Founders
 
-A device that takes its start for the network's first makes no stamp unless it comes to doubt its pledges. Until then it goes by its clock, corrected as in the first fix.
-So a snapshot from before the first start, restored where nobody knows of a seal and with a clock that stays behind, could take an old seal for a young one, and raise no doubt at the deadline. Nobody has played that.
+A device that takes its start for the network's first makes no stamp unless it comes to doubt its pledges. We tried stamps there too, and at least three tests in the simulation no longer reached the faults that they stage, since the first blocks of every network had changed.
 
-Stamps at the first start would close it. We tried them, and at least three tests in the simulation no longer reached the faults that they stage, since the first blocks of every network had changed. Those tests need new setups first.
+At first such a device went by its clock. An independent tester broke that in the simulation and on real processes, with four devices. Two were restored from snapshots from before the first start, with the clocks of that time,
+and rejoined beside one that had been cut off since then. They took old seals for young ones, and raised no doubt at the deadline. A rival of an emergency payout was sealed while all servers were up to date, and the devices halted.
+
+A founder now goes by its clock only for a seal that its process has itself precommitted. It can cast that vote for an old block only while it has neither seen the deadline nor been told of it, as in the known issue of
+[servers that lag](bug-old-disk-forgets-a-pledge.md#the-repair-for-a-server-that-lags). The cost is that a founder which has taken part in no seal by the first deadline doubts its pledges there.
 
 ## Tests
 
@@ -45,6 +48,7 @@ These are in `testing/sim/tests/network/lost_disks.rs`, and all go on until seal
 
 - `nor_does_it_if_the_clock_was_behind_at_that_start`, the test after it, and `nor_if_their_clocks_were_behind_that_seals_block_when_they_rejoined` failed before the first fix.
 - `a_device_whose_clock_stays_behind_seals_no_rival_while_the_producers_pause` and the test after it, in which three clocks are behind, failed before stamps.
+- `restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one` failed before the repair for founders.
 
 `crates/chain/tests/chain/stamps.rs` covers who can make a stamp, and how often.
 
@@ -53,4 +57,8 @@ These are in `testing/sim/tests/network/lost_disks.rs`, and all go on until seal
 The three tests failed without the first fix, and the second also if the doubt did not come back.
 
 The case that it left open needed only one clock that is behind. An independent tester showed that in the simulation and on real processes, with four devices and a clock that was 32 s behind. A rival was sealed, Basalt mined the payout, and the devices halted.
-With stamps, the same run sealed no rival, the payout's block became final, and seals went on. That tester wrote the stamps, and nobody else has tried to break them.
+With stamps, the same run sealed no rival, the payout's block became final, and seals went on. That tester wrote the stamps.
+
+A second tester read them, and found no way to pass off an old block as stamped, or to keep a stamp out for free. Four devices then ran on real processes under load and past a deadline, with 36 restarts, some in quick succession or with empty disks,
+and with forks and Basalt reorgs. Blocks recorded 31 stamps, all 742 withdrawals were paid, and the audit passed. Full blocks, a full mempool, a waiting approval and a retired device were checked by reading alone.
+That tester broke [the case of founders](#founders), and repaired it.

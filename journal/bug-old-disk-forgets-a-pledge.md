@@ -82,3 +82,13 @@ A device now doubts its pledges at the deadline of each set up to the one that w
 Another tester ran that case twice more on real processes, with an old disk and four devices. No rival was sealed, Basalt paid only the earlier withdrawal, and no node halted. It was not run with an empty disk.
 
 A fourth road, through a seating that the device had not seen, led to [one rule for all of them](bug-old-handover-ends-a-doubt.md).
+
+## A device that sees the deadline after it has answered
+
+A device asked each of the others only once how far it had read Basalt. An independent tester let one of them answer from behind a stalled server, and then see the deadline. The device with the old disk never learned of it, and helped to seal a rival.
+That showed in the simulation and on real processes, with four devices, and the devices halted. No rival was sealed if the two had connected anew in between.
+
+A restarted device now asks again every 100 ms, for as long as it would heed the answer. That ends at the latest when its stamp is final. `nor_if_a_device_sees_the_deadline_only_after_it_has_answered` failed before.
+
+It can still vote while an answer is on its way, also from a device that has just connected. That is the open case, since it sees just what it would if that link had come up a moment later.
+Waiting for every connected device would not close it, and would let a silent one hold up each restart.

@@ -34,3 +34,5 @@ Each of those tests fails without its part of the fix. None of this was run on r
 
 The check broke the fix as it first stood, which stored only the tip's height. A node that had not read the whole reorg followed a losing branch that had grown just as long as the winner, and dropped an alarm that it had raised.
 It now stores the tip's hash too. `nor_if_the_losing_branch_has_grown_as_long_as_the_winner` failed before that repair. A losing branch that grows longer than that tip is still followed, since the node cannot tell it from a second reorg.
+
+A second tester read that repair, and found nothing. A healthy server that ends beside the stored tip is distrusted only until its next block. Nodes on real processes followed Basalt through reorgs of up to four blocks, with restarts. No losing branch was shown to them there.

@@ -4,7 +4,11 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Fixes that are left to try
 
-- Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#what-stays-open) too. Until then a restored founding mark goes by its clock. No test shows harm from that.
+- Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#founders) too, and then need no rules of their own. Some tests need new setups first.
+
+## Suspected from reading
+
+- A device that takes its start for the network's first asks the others only once about the deadline. So one that was restored from a snapshot from before then could miss [a deadline that they see later](bug-old-disk-forgets-a-pledge.md#a-device-that-sees-the-deadline-after-it-has-answered), while its own server lags.
 
 ## Suspected from reading
 
@@ -17,8 +21,7 @@ A wiped device passes `/readyz` while it still votes nil for its blank pledge, w
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
-- [Stamps](bug-clock-behind-ends-a-doubt.md#fix), by which a device tells which blocks are younger than its process. The simulation's hostile devices do not flood with them.
-- Storing [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently) beside its height.
+- Having [a founder](bug-clock-behind-ends-a-doubt.md#founders) go by a seal that it has precommitted, and a restarted device [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#a-device-that-sees-the-deadline-after-it-has-answered).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Two repairs for clients: [the example's row after a second cancellation](bug-reruns-after-a-cancellation.md#checked-independently), and [the quota of an announcement](bug-announcement-uses-up-its-quota.md).
@@ -27,12 +30,12 @@ Every first fix was checked independently, although for many that check was a re
 
 These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
 [other hash types](bug-settlement-with-another-hash-type.md) in a settlement, pausing a wait [while Basalt is out of reach](bug-outage-ends-a-refill.md), [the dashboard's two states](bug-dashboard-misreads-two-states.md),
-[checking payouts that show late](bug-old-disks-miss-a-late-payout.md), and [an inherited pledge](bug-inherited-pledge-ends-early.md) on a fork that is abandoned. No run on real processes has had a peer that lies about payments.
+[the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently), [checking payouts that show late](bug-old-disks-miss-a-late-payout.md), and [an inherited pledge](bug-inherited-pledge-ends-early.md) on a fork that is abandoned. No run on real processes has had a peer that lies about payments.
 The same goes for [the waits before a deficit is shown](bug-44-honest-deposits-counted-as-lost.md#checked-independently), and for [gifts to lapsed sets and the audit's order of handovers](bug-46-twin-seals.md#checked-independently).
 
 ## Tests
 
-- The simulation's hostile devices propose no joint forwards, and no run on real processes has had a payment to a lapsed set.
+- The simulation's hostile devices propose no joint forwards and send no floods of stamps, and no run on real processes has had a payment to a lapsed set.
 - Nobody has seen `a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved` or `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` [fail](bug-26-own-precommit.md#checked-independently).
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.
 - Only the simulation has had [devices that are behind on payments](bug-29-wiped-node-denies-deposit.md#a-device-that-is-behind-names-no-inventory). Nobody has run that fix with a large backlog of dust, or with a device that lies about what it has.

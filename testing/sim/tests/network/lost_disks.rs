@@ -1465,6 +1465,7 @@ enum Learns {
     WhenTheServersGoOn,
     FromTheOtherSigner,
     FromTheOtherSignerAsTheServerCreeps,
+    FromADeviceWhoseServerGoesOn,
     TooLate,
 }
 
@@ -1495,7 +1496,7 @@ fn restore_a_signer_behind_a_stalled_server(learns: Learns) {
     cluster.run_for(seconds(15));
     cluster.followers().for_each(|host| cluster.crash(host));
     cluster.heal();
-    if matches!(learns, Learns::WhenTheServersGoOn | Learns::TooLate) {
+    if matches!(learns, Learns::WhenTheServersGoOn | Learns::FromADeviceWhoseServerGoesOn | Learns::TooLate) {
         cluster.cut_off(&[other], true);
     }
     cluster.start(old);
@@ -1506,6 +1507,11 @@ fn restore_a_signer_behind_a_stalled_server(learns: Learns) {
     }
     if learns == Learns::FromTheOtherSignerAsTheServerCreeps {
         cluster.hold_server_at(old, Some(stalled_at + 1));
+    }
+    if learns == Learns::FromADeviceWhoseServerGoesOn {
+        cluster.run_for(seconds(5));
+        cluster.hold_server_at(HostId(2), None);
+        run_until(cluster, |cluster| cluster.replica(HostId(2)).unwrap().is_emergency());
     }
     if learns == Learns::WhenTheServersGoOn {
         cluster.hosts().for_each(|host| cluster.hold_server_at(host, None));
@@ -1535,6 +1541,11 @@ fn it_seals_no_rival_before_that_if_another_device_has_seen_the_deadline() {
 #[test]
 fn nor_if_its_own_server_then_gains_a_block() {
     restore_a_signer_behind_a_stalled_server(Learns::FromTheOtherSignerAsTheServerCreeps);
+}
+
+#[test]
+fn nor_if_a_device_sees_the_deadline_only_after_it_has_answered() {
+    restore_a_signer_behind_a_stalled_server(Learns::FromADeviceWhoseServerGoesOn);
 }
 
 #[test]
@@ -1899,4 +1910,69 @@ fn a_device_that_takes_its_start_for_the_first_doubts_its_pledges_at_a_deadline_
 
     cluster.producers().for_each(|host| cluster.start(host));
     expect_another_seal(cluster, &hosts(0..3));
+}
+
+/// One device is cut off before the first seal. Two others come back beside it from snapshots from before the first start, with the clocks of that
+/// time, and behind Basalt servers that have stalled as early. One of them has signed an emergency payout. They read the old seals before the deadline.
+#[test]
+fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one() {
+    let topology = Topology { emergency_delay_blocks: 40, epoch_blocks: 10_000, ..Topology::default() };
+    let Trial { cluster, users, .. } = &mut Trial::new(topology, 0);
+    let (other, old, far, loner) = (HostId(0), HostId(1), HostId(3), cluster.producers().last().unwrap());
+    cluster.hosts().for_each(|host| cluster.connect_to_all(host));
+    run_until(cluster, |cluster| is_back(cluster, far));
+    let stalled_at = cluster.ledger().height() + 1;
+    cluster.hold_server_at(far, Some(stalled_at));
+    cluster.cut_off(&[far], true);
+    run_until(cluster, |cluster| chain(cluster, loner).sealed().height.0 >= 30);
+    cluster.crash(HostId(2));
+    cluster.keep_back(1.0);
+    run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
+    let old_seal = chain(cluster, old).last_seal_number();
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    users.withdraw(cluster, old, 0, AMOUNT).unwrap();
+    run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
+    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+
+    cluster.crash(other);
+    hosts(1..3).into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
+    let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    cluster.cut_off(&hosts(1..4), true);
+    let lag = cluster.now();
+    for host in hosts(1..3) {
+        cluster.skew_clock(host, -(lag.0 as i64));
+        cluster.hold_server_at(host, Some(stalled_at));
+        cluster.start(host);
+        cluster.call(host, |replica, _| replica.allow_founding()).unwrap();
+    }
+    run_until(cluster, |it| {
+        hosts(1..3).into_iter().all(|host| is_back(it, host))
+            && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
+    });
+    assert!(chain(cluster, old).last_seal().is_none());
+    cluster.run_for(seconds(5));
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
+    cluster.heal();
+    run_until(cluster, |it| {
+        hosts(1..4).into_iter().all(|host| chain(it, host).last_seal_number() >= old_seal)
+    });
+    cluster.devices().for_each(|host| cluster.hold_server_at(host, None));
+    cluster.run_for(lag);
+    run_until(cluster, |cluster| chain(cluster, old).tip() == chain(cluster, loner).tip());
+    cluster.run_for(seconds(15));
+
+    assert!(chain(cluster, old).tip().height > block.height && !chain(cluster, old).on_best_chain(block));
+    let sealed = chain(cluster, old).sealed();
+    assert!(sealed.height < block.height, "a rival is sealed while Basalt could still mine the payout");
+
+    cluster.devices().for_each(|host| cluster.skew_clock(host, 0));
+    members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.3)), None));
+    cluster.keep_back(0.0);
+    // A node is slow to believe a jump of its clock.
+    cluster.run_for(seconds(30));
+    expect_another_seal(cluster, &hosts(1..4));
 }
