@@ -61,4 +61,4 @@ With stamps, the same run sealed no rival, the payout's block became final, and 
 
 A second tester read them, and found no way to pass off an old block as stamped, or to keep a stamp out for free. Four devices then ran on real processes under load and past a deadline, with 36 restarts, some in quick succession or with empty disks,
 and with forks and Basalt reorgs. Blocks recorded 31 stamps, all 742 withdrawals were paid, and the audit passed. Full blocks, a full mempool, a waiting approval and a retired device were checked by reading alone.
-That tester broke [the case of founders](#founders), and repaired it.
+That tester broke [the case of founders](#founders), and repaired it. Run again on real processes, it sealed no rival, the payout's block became final, and no node halted.

@@ -89,6 +89,8 @@ A device asked each of the others only once how far it had read Basalt. An indep
 That showed in the simulation and on real processes, with four devices, and the devices halted. No rival was sealed if the two had connected anew in between.
 
 A restarted device now asks again every 100 ms, for as long as it would heed the answer. That ends at the latest when its stamp is final. `nor_if_a_device_sees_the_deadline_only_after_it_has_answered` failed before.
+Run again on real processes, the case sealed no rival, the payout's block became final, and no node halted.
 
 It can still vote while an answer is on its way, also from a device that has just connected. That is the open case, since it sees just what it would if that link had come up a moment later.
 Waiting for every connected device would not close it, and would let a silent one hold up each restart.
+So the two tests in which the other signer can be reached now wait for that link. That change was checked independently: a rival is sealed in both if the device heeds no other, and in the second if it stops heeding at its next Basalt block.

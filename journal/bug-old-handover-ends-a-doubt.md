@@ -45,4 +45,4 @@ Both are in `testing/sim/tests/network/lost_disks.rs`. Both failed before the fi
 The first case was run once more on real processes, with an old disk and four devices. No rival was sealed, the payout's block became final, and no node halted. It was not run without the fix, nor with an empty disk.
 
 The second test fails without the fix. The first had come to fail with it too, before its old disk had rejoined. One wait was too short for an epoch and a handover, and a held server let one more block through.
-With its setup repaired it passes, and a rival is sealed in it if the fix is taken out.
+With its setup repaired it passes, and a rival is sealed in it if the fix is taken out. A second tester checked that change, and saw a rival sealed in it when the device raised no doubt at the second deadline.
