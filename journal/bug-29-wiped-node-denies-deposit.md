@@ -246,8 +246,8 @@ Eight honest devices give each other all the answers that they need, so four lia
 We chose this over inventories that five devices sign. That design needs no clock, but it needs a new round of signatures and larger words, and does no better against liars while only eight devices are up.
 
 **Cost.** In the simulated ring, an announcement now waits 11.2 to 18.2 s, where it waited 8.8 to 16.2 s. Each device sends each other two small messages a second, which are new in version 4 of the peer protocol. It also syncs its store in each step that adds a payment.
-A node says `not_ready` about deposits while five of the eight devices that it hears name no inventory or lie. That now includes devices that are behind, and all devices while a backlog keeps their lists from ending.
-From reading, some 150,000 outputs of dust make an inventory take so long to list that it expires before the next, for as long as new payments keep coming.
+A node says `not_ready` about deposits while five of the eight devices that it hears name no inventory or lie. That now includes devices that are behind, and all devices while a backlog keeps their lists from ending or fewer than eight keep up.
+From reading, some 100,000 outputs of dust make an inventory take so long to list that it expires before the next. While new payments keep coming, the gaps grow with the dust, and from some 400,000 on a device names nothing.
 
 **Tests.** These three are in the simulation, and each failed before the fix.
 
@@ -255,9 +255,23 @@ From reading, some 150,000 outputs of dust make an inventory take so long to lis
 - `a_payment_is_not_reported_while_eight_devices_lack_it` covers the first promise.
 - `a_device_that_has_acknowledged_a_payment_still_has_it_after_a_power_cut` covers the sync.
 
-`nor_does_it_if_they_name_their_old_inventories_until_those_expire` keeps the scripted case, with devices that are 10 s late. No run on real processes has had devices that were behind, and none has had a device that lies in these answers.
+`nor_does_it_if_they_name_their_old_inventories_until_those_expire` keeps the scripted case, with devices that are 10 s late.
 
 The new messages shifted the simulation's random numbers, and four unrelated tests then no longer reached the state that they start from. They had reached it by luck. Three now do so by design, and the fourth searches for longer. What they assert is unchanged.
+
+**Checked independently.** A tester found no wrong answer, and no refusal that outlasted its cause. These runs were on real processes, on an overloaded machine.
+
+- Four or seven of 15 devices and two followers had failing lookups, and some trials also paused or killed them. In two of the five trials, seven of the other devices were then paused, and in one of those the eighth was restarted.
+  Every node had the payment or refused, and all answered within 12 s of the mending. A build from before the fix gave no wrong answer there either, so only the simulation has shown the bug itself.
+- With two payments a second and a Basalt block every 1.5 s, three nodes answered about 99% of the questions about unknown transactions, also through reorgs and with only eight devices up. An announcement took up to 17.1 s.
+- With only eight up, one device's Basalt server then took 250 ms over each call. After about 30 s those nodes refused all such questions, where the older build still answered. At 1 s a call both builds refused, and both answered again once the server was quick.
+- After 20,000 outputs of dust, with a block every 0.4 s, both builds refused for over a minute, and often after that. After 100,000, a network of four devices refused for about 270 s, and then answered over 90% of the questions.
+
+In the simulation, four devices were patched to answer each comparison at once, never, or with absurd times and heights. Payments were still reported within 18.6 s, and none was denied while those four and up to three more were behind.
+Each of the fix's three tests failed with just its own part removed: the expiry, the wait for acknowledgements, or the sync.
+
+The tester also read the changes to the older tests, and found them as strict as before. The scripted case of 15 s cannot occur with honest devices now, and the simulation's devices stay behind for longer than that.
+The four unrelated tests keep their assertions, and pass or fail as expected. The search for a rejoining in the middle of a round succeeds at its 188th try of 500, so another shift could make it miss again.
 
 ### What the majorities leave open
 

@@ -23,3 +23,7 @@ Signers that name a set which does not exist get exit code 4 for that input, whe
 
 `nobody_is_accused_or_listed_for_it_if_the_node_withholds_that_sets_seating` and `thieves_cannot_hide_whose_keys_they_used_by_adding_an_input_of_another_kind`, in `crates/audit/src/signers.rs`, each fail without their part of the fix.
 The first case now ends with exit code 4 on real processes, and passes with all seals. The second has not been run there.
+
+## Checked independently
+
+A tester read the fix, ran nothing, and found no mistake. No input that the audit cannot place lets it pass, and a conclusive finding or a theft still comes before an undecided one.

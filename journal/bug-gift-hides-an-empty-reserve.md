@@ -22,3 +22,7 @@ The API has one more field. A top-up that a handover has overtaken joins the met
 
 `a_gift_to_signers_that_are_gone_is_not_shown_as_left_for_fees`, in `crates/larkspur/tests/cluster/old_addresses.rs`, fails if the two figures are the same. It does not read the metric.
 The first case now passes on real processes: the metric showed 149,122 sat, the top-up came to 1.9985 BTC, and the withdrawal was paid.
+
+## Checked independently
+
+A tester read the fix, ran nothing, and found no mistake. Both figures come from the same books and the same loss. Where `secure_reserve` stops at zero, `deficit` holds the rest, so the runbook's sum is right.

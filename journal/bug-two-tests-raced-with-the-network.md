@@ -9,3 +9,7 @@ Both failed once in a run of the CI on an overloaded machine. The nodes' logs an
 
 No assertion and no limit has changed. A third test, `another_bitcoin_library_derives_the_address_pays_it_and_reclaims_from_the_documents_alone`, ran out of its 180 s in that run, with about ten busy threads for each core.
 It has Basalt sync 1,008 blocks one by one, and takes 23 s otherwise. We left it as it is.
+
+## Checked independently
+
+A tester read both changes, and ran each test once. Both are as strict as before, since only the steps to the starting state have changed. Neither hides a bug: a node may refuse after a quorum goes in the middle of a seal, and a miner may record a request at the price that it has read.

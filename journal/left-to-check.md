@@ -25,20 +25,20 @@ Every first fix was checked independently, although for many that check was a re
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Two repairs for clients: [the example's row after a second cancellation](bug-reruns-after-a-cancellation.md#checked-independently), and [the quota of an announcement](bug-announcement-uses-up-its-quota.md).
-- Showing [the secure reserve](bug-gift-hides-an-empty-reserve.md), and the audit's reading on past [an input that it cannot place](bug-audit-cannot-place-an-input.md).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
 These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,
 [other hash types](bug-settlement-with-another-hash-type.md) in a settlement, pausing a wait [while Basalt is out of reach](bug-outage-ends-a-refill.md), [the dashboard's two states](bug-dashboard-misreads-two-states.md),
 [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently), [checking payouts that show late](bug-old-disks-miss-a-late-payout.md), and [an inherited pledge](bug-inherited-pledge-ends-early.md) on a fork that is abandoned. No run on real processes has had a peer that lies about payments.
 The same goes for [the waits before a deficit is shown](bug-44-honest-deposits-counted-as-lost.md#checked-independently), and for [gifts to lapsed sets and the audit's order of handovers](bug-46-twin-seals.md#checked-independently).
+So it does for showing [the secure reserve](bug-gift-hides-an-empty-reserve.md), and for the audit's reading on past [an input that it cannot place](bug-audit-cannot-place-an-input.md).
 
 ## Tests
 
 - The simulation's hostile devices propose no joint forwards and send no floods of stamps, and no run on real processes has had a payment to a lapsed set.
 - Nobody has seen `a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved` or `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` [fail](bug-26-own-precommit.md#checked-independently).
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.
-- Only the simulation has had [devices that are behind on payments](bug-29-wiped-node-denies-deposit.md#a-device-that-is-behind-names-no-inventory). Nobody has run that fix with a large backlog of dust, or with a device that lies about what it has.
+- Only the simulation has shown a denial by [devices that are behind on payments](bug-29-wiped-node-denies-deposit.md#a-device-that-is-behind-names-no-inventory). Nobody has run that fix with more than 100,000 outputs of dust, or with a device that acknowledges payments which it lacks.
 - The check of the promises gives up on a call about deposits after 1 s. So it hears no answer that [waits for the devices](bug-29-wiped-node-denies-deposit.md#a-report-waits-for-the-devices), and judges only the later ones.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
