@@ -247,7 +247,9 @@ impl PaymentRelay {
                     if was_right { now.steady + ADDRESS_BATCH_TIMEOUT } else { Millis::ZERO };
                 payments.refuted = refuted.filter(|_| payments.unchecked.is_none());
             }
-            if !was_right {
+            if was_right {
+                acknowledge_copies(cx);
+            } else {
                 self.paused_until = now.steady + FALSE_BATCH_PAUSE;
                 self.known_peer_was_wrong = self.checks_known_peer;
                 if self.checks_known_peer {
@@ -336,4 +338,13 @@ fn acknowledge(cx: &mut Context, from: PeerId, batch: Batch) -> Result<(), Batch
         cx.outbox.send([from], &Direct::Payments(Payments::Checked { number: batch.number }));
     }
     Ok(())
+}
+
+/// Peers send the same payments at about the same time. If each copy took a turn of its own, more peers would make the list slower.
+fn acknowledge_copies(cx: &mut Context) {
+    for id in cx.peers.ids_where(|_, peer| peer.payments.unchecked.is_some()) {
+        let batch = cx.peers.get_mut(&id).and_then(|peer| peer.payments.unchecked.take());
+        let unchecked = batch.and_then(|batch| acknowledge(cx, id, batch).err());
+        cx.peers.entry(id).and_modify(|peer| peer.payments.unchecked = unchecked);
+    }
 }

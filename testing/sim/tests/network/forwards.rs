@@ -192,6 +192,33 @@ fn so_it_does_although_basalt_is_out_of_every_nodes_reach_for_a_while() {
     assert_eq!(known(cluster, wiped), 2_000);
 }
 
+/// Every device sends it the same batches. A node's patience with its peers' lists rests on the rate at which it takes them.
+#[test]
+fn a_wiped_follower_takes_payments_no_slower_because_many_peers_send_them() {
+    let topology =
+        Topology { federation: FederationSize::FIFTEEN, epoch_blocks: 2_000, ..Topology::default() };
+    let mut trial = Trial::new(topology, 0);
+    let cluster = &mut trial.cluster;
+    let (shop, owner) = (cluster.followers().next().unwrap(), chain::testing::account(1).key());
+    cluster.connect_to_all(shop);
+    run_until(cluster, |cluster| cluster.hosts().all(|host| passes_readyz(cluster, host)));
+    let address = give_out(cluster, shop, 0..1);
+    run_until(cluster, |cluster| cluster.hosts().all(|host| watches_all(cluster, host, &address)));
+    let vault = cluster.genesis().first_vault().unwrap();
+    let outputs = vec![vault.deposit_address(owner, Sats(0)).output(Sats(1_000)); 2_000];
+    let payment = basalt::faucet::Faucet::default().pay(cluster.ledger(), &outputs, None).unwrap();
+    cluster.broadcast(payment).unwrap();
+    let known = |cluster: &Cluster, host| cluster.replica(host).unwrap().custody().sightings_len();
+    run_until(cluster, |cluster| cluster.hosts().all(|host| known(cluster, host) == 2_000));
+
+    cluster.swap_disk(shop, &MemoryStore::default());
+    cluster.start(shop);
+    run_until(cluster, |cluster| known(cluster, shop) > 0);
+    // This is simulated time, and 5 ms for each payment.
+    cluster.run_for(seconds(10));
+    assert_eq!(known(cluster, shop), 2_000);
+}
+
 /// An address that still works lies in the place that the next copy would take.
 #[test]
 fn a_node_that_has_no_room_for_its_peers_addresses_passes_readyz() {
