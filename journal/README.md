@@ -198,6 +198,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [wiped-device-ready-in-an-emergency](bug-wiped-device-ready-in-an-emergency.md): in an emergency, a wiped device was ready while its disk still counted as lost.
 - [ready-before-its-addresses](bug-ready-before-its-addresses.md): a wiped node passed `/readyz` before it had its deposit addresses back.
 - [ready-before-its-payments](bug-ready-before-its-payments.md): a wiped node passed `/readyz` before it had the payments back.
+- [wait-misses-a-payment-under-dust](bug-wait-misses-a-payment-under-dust.md): `wallet deposits --wait` could miss a payment under dust that was mined again.
 - [copies-slow-a-refill](bug-copies-slow-a-refill.md): a wiped follower took its peers' payments at a fifth of the documented rate.
 - [two-tests-raced-with-the-network](bug-two-tests-raced-with-the-network.md): two tests on real processes missed their starting state on an overloaded machine.
 - [outage-ends-a-refill](bug-outage-ends-a-refill.md): an outage of Basalt let a wiped node pass `/readyz` without the payments.

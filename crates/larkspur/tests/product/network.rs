@@ -49,6 +49,12 @@ impl Process {
         }))
     }
 
+    /// Sends the signal with this name, such as `STOP`.
+    pub(crate) fn signal(&self, name: &str) {
+        let kill = format!("kill -{name} {}", self.0.id());
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    }
+
     pub(crate) async fn succeeds(&mut self) -> bool {
         until("a command ends", async || self.0.try_wait().unwrap()).await.success()
     }
@@ -188,10 +194,8 @@ impl Network {
         self.processes.remove(node).unwrap();
     }
 
-    /// Sends a node the signal with this name, such as `STOP`.
     pub(crate) fn signal(&self, node: &str, name: &str) {
-        let kill = format!("kill -{name} {}", self.processes[node].0.id());
-        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        self.processes[node].signal(name);
     }
 
     pub(crate) fn peak_mib(&self, node: &str) -> u64 {
