@@ -43,3 +43,6 @@ These failed before the fix:
 
 The change was read, and tried on real processes. One run had four devices and 1,500 withdrawals, and restarted Basalt and every holder after the reorg. Another had 15 devices, the same restarts, and a wiped device.
 In both, a wiped member got the settlement from its peers, no node denied the withdrawal that was watched, and all were paid. One attack worked, and is fixed: [a signer can use another hash type](bug-settlement-with-another-hash-type.md).
+
+The test on real processes failed once on an overloaded machine, in its last step, which waits for an answer from the two devices that were down. The survivors had had time to sign a payout for a later block before they were killed.
+The others [rightly answer nothing](bug-old-disks-deny-an-emergency-payouts-seal.md) until that block is final, and Basalt was paused. The test now lets Basalt go on before that step, and after both devices have the settlement.

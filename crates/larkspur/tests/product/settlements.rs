@@ -41,6 +41,8 @@ async fn an_undone_settlement_reaches_a_wiped_node_and_the_devices_that_were_dow
     for node in DOWN {
         network.until(node, "it is saved", is_saved).await;
     }
+    // The survivors may have left a payout for a later block in the mempool. The others then rightly answer nothing until that is final.
+    basalt.resume().await.unwrap();
     let client = network.client(DOWN[0]);
     let page = until("it answers", async || client.withdrawals(PageQuery::default()).await.ok()).await;
     assert!(page.items[0].is_saved());
