@@ -948,9 +948,18 @@ fn nor_do_they_while_the_first_seal_is_being_decided() {
     let mut trial = Trial::new(Topology { epoch_blocks: 10_000, ..Topology::default() }, 0);
     let cluster = &mut trial.cluster;
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
+    cluster.producers().for_each(|host| cluster.crash(host));
     run_until(cluster, |cluster| cluster.devices().all(|host| is_back(cluster, host)));
+    // A device asks what the others remember until its next Basalt block, and the leader would then abandon the round.
+    let rejoined_at = cluster.ledger().height();
+    let has_read_on = |it: &Cluster, host| {
+        it.replica(host).unwrap().custody().basalt_height().is_some_and(|height| height.0 > rejoined_at)
+    };
+    run_until(cluster, |cluster| cluster.devices().all(|host| has_read_on(cluster, host)));
+    cluster.producers().for_each(|host| cluster.start(host));
+    run_until(cluster, |cluster| cluster.producers().all(|host| cluster.is_ready(host)));
     assert!(cluster.devices().all(|host| chain(cluster, host).last_seal().is_none()));
-    // So soon after its start, a device that connects anew asks what the others remember, and the leader would then abandon the round.
+    // So soon after its start, one that connects anew asks too.
     cluster.wait_for_paused_hosts();
     expect_no_second_seal(trial, |_| MemoryStore::shared(), true);
 }
@@ -1914,16 +1923,27 @@ fn a_device_that_takes_its_start_for_the_first_doubts_its_pledges_at_a_deadline_
 
 /// One device is cut off before the first seal. Two others come back beside it from snapshots from before the first start, with the clocks of that
 /// time, and behind Basalt servers that have stalled as early. One of them has signed an emergency payout. They read the old seals before the deadline.
-#[test]
-fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one() {
+///
+/// If the first `holds_a_lock` for the first seal, they decide that seal once more beside it.
+fn restore_founders_whose_clocks_stay_behind(holds_a_lock: bool) {
     let topology = Topology { emergency_delay_blocks: 40, epoch_blocks: 10_000, ..Topology::default() };
     let Trial { cluster, users, .. } = &mut Trial::new(topology, 0);
     let (other, old, far, loner) = (HostId(0), HostId(1), HostId(3), cluster.producers().last().unwrap());
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
+    if holds_a_lock {
+        // The first block must be later than the time that the restored clocks will show when those devices rejoin.
+        cluster.producers().for_each(|host| cluster.crash(host));
+        cluster.run_for(seconds(35));
+        cluster.producers().for_each(|host| cluster.start(host));
+        run_until(cluster, |cluster| lock(cluster, far).is_some());
+    }
     run_until(cluster, |cluster| is_back(cluster, far));
     let stalled_at = cluster.ledger().height() + 1;
     cluster.hold_server_at(far, Some(stalled_at));
     cluster.cut_off(&[far], true);
+    if holds_a_lock {
+        cluster.lose_messages_to(far);
+    }
     run_until(cluster, |cluster| chain(cluster, loner).sealed().height.0 >= 30);
     cluster.crash(HostId(2));
     cluster.keep_back(1.0);
@@ -1955,6 +1975,9 @@ fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one()
     });
     assert!(chain(cluster, old).last_seal().is_none());
     cluster.run_for(seconds(5));
+    if holds_a_lock {
+        run_until(cluster, |it| hosts(1..4).into_iter().all(|host| chain(it, host).last_seal().is_some()));
+    }
     cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
     cluster.heal();
     run_until(cluster, |it| {
@@ -1975,4 +1998,70 @@ fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one()
     // A node is slow to believe a jump of its clock.
     cluster.run_for(seconds(30));
     expect_another_seal(cluster, &hosts(1..4));
+}
+
+#[test]
+fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one() {
+    restore_founders_whose_clocks_stay_behind(false);
+}
+
+/// Bug 3. The block of that seal is old, but their own votes and their clocks make it look young.
+#[test]
+#[should_panic(expected = "a rival is sealed")]
+fn nor_one_that_they_have_helped_to_decide_once_more() {
+    restore_founders_whose_clocks_stay_behind(true);
+}
+
+/// Two devices are cut off before the first seal, and their Basalt servers stall. The other two sign an emergency payout, and come back from
+/// snapshots from before the first start, behind such servers. One of those goes on once all four have answered each other.
+#[test]
+fn founders_seal_no_rival_if_a_device_sees_the_deadline_only_after_it_has_answered() {
+    let topology = Topology { emergency_delay_blocks: 40, epoch_blocks: 10_000, ..Topology::default() };
+    let Trial { cluster, users, .. } = &mut Trial::new(topology, 0);
+    let (other, old, loner) = (HostId(0), HostId(1), cluster.producers().last().unwrap());
+    let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
+    cluster.producers().for_each(|host| cluster.crash(host));
+    cluster.hosts().for_each(|host| cluster.connect_to_all(host));
+    run_until(cluster, |cluster| cluster.devices().all(|host| is_back(cluster, host)));
+    cluster.cut_off(&hosts(2..4), true);
+    cluster.producers().for_each(|host| cluster.start(host));
+    let stalled_at = 38;
+    [HostId(2), HostId(3), loner].into_iter().for_each(|host| cluster.hold_server_at(host, Some(stalled_at)));
+    run_until(cluster, |cluster| cluster.ledger().height() >= 20);
+    cluster.keep_back(1.0);
+    cluster.cut_off(&[loner], true);
+    cluster.steer(loner, Some(Hashrate::NETWORK), None);
+    run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
+    users.withdraw(cluster, old, 0, AMOUNT).unwrap();
+    run_until(cluster, |cluster| [other, old].iter().all(|&host| has_pending_payout(cluster, host)));
+    let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
+
+    for &host in members.iter().chain(&[other, old]) {
+        cluster.swap_disk(host, &MemoryStore::default());
+        cluster.hold_server_at(host, Some(stalled_at));
+    }
+    cluster.run_for(seconds(15));
+    cluster.followers().for_each(|host| cluster.crash(host));
+    cluster.heal();
+    for host in [other, old] {
+        cluster.start(host);
+        cluster.call(host, |replica, _| replica.allow_founding()).unwrap();
+    }
+    let reaches_other =
+        |it: &Cluster, host| it.replica(host).unwrap().peers().any(|peer| peer.id == other.peer());
+    run_until(cluster, |it| {
+        it.devices().all(|host| is_back(it, host) && (host == other || reaches_other(it, host)))
+    });
+    cluster.run_for(seconds(5));
+    cluster.hold_server_at(other, None);
+    run_until(cluster, |cluster| cluster.replica(other).unwrap().is_emergency());
+    members.iter().for_each(|&host| cluster.start(host));
+    cluster.run_for(seconds(15));
+
+    let chain = chain(cluster, old);
+    assert!(chain.tip().height > block.height && !chain.on_best_chain(block));
+    assert!(
+        chain.sealed().height < block.height,
+        "a rival is sealed while Basalt could still mine the payout"
+    );
 }
