@@ -62,3 +62,13 @@ With stamps, the same run sealed no rival, the payout's block became final, and 
 A second tester read them, and found no way to pass off an old block as stamped, or to keep a stamp out for free. Four devices then ran on real processes under load and past a deadline, with 36 restarts, some in quick succession or with empty disks,
 and with forks and Basalt reorgs. Blocks recorded 31 stamps, all 742 withdrawals were paid, and the audit passed. Full blocks, a full mempool, a waiting approval and a retired device were checked by reading alone.
 That tester broke [the case of founders](#founders), and repaired it. Run again on real processes, it sealed no rival, the payout's block became final, and no node halted.
+
+## The rule for founders, checked independently
+
+A third tester broke that repair in the simulation, with four devices. The device that had been cut off held a lock for the first seal. The two restored founders took it on, and decided that seal once more with it. Their own precommits and their clocks
+then made its block look young, so they raised no doubt at the deadline. They sealed a rival after all servers had caught up, which the known issue of servers that lag does not cover. It was not run on real processes.
+
+**This stays open,** and `nor_one_that_they_have_helped_to_decide_once_more` is the expected failure. A founder could distrust the first seal, or any lock that it has taken on. But a later lock, or old attestations, should do as well, since nothing in a vote shows when its block was made.
+Stamps at the first start should close it, and are still to be done. They change every run of the simulation, and a smaller change of that kind made five tests fail among the first 166.
+
+For liveness the tester only read the rule, and found nothing. A founder that never precommits doubts its pledges at the first deadline, and from then on makes a stamp like any other device. One that starts after the deadline does so at once.

@@ -4,11 +4,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Fixes that are left to try
 
-- Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#founders) too, and then need no rules of their own. Some tests need new setups first.
-
-## Suspected from reading
-
-- A device that takes its start for the network's first asks the others only once about the deadline. So one that was restored from a snapshot from before then could miss [a deadline that they see later](bug-old-disk-forgets-a-pledge.md#a-device-that-sees-the-deadline-after-it-has-answered), while its own server lags.
+- Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#founders) too, and then need no rules of their own. That should close [a known issue](bug-clock-behind-ends-a-doubt.md#the-rule-for-founders-checked-independently), and end their wait of 5 s before they ask again. Some tests need new setups first.
 
 ## Suspected from reading
 
@@ -21,7 +17,7 @@ A wiped device passes `/readyz` while it still votes nil for its blank pledge, w
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
-- Having [a founder](bug-clock-behind-ends-a-doubt.md#founders) go by a seal that it has precommitted, and a restarted device [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#a-device-that-sees-the-deadline-after-it-has-answered).
+- Having a founder [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#founders-checked-independently), and the new setup of one test that came with it.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Two repairs for clients: [the example's row after a second cancellation](bug-reruns-after-a-cancellation.md#checked-independently), and [the quota of an announcement](bug-announcement-uses-up-its-quota.md).
