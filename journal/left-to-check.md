@@ -17,7 +17,7 @@ A wiped device passes `/readyz` while it still votes nil for its blank pledge, w
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
-- Having a founder [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#founders-checked-independently), and the new setup of one test that came with it.
+- Having a founder [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#founders-checked-independently). Someone else has read the new setup of one test that came with it, and found it as strict.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Two repairs for clients: [the example's row after a second cancellation](bug-reruns-after-a-cancellation.md#checked-independently), and [the quota of an announcement](bug-announcement-uses-up-its-quota.md).
@@ -35,8 +35,8 @@ So it does for showing [the secure reserve](bug-gift-hides-an-empty-reserve.md),
 - Nobody has seen `a_device_that_has_lost_its_disk_does_not_take_back_its_own_saved` or `two_devices_that_have_lost_their_disks_do_not_vouch_for_the_past` [fail](bug-26-own-precommit.md#checked-independently).
 - Bitcoin Core has not been asked for [the largest answer about a reclaim](bug-answer-about-a-reclaim-too-large.md#cost), so we do not know whether it sends that in time.
 - Only the simulation has shown a denial by [devices that are behind on payments](bug-29-wiped-node-denies-deposit.md#a-device-that-is-behind-names-no-inventory). Nobody has run that fix with more than 100,000 outputs of dust, or with a device that acknowledges payments which it lacks.
-- The check of the promises gives up on a call about deposits after 1 s. So it hears no answer that [waits for the devices](bug-29-wiped-node-denies-deposit.md#a-report-waits-for-the-devices), and judges only the later ones.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
 - The `deep_reorg` act's wait for a top-up's address has never been reached in a run.
-- [The long runs](long-runs.md#the-runs-after-the-testers-finds) and the check of the promises are from before the last repairs. A third of the fault scenarios, the larger model, the fuzzers and the hard hour have not been run since the testers' finds were fixed.
+- [The long runs](long-runs.md#the-runs-after-the-testers-finds) are from before the chain went to version 3. The fault scenarios, the new seeds, 1,000 nodes, the larger model, the fuzzers and the hard hour have not been run since.
+  A run of seeds 1,007,000 to 1,007,999 at 5ad31d97 was stopped for lack of cores, before it had reported anything.
