@@ -46,3 +46,6 @@ In both, a wiped member got the settlement from its peers, no node denied the wi
 
 The test on real processes failed once on an overloaded machine, in its last step, which waits for an answer from the two devices that were down. The survivors had had time to sign a payout for a later block before they were killed.
 The others [rightly answer nothing](bug-old-disks-deny-an-emergency-payouts-seal.md) until that block is final, and Basalt was paused. The test now lets Basalt go on before that step, and after both devices have the settlement.
+
+That change was checked independently, by reading and by running the test. All three nodes must still call the withdrawal saved while Basalt is paused, and the test failed at the first of them without the fix.
+The last step still judges the device's first answer, and does not wait for a right one. It no longer demands an answer while Basalt stands still.

@@ -16,3 +16,14 @@ Only a deposit that was already buried at the wallet's first look ends its searc
 ## Tests
 
 `nor_does_it_miss_that_one_if_dust_that_it_had_seen_is_buried_above_it_while_it_is_paused`, in `crates/larkspur/tests/product/deposits.rs`, pauses the wallet to play this by design. It fails without the fix.
+
+## Checked independently
+
+A tester wrote the case anew on real processes, with 20 and with 2,000 outputs of dust. The wallet found the payment both times, and the one from before the fix did not.
+
+Two attacks worked. In each, an old deposit lay under a transaction with 20 outputs that were not forwarded, and the command succeeded with the old deposit although nobody paid.
+
+1. The first output was reclaimed just before the command started. This came with the fix, which notes for each transaction only whether its last listed output was buried.
+2. All 20 were reclaimed while the command waited. The wallet from before the fix did the same.
+
+A reclaimed deposit's `confirmations` are those of the reclaim. So nothing on the first page ended the search any more, and the wallet took what it found on the second for new.
