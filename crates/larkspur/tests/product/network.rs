@@ -1,6 +1,6 @@
 //! Four devices, three producers and a Basalt, made from the files in `deploy/` with the operator's own commands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -192,6 +192,31 @@ impl Network {
 
     pub(crate) fn kill(&mut self, node: &str) {
         self.processes.remove(node).unwrap();
+    }
+
+    /// If the quorum went in the middle of a seal, the other devices could not tell whether that seal exists, and would answer nothing.
+    pub(crate) async fn kill_between_seals(&mut self, devices: [&str; 2]) {
+        let restart_miners = |network: &mut Self, hashrate| {
+            for &miner in &NODES[4..] {
+                network.configure(miner, |config| config.rigs[0].hashrate = hashrate);
+                network.kill(miner);
+                network.start(miner);
+            }
+        };
+        self.until(NODES[0], "there is a seal", |status| status.seal_number.0 > 0).await;
+        restart_miners(self, Some(0));
+        let is_idle = async || {
+            let mut states = BTreeSet::new();
+            for node in NODES {
+                let status = self.client(node).status().await.ok()?;
+                let is_sealed = status.tip.height < status.sealed.height.plus(chain::SAVED_DEPTH);
+                states.insert(is_sealed.then_some((status.tip.hash, status.seal_number))?);
+            }
+            (states.len() == 1).then_some(())
+        };
+        until("nothing is left to seal", is_idle).await;
+        devices.into_iter().for_each(|device| self.kill(device));
+        restart_miners(self, None);
     }
 
     pub(crate) fn signal(&self, node: &str, name: &str) {

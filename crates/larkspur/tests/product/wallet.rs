@@ -209,8 +209,7 @@ async fn a_withdrawal_that_was_on_its_way_but_is_not_recorded_is_repriced_by_a_h
 async fn a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_returns() {
     let mut network = Network::running().await;
     let node = network.client("device-1");
-    network.kill("device-3");
-    network.kill("device-4");
+    network.kill_between_seals(["device-3", "device-4"]).await;
     network.until("device-1", "payments are late", |status| status.delay.is_some()).await;
     let id = from_value(network.run(&["wallet", "withdraw", "1btc", RECIPIENT]).await.unwrap()["id"].take())
         .unwrap();
@@ -242,8 +241,7 @@ async fn a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_
 #[tokio::test]
 async fn in_an_emergency_a_withdrawal_is_shown_as_pending_though_it_is_not_saved() {
     let mut network = Network::running().await;
-    network.kill("device-3");
-    network.kill("device-4");
+    network.kill_between_seals(["device-3", "device-4"]).await;
     network.basalt().pause().await.unwrap();
     // The first address may have been succeeded by now, but no later one has a deadline beyond this.
     network.basalt().mine(EMERGENCY_DELAY).await.unwrap();
