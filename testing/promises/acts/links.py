@@ -63,7 +63,7 @@ def long_split(stage, devices, seconds, silent=False):
     for here, there in ((side, rest), (rest, side)):
         for has_rival in (False, False, True):
             key = stage.unused_guests.pop()
-            id = withdraw_at(stage, key, here)
+            id = withdraw_at(stage, key, here).id
             shallow[id] = here
             if has_rival:  # A second worker of that account picks the same nonce, and reaches the other side.
                 withdraw_at(stage, key, there)
@@ -90,7 +90,7 @@ def withdraw_at(stage, key, nodes):
     request = stage.crowd.sign(key, 0, **{**payment(stage.rng), "script": "0014" + stage.rng.randbytes(20).hex()})
     for node in nodes[-4:]:
         stage.cluster.call(node, "/requests", request.body)
-    return request.id
+    return request
 
 
 def buried_at(cluster, node, height):

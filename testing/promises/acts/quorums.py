@@ -3,7 +3,9 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from basalt_format import commitment_of, read_tx
 from cluster import EPOCH_BLOCKS
+from encoding import Reader, unhex
 from larkspur_format import is_saved
 from stage import stops_payments, until
 
@@ -54,7 +56,8 @@ def lagging_emergency(stage):
     others = stage.rng.sample(cluster.producers[14:], 2) + cluster.followers[1:]
     for lagging in (1, 5):
         laggards, informed = devices[:lagging] + others, devices[5:10]
-        ids = [pay_provisionally(stage, informed) for _ in range(3)]
+        # If the five died in the middle of a seal, nodes refuse to answer until a payout is buried. The first round buries one.
+        ids = [pay_provisionally(stage, informed, may_refuse=lagging == 1) for _ in range(3)]
         stage.mine(2, pause=1)
         cluster.stall_basalt()
         for node in laggards:
@@ -112,14 +115,29 @@ def status_at(stage, node, id):
     return (stage.cluster.get(node, "/requests/lookup", {"ids": [id]}, timeout=4) or [None])[0]
 
 
-def pay_provisionally(stage, nodes):
-    """A guest withdraws, and Basalt mines the payout in its next block."""
-    id = withdraw_at(stage, stage.unused_guests.pop(), nodes)
-    pending = until(60, lambda: (status_at(stage, stage.rng.choice(nodes), id) or {}).get("state") == "pending")
-    stage.cluster.note("emergency_pays", pending, f"a payout for {id} after the deadline, without five devices")
+def pay_provisionally(stage, nodes, may_refuse):
+    """A guest withdraws, and Basalt mines the payout in its next block. A node must call it `pending`, or else refuse if it may."""
+    cluster, request = stage.cluster, withdraw_at(stage, stage.unused_guests.pop(), nodes)
+    terms = request.body["action"]["withdraw"]
+
+    def is_pending():
+        status, reply = cluster.call(stage.rng.choice(nodes), "/requests/lookup", {"ids": [request.id]}, timeout=4)
+        if status == 200:
+            return (reply[0] or {}).get("state") == "pending"
+        return may_refuse and status == 503 and reply["code"] == "not_ready"
+
+    paid = until(60, lambda: (terms["amount"], terms["script"]) in pending_payments(cluster) and is_pending())
+    cluster.note("emergency_pays", paid, f"a payout for {request.id} after the deadline, without five devices")
     time.sleep(0.2)
     stage.mine(pause=0.3)
-    return id
+    return request.id
+
+
+def pending_payments(cluster):
+    """What the payouts in Basalt's mempool pay."""
+    texts = (cluster.rpc("getrawtransaction", txid) for txid in cluster.rpc("getrawmempool") or [])
+    txs = (read_tx(Reader(unhex(text))) for text in texts if text)
+    return {output for tx in txs if commitment_of(tx) for output in tx.outs[2:]}
 
 
 @stops_payments
