@@ -38,6 +38,8 @@
 | 7c1d386b | 3741 | All 31 of a whole run | 83,534 | 60, by the price of bug 3's fix, and 12, by a wrong expectation in `lagging_emergency`. Of the others 59 held, 3 held in part, and 52 and 53 were not exercised. |
 | 0cc8aa7a | 3743 | `drop_index` and a first `undone_handover`, which failed because it asked halted nodes for the committee. Nobody then followed the runbook, so the nodes stayed halted. It was stopped, and not judged. | | |
 | b652b5d7 | 3743 | `drop_index`, `undone_handover`, `undone_settlement`, `rolling_wipe` | 23,019 | No verdict. It was stopped during `rolling_wipe` for lack of time. The other acts' live checks had passed: halted signers forwarded the undone payments again, and payments resumed after both reorgs. |
+| cfebf306 | 3745 | `drop_index`, `undone_handover`, `rolling_wipe`, `dusty_wipe`, `undone_settlement` | 51,759 | 7, by a halt that outlasted an epoch, and 11, 60 and 61, by one slow node in `dusty_wipe`. Of the others 49 held, 2 held in part, and 11 were not exercised. |
+| cfebf306 | 3745 | `drop_index` and `dusty_wipe`, to see which node was slow | | The same wait failed, for the follower alone. The run was stopped during its end, and not judged. |
 
 Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
 that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.
@@ -72,10 +74,20 @@ and is among the [known issues](../README.md#known-issues). The frozen promise s
 
 **Promise 12, with seed 3741.** In `lagging_emergency` the act waited 60 s for each of three withdrawals to be called `pending`, and got only `not_ready`. But Basalt's log shows each in a payout within 6 s, and all three were paid. So the emergency path worked.
 The nodes had no word from enough devices that were sure of the newest seal, and answered again once the first emergency payout had six confirmations. The runbook says that of a quorum that is lost in the middle of a seal, although we did not confirm that from the devices' votes.
-The act mines only after each wait, so those blocks took it over three minutes. It should look for the payout on Basalt, and not ask the nodes. It is unchanged, and the verdict stands.
+The act mines only after each wait, so those blocks took it over three minutes. That verdict stands, but the act was wrong, as an independent tester confirmed by reading. A device that has precommitted a seal names its block in each roll call,
+and the API's description has said since before the list was frozen that all nodes then refuse to answer. The record had been deleted by then, so its times were not checked again.
+The act now demands, within the same 60 s, that a payout in Basalt's mempool pays the exact amount to the recipient, and that a node says `pending`. It accepts `not_ready` in place of that word only for the first three withdrawals, which come before any emergency payout is buried.
+Nobody else has checked that change yet.
+
+**Promises 11, 60 and 61, with seed 3745.** One wait counts for all three. In the first wave of `dusty_wipe`, a wiped follower still failed `/readyz` after 180 s, so the other three waves were not played. It refused all questions about deposits meanwhile, so no answer was wrong, and no payment was lost.
+The system is at fault, since the runbook's 500 payments a second would make that 40 s. A node gives one peer's batch a turn in each tick, even if it has meanwhile checked the same payments for another peer, and a follower's tick is 100 ms.
+With 11 devices sending the same list, a trace of its calls to Basalt showed about one batch of 128 in 1.1 s. A script that wiped the same nodes and went on waiting measured 202 s for the follower, and 92 to 99 s for the signers, on a busy machine.
+
+**Promise 7, with seed 3745.** In `undone_handover` every node was halted for 45 s, and the whole term of election 2 fell into that time. Halted nodes seal nothing, as promise 56 and the runbook say, so that set never took office, and the next one did.
+The harness is at fault. Its operators spent 30 s of the halt waiting to be asked for a top-up, which that act never needs, and the judge counts a halted network as one with a quorum. Both are unchanged, and the verdict stands.
 
 **Promises 15, 16, 18 and 40, outside a run.** While `rolling_wipe` was being written, a reading showed that `/readyz` waited for addresses and [not for payments](bug-ready-before-its-payments.md). A script with eight real nodes lost a payment in both of two runs at 7c1d386b,
-and kept it without the dust. At 99743f24 it kept the payment, and each wiped node needed 53 to 90 s to pass `/readyz` on a busy machine. The act `dusty_wipe` is that case, and has not been played yet.
+and kept it without the dust. At 99743f24 it kept the payment, and each wiped node needed 53 to 90 s to pass `/readyz` on a busy machine. The act `dusty_wipe` is that case.
 
 **Promise 7, with seed 3702.** The set of epoch 1 never took office. The machine had a load of over 140, and that set's address took 24 s to derive, which is a whole epoch here. The judge does not excuse that, but its complaint now gives that time.
 
