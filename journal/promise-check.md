@@ -40,6 +40,7 @@
 | b652b5d7 | 3743 | `drop_index`, `undone_handover`, `undone_settlement`, `rolling_wipe` | 23,019 | No verdict. It was stopped during `rolling_wipe` for lack of time. The other acts' live checks had passed: halted signers forwarded the undone payments again, and payments resumed after both reorgs. |
 | cfebf306 | 3745 | `drop_index`, `undone_handover`, `rolling_wipe`, `dusty_wipe`, `undone_settlement` | 51,759 | 7, by a halt that outlasted an epoch, and 11, 60 and 61, by one slow node in `dusty_wipe`. Of the others 49 held, 2 held in part, and 11 were not exercised. |
 | cfebf306 | 3745 | `drop_index` and `dusty_wipe`, to see which node was slow | | The same wait failed, for the follower alone. The run was stopped during its end, and not judged. |
+| 4f8ab576 | 3746 | All 31 of a whole run | 101,350 | 60, by the price of bug 3's fix, and the same wait left 7 undecided. Of the others 59 held, 4 held in part, and 53 was not exercised. |
 
 Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
 that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.
@@ -61,6 +62,8 @@ minutes. Other fault tests were using the same disk, but we did not prove that t
 Seed 3741 was played to its end once, and took 33 minutes. Its release build was of a draft of 7c1d386b, which differs only in writing one `+=` as a sum. It was the first run with clients that wait 30 s for a new payment's report, as the API now asks,
 and with `payments_stay_known`, which found none of 5,849 later answers wrong. Three faults of `plant.py` were planted in its record, among them the new one for that check, and all three were caught.
 
+Seed 3746 was played once, with a release build, and took 32 minutes on a busy machine. It was the first run with the changed `lagging_emergency`, whose six waits passed. `plant.py` was not run on its record or on that of seed 3745, and neither run says anything of later commits.
+
 With seed 3743, other work took about two thirds of the cores. In `rolling_wipe` the follower needed 145 s for its addresses, and gave out 5,627 of the 8,000 with a copy. The first two waves took 96 s and 62 s. Seals stopped from the first wave on.
 The wiped devices passed `/readyz` although their logs said that they vote nil until a later payout is buried, and the act keeps Basalt paused. That is likely because an emergency had only just ended, so play `rolling_wipe` before `undone_settlement`.
 An attempt to judge the stopped run got no Larkspur block from the node that it asked, so its 29 broken promises, which all need that chain or the run's end, mean nothing. The checks that need neither had no complaint, among them `never_stale`, `stays_final`,
@@ -71,6 +74,9 @@ Neither `rolling_wipe` nor `undone_settlement` has been played on a build from b
 
 **Promise 60, in `power_cut`.** After every device was killed, 11 came back with their disks, and waited for the other four. They went on, and paid, once five operators had followed the runbook. That wait is the price of the fixes for bugs 2 and 3,
 and is among the [known issues](../README.md#known-issues). The frozen promise says that 11 devices are enough, so every run with that act reports it as broken.
+
+With seed 3746 that wait also cost a set its term. Election 25 closed just before the devices were killed, and the 11 were still waiting when election 26 closed 26 s later. Set 26 took office as soon as the operators had acted.
+The judge calls promise 7 `undecided` for that, because enough devices were running and none of them was ready.
 
 **Promise 12, with seed 3741.** In `lagging_emergency` the act waited 60 s for each of three withdrawals to be called `pending`, and got only `not_ready`. But Basalt's log shows each in a payout within 6 s, and all three were paid. So the emergency path worked.
 The nodes had no word from enough devices that were sure of the newest seal, and answered again once the first emergency payout had six confirmations. The runbook says that of a quorum that is lost in the middle of a seal, although we did not confirm that from the devices' votes.
