@@ -88,6 +88,7 @@ Nobody else has checked that change yet.
 **Promises 11, 60 and 61, with seed 3745.** One wait counts for all three. In the first wave of `dusty_wipe`, a wiped follower still failed `/readyz` after 180 s, so the other three waves were not played. It refused all questions about deposits meanwhile, so no answer was wrong, and no payment was lost.
 The system is at fault, since the runbook's 500 payments a second would make that 40 s. A node gives one peer's batch a turn in each tick, even if it has meanwhile checked the same payments for another peer, and a follower's tick is 100 ms.
 With 11 devices sending the same list, a trace of its calls to Basalt showed about one batch of 128 in 1.1 s. A script that wiped the same nodes and went on waiting measured 202 s for the follower, and 92 to 99 s for the signers, on a busy machine.
+At 94600ce8, where such copies are acknowledged at once, the same script measured 77 s and 61 to 64 s, in one run. The act itself has not been played on that build.
 
 **Promise 7, with seed 3745.** In `undone_handover` the network was halted for 45 s, and the whole term of election 2 fell into that time. Halted nodes seal nothing, as promise 56 and the runbook say, so that set never took office, and the next one did.
 The harness is at fault. Its operators spent 30 s of the halt waiting to be asked for a top-up, which that act never needs, and the judge counts a halted network as one with a quorum. Both are unchanged, and the verdict stands.
