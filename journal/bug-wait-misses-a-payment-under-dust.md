@@ -29,4 +29,4 @@ Two attacks worked. In each, an old deposit lay under a transaction with 20 outp
 A reclaimed deposit's `confirmations` are those of the reclaim. So nothing on the first page ended the search any more, and the wallet took what it found on the second for new.
 
 The wallet now notes which outputs were buried at its first look, and ends each later search at the first of those, whatever their confirmations are by then.
-`nor_does_it_take_an_old_one_because_the_payments_above_that_are_reclaimed_while_it_waits` fails without that repair.
+`nor_does_it_take_an_old_one_because_the_payments_above_that_are_reclaimed_while_it_waits` fails without that repair. In both of the tester's cases, the wallet now goes on waiting.

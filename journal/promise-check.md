@@ -83,7 +83,7 @@ The nodes had no word from enough devices that were sure of the newest seal, and
 The act mines only after each wait, so those blocks took it over three minutes. That verdict stands, but the act was wrong, as an independent tester confirmed by reading. A device that has precommitted a seal names its block in each roll call,
 and the API's description has said since before the list was frozen that all nodes then refuse to answer. The record had been deleted by then, so its times were not checked again.
 The act now demands, within the same 60 s, that a payout in Basalt's mempool pays the exact amount to the recipient, and that a node says `pending`. It accepts `not_ready` in place of that word only for the first three withdrawals, which come before any emergency payout is buried.
-Nobody else has checked that change yet.
+Someone else has read that change. It asks more of Basalt than before, and excuses only the refusal that the API describes.
 
 **Promises 11, 60 and 61, with seed 3745.** One wait counts for all three. In the first wave of `dusty_wipe`, a wiped follower still failed `/readyz` after 180 s, so the other three waves were not played. It refused all questions about deposits meanwhile, so no answer was wrong, and no payment was lost.
 The system is at fault, since the runbook's 500 payments a second would make that 40 s. A node gives one peer's batch a turn in each tick, even if it has meanwhile checked the same payments for another peer, and a follower's tick is 100 ms.
