@@ -4,7 +4,7 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Fixes that are left to try
 
-- Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#founders) too, and then need no rules of their own. That should close [a known issue](bug-clock-behind-ends-a-doubt.md#the-rule-for-founders-checked-independently), and end their wait of 5 s before they ask again. Some tests need new setups first.
+- Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#founders) too, and then need no rules of their own. That should close [a known issue](bug-clock-behind-ends-a-doubt.md#the-rule-for-founders-checked-independently), and end their wait of 5 s before they ask again. [A patch](prototypes/founders-make-stamps.patch) does that, and passes the marked test. It changes the setups of three tests, and has had neither a whole run of the CI nor an independent check.
 
 ## Suspected from reading
 
