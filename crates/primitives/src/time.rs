@@ -37,15 +37,6 @@ pub struct Now {
     pub steady: Millis,
 }
 
-impl Now {
-    /// This earlier reading, corrected for any jump of the wall clock up to `now`. Where the two disagree it takes the later time,
-    /// but none after `now`.
-    pub fn corrected(self, now: Self) -> Self {
-        let by_now = now.wall.since(now.steady.since(self.steady));
-        Self { wall: self.wall.max(by_now).min(now.wall), ..self }
-    }
-}
-
 impl Millis {
     /// No time at all.
     pub const ZERO: Self = Self(0);

@@ -2005,9 +2005,8 @@ fn restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one()
     restore_founders_whose_clocks_stay_behind(false);
 }
 
-/// Bug 3. The block of that seal is old, but their own votes and their clocks make it look young.
+/// The block of that seal is old, although their own votes and their clocks make it look young.
 #[test]
-#[should_panic(expected = "a rival is sealed")]
 fn nor_one_that_they_have_helped_to_decide_once_more() {
     restore_founders_whose_clocks_stay_behind(true);
 }
