@@ -27,20 +27,19 @@ A stamp pays no fee, since a device holds no money. Only a key that is or was a 
 
 ## Cost
 
-The chain has a new kind of request, within version 3, and blocks and searches show it as `stamp`. Each restart of a device adds one, of 117 bytes. A hostile or retired device can add one to every block.
+The chain has a new kind of request, within version 3, and blocks and searches show it as `stamp`. Each start of a device adds one, of 117 bytes. A hostile or retired device can add one to every block.
 
 After a deadline, a doubt or a blank pledge now ends only with a payout for the stamp's block or a later one. That is usually the next block. Whoever keeps stamps out, by mining every block or by paying to fill them, prolongs the wait for as long.
 A wrong clock no longer prolongs it. A device whose stamp is final no longer doubts its pledges at a deadline, where it used to until the baton had left the set that it found in office.
 
 ## Founders
 
-A device that takes its start for the network's first makes no stamp unless it comes to doubt its pledges. We tried stamps there too, and at least three tests in the simulation no longer reached the faults that they stage, since the first blocks of every network had changed.
+A device that took its start for the network's first used to make no stamp unless it came to doubt its pledges. We had tried stamps there too, and at least three tests in the simulation no longer reached the faults that they stage, since the first blocks of every network had changed.
 
 At first such a device went by its clock. An independent tester broke that in the simulation and on real processes, with four devices. Two were restored from snapshots from before the first start, with the clocks of that time,
 and rejoined beside one that had been cut off since then. They took old seals for young ones, and raised no doubt at the deadline. A rival of an emergency payout was sealed while all servers were up to date, and the devices halted.
 
-A founder now goes by its clock only for a seal that its process has itself precommitted. It can cast that vote for an old block only while it has neither seen the deadline nor been told of it, as in the known issue of
-[servers that lag](bug-old-disk-forgets-a-pledge.md#the-repair-for-a-server-that-lags). The cost is that a founder which has taken part in no seal by the first deadline doubts its pledges there.
+After the first repair, a founder went by its clock only for a seal that its process had itself precommitted. [That was broken too](#the-rule-for-founders-checked-independently), and founders now [make stamps](#stamps-at-the-first-start).
 
 ## Tests
 
@@ -48,7 +47,8 @@ These are in `testing/sim/tests/network/lost_disks.rs`, and all go on until seal
 
 - `nor_does_it_if_the_clock_was_behind_at_that_start`, the test after it, and `nor_if_their_clocks_were_behind_that_seals_block_when_they_rejoined` failed before the first fix.
 - `a_device_whose_clock_stays_behind_seals_no_rival_while_the_producers_pause` and the test after it, in which three clocks are behind, failed before stamps.
-- `restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one` failed before the repair for founders.
+- `restored_founders_whose_clocks_stay_behind_take_no_old_seal_for_a_young_one` failed before the first repair for founders.
+- `nor_one_that_they_have_helped_to_decide_once_more` failed before founders made stamps.
 
 `crates/chain/tests/chain/stamps.rs` covers who can make a stamp, and how often.
 
@@ -68,7 +68,10 @@ That tester broke [the case of founders](#founders), and repaired it. Run again 
 A third tester broke that repair in the simulation, with four devices. The device that had been cut off held a lock for the first seal. The two restored founders took it on, and decided that seal once more with it. Their own precommits and their clocks
 then made its block look young, so they raised no doubt at the deadline. They sealed a rival after all servers had caught up, which the known issue of servers that lag does not cover. It was not run on real processes.
 
-**This stays open,** and `nor_one_that_they_have_helped_to_decide_once_more` is the expected failure. A founder could distrust the first seal, or any lock that it has taken on. But a later lock, or old attestations, should do as well, since nothing in a vote shows when its block was made.
-Stamps at the first start should close it, and are still to be done. They change every run of the simulation, and a smaller change of that kind made five tests fail among the first 166.
+A founder could distrust the first seal, or any lock that it has taken on. But a later lock, or old attestations, should do as well, since nothing in a vote shows when its block was made.
 
-For liveness the tester only read the rule, and found nothing. A founder that never precommits doubts its pledges at the first deadline, and from then on makes a stamp like any other device. One that starts after the deadline does so at once.
+## Stamps at the first start
+
+No device can know that a start is the network's first, so every device now makes a stamp once it has rejoined. That closes the case above, and founders have no rules of their own for a block's age or for asking again.
+
+The cost is one stamp for each device in a new network's first blocks, which uses up nonce 0 of its key. A founder keeps watch until its stamp is final, where it used to stop at the first seal that it had voted for. It doubts its pledges at the first deadline only if that comes sooner.

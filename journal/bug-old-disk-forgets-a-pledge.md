@@ -100,7 +100,7 @@ So the two tests in which the other signer can be reached now wait for that link
 That repair left out a device that takes its start for the network's first. Another independent tester showed the same harm there in the simulation, with four devices. Both signers of a payout came back from snapshots from before the first start, behind stalled servers,
 and one of those servers went on after all had answered. A rival was sealed. `founders_seal_no_rival_if_a_device_sees_the_deadline_only_after_it_has_answered` failed before this repair. It was not run on real processes.
 
-A founder now asks again too, from 5 s after it has rejoined. Until then it goes by the first answers, which widens the open case of an answer that is on its way by that much. Asking at once changed every run of the simulation, and five tests then failed
-among the first 166. We did not find out why in each. `nor_do_they_while_the_first_seal_is_being_decided` now waits until the devices have read another Basalt block, since their questions made the leader abandon the round that it stages.
+A founder now asks again like any other device. At first it did so only from 5 s after it had rejoined, since asking at once changed every run of the simulation. That wait went when founders began to [make stamps](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start).
+`nor_do_they_while_the_first_seal_is_being_decided` now waits until the devices have read another Basalt block, since their questions made the leader abandon the round that it stages.
 
-The cost is a question to each device every 100 ms, until the founder has helped to decide a seal or, far from the deadline, has read another Basalt block. A liar can hold it up as it can a restarted device.
+The cost is a question to each device every 100 ms, until the founder's stamp is final or, far from the deadline, it has read another Basalt block. A liar can hold it up as it can a restarted device.

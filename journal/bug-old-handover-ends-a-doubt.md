@@ -21,7 +21,7 @@ A device now doubts its pledges at every deadline until **the final block, or th
 
 The device at first judged a block's age by its clock, and also waited for the baton to leave the set then in office. It now [has a block record a stamp](bug-clock-behind-ends-a-doubt.md#fix), and needs neither.
 
-The rule showed a fifth road. A device that took its start for the network's first, before a deadline, kept no watch at all. But a snapshot brings the founding mark back. Such a device now keeps the watch until it has [helped to seal a younger block](bug-clock-behind-ends-a-doubt.md#founders), which is usually the first seal.
+The rule showed a fifth road. A device that took its start for the network's first, before a deadline, kept no watch at all. But a snapshot brings the founding mark back. Such a device now keeps the watch like any other, until [its stamp](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start) is final.
 
 ## Cost
 

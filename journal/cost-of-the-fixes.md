@@ -15,7 +15,7 @@ Each bug's file states its own cost. This page adds them up. Nothing was tuned.
 - After an outage of all producers, blocks come twice as fast until the chain's time has caught up ([bug 47](bug-47-clocks-jump-ahead.md)).
 - Payments resume five Basalt blocks later after a shortfall ([bug 45](bug-45-unburied-top-up.md)).
 - After a deadline, a device that has been wiped, or has restarted while another is out of reach, votes nil for about 70 minutes ([an old disk's pledges](bug-old-disk-forgets-a-pledge.md)). If a wiped one is among the last eight, [nodes answer nothing](bug-wiped-device-takes-back-a-settlement.md) for as long.
-- That wait now also needs a block to record the device's [stamp](bug-clock-behind-ends-a-doubt.md#cost), which is a free request that it makes after each restart.
+- That wait now also needs a block to record the device's [stamp](bug-clock-behind-ends-a-doubt.md#cost), which is a free request that it makes after each start.
 - Questions about deposits get `not_ready` while a node works through a backlog of payments, for about 2 s for each 1,000 outputs of dust ([bug 29](bug-29-wiped-node-denies-deposit.md)).
 - A node reports a payment at a deposit address 11 to 18 s after it has learned of it, and a client needs a timeout of 30 s for such calls ([bug 29](bug-29-wiped-node-denies-deposit.md#a-report-waits-for-the-devices)).
 - After every start, a node fails `/readyz` for about 2 s for each 1,000 [deposit addresses](bug-ready-before-its-addresses.md) or [payments](bug-ready-before-its-payments.md) that its peers hold.

@@ -2,10 +2,6 @@
 
 The README's [known issues](../README.md#known-issues) are the bugs that a test shows. This page lists what nobody has yet reproduced, attacked or run.
 
-## Fixes that are left to try
-
-- Devices could make [stamps at the network's first start](bug-clock-behind-ends-a-doubt.md#founders) too, and then need no rules of their own. That should close [a known issue](bug-clock-behind-ends-a-doubt.md#the-rule-for-founders-checked-independently), and end their wait of 5 s before they ask again. [A patch](prototypes/founders-make-stamps.patch) does that, and passes the marked test. It changes the setups of three tests, and has had neither a whole run of the CI nor an independent check.
-
 ## Suspected from reading
 
 - A hostile device might hand a rejoining device a lock without its attestations, since only the polka is checked. That should at most delay a seal.
@@ -18,6 +14,7 @@ Every first fix was checked independently, although for many that check was a re
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Having a founder [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#founders-checked-independently). Someone else has read the new setup of one test that came with it, and found it as strict.
+- Having a founder [make a stamp](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start), and the new setups of two tests that came with it.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Two repairs for clients: [the example's row after a second cancellation](bug-reruns-after-a-cancellation.md#checked-independently), and [the quota of an announcement](bug-announcement-uses-up-its-quota.md).
