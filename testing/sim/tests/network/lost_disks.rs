@@ -1921,6 +1921,25 @@ fn a_device_that_takes_its_start_for_the_first_doubts_its_pledges_at_a_deadline_
     expect_another_seal(cluster, &hosts(0..3));
 }
 
+/// The stamps are made before any producer can hear of them. One device is then lost, so a doubt could not end by hearing all the others.
+#[test]
+fn the_founders_of_a_network_that_is_really_new_reach_its_first_deadline_without_a_doubt() {
+    let topology = Topology { emergency_delay_blocks: 20, epoch_blocks: 10_000, ..Topology::default() };
+    let cluster = &mut Trial::new(topology, 0).cluster;
+    cluster.producers().for_each(|host| cluster.crash(host));
+    run_until(cluster, |cluster| cluster.devices().all(|host| is_back(cluster, host)));
+    cluster.run_for(seconds(1));
+    cluster.crash(HostId(3));
+    cluster.producers().for_each(|host| cluster.start(host));
+
+    run_until(cluster, |cluster| {
+        let mut left = hosts(0..3).into_iter().map(|host| cluster.replica(host).unwrap());
+        assert!(!left.clone().any(|it| it.custody().doubts_pledges()), "a founder doubts its pledges");
+        left.all(|it| it.is_emergency())
+    });
+    expect_another_seal(cluster, &hosts(0..3));
+}
+
 /// One device is cut off before the first seal. Two others come back beside it from snapshots from before the first start, with the clocks of that
 /// time, and behind Basalt servers that have stalled as early. One of them has signed an emergency payout. They read the old seals before the deadline.
 ///
