@@ -1284,6 +1284,8 @@ fn split_at_a_change_of_device(after_the_split: fn(&mut Cluster, &mut Users)) {
 
     // They would hand the baton over at the deadline, and might be first.
     others.iter().for_each(|&host| cluster.crash(host));
+    // Left to chance, Basalt may take most of the wait below to get there.
+    (cluster.ledger().height()..old.deadline().0).for_each(|_| cluster.mine_mempool());
     let sealed = chain(cluster, unaware).sealed();
     run_until(cluster, |cluster| chain(cluster, unaware).sealed().height > sealed.height.plus(5));
     others.iter().for_each(|&host| cluster.start(host));
@@ -1947,15 +1949,19 @@ fn the_founders_of_a_network_that_is_really_new_reach_its_first_deadline_without
 fn restore_founders_whose_clocks_stay_behind(holds_a_lock: bool) {
     let topology = Topology { emergency_delay_blocks: 40, epoch_blocks: 10_000, ..Topology::default() };
     let Trial { cluster, users, .. } = &mut Trial::new(topology, 0);
-    let (other, old, far, loner) = (HostId(0), HostId(1), HostId(3), cluster.producers().last().unwrap());
+    let (mut devices, loner) = ([0, 1, 2, 3].map(HostId), cluster.producers().last().unwrap());
     cluster.hosts().for_each(|host| cluster.connect_to_all(host));
     if holds_a_lock {
         // The first block must be later than the time that the restored clocks will show when those devices rejoin.
         cluster.producers().for_each(|host| cluster.crash(host));
         cluster.run_for(seconds(35));
         cluster.producers().for_each(|host| cluster.start(host));
-        run_until(cluster, |cluster| lock(cluster, far).is_some());
+        // Only the first to precommit is sure not to decide the seal in the same step.
+        run_until(cluster, |cluster| devices.iter().any(|&host| lock(cluster, host).is_some()));
+        devices.sort_by_key(|&host| lock(cluster, host).is_some());
     }
+    let [other, old, second, far] = devices;
+    let (restored, three) = ([old, second], [old, second, far]);
     run_until(cluster, |cluster| is_back(cluster, far));
     let stalled_at = cluster.ledger().height() + 1;
     cluster.hold_server_at(far, Some(stalled_at));
@@ -1964,7 +1970,7 @@ fn restore_founders_whose_clocks_stay_behind(holds_a_lock: bool) {
         cluster.lose_messages_to(far);
     }
     run_until(cluster, |cluster| chain(cluster, loner).sealed().height.0 >= 30);
-    cluster.crash(HostId(2));
+    cluster.crash(second);
     cluster.keep_back(1.0);
     run_until(cluster, |cluster| cluster.replica(old).unwrap().is_emergency());
     let old_seal = chain(cluster, old).last_seal_number();
@@ -1975,33 +1981,31 @@ fn restore_founders_whose_clocks_stay_behind(holds_a_lock: bool) {
     let block = cluster.replica(old).unwrap().custody().must_agree(chain(cluster, old))[0];
 
     cluster.crash(other);
-    hosts(1..3).into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
+    restored.into_iter().for_each(|host| cluster.swap_disk(host, &MemoryStore::default()));
     let members = Vec::from_iter(cluster.producers().filter(|&host| host != loner));
     members.iter().for_each(|&host| cluster.steer(host, Some(Hashrate::from_share(0.1)), None));
     cluster.run_for(seconds(15));
     cluster.heal();
-    cluster.cut_off(&hosts(1..4), true);
+    cluster.cut_off(&three, true);
     let lag = cluster.now();
-    for host in hosts(1..3) {
+    for host in restored {
         cluster.skew_clock(host, -(lag.0 as i64));
         cluster.hold_server_at(host, Some(stalled_at));
         cluster.start(host);
         cluster.call(host, |replica, _| replica.allow_founding()).unwrap();
     }
     run_until(cluster, |it| {
-        hosts(1..3).into_iter().all(|host| is_back(it, host))
+        restored.into_iter().all(|host| is_back(it, host))
             && members.iter().all(|&host| !chain(it, host).on_best_chain(block))
     });
     assert!(chain(cluster, old).last_seal().is_none());
     cluster.run_for(seconds(5));
     if holds_a_lock {
-        run_until(cluster, |it| hosts(1..4).into_iter().all(|host| chain(it, host).last_seal().is_some()));
+        run_until(cluster, |it| three.into_iter().all(|host| chain(it, host).last_seal().is_some()));
     }
     cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
     cluster.heal();
-    run_until(cluster, |it| {
-        hosts(1..4).into_iter().all(|host| chain(it, host).last_seal_number() >= old_seal)
-    });
+    run_until(cluster, |it| three.into_iter().all(|host| chain(it, host).last_seal_number() >= old_seal));
     cluster.devices().for_each(|host| cluster.hold_server_at(host, None));
     cluster.run_for(lag);
     run_until(cluster, |cluster| chain(cluster, old).tip() == chain(cluster, loner).tip());
@@ -2016,7 +2020,7 @@ fn restore_founders_whose_clocks_stay_behind(holds_a_lock: bool) {
     cluster.keep_back(0.0);
     // A node is slow to believe a jump of its clock.
     cluster.run_for(seconds(30));
-    expect_another_seal(cluster, &hosts(1..4));
+    expect_another_seal(cluster, &three);
 }
 
 #[test]
