@@ -64,3 +64,10 @@ Two recoveries now wait until an address for the top-up is shown (a582a33c). Som
 
 - **`operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_passes`** is as strict. It keeps every assertion, and fails if no address is ever shown.
 - **The act `deep_reorg`** judges each top-up as before. If no address were ever shown, it would pay none, and promise 58 would count as not exercised. The run would still fail, because payments would not resume.
+
+[Stamps at the first start](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start) shifted every run of the simulation, and two tests in `lost_disks.rs` no longer reached what they stage. Their assertions, limits and seeds are unchanged. Nobody else has checked the new setups yet.
+
+- **`nor_one_that_they_have_helped_to_decide_once_more`** cut off a fixed device once it held a lock. That device now got past the first seal without being seen to hold one, and was cut off at the second. The test now cuts off whichever device precommits first.
+  On the code from before the fix, it still seals a rival.
+- **`a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_before_it`** gave Basalt a minute to reach the deadline and bury a payout. By chance only 24 of the 28 blocks or more that this needs came in that time, although the payout had been signed.
+  The test now mines the blocks up to the deadline, as does `nor_does_it_during_a_recovery`, which shares its setup. Both still fail if a new device does not wait for its handover.
