@@ -77,4 +77,4 @@ No device can know that a start is the network's first, so every device now make
 The cost is one stamp for each device in a new network's first blocks, which uses up nonce 0 of its key. A founder keeps watch until its stamp is final, where it used to stop at the first seal that it had voted for. It doubts its pledges at the first deadline only if that comes sooner.
 `the_founders_of_a_network_that_is_really_new_reach_its_first_deadline_without_a_doubt` covers the ordinary case, with producers that start late and a device that is lost.
 
-The stamps shift every run of the simulation, and [two tests needed a new setup](tests-that-were-changed.md). Nobody else has yet tried to break this fix, and its case has not been run on real processes.
+The stamps change the first blocks of every network, and [three tests needed a new setup](tests-that-were-changed.md). Nobody else has yet tried to break this fix, and its case has not been run on real processes.

@@ -14,7 +14,7 @@ Every first fix was checked independently, although for many that check was a re
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Having a founder [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#founders-checked-independently). Someone else has read the new setup of one test that came with it, and found it as strict.
-- Having a founder [make a stamp](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start), and the new setups of two tests that came with it.
+- Having a founder [make a stamp](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start), and the new setups of three tests that came with it.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Two repairs for clients: [the example's row after a second cancellation](bug-reruns-after-a-cancellation.md#checked-independently), and [the quota of an announcement](bug-announcement-uses-up-its-quota.md).

@@ -71,3 +71,6 @@ Two recoveries now wait until an address for the top-up is shown (a582a33c). Som
   On the code from before the fix, it still seals a rival.
 - **`a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_before_it`** gave Basalt a minute to reach the deadline and bury a payout. By chance only 24 of the 28 blocks or more that this needs came in that time, although the payout had been signed.
   The test now mines the blocks up to the deadline, as does `nor_does_it_during_a_recovery`, which shares its setup. Both still fail if a new device does not wait for its handover.
+
+On real processes, `a_full_pool_of_transfers_keeps_neither_withdrawals_nor_a_producers_advertisement_out_of_the_next_block` fills a mempool to its last place, and then counts a block's requests. It failed while the devices' first stamps held some of those places.
+It now waits until they are saved, and asserts what it did before.
