@@ -78,3 +78,8 @@ The cost is one stamp for each device in a new network's first blocks, which use
 `the_founders_of_a_network_that_is_really_new_reach_its_first_deadline_without_a_doubt` covers the ordinary case, with producers that start late and a device that is lost.
 
 The stamps change the first blocks of every network, and [three tests needed a new setup](tests-that-were-changed.md). Nobody else has yet tried to break this fix, and its case has not been run on real processes.
+
+## The founders' stamps, checked independently
+
+A tester played the case on real processes, with four devices and a one-way cut. A build from before the fix sealed a rival in two of three setups, and the fixed build in none.
+Fifteen first starts of 2 to 20 devices also passed, each under 24 random kills, wipes, pauses and cuts, with the first deadline before, during or just after the start. Nobody has tried a first start with lying devices, or with a miner that keeps stamps out.

@@ -67,6 +67,6 @@ pub enum EntryKind {
     Vote,
     /// An approval of a change of device.
     Approve,
-    /// A device's stamp, which it makes after a restart.
+    /// A device's stamp, which it makes after each start.
     Stamp,
 }
