@@ -30,3 +30,5 @@ A reclaimed deposit's `confirmations` are those of the reclaim. So nothing on th
 
 The wallet now notes which outputs were buried at its first look, and ends each later search at the first of those, whatever their confirmations are by then.
 `nor_does_it_take_an_old_one_because_the_payments_above_that_are_reclaimed_while_it_waits` fails without that repair. In both of the tester's cases, the wallet now goes on waiting.
+
+Another tester then broke that repair too, and the wallet now [goes by heights](bug-wait-takes-an-old-deposit.md).

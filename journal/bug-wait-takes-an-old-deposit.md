@@ -1,0 +1,27 @@
+# `wallet deposits --wait` succeeded with an old deposit when the list changed
+
+## How it showed
+
+An independent tester found two cases on real processes. In each, a saved deposit lay under 20 buried outputs of dust, and the command succeeded with it although nobody paid.
+
+1. The node came back with an empty disk. It had seen only the deposit's forward, and listed it at that height, above the dust.
+2. A reorg six deep undid the dust.
+
+## Cause
+
+The wallet called a deposit new if it was listed above those that had been buried at its first look. [Two earlier repairs](bug-wait-misses-a-payment-under-dust.md) had kept that rule, but places in the list are not stable.
+
+## Fix
+
+The wallet notes Basalt's height at its first look, and judges each deposit by its own height. One that was buried then is never new, and ends the search. If the node does not know the payment's height, the forward's counts.
+
+## Cost
+
+Each look makes one more call, for the node's status.
+
+## Tests
+
+These tests in `crates/larkspur/tests/product/deposits.rs` fail without the fix, and both of the tester's cases now hold:
+
+- `nor_does_it_take_an_old_one_because_a_reorg_undoes_dust_that_was_buried`
+- `nor_because_its_node_comes_back_with_another_list`
