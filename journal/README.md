@@ -198,6 +198,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [wiped-device-ready-in-an-emergency](bug-wiped-device-ready-in-an-emergency.md): in an emergency, a wiped device was ready while its disk still counted as lost.
 - [ready-before-its-addresses](bug-ready-before-its-addresses.md): a wiped node passed `/readyz` before it had its deposit addresses back.
 - [ready-before-its-payments](bug-ready-before-its-payments.md): a wiped node passed `/readyz` before it had the payments back.
+- [wait-takes-an-old-deposit](bug-wait-takes-an-old-deposit.md): `wallet deposits --wait` succeeded with an old deposit when the list changed.
 - [wait-misses-a-payment-under-dust](bug-wait-misses-a-payment-under-dust.md): `wallet deposits --wait` could miss a payment under dust that was mined again.
 - [copies-slow-a-refill](bug-copies-slow-a-refill.md): a wiped follower took its peers' payments at a fifth of the documented rate.
 - [two-tests-raced-with-the-network](bug-two-tests-raced-with-the-network.md): two tests on real processes missed their starting state on an overloaded machine.
@@ -209,6 +210,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [announcement-dies-with-its-node](bug-announcement-dies-with-its-node.md): the announcement of an unconfirmed payment was lost with its node's disk.
 - [announcement-uses-up-its-quota](bug-announcement-uses-up-its-quota.md): a large announcement was refused for the quota that it had used up itself.
 - [stream-misses-a-late-theft](bug-stream-misses-a-late-theft.md): an open stream never reported a theft that its node heard of late.
+- [reference-paid-during-a-call](bug-reference-paid-during-a-call.md): the wallet and the example called a reference cancelled that had been paid while they waited.
 - [reruns-after-a-cancellation](bug-reruns-after-a-cancellation.md): the wallet paid a cancelled reference when it was run again, and two smaller slips.
 - [dashboard-misreads-two-states](bug-dashboard-misreads-two-states.md): the dashboard showed a provisional payment as done, and a deposit that repaid an advance as held up.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.

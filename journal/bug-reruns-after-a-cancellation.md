@@ -43,3 +43,5 @@ It now moves the row to the later request. `the_python_example_does_not_pay_a_re
 A cancellation names only a nonce. So the wallet also calls a reference cancelled if it was refused, say for the balance, and another request then took that nonce and was cancelled. That pays nothing, a node says the same of the refused request, and `--nonce` pays it.
 
 `nor_does_it_pay_a_reference_that_was_cancelled_meanwhile` used to require that a later run pay the reference, which the new rule forbids. It now also requires that a later run fail as cancelled, and that the slow run has failed for that reason. It fails without the rule.
+
+Another tester then found [two more cases](bug-reference-paid-during-a-call.md) of the third fault.

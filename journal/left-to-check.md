@@ -17,8 +17,6 @@ Every first fix was checked independently, although for many that check was a re
 - Having a founder [make a stamp](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start), and the new setups of three tests that came with it.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
-- Two repairs for clients: [the example's row after a second cancellation](bug-reruns-after-a-cancellation.md#checked-independently), and [the quota of an announcement](bug-announcement-uses-up-its-quota.md).
-- Ending the wallet's search for a payment [at the outputs that were buried](bug-wait-misses-a-payment-under-dust.md#checked-independently).
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
 
 These were attacked by reading alone, or little more: [one pause for all peers](bug-29-wiped-node-denies-deposit.md#one-pause-for-all) after a false batch, naming [a seating](bug-roll-call-misses-a-seating.md) in roll calls,

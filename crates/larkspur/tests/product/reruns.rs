@@ -547,6 +547,27 @@ async fn nor_does_it_pay_a_reference_that_was_cancelled_meanwhile() {
     assert!(network.run(&withdraw).await.expect_err("a later run paid it").cancelled);
 }
 
+#[tokio::test]
+async fn a_run_that_waits_does_not_call_a_reference_cancelled_that_was_paid_meanwhile() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1", "--wait"];
+    let held_up = network.run(&[&withdraw[..6], &["--max-fee", "1sat"]].concat()).await.unwrap();
+    let mut command = network.command(&[&withdraw[..], &["--max-fee", "1sat"]].concat());
+    let mut waiting = Process::start(&mut command, &network.path("waiting.log"));
+    until("it waits", async || network.read("waiting.log").contains("but waiting").then_some(())).await;
+
+    waiting.signal("STOP");
+    network.run(&["wallet", "cancel", id_of(&held_up), "--wait", "--key", "restored.key"]).await.unwrap();
+    let by_hand = [&withdraw[..], &["--nonce", "1", "--key", "restored.key"]].concat();
+    let paid = network.run(&by_hand).await.unwrap();
+    waiting.signal("CONT");
+
+    let (has_succeeded, shown) = (waiting.succeeds().await, network.read("waiting.log"));
+    assert!(has_succeeded && shown.contains(id_of(&paid)), "{shown}");
+    assert_eq!(requests_made(&network).await, 2);
+}
+
 async fn run_python(network: &Network, case: &str) {
     let mut python = network.program(crate::network::repository(".venv/bin/python"));
     python.arg("-B").arg(crate::network::repository("crates/larkspur/tests/product/retries.py")).arg(case);
@@ -600,4 +621,14 @@ async fn the_python_example_does_not_call_a_reference_cancelled_that_was_paid_af
 #[tokio::test]
 async fn the_python_example_does_not_pay_a_reference_whose_second_request_was_cancelled_too() {
     run_python(&Network::running().await, "cancelled_twice").await;
+}
+
+#[tokio::test]
+async fn the_python_example_does_not_call_a_reference_cancelled_that_was_paid_during_its_call() {
+    run_python(&Network::running().await, "paid_meanwhile").await;
+}
+
+#[tokio::test]
+async fn the_python_example_does_not_pay_a_cancelled_reference_because_its_own_nonce_was_lost() {
+    run_python(&Network::running().await, "lost_and_cancelled").await;
 }
