@@ -74,3 +74,12 @@ Two recoveries now wait until an address for the top-up is shown (a582a33c). Som
 
 On real processes, `a_full_pool_of_transfers_keeps_neither_withdrawals_nor_a_producers_advertisement_out_of_the_next_block` fills a mempool to its last place, and then counts a block's requests. It failed while the devices' first stamps held some of those places.
 It now waits until they are saved, and asserts what it did before.
+
+## An election that closes after the run
+
+On a busy machine at cc0e35d6, the checker failed `all-killed`, `basalt-reorgs` and `boundary-reorg` with `--seed 3801`, although the lab passed them. It called a committee not elected, and its handover a payment to a stranger.
+
+The checker was wrong. Each run had ended 1 to 13 blocks before a boundary, and the lab then took 5 to 11 s to read the balances. The election closed in that time, the probe heard of its winners, and Basalt accepted the handover. The exported chain had none of those blocks.
+
+After the end of a finished run, the checker now leaves out two things: a report of an epoch whose election the record lacks, and an unmined spend that commits to a block from that election's close on, with its descendants. Nodes must still agree on who took office.
+Everything else is judged as before. The same three records now pass, and nothing was played again. `test_a_committee_and_a_handover_without_an_election_before_the_run_has_ended` shows that the same events still fail a run that has not ended.

@@ -73,6 +73,8 @@ class Evidence:
         stop_ms = next((line["ms"] for line in self.history if line["type"] == "stop"), math.inf)
         probe = lines(at / "probe.jsonl") or []
         self.probe = [line for line in probe if line.get("node") not in hostile and line["ms"] <= stop_ms]
+        # Larkspur's final chain is read by then. Basalt stands still, but the nodes run on while the lab reads their books.
+        self.end_ms = next((line["ms"] for line in self.history if line["type"] == "end" and line["finished"]), math.inf)
         for name in ("larkspur", "withdrawals", "committees", "acceptance"):
             if getattr(self, name) is None:
                 raise FileNotFoundError(f"{at} has no record of {name}")
@@ -203,11 +205,25 @@ class Evidence:
     @cached_property
     def transactions(self):
         """All that Basalt ever took, parents first: the mined ones, then those that were replaced, undone or left."""
-        known = {tx.txid: tx for block in self.basalt for tx in block.transactions}
+        known, beyond = {tx.txid: tx for block in self.basalt for tx in block.transactions}, set()
         for line in self.logged("accepted"):
             if line["txid"] not in known:
-                known[line["txid"]] = Transaction.read(Reader(bytes.fromhex(line["tx"])))
+                tx = Transaction.read(Reader(bytes.fromhex(line["tx"])))
+                if line["ms"] > self.end_ms and (self.is_beyond_the_record(tx) or any(each.spends.txid in beyond for each in tx.inputs)):
+                    beyond.add(tx.txid)
+                else:
+                    known[tx.txid] = tx
         return known
+
+    def is_beyond_the_record(self, tx):
+        """Whether it relies on a block after the next election's close. The record cannot show who has won that."""
+        commitment = formats.Commitment.of(tx)
+        return commitment and commitment.height >= (self.last_closed + 1) * self.genesis["params"]["epoch_blocks"]
+
+    @property
+    def last_closed(self):
+        """The epoch of the last election that the record has in full."""
+        return len(self.larkspur) // self.genesis["params"]["epoch_blocks"]
 
     def coin(self, outpoint):
         tx = self.transactions.get(outpoint.txid)
