@@ -95,6 +95,24 @@ async fn a_payment_in_a_block_that_the_wallets_basalt_server_lacks_is_left_behin
 }
 
 #[tokio::test]
+async fn a_scan_does_not_succeed_at_a_basalt_server_that_is_behind_the_node() {
+    let network = with_basalt_paused().await;
+    let txid = ripe_payments(&network, &[COIN]).await;
+    let further = |path: &str, _, answer: &mut Value| {
+        if path.contains("/status") {
+            answer["basalt_height"] = json!(1_000_000);
+        }
+    };
+    let ahead = proxy::start(network.operator_url("device-1"), further).await;
+
+    let outcome = network.run(&["wallet", "reclaim", RECIPIENT, "--scan", "--node", &ahead]).await;
+
+    let error = outcome.expect_err("it has not read the newest blocks");
+    assert!(error.message.contains(&format!("{txid}:0 is sent back")), "{error:?}");
+    assert!(error.message.contains("your Basalt server is behind"), "{error:?}");
+}
+
+#[tokio::test]
 async fn what_is_dust_does_not_depend_on_the_recipient_and_a_low_fee_rate_reclaims_even_that() {
     const P2PKH: &str = "mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn";
     let network = with_basalt_paused().await;

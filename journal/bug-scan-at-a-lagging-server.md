@@ -1,0 +1,21 @@
+# `wallet reclaim --scan` succeeded at a Basalt server that lagged
+
+## How it showed
+
+An independent tester found it on real processes. Two payments lay at an address that no node watched, and the wallet's Basalt server had stopped just before the second. The command reclaimed the first, said nothing of the other 1 BTC, and succeeded.
+
+## Cause
+
+The wallet compared its server's height only with the payments that the node knew.
+
+## Fix
+
+A scan also compares it with the node's Basalt height, which it reads first. If the server is behind, the command still sends what it has found, and then fails and says why.
+
+## Cost
+
+The command must be run again if the node gets a block just before the wallet's server does. With `--without-node` there is nothing to compare with, so the user must know that the server is up to date.
+
+## Tests
+
+`a_scan_does_not_succeed_at_a_basalt_server_that_is_behind_the_node`, in `crates/larkspur/tests/product/reclaims.rs`, fails without the fix. The tester's case now holds.
