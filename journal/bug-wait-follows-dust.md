@@ -1,0 +1,22 @@
+# `wallet deposits --wait` followed a stranger's dust
+
+## How it showed
+
+An independent tester found it on real processes. While the wallet's node was down, 1 BTC was paid and saved, and 330 sat were paid after it. The command then followed the dust, which would have taken 864 Basalt blocks, and never reported the payment.
+It did the same with no outage if the dust came first. Nothing was lost.
+
+## Cause
+
+The wallet chose the newest deposit that it had not seen, and never looked at the list again.
+
+## Fix
+
+Among new deposits it prefers one that is saved. If the only new one is held up at its address, the wallet says why and goes on reading the list.
+
+## Cost
+
+None.
+
+## Tests
+
+`the_wallet_goes_on_looking_for_a_payment_while_a_strangers_dust_is_held_up`, in `crates/larkspur/tests/product/deposits.rs`, fails without the fix. Both of the tester's cases now hold.
