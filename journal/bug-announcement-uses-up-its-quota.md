@@ -20,3 +20,7 @@ Such a call takes up to half a second longer at the default rate. The first char
 ## Tests
 
 `an_announcement_that_has_waited_for_the_rate_limit_is_not_refused_by_it`, in `crates/larkspur/tests/product/deposits.rs`, fails without the fix. The tester's case now succeeds in 8 of 8 tries.
+
+## Checked independently
+
+A tester made 22 announcements of up to 2,300 payments, and none was refused after its first charge. But the waits [let a stranger hold up other clients](bug-announcements-hold-the-permits.md), so they have become a debt.

@@ -73,14 +73,17 @@ impl ClientRateLimits {
     /// Charges a client for these calls, unless that would take it over its limit.
     fn try_charge(&self, client: IpAddr, calls: u32, now: Duration) -> bool {
         let Some(rate) = self.per_second.filter(|_| calls > 0) else { return true };
-        let mut clients = self.clients();
-        let limiter = clients.entry(client).or_insert(RateLimiter::new(Duration::from_secs(1) / rate.get()));
-        limiter.try_charge(calls.into(), rate.max(MIN_BURST).get().into(), now)
+        let burst = rate.max(MIN_BURST).get();
+        self.clients().entry(client).or_insert(limiter(rate)).try_charge(calls.into(), burst.into(), now)
     }
 
     fn clients(&self) -> MutexGuard<'_, BTreeMap<IpAddr, RateLimiter>> {
         self.clients.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn limiter(per_second: NonZeroU32) -> RateLimiter {
+    RateLimiter::new(Duration::from_secs(1) / per_second.get())
 }
 
 impl ClientQuota {
@@ -102,6 +105,13 @@ impl ClientQuota {
                 tokio::time::sleep(timeouts::EVENT_STREAM_RETRY).await;
             }
         }
+    }
+
+    /// Charges for this many items even beyond the limit, so the client's next calls are refused until it has paid them off.
+    pub(super) fn owe_for(&self, items: usize) {
+        let Some(rate) = self.rates.per_second else { return };
+        let (calls, now) = ((items / ITEMS_PER_CALL) as u64, self.rates.started.elapsed());
+        self.rates.clients().entry(self.client).or_insert(limiter(rate)).charge(calls, now);
     }
 
     fn spend(&self, calls: u32) -> Result<()> {
@@ -136,6 +146,16 @@ pub(super) fn limits(testing: bool) -> Limits {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_client_that_owes_more_than_its_burst_is_refused() {
+        let rates = Arc::new(ClientRateLimits::new(NonZeroU32::new(1)));
+        let quota = ClientQuota { rates, client: [10, 0, 0, 1].into() };
+
+        quota.owe_for(1_000 * MAX_PAGE);
+
+        assert!(quota.spend(1).is_err());
+    }
 
     #[test]
     fn each_client_has_a_burst_of_its_own_which_refills_at_the_configured_rate() {

@@ -135,19 +135,20 @@ pub(super) async fn announce(
     let outputs = app.node.basalt.outputs(asked.txid, asked.vout).await?;
     let payments = tokio::task::spawn_blocking(move || payments_among(outputs, &vaults, asked)).await;
     let payments = payments.map_err(|_| crate::Stopped)?;
-    quota.pay_for(payments.len().saturating_sub(MAX_PAGE)).await;
+    // To wait for the quota would keep other clients' calls waiting, since only a few long answers are built at once.
+    quota.owe_for(payments.len().saturating_sub(MAX_PAGE));
     for batch in payments.chunks(MAX_PAGE) {
         track(&app, batch.to_vec()).await?;
     }
 
-    // The waits for the quota leave none of it, so a lookup that needed some could be refused on every try.
+    // That can leave no quota, so a lookup that needed some could be refused on every try.
     let mut deposits = find(&app, None, asked.txid).await?;
     if deposits.iter().any(|it| it.state == DepositState::Unconfirmed) {
         copy_addresses(&app, &quota, &payments).await?;
         // A peer that had read its block by then has missed it, so the answer must wait as for any mined payment.
         deposits = find(&app, None, asked.txid).await?;
     }
-    quota.pay_for(deposits.len().min(MAX_PAGE)).await;
+    quota.owe_for(deposits.len().min(MAX_PAGE));
     deposits.retain(|deposit| deposit.account == Some(asked.account));
     if deposits.is_empty() {
         return Err(HttpError::advise(
@@ -162,7 +163,7 @@ pub(super) async fn announce(
 /// Until a payment is mined, a node keeps only its address. The announcement would be lost with this disk unless a peer has that too.
 async fn copy_addresses(app: &App, quota: &ClientQuota, payments: &[(Vault, Announcement)]) -> Result<()> {
     let addresses = addresses_of(payments);
-    quota.pay_for((addresses.len() * ADDRESS_COST).saturating_sub(MAX_PAGE)).await;
+    quota.owe_for((addresses.len() * ADDRESS_COST).saturating_sub(MAX_PAGE));
     for ((_, account, max_fee), vault) in addresses {
         let address = cosign::Address::of(vault.deposit_address(account, max_fee).script_pubkey());
         let number = app.mutate(move |replica, _| replica.copy_deposit_address(address?)).await?;
