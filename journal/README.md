@@ -217,3 +217,4 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [reruns-after-a-cancellation](bug-reruns-after-a-cancellation.md): the wallet paid a cancelled reference when it was run again, and two smaller slips.
 - [dashboard-misreads-two-states](bug-dashboard-misreads-two-states.md): the dashboard showed a provisional payment as done, and a deposit that repaid an advance as held up.
 - [withdrawal-to-a-missed-address](bug-withdrawal-to-a-missed-address.md): a node that was cut off took a withdrawal to the vault's new address.
+- [lock-without-attestations](bug-lock-without-attestations.md): a hostile device could make one that restarted vote nil for ever.

@@ -4,17 +4,16 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 ## Suspected from reading
 
-- A hostile device might hand a rejoining device a lock without its attestations, since only the polka is checked. That should at most delay a seal.
-
 A wiped device passes `/readyz` while it still votes nil for its blank pledge, which it can have until the handover that ends an emergency is buried. In one run, wiping four devices at a time then stopped the seals until a later payout was buried. Nothing was lost or answered wrongly.
 
 ## Repairs that have had no attack of their own
 
-Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
+Every first fix but one was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Having a founder [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#founders-checked-independently). Someone else has read the new setup of one test that came with it, and found it as strict.
 - Having a founder [make a stamp](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start), and the new setups of three tests that came with it.
+- Counting a device as heard only once [its lock has been checked](bug-lock-without-attestations.md). That is a first fix, and its case has not been run on real processes.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.

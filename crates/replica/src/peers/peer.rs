@@ -60,6 +60,8 @@ pub(crate) struct Peer {
     pub(crate) roll_calls: PeerRollCalls,
     /// What it has told this device since that started, if it is a device too.
     pub(crate) memory: Option<Memory>,
+    /// Whether that memory has a lock whose attestations were wrong, or could not be checked when it came.
+    pub(crate) has_unproved_lock: bool,
 }
 
 /// How well a peer has served our roll calls.

@@ -405,3 +405,51 @@ fn payments_resume_although_the_reorg_also_undid_a_handover() {
         Topology::default().epoch_blocks,
     ));
 }
+
+/// One of four devices is down. A liar completes a polka with a prevote that it shows nobody, so no honest device can propose that statement again.
+///
+/// Returns the block, the liar and the device that is down.
+fn with_a_polka_that_only_a_liar_has() -> (Trial, BlockId, [HostId; 2]) {
+    let mut trial = busy_network(Topology { epoch_blocks: 10_000, ..Topology::default() });
+    let cluster = &mut trial.cluster;
+    let lock = |cluster: &Cluster, host| cluster.replica(host).unwrap().lock();
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::ZERO), None));
+    cluster.run_for(seconds(3));
+    let order = chain(cluster, HostId(0)).proposer_order();
+    let [leader, other, down, liar] = <[u8; 4]>::try_from(order).unwrap().map(HostId);
+    cluster.crash(down);
+    cluster.spoil_locks(liar);
+    cluster.producers().for_each(|host| cluster.steer(host, Some(Hashrate::from_share(0.25)), None));
+    run_until(cluster, |cluster| lock(cluster, liar).is_some());
+    assert_eq!([leader, other].map(|host| lock(cluster, host)), [None; 2]);
+    let block = lock(cluster, liar).unwrap();
+    (trial, block, [liar, down])
+}
+
+fn expect_a_seal_once_it_starts(cluster: &mut Cluster, device: HostId, above: BlockId) {
+    cluster.start(device);
+    run_until(cluster, |it| {
+        chain(it, device).last_seal().is_some_and(|seal| seal.block().height > above.height)
+    });
+}
+
+#[test]
+fn a_lock_without_its_attestations_does_not_bind_a_device_that_restarts() {
+    let (mut trial, block, [_, down]) = with_a_polka_that_only_a_liar_has();
+    expect_a_seal_once_it_starts(&mut trial.cluster, down, block);
+}
+
+/// The device cannot tell which attestations the lock needs.
+#[test]
+fn nor_does_it_if_the_liar_keeps_back_its_block_which_has_lost_a_reorg() {
+    let (mut trial, block, [liar, down]) = with_a_polka_that_only_a_liar_has();
+    let cluster = &mut trial.cluster;
+    let parent = chain(cluster, liar).header_at(block.height.minus(1)).unwrap();
+    let branch = heavier_branch(cluster, liar, parent, 5);
+    show(cluster, liar, &branch);
+    run_until(cluster, |it| it.hosts().all(|host| host == down || !chain(it, host).on_best_chain(block)));
+    cluster.hold_back_seals(liar);
+    cluster.swap_disk(down, &MemoryStore::default());
+
+    expect_a_seal_once_it_starts(cluster, down, block);
+}

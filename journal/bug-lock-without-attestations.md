@@ -1,0 +1,33 @@
+# A hostile device could make one that restarted vote nil for ever
+
+## How it showed
+
+It had been suspected from reading, and was thought to delay one seal at most. An independent reviewer showed in the simulation that it stops them all.
+
+One of four devices is down. A hostile one completes a polka with a prevote that it shows nobody, and then casts no more votes that the others can see. When the device that was down starts, the liar tells it of that lock, and leaves out
+the attestations. No seal followed in 60 simulated seconds, although three honest devices were connected. With the attestations left in, seals went on.
+
+## Cause
+
+A device that rejoins takes on the others' locks, and checked only their polkas. A polka covers the statement and not its attestations. No leader could propose that statement again, since no honest device had a valid copy with its polka.
+The locked device prevoted nil on every other, so no later polka could release it, and its disk kept the lock.
+
+## Fix
+
+A device's memory counts only if its lock passes the check that a proposal with a polka must pass, or is out of date. That needs the lock's block, which the device already asked for.
+A liar that spoils its lock or keeps the block back thus counts as silent, which it could be anyway.
+
+The whole memory is left out, and not only the lock, because a lock can also explain a payout whose seal is lost. Its word that the deadline has passed is still heeded.
+
+## Cost
+
+A device that starts checks the attestations of each lock that it is told of. If it lacks that lock's block, it waits for the block and the next answer. No format changed.
+
+## Tests
+
+Both are in `testing/sim/tests/network/locks.rs`, and both fail without the fix.
+
+- `a_lock_without_its_attestations_does_not_bind_a_device_that_restarts` is the case above.
+- `nor_does_it_if_the_liar_keeps_back_its_block_which_has_lost_a_reorg` also fails if a lock that cannot be checked yet is let through.
+
+The case needs a hostile build, and has not been run on real processes. Nobody else has tried to break the fix.
