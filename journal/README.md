@@ -70,6 +70,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [long-runs](long-runs.md): the results of the longest test runs.
 - [promise-check](promise-check.md): every run of the outside check of the promises.
 - [where-the-fixes-meet](where-the-fixes-meet.md) and [tests-that-were-changed](tests-that-were-changed.md): independent reviews of the fixes together, and of each test that they changed.
+- [last-review](last-review.md): one more independent review of the emergency, renewals and fresh answers.
 - [left-to-check](left-to-check.md): what is suspected, and what has not been attacked or run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since c5b4744 cost in availability, formats and speed.
 - [bugs](bugs.md): what tests, runs and reading found.

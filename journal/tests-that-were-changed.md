@@ -65,7 +65,7 @@ Two recoveries now wait until an address for the top-up is shown (a582a33c). Som
 - **`operators_cover_a_deposit_that_a_deep_reorg_took_back_and_the_audit_passes`** is as strict. It keeps every assertion, and fails if no address is ever shown.
 - **The act `deep_reorg`** judges each top-up as before. If no address were ever shown, it would pay none, and promise 58 would count as not exercised. The run would still fail, because payments would not resume.
 
-[Stamps at the first start](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start) shifted every run of the simulation, and two tests in `lost_disks.rs` no longer reached what they stage. Their assertions, limits and seeds are unchanged. Nobody else has checked the new setups yet.
+[Stamps at the first start](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start) shifted every run of the simulation, and two tests in `lost_disks.rs` no longer reached what they stage. Their assertions, limits and seeds are unchanged.
 
 - **`nor_one_that_they_have_helped_to_decide_once_more`** cut off a fixed device once it held a lock. That device now got past the first seal without being seen to hold one, and was cut off at the second. The test now cuts off whichever device precommits first.
   On the code from before the fix, it still seals a rival.
@@ -74,6 +74,15 @@ Two recoveries now wait until an address for the top-up is shown (a582a33c). Som
 
 On real processes, `a_full_pool_of_transfers_keeps_neither_withdrawals_nor_a_producers_advertisement_out_of_the_next_block` fills a mempool to its last place, and then counts a block's requests. It failed while the devices' first stamps held some of those places.
 It now waits until they are saved, and asserts what it did before.
+
+Someone who wrote none of them has checked those setups, and the use of `kill_between_seals` in [two tests of the wallet](bug-two-tests-raced-with-the-network.md) (555fa286). Each of these tests passed on the unbroken code.
+
+| Test | Verdict |
+|---|---|
+| `nor_one_that_they_have_helped_to_decide_once_more` (8464022e) | As strict. With the founders' stamps (7d573269) undone, it fails because a rival is sealed. The test that shares its setup gives the same devices the same parts as before. |
+| `a_new_device_seals_nothing_against_an_emergency_payout_from_the_address_before_it` and `nor_does_it_during_a_recovery` (8464022e) | As strict. If a new device does not wait for its handover, both fail because five nodes have finalized another history. |
+| `a_full_pool_of_transfers_…` (cc0e35d6) | As strict, by reading. Only a wait was added, and it still demands the exact contents and order of the next block. |
+| `a_late_withdrawal_says_why_is_not_called_saved_and_is_paid_when_quorum_returns` and `in_an_emergency_a_withdrawal_is_shown_as_pending_though_it_is_not_saved` | As strict. The quorum is still gone before the withdrawal is made, and every assertion and limit stands. Both fail if an unsaved withdrawal may show a depth of 12 or more. They no longer lose the quorum in the middle of a seal by chance, which the simulation's `locks.rs` and `emergency_answers.rs` stage by design. |
 
 ## An election that closes after the run
 
