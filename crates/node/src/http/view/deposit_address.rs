@@ -75,9 +75,13 @@ impl View<'_> {
     }
 
     /// A set forwards until enough newer ones have held the baton. The next of those may take it at any moment.
+    ///
+    /// The time counts from the tip's slot. After an outage that lies far back, and miners can still draw the tickets since then.
     fn forwards_for_seconds(&self, epoch: Epoch) -> u64 {
         let newer = self.chain.offices().iter().rev().take_while(|office| office.epoch() > epoch).count();
+        let lag = self.now.wall.since(self.genesis.start_of(self.chain.tip_header().slot));
         least_seconds_of(self.genesis, (FORWARDING_SETS - 1).saturating_sub(newer) as u64)
+            .saturating_sub(lag.0 / 1_000)
     }
 
     pub(in crate::http) fn deposit_memo(&self, account: Key, amount: Sats) -> Option<DepositMemo> {
