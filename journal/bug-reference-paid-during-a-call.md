@@ -28,3 +28,12 @@ These tests in `crates/larkspur/tests/product/reruns.rs` fail without the fix, a
 - `the_python_example_does_not_call_a_reference_cancelled_that_was_paid_during_its_call`
 - `a_run_that_waits_does_not_call_a_reference_cancelled_that_was_paid_meanwhile`
 - `the_python_example_does_not_pay_a_cancelled_reference_because_its_own_nonce_was_lost`
+
+## Checked independently
+
+Another tester found four gaps, with a proxy that only delayed calls. None paid a reference twice. All four cases now hold, and the first three have tests that fail without their repairs.
+
+- The example followed a late answer back to a nonce that was lost, and then paid a reference that had been cancelled. It now follows an earlier answer only to a higher nonce (`the_python_example_does_not_pay_a_cancelled_reference_because_an_answer_was_late`).
+- The wallet asked for the reference and then for the cancellation, and missed a payment in between. It now asks in the other order (`nor_does_a_run_that_starts_just_before_it_is_paid`).
+- The fix itself let the wallet sign anew if the later request was cancelled just after it had been read. The wallet now keeps that request first (`a_run_whose_nonce_was_lost_does_not_pay_a_reference_whose_next_request_it_saw_before_that_was_cancelled`).
+- The wallet missed a request under a lower nonce, which staff had signed against the API's rules. Any other nonce now counts.

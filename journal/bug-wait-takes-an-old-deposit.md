@@ -17,7 +17,7 @@ The wallet notes Basalt's height at its first look, and judges each deposit by i
 
 ## Cost
 
-Each look makes one more call, for the node's status.
+The command makes one more call at its start.
 
 ## Tests
 
@@ -25,3 +25,10 @@ These tests in `crates/larkspur/tests/product/deposits.rs` fail without the fix,
 
 - `nor_does_it_take_an_old_one_because_a_reorg_undoes_dust_that_was_buried`
 - `nor_because_its_node_comes_back_with_another_list`
+
+## Checked independently
+
+Another tester broke the first version. It took the height from the node's status, which a node gives while it catches up too. Started at such a node, the command succeeded with the oldest of 25 saved deposits.
+The wallet now takes the height from the `Larkspur-Seen` of answers that only a ready node gives. `nor_because_it_was_started_while_its_node_was_catching_up` fails without that repair, and the tester's cases now hold.
+
+That tester also read the older tests whose helpers were shared with the new ones, and found them as strict.

@@ -1,6 +1,7 @@
 //! Someone who runs a wallet command again: later, on another machine, with another key or on another network.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use api::{Client, ErrorCode, RequestStatus, State, WaitingCause};
 use chain::{Action, Request};
@@ -568,6 +569,65 @@ async fn a_run_that_waits_does_not_call_a_reference_cancelled_that_was_paid_mean
     assert_eq!(requests_made(&network).await, 2);
 }
 
+/// The proxy makes it seem that the payment arrives just before the wallet asks about the cancellation.
+#[tokio::test]
+async fn nor_does_a_run_that_starts_just_before_it_is_paid() {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1"];
+    let held_up = network.run(&[&withdraw[..], &["--max-fee", "1sat"]].concat()).await.unwrap();
+    network.run(&["wallet", "cancel", id_of(&held_up), "--wait"]).await.unwrap();
+    let by_hand = [&withdraw[..], &["--nonce", "1", "--key", "restored.key"]].concat();
+    let paid = network.run(&by_hand).await.unwrap();
+    let has_arrived = AtomicBool::new(false);
+    let hide = move |path: &str, _, answer: &mut Value| {
+        if !has_arrived.fetch_or(path.contains("/requests/"), Ordering::Relaxed)
+            && path.contains("reference=")
+        {
+            *answer = Value::Null;
+        }
+    };
+    let url = crate::proxy::start(network.url("device-1"), hide).await;
+
+    let again = network.run(&[&withdraw[..], &["--node", &url]].concat()).await;
+
+    assert_eq!(again.unwrap()["id"], paid["id"]);
+}
+
+#[tokio::test]
+async fn a_run_whose_nonce_was_lost_does_not_pay_a_reference_whose_next_request_it_saw_before_that_was_cancelled()
+ {
+    let network = Network::running().await;
+    restore_elsewhere(&network).await;
+    let withdraw = ["wallet", "withdraw", "1btc", RECIPIENT, "--reference", "order-1", "--max-fee", "1sat"];
+    let (cancellation, when_seen) = std::sync::mpsc::channel::<std::process::Command>();
+    let cancel = move |path: &str, _, answer: &mut Value| {
+        if path.contains("reference=")
+            && answer["nonce"] == 1
+            && let Ok(mut command) = when_seen.try_recv()
+        {
+            command.output().unwrap();
+        }
+    };
+    let url = crate::proxy::start(network.url("device-1"), cancel).await;
+    let mut command = network.command(&[&withdraw[..], &["--wait", "--node", &url]].concat());
+    let mut waiting = Process::start(&mut command, &network.path("waiting.log"));
+    until("it waits", async || network.read("waiting.log").contains("but waiting").then_some(())).await;
+
+    waiting.signal("STOP");
+    let elsewhere =
+        async |command: &[&str]| network.run(&[command, &["--key", "restored.key"]].concat()).await.unwrap();
+    elsewhere(&["wallet", "withdraw", "0.5btc", RECIPIENT, "--nonce", "0", "--wait"]).await;
+    let next = elsewhere(&withdraw).await;
+    cancellation
+        .send(network.command(&["wallet", "cancel", id_of(&next), "--wait", "--key", "restored.key"]))
+        .unwrap();
+    waiting.signal("CONT");
+
+    assert!(!waiting.succeeds().await);
+    assert_eq!(requests_made(&network).await, 2, "it signed the reference a third time");
+}
+
 async fn run_python(network: &Network, case: &str) {
     let mut python = network.program(crate::network::repository(".venv/bin/python"));
     python.arg("-B").arg(crate::network::repository("crates/larkspur/tests/product/retries.py")).arg(case);
@@ -631,4 +691,9 @@ async fn the_python_example_does_not_call_a_reference_cancelled_that_was_paid_du
 #[tokio::test]
 async fn the_python_example_does_not_pay_a_cancelled_reference_because_its_own_nonce_was_lost() {
     run_python(&Network::running().await, "lost_and_cancelled").await;
+}
+
+#[tokio::test]
+async fn the_python_example_does_not_pay_a_cancelled_reference_because_an_answer_was_late() {
+    run_python(&Network::running().await, "stale_answer").await;
 }

@@ -61,6 +61,8 @@ impl Wallet {
         loop {
             // The account is read first, so the search covers every nonce that it calls saved.
             let account = with_retries(async || self.node.account(sample.account).await).await?;
+            // So is a cancellation, so the search also covers a request that was made after that.
+            let not_cancelled = self.rule_out_cancelled(sample, &account, options).await;
             if let Some(earlier) = self.signed_at_node(sample.account, &query).await? {
                 let id = earlier.id();
                 let again =
@@ -75,8 +77,7 @@ impl Wallet {
             }
             let nonce = options.nonce.unwrap_or(account.next_nonce);
             if nonce <= account.saved.nonce {
-                self.rule_out_cancelled(sample, &account, options).await?;
-                return Ok((account, None));
+                return not_cancelled.map(|()| (account, None));
             }
             if nonce > account.next_nonce && !options.wait {
                 let problem =
