@@ -208,6 +208,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [copies-slow-a-refill](bug-copies-slow-a-refill.md): a wiped follower took its peers' payments at a fifth of the documented rate.
 - [two-tests-raced-with-the-network](bug-two-tests-raced-with-the-network.md): two tests on real processes missed their starting state on an overloaded machine.
 - [outage-ends-a-refill](bug-outage-ends-a-refill.md): an outage of Basalt let a wiped node pass `/readyz` without the payments.
+- [ready-before-its-undone-deposits](bug-ready-before-its-undone-deposits.md): replacing machines in turn by `/readyz` lost the transactions of undone deposits.
 - [restart-during-a-halt-hides-the-figures](bug-restart-during-a-halt-hides-the-figures.md): devices that restarted during a halt kept the recovery's figures from every operator.
 - [failed-read-logs-an-undone-credit](bug-failed-read-logs-an-undone-credit.md): a failed disk read logged that a reorg had undone a deposit.
 - [old-clock-takes-a-withdrawal-to-the-vault](bug-old-clock-takes-a-withdrawal-to-the-vault.md): a cut-off node that booted with an old clock took a withdrawal to the vault.

@@ -23,6 +23,7 @@ These were attacked by reading alone, or little more: [one pause for all peers](
 [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently), [checking payouts that show late](bug-old-disks-miss-a-late-payout.md), and [an inherited pledge](bug-inherited-pledge-ends-early.md) on a fork that is abandoned. No run on real processes has had a peer that lies about payments.
 The same goes for [the waits before a deficit is shown](bug-44-honest-deposits-counted-as-lost.md#checked-independently), and for [gifts to lapsed sets and the audit's order of handovers](bug-46-twin-seals.md#checked-independently).
 So it does for showing [the secure reserve](bug-gift-hides-an-empty-reserve.md), and for the audit's reading on past [an input that it cannot place](bug-audit-cannot-place-an-input.md).
+No peer on real processes has trickled out [the transactions of undone deposits](bug-ready-before-its-undone-deposits.md).
 No hostile peer has tried to make [the acknowledgement of copies](bug-copies-slow-a-refill.md#checked-independently) costly.
 
 ## Tests

@@ -91,8 +91,9 @@ pub(crate) struct PaymentRelay {
     /// The end of this node's list at the last step.
     saved_up_to: u64,
     next_want_at: Millis,
-    /// The last transaction that the peers were asked for.
-    last_wanted: Option<Txid>,
+    /// The transactions that the peers were last asked for, and until when they hold up the next request.
+    last_wanted: Vec<Txid>,
+    wanted_until: Millis,
 }
 
 /// Who has told this node that it has all payments.
@@ -315,13 +316,17 @@ impl PaymentRelay {
         if now.steady < self.next_want_at {
             return;
         }
-        let after = self.last_wanted.map_or(Bound::Unbounded, Bound::Excluded);
         let wanted = cx.custody.wanted_transactions();
-        let txids =
-            Vec::from_iter(wanted.range((after, Bound::Unbounded)).take(MAX_WANTED).map(|&it| Wanted(it)));
-        self.last_wanted = txids.last().map(|it| it.0);
-        if !txids.is_empty() {
-            self.next_want_at = now.steady + WANT_INTERVAL;
+        if now.steady < self.wanted_until && self.last_wanted.iter().any(|it| wanted.contains(it)) {
+            self.next_want_at = self.wanted_until.min(now.steady + ADDRESS_BATCH_INTERVAL);
+            return;
+        }
+        let after = self.last_wanted.last().copied().map_or(Bound::Unbounded, Bound::Excluded);
+        self.last_wanted = Vec::from_iter(wanted.range((after, Bound::Unbounded)).take(MAX_WANTED).copied());
+        if !self.last_wanted.is_empty() {
+            self.next_want_at = now.steady + ADDRESS_BATCH_INTERVAL;
+            self.wanted_until = now.steady + WANT_INTERVAL;
+            let txids = Vec::from_iter(self.last_wanted.iter().copied().map(Wanted));
             cx.outbox.send(cx.peers.keys().copied(), &Direct::Payments(Payments::Want(txids)));
         }
     }

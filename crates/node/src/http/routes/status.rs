@@ -73,7 +73,9 @@ pub(super) async fn why_not_ready(app: &App, status: &Status) -> Result<Option<S
     // An operator who restarts or wipes one node after another must not go on while this one cannot vouch for the next, or lacks its addresses.
     let (absence, has_refilled) =
         app.node.call(|replica, _| (replica.absence(), replica.has_refilled())).await?;
-    let refill = (!has_refilled)
-        .then(|| "this node is still getting deposit addresses and their payments from its peers".into());
+    let refill = (!has_refilled).then(|| {
+        "this node is still getting deposit addresses, their payments or undone deposits from its peers"
+            .into()
+    });
     Ok(absence.map(|it| format!("this node {it}")).or(refill))
 }
