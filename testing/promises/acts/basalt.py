@@ -87,13 +87,14 @@ def bury(stage):
     stage.mine(8, pause=0.4)
 
 
-def recover(stage):
+def recover(stage, first_steps=("top_up",)):
+    """The operators follow the runbook, as soon as a node awaits one of those steps."""
     cluster = stage.cluster
 
     def recovery():
         return cluster.devices[0].operate("/v1/operator/recovery")
 
-    until(30, lambda: recovery().get("awaits") == "top_up")
+    until(30, lambda: recovery().get("awaits") in first_steps)
     for attempt in (1, 2, 3):
         shown = recovery()
         if shown.get("awaits") != "top_up":

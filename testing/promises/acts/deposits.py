@@ -89,7 +89,8 @@ def undone_handover(stage):
 
     cluster.note("recovers", stage.mine_until(60, is_forwarded, pause=2), f"halted signers forward the payments of {credited} again")
     bury(stage)
-    recover(stage)
+    # The payments are back, so the vault may need no top-up. Waiting to be asked for one would prolong the halt by over an epoch.
+    recover(stage, first_steps=("top_up", "operator"))
     bury(stage)
 
 
