@@ -34,7 +34,7 @@ No hostile peer has tried to make [the acknowledgement of copies](bug-copies-slo
 - Only the simulation has shown a denial by [devices that are behind on payments](bug-29-wiped-node-denies-deposit.md#a-device-that-is-behind-names-no-inventory). Nobody has run that fix with more than 100,000 outputs of dust, or with a device that acknowledges payments which it lacks.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
-- The act `dusty_wipe` has never been played to its end, and `undone_handover` can break promise 7 by [its own operators' delay](promise-check.md).
+- Nobody else has checked [the shorter wait](promise-check.md#what-broke) of the operators in `undone_handover`. No run has shown that an overloaded disk alone explains the void elections with seed 3802.
 - The `deep_reorg` act's wait for a top-up's address has never been reached in a run.
 - [The long runs](long-runs.md#the-runs-after-the-testers-finds) are from before the chain went to version 3. The fault scenarios, the new seeds, 1,000 nodes, the larger model, the fuzzers and the hard hour have not been run since.
   A run of seeds 1,007,000 to 1,007,999 at 5ad31d97 was stopped for lack of cores, before it had reported anything.

@@ -41,6 +41,10 @@
 | cfebf306 | 3745 | `drop_index`, `undone_handover`, `rolling_wipe`, `dusty_wipe`, `undone_settlement` | 51,759 | 7, by a halt that outlasted an epoch, and 11, 60 and 61, by one slow node in `dusty_wipe`. Of the others 49 held, 2 held in part, and 11 were not exercised. |
 | cfebf306 | 3745 | `drop_index` and `dusty_wipe`, to see which node was slow | | The same wait failed, for the follower alone. The run was stopped during its end, and not judged. |
 | 4f8ab576 | 3746 | All 31 of a whole run | 101,350 | 60, by the price of bug 3's fix, and the same wait left 7 undecided. Of the others 59 held, 4 held in part, and 53 was not exercised. |
+| cc0e35d6 | 3802 | All 31 of a whole run | 119,552 | 60, by the price of bug 3's fix, and 7, by two void elections while the disk was overloaded. Of the others 59 held, 4 held in part, and 53 was not exercised. |
+| 52dc5d54 | 3803 | `drop_index`, the mended `undone_handover`, `dusty_wipe` | 36,957 | None. 48 held, 2 held in part, and 16 were not exercised. |
+| 52dc5d54 | 3804 | `drop_index`, `undone_settlement`, `total_amnesia` | 12,006 | None. 49 held, 2 held in part, and 15 were not exercised. |
+| 52dc5d54 | 3805 | `drop_index`, `rolling_wipe` | 15,125 | None. 46 held, 2 held in part, and 18 were not exercised. |
 
 Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
 that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.
@@ -63,6 +67,9 @@ Seed 3741 was played to its end once, and took 33 minutes. Its release build was
 and with `payments_stay_known`, which found none of 5,849 later answers wrong. Three faults of `plant.py` were planted in its record, among them the new one for that check, and all three were caught.
 
 Seed 3746 was played once, with a release build, and took 32 minutes on a busy machine. It was the first run with the changed `lagging_emergency`, whose six waits passed. `plant.py` was not run on its record or on that of seed 3745, and neither run says anything of later commits.
+
+Seed 3802 was played once, with a release build, and took 39 minutes. `plant.py` was not run on its record. Seeds 3803 to 3805 kept the nodes' stores in memory, because the disk was overloaded, so they say nothing about a slow disk.
+They were each played once, and overlapped in part on the same cores. Seed 3803 was the first to play `dusty_wipe` to its end. Its four waves passed `/readyz` after 73, 74, 56 and 76 s.
 
 With seed 3743, other work took about two thirds of the cores. In `rolling_wipe` the follower needed 145 s for its addresses, and gave out 5,627 of the 8,000 with a copy. The first two waves took 96 s and 62 s. Seals stopped from the first wave on.
 The wiped devices passed `/readyz` although their logs said that they vote nil until a later payout is buried, and the act keeps Basalt paused. That is likely because an emergency had only just ended, so play `rolling_wipe` before `undone_settlement`.
@@ -88,10 +95,26 @@ Someone else has read that change. It asks more of Basalt than before, and excus
 **Promises 11, 60 and 61, with seed 3745.** One wait counts for all three. In the first wave of `dusty_wipe`, a wiped follower still failed `/readyz` after 180 s, so the other three waves were not played. It refused all questions about deposits meanwhile, so no answer was wrong, and no payment was lost.
 The system is at fault, since the runbook's 500 payments a second would make that 40 s. A node gives one peer's batch a turn in each tick, even if it has meanwhile checked the same payments for another peer, and a follower's tick is 100 ms.
 With 11 devices sending the same list, a trace of its calls to Basalt showed about one batch of 128 in 1.1 s. A script that wiped the same nodes and went on waiting measured 202 s for the follower, and 92 to 99 s for the signers, on a busy machine.
-At 94600ce8, where such copies are acknowledged at once, the same script measured 77 s and 61 to 64 s, in one run. The act itself has not been played on that build.
+At 94600ce8, where such copies are acknowledged at once, the same script measured 77 s and 61 to 64 s, in one run. The act itself has since passed with seed 3803.
 
 **Promise 7, with seed 3745.** In `undone_handover` the network was halted for 45 s, and the whole term of election 2 fell into that time. Halted nodes seal nothing, as promise 56 and the runbook say, so that set never took office, and the next one did.
-The harness is at fault. Its operators spent 30 s of the halt waiting to be asked for a top-up, which that act never needs, and the judge counts a halted network as one with a quorum. Both are unchanged, and the verdict stands.
+The harness is at fault. Its operators spent 30 s of the halt waiting to be asked for a top-up, which that act never needs, and the judge counts a halted network as one with a quorum. The verdict stands, and the judge is unchanged.
+The operators of that act now go on as soon as a node awaits either a top-up or its operator, as steps 3 and 4 of the runbook say. No check, limit or fault has changed, and `deep_reorg` waits as before. With seed 3803 the first operator accepted
+after 7 s of the halt. So `deep_halts` watches a shorter halt in that act. Nobody else has checked this change yet.
+
+**Promise 7, with seed 3802.** Elections 21 and 28 were void and renewed nobody, in `silent_cuts` and `churn`. Their epochs took 58 s and 65 s in place of 24 s, so their winners made under 45% of the usual blocks. The handover to the set before each was not yet buried,
+and the rules then renew nobody. The next election's set took the baton in both cases, and nothing was lost or stranded. A quorum was running, so the judge excuses neither, and the verdict stands.
+The likely cause is the disk, which other tests shared. At the end of `churn` some task was waiting for it for 60% of the time, and the harness itself needed 220 s for an act of about a minute. We did not measure the disk during `silent_cuts`, where nodes
+took up to 5 s to give their status before any cut. The record counts only the cores that other work takes, so it cannot tell a starved disk from a slow node.
+
+A third complaint is only a doubt. Election 49 seated nobody while five devices were dead in `lagging_emergency`. They were started again about a second before its term ended, and the judge leaves any such term undecided.
+
+**A halt that the judge overlooks, with seed 3802.** `no_false_halt` ignores `credit_undone` from the first deep reorg to the end of the run. A second checker allowed it only until the calm after that reorg, and found it in 51 later answers.
+All came from three nodes that had lost their stores in `churn`, and were reading the old reorg's history. They said `halted` for up to about 80 s, and cleared the alarm unaided as they caught up. The runbook said so before the list was frozen, although promise 59 words no such exception.
+Wiped nodes said the same six times with seed 3803, after `undone_handover`. The judge would equally overlook a false `credit_undone` at a node that is up to date, unless it lasted until the calm.
+
+That checker found nothing else in the records of seeds 3802 to 3805. It demanded that the whole queue was paid, that every event named a transaction which paid its withdrawal, and that no list of committees fell behind an earlier one. It also counted a `saved` in an event or a status
+as a claim that no later answer may deny, and followed every output of a deposit's transaction, where the judge follows the first. No faults were planted to test it.
 
 **Promises 15, 16, 18 and 40, outside a run.** While `rolling_wipe` was being written, a reading showed that `/readyz` waited for addresses and [not for payments](bug-ready-before-its-payments.md). A script with eight real nodes lost a payment in both of two runs at 7c1d386b,
 and kept it without the dust. At 99743f24 it kept the payment, and each wiped node needed 53 to 90 s to pass `/readyz` on a busy machine. The act `dusty_wipe` is that case.
