@@ -209,7 +209,8 @@ class Evidence:
         for line in self.logged("accepted"):
             if line["txid"] not in known:
                 tx = Transaction.read(Reader(bytes.fromhex(line["tx"])))
-                if line["ms"] > self.end_ms and (self.is_beyond_the_record(tx) or any(each.spends.txid in beyond for each in tx.inputs)):
+                is_beyond = self.is_beyond_the_record(tx) or any(each.spends.txid in beyond for each in tx.inputs)
+                if line["ms"] > self.end_ms and is_beyond and self.stays_in_the_vault(tx):
                     beyond.add(tx.txid)
                 else:
                     known[tx.txid] = tx
@@ -219,6 +220,17 @@ class Evidence:
         """Whether it relies on a block after the next election's close. The record cannot show who has won that."""
         commitment = formats.Commitment.of(tx)
         return commitment and commitment.height >= (self.last_closed + 1) * self.genesis["params"]["epoch_blocks"]
+
+    def stays_in_the_vault(self, tx):
+        """Whether it pays only addresses that were elected, or that nodes reported for an election which the record lacks."""
+        scripts = {*self.signer_sets, *(bytes.fromhex(line["script"]) for line in self.late_committees)}
+        return all(output.script in scripts or output.sats == 0 for output in tx.outputs)
+
+    @cached_property
+    def late_committees(self):
+        """What nodes reported after the end about elections that the record lacks."""
+        reports = (line for line in self.recorded("committees") if line["ms"] > self.end_ms)
+        return [line for report in reports for line in report["committees"] if line["epoch"] > self.last_closed]
 
     @property
     def last_closed(self):
