@@ -49,7 +49,15 @@ fn outgrow(cluster: &mut Cluster, block: BlockId) {
 }
 
 fn show_twins(cluster: &mut Cluster, block: BlockId, leads: &[u64]) {
-    let chain = chain(cluster, LOCKED);
+    let blocks = twins(cluster, LOCKED, block, leads);
+    for host in cluster.hosts() {
+        show(cluster, host, &blocks);
+    }
+}
+
+/// Twins of a block that `host` holds, each with a branch that ends one of the `leads` above its tip.
+fn twins(cluster: &Cluster, host: HostId, block: BlockId, leads: &[u64]) -> Vec<Block> {
+    let chain = chain(cluster, host);
     let header = chain.header(block).unwrap();
     let (parent, owner) = (chain.header(header.parent_id()).unwrap(), producer(header.rig.0 as usize));
     let mut blocks = Vec::new();
@@ -59,11 +67,9 @@ fn show_twins(cluster: &mut Cluster, block: BlockId, leads: &[u64]) {
         let body = Body { requests, ..Body::default() };
         let twin = parent.child(header.ticket(), key.key(), parent.basalt_height, &body);
         blocks.push(Block::sign(chain.network(), twin, body, &owner));
-        blocks.extend(heavier_branch(cluster, LOCKED, twin, lead));
+        blocks.extend(heavier_branch(cluster, host, twin, lead));
     }
-    for host in cluster.hosts() {
-        show(cluster, host, &blocks);
-    }
+    blocks
 }
 
 /// A network in which one of the three devices that a seal needs has died, just after another locked on the block returned.
@@ -452,4 +458,34 @@ fn nor_does_it_if_the_liar_keeps_back_its_block_which_has_lost_a_reorg() {
     cluster.swap_disk(down, &MemoryStore::default());
 
     expect_a_seal_once_it_starts(cluster, down, block);
+}
+
+/// The lock is sound when the device checks it. It takes on locks only later, once it has heard enough others.
+#[test]
+fn nor_does_a_lock_whose_block_a_miner_evicts_once_the_device_has_checked_it() {
+    let (mut trial, block, [liar, down]) = with_a_polka_that_only_a_liar_has();
+    let cluster = &mut trial.cluster;
+    let others = Vec::from_iter(cluster.devices().filter(|host| ![liar, down].contains(host)));
+    let parent = chain(cluster, liar).header_at(block.height.minus(1)).unwrap();
+    let branch = heavier_branch(cluster, liar, parent, 5);
+    show(cluster, liar, &branch);
+    // The other devices hold the block only for as long as its round is recent.
+    cluster.hide_locks(liar);
+    cluster.run_for(seconds(20));
+
+    cluster.wait_for_paused_hosts();
+    cluster.cut_off(&others, true);
+    cluster.start(down);
+    cluster.run_for(seconds(5));
+    assert!(chain(cluster, down).knows(block) && cluster.replica(down).unwrap().lock().is_none());
+    let twins = twins(cluster, liar, block, &Vec::from_iter(20..32));
+    cluster.pause(liar);
+    cluster.run_for(seconds(1));
+    for host in cluster.hosts().filter(|&host| host != liar) {
+        show(cluster, host, &twins);
+        assert!(!chain(cluster, host).knows(block));
+    }
+
+    cluster.heal();
+    run_until(cluster, |it| chain(it, down).sealed().height > block.height);
 }
