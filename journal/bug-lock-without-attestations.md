@@ -30,4 +30,21 @@ Both are in `testing/sim/tests/network/locks.rs`, and both fail without the fix.
 - `a_lock_without_its_attestations_does_not_bind_a_device_that_restarts` is the case above.
 - `nor_does_it_if_the_liar_keeps_back_its_block_which_has_lost_a_reorg` also fails if a lock that cannot be checked yet is let through.
 
-The case needs a hostile build, and has not been run on real processes. Nobody else has tried to break the fix.
+The case needs a hostile build, and has not been run on real processes.
+
+## Checked independently
+
+An independent tester reached the same stall by another route, in the simulation. A lock is checked when it arrives, but is taken on only once enough devices have been heard. The liar told of a sound lock, on a block that had lost a reorg, and fell silent.
+The miner of that block then evicted it from every honest node with a dozen twins. The device took on a lock whose block only the liar had, and no seal followed in 60 simulated seconds.
+
+A memory now also stops counting while the device lacks the block of its undecided lock. The next answer would have had that effect, so an honest device loses nothing more by it.
+`nor_does_a_lock_whose_block_a_miner_evicts_once_the_device_has_checked_it` fails without this repair. The repair has not been run on real processes.
+
+No new stall or lost lock was found with honest devices:
+
+- In the simulation, all four devices lost power while just one held a lock. The 64 runs combined a rival fork, a wiped disk, a longer outage, a shallow reorg of Basalt, short epochs, and devices that stayed away into an emergency. Payments went on in all of them,
+  also after a further restart. The 16 with both a fork and an emergency were run again with the repair, and passed.
+- On real processes with four devices, three runs of 100 s mixed one-way cuts, pauses, stalled Basalt servers, reorgs, emergencies and changes of office. All devices were killed at once 18 times, and in 8 of those one came back with an old or empty disk.
+  All 1,158 withdrawals were paid once and in order. Restored founders still decided seal 1 again from the lock of a device that had been cut off.
+
+A lock during a recovery from an undone credit was checked by reading alone.

@@ -8,12 +8,12 @@ A wiped device passes `/readyz` while it still votes nil for its blank pledge, w
 
 ## Repairs that have had no attack of their own
 
-Every first fix but one was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
+Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Having a founder [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#founders-checked-independently). Someone else has read the new setup of one test that came with it, and found it as strict.
 - Having a founder [make a stamp](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start). Someone else has checked the new setups of three tests that came with it, and found them as strict.
-- Counting a device as heard only once [its lock has been checked](bug-lock-without-attestations.md). That is a first fix, and its case has not been run on real processes.
+- Counting a device as heard only while [the block of its lock](bug-lock-without-attestations.md#checked-independently) is at hand.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.

@@ -92,3 +92,9 @@ The checker was wrong. Each run had ended 1 to 13 blocks before a boundary, and 
 
 After the end of a finished run, the checker now leaves out two things: a report of an epoch whose election the record lacks, and an unmined spend that commits to a block from that election's close on, with its descendants. Nodes must still agree on who took office.
 Everything else is judged as before. The same three records now pass, and nothing was played again. `test_a_committee_and_a_handover_without_an_election_before_the_run_has_ended` shows that the same events still fail a run that has not ended.
+
+An independent tester read the three records and agreed that the checker was wrong. The first report of the new epoch came 3 to 6 s after the end, as the pace of blocks predicts, and all nodes that reported it named the same winners.
+In each run one spend is left out. It spends the true baton, commits to the boundary's block or one just after it, pays no withdrawal, and sends the baton to the reported address. The winners cannot be recomputed, since those blocks are gone.
+
+The replacement was not as strict as it could be. It would have left out a late spend that paid a stranger, and let nodes report different winners. Both now fail, and each has a test. The three records still pass.
+The signatures and the fee of a handover that is left out are still not judged.
