@@ -98,3 +98,15 @@ In each run one spend is left out. It spends the true baton, commits to the boun
 
 The replacement was not as strict as it could be. It would have left out a late spend that paid a stranger, and let nodes report different winners. Both now fail, and each has a test. The three records still pass.
 The signatures and the fee of a handover that is left out are still not judged.
+
+## Payouts that only settle a block
+
+In the same campaign the checker failed `emergency-devices`, for four payouts by the emergency leaf that paid nobody. Each relied on a later block than the one before it, and cost 3,043 sat.
+[The signing policy](../docs/signing-policy.md) has allowed those since [locked survivors silenced an emergency](bug-locked-survivors-silence-the-emergency.md), but the checker had never been taught that rule.
+
+It now accepts an empty payout if it is by the emergency leaf and relies on a higher block than its parent. The same record passes, and nothing was played again.
+`test_an_empty_payout_by_the_emergency_leaf_must_settle_a_later_block` shows that any other still fails.
+
+## The simulation's wait for a wiped device
+
+The simulation wiped the next devices as soon as the last was ready to answer clients. It now also waits until that one's disk no longer counts as lost, [as `/readyz` does](bug-ready-while-its-disk-counts-as-lost.md). Seed 1008756 failed without that.

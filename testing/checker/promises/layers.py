@@ -92,6 +92,14 @@ def posts_a_price(run, tx):
     return any(commitment.price >= old * 2 * 3 // 4 or commitment.price <= min(old - 1, old * 5 // 8 + 2_000) for commitment in commitments if commitment)
 
 
+def settles_a_block(run, tx, signers):
+    """Whether it is by the emergency leaf, and relies on a later block than the payout before it. That ends locks on a seal which cannot be decided."""
+    baton, witness = tx.inputs[0].spends, tx.inputs[0].witness
+    before = Commitment.of(run.transactions[baton.txid]) if baton.txid in run.payouts else None
+    own = Commitment.of(tx)
+    return len(witness) > 2 and witness[-2] == signers.emergency.script and own and own.height > (before.height if before else 0)
+
+
 def priced_vbytes(tx, signers):
     """A fee is set before anyone signs, and the witness of a script may turn out smaller."""
     return tx.vbytes + sum(16 * len(signers.members) if len(each.witness) > 4 else 1 for each in tx.inputs)
@@ -116,8 +124,8 @@ def judge_destination(run, tx, signers):
     elif tx.txid not in run.payouts and (len(tx.outputs) > 1 or to.epoch == signers.epoch):
         yield "not a sweep", f"{tx.txid} has no baton, and does more or less than move coins to a later epoch"
     elif tx.txid in run.payouts and not run.payouts[tx.txid].payments and to is signers and len(tx.inputs) == 1:
-        if not posts_a_price(run, tx) and not any(coin in run.beside_batons for coin in tx.coins()):
-            yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep, makes a connector nor posts a new price"
+        if not posts_a_price(run, tx) and not settles_a_block(run, tx, signers) and not any(coin in run.beside_batons for coin in tx.coins()):
+            yield "a payout for nothing", f"{tx.txid} neither pays, hands over, gathers, funds a sweep, makes a connector, settles a block nor posts a new price"
     if tx.txid not in run.payouts:
         return
     # The cap is in sat/kvB.

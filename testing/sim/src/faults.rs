@@ -183,7 +183,9 @@ impl Faults {
     pub(crate) fn act(&mut self, cluster: &mut Cluster, users: &mut Users) {
         let now = cluster.now();
         self.repair(cluster, now);
-        self.unsound.retain(|&host| !cluster.is_ready(host) || cluster.is_hostile(host));
+        let has_new_disk = |host| cluster.replica(host).is_some_and(|it| it.has_new_disk());
+        self.unsound
+            .retain(|&host| !cluster.is_ready(host) || has_new_disk(host) || cluster.is_hostile(host));
         if now < self.next_at {
             return;
         }

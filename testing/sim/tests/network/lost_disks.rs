@@ -917,6 +917,23 @@ fn after_the_deadline_one_of_the_last_eight_devices_is_wiped_and_they_pay_with_n
     assert_eq!(round(cluster), given_up, "rounds go on without a quorum");
 }
 
+/// It cannot take on the pledges of eight others. If `/readyz` passed, its operator would wipe the next device, and too few disks would be left.
+#[test]
+fn that_one_answers_but_says_that_its_disk_is_new_until_a_later_payout_is_buried() {
+    let federation = FederationSize::FIFTEEN;
+    let mut trial = quiet_network(Topology { federation, emergency_delay_blocks: 20, ..Topology::default() });
+    let (Trial { cluster, .. }, wiped) = (&mut trial, HostId(1));
+    hosts(8..15).into_iter().for_each(|host| cluster.crash(host));
+    cluster.run_for(seconds(5));
+    run_until(cluster, |cluster| cluster.replica(wiped).unwrap().is_emergency());
+    cluster.swap_disk(wiped, &MemoryStore::default());
+    cluster.start(wiped);
+
+    run_until(cluster, |cluster| is_back(cluster, wiped) && cluster.is_ready(wiped));
+    assert!(cluster.replica(wiped).unwrap().has_new_disk());
+    run_until(cluster, |cluster| !cluster.replica(wiped).unwrap().has_new_disk());
+}
+
 /// The seal with this number, if the host comes to hold it within ten seconds.
 fn await_seal(cluster: &mut Cluster, host: HostId, number: SealNumber) -> Option<chain::Seal> {
     (0..10_000).find_map(|_| {
