@@ -64,6 +64,9 @@ pub struct Status {
 }
 
 impl Status {
+    /// The `reason` of a node that may lack Basalt's newest blocks.
+    pub const BEHIND_BASALT: &str = "this node is behind Basalt, or cannot reach it";
+
     /// The reasons for `/readyz` to fail that a status shows: the node is not in sync, or it lacks a seat that it should hold.
     pub fn why_not_ready(&self) -> Option<&str> {
         self.reason.as_deref().or_else(|| self.role.as_ref()?.missing_seat.as_deref())

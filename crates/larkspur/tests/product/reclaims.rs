@@ -113,6 +113,23 @@ async fn a_scan_does_not_succeed_at_a_basalt_server_that_is_behind_the_node() {
 }
 
 #[tokio::test]
+async fn nor_at_one_that_is_no_further_than_a_node_which_knows_that_it_is_behind() {
+    let network = with_basalt_paused().await;
+    ripe_payments(&network, &[COIN]).await;
+    let tip: u32 = network.basalt().rpc("getblockcount", json!([])).await.unwrap();
+    let behind = move |path: &str, _, answer: &mut Value| {
+        if path.contains("/status") {
+            (answer["basalt_height"], answer["reason"]) = (json!(tip), json!(api::Status::BEHIND_BASALT));
+        }
+    };
+    let node = proxy::start(network.operator_url("device-1"), behind).await;
+
+    let outcome = network.run(&["wallet", "reclaim", RECIPIENT, "--scan", "--node", &node]).await;
+
+    assert!(outcome.expect_err("Basalt may be further").message.contains("your Basalt server is behind"));
+}
+
+#[tokio::test]
 async fn what_is_dust_does_not_depend_on_the_recipient_and_a_low_fee_rate_reclaims_even_that() {
     const P2PKH: &str = "mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn";
     let network = with_basalt_paused().await;

@@ -66,10 +66,8 @@ impl View<'_> {
     }
 
     fn behind_basalt(&self) -> Option<Unready> {
-        (!self.custody.follows_basalt(self.now)).then(|| Unready {
-            sync_state: SyncState::CatchingUp,
-            reason: "this node is behind Basalt, or cannot reach it".into(),
-        })
+        (!self.custody.follows_basalt(self.now))
+            .then(|| Unready { sync_state: SyncState::CatchingUp, reason: Status::BEHIND_BASALT.into() })
     }
 
     /// A device is connected to the signers itself. If they fall below quorum in the middle of a seal, it cannot tell
