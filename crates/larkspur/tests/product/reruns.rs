@@ -628,6 +628,29 @@ async fn a_run_whose_nonce_was_lost_does_not_pay_a_reference_whose_next_request_
     assert_eq!(requests_made(&network).await, 2, "it signed the reference a third time");
 }
 
+/// The other machine's maximum fee is higher, so its amount is lower.
+#[tokio::test]
+async fn withdrawing_all_under_a_reference_succeeds_if_another_machine_has_done_so_under_the_same_nonce() {
+    let network = Network::running().await;
+    let node = network.client("device-1");
+    let withdraw =
+        ["wallet", "withdraw", "all", RECIPIENT, "--reference", "order-1", "--max-fee", "1sat", "--wait"];
+    let mut waiting = Process::start(&mut network.command(&withdraw), &network.path("waiting.log"));
+    until("it waits", async || network.read("waiting.log").contains("but waiting").then_some(())).await;
+
+    let secret = node::keys::read_one(&network.path("wallet.key")).unwrap();
+    let genesis = node.status().await.unwrap().genesis;
+    let balance = answer(async || node.account(secret.key()).await).await.unwrap().latest.balance;
+    let max_fee = Sats(100_000);
+    let action = Action::Withdraw { script: recipient(), amount: balance.saturating_sub(max_fee), max_fee };
+    let other = Request::sign_with_reference(genesis, &secret, 0, action, "order-1".parse().unwrap());
+    let other = other.marked_as_all(genesis, &secret);
+    answer(async || node.submit(&other).await).await.unwrap();
+
+    let (has_succeeded, shown) = (waiting.succeeds().await, network.read("waiting.log"));
+    assert!(has_succeeded && shown.contains(&other.id().to_string()), "{shown}");
+}
+
 async fn run_python(network: &Network, case: &str) {
     let mut python = network.program(crate::network::repository(".venv/bin/python"));
     python.arg("-B").arg(crate::network::repository("crates/larkspur/tests/product/retries.py")).arg(case);
