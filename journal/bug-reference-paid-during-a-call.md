@@ -37,3 +37,11 @@ Another tester found four gaps, with a proxy that only delayed calls. None paid 
 - The wallet asked for the reference and then for the cancellation, and missed a payment in between. It now asks in the other order (`nor_does_a_run_that_starts_just_before_it_is_paid`).
 - The fix itself let the wallet sign anew if the later request was cancelled just after it had been read. The wallet now keeps that request first (`a_run_whose_nonce_was_lost_does_not_pay_a_reference_whose_next_request_it_saw_before_that_was_cancelled`).
 - The wallet missed a request under a lower nonce, which staff had signed against the API's rules. Any other nonce now counts.
+
+A third tester ran those four cases again on real processes, with the repairs. No client paid a cancelled reference, or called a paid one cancelled.
+One of the six timings of the third case no longer plays it. The wallet has raised the later request's fee by then, so the cancellation is refused as too late, and the reference is paid once.
+
+That tester then made 34 more runs of the wallet and the example, in which staff cancelled, paid or took nonces before chosen calls. None paid a reference twice, or called a paid one cancelled.
+
+One attack worked, three times out of three. Two machines ran `wallet withdraw all` with one reference, and the first one's request was late. The second offered a higher maximum fee, so it signed another amount under the same nonce, and that was paid.
+The first run then failed for good, and said that its payment was not made and never would be. Run again, it showed the payment. With equal fees, both runs succeeded. The wallet had looked for the reference only under other nonces.

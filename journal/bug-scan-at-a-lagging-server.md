@@ -19,3 +19,10 @@ The command must be run again if the node gets a block just before the wallet's 
 ## Tests
 
 `a_scan_does_not_succeed_at_a_basalt_server_that_is_behind_the_node`, in `crates/larkspur/tests/product/reclaims.rs`, fails without the fix. The tester's case now holds.
+
+## Checked independently
+
+Another tester ran the case again on real processes. The command reclaimed the first payment, and then failed and said why.
+
+One attack worked, twice out of two tries. The node used the same lagging server as the wallet, so their heights were equal, although the node's status said that it was behind Basalt.
+The command warned that the node was not up to date, reclaimed the first payment, said nothing of the other 1 BTC, and succeeded. With a server that was up to date, it reclaimed both.

@@ -20,3 +20,10 @@ None.
 ## Tests
 
 `the_wallet_goes_on_looking_for_a_payment_while_a_strangers_dust_is_held_up`, in `crates/larkspur/tests/product/deposits.rs`, fails without the fix. Both of the tester's cases now hold.
+
+## Checked independently
+
+Another tester ran both cases again on real processes, and the command reported the payment. It also did so after three restarts of its node, or of Basalt, while the dust was held up.
+
+One attack worked, for all four wallets in each of two runs. A stranger paid 330 sat straight to the vault, with a memo that named the account. Such dust is lost and not held up, so the command followed it.
+It failed at once, saying truly that this transaction was not credited, and never reported the payment that came later.

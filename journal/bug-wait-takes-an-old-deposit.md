@@ -32,3 +32,6 @@ Another tester broke the first version. It took the height from the node's statu
 The wallet now takes the height from the `Larkspur-Seen` of answers that only a ready node gives. `nor_because_it_was_started_while_its_node_was_catching_up` fails without that repair, and the tester's cases now hold.
 
 That tester also read the older tests whose helpers were shared with the new ones, and found them as strict.
+
+A third tester ran the earlier cases again on real processes, with the repair: an empty disk and a reorg six deep during the wait, and a start at a node that had an empty disk or a Basalt server that lagged. The command went on waiting in all four.
+That tester also undid the saved deposit itself with a deep reorg, both under dust and without it. The node halted, and the command went on waiting. What it does once such a halt is lifted was not tried.
