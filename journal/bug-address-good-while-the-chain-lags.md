@@ -14,7 +14,7 @@ The six epochs count from the slot of the node's tip. That holds even if a miner
 
 ## Cost
 
-While the chain lags by six days or more, every address is good for 0 seconds, although with honest producers it would last three days. An operator avoids that at a first start by setting `start_ms` to that moment.
+While the chain lags by five days or more, every address is good for 0 seconds, although with honest producers it would last three days. An operator avoids that at a first start by setting `start_ms` to that moment.
 
 ## Tests
 

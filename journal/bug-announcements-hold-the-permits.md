@@ -26,3 +26,5 @@ Another tester ran the case again on real processes. All 16 announcements were a
 
 An announcement no longer waits for its quota, but it still keeps its place while it waits for a peer to store the addresses of a payment that is not mined. That can take 2 s for each address.
 When a stranger repeated such an announcement from 32 addresses, another client's lookups took up to 1.7 s. From 180 addresses they took 5 to 25 s, in two runs, against at most 1.3 s if the payment was mined. No lookup failed.
+
+We left that as it is, since it is a bounded delay that takes many addresses.

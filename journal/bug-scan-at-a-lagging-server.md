@@ -26,3 +26,5 @@ Another tester ran the case again on real processes. The command reclaimed the f
 
 One attack worked, twice out of two tries. The node used the same lagging server as the wallet, so their heights were equal, although the node's status said that it was behind Basalt.
 The command warned that the node was not up to date, reclaimed the first payment, said nothing of the other 1 BTC, and succeeded. With a server that was up to date, it reclaimed both.
+
+A scan now also fails if the node says that it is behind Basalt, and the wallet's server is no further. `nor_at_one_that_is_no_further_than_a_node_which_knows_that_it_is_behind` fails without that, and the tester's case now holds.

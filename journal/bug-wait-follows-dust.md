@@ -27,3 +27,5 @@ Another tester ran both cases again on real processes, and the command reported 
 
 One attack worked, for all four wallets in each of two runs. A stranger paid 330 sat straight to the vault, with a memo that named the account. Such dust is lost and not held up, so the command followed it.
 It failed at once, saying truly that this transaction was not credited, and never reported the payment that came later.
+
+We left that as it is. The answer is true, the stranger pays a transaction for each such failure, and the next run no longer sees it as new. The wallet cannot tell it from its owner's own mistake, which must end the wait.

@@ -11,6 +11,9 @@ use vault::Vault;
 use super::View;
 use crate::http::error::{HttpError, Result};
 
+/// How much of an address's time is not promised. Blocks can come quickly by luck, and a payment must still be mined and forwarded.
+const SPARE_EPOCHS: usize = 1;
+
 impl View<'_> {
     /// The vaults of the sets that still forward, or only that of `epoch`.
     fn forwarding(&self, epoch: Option<Epoch>) -> Result<Vec<Vault>> {
@@ -74,14 +77,16 @@ impl View<'_> {
         })
     }
 
-    /// A set forwards until enough newer ones have held the baton. The next of those may take it at any moment.
+    /// A set forwards until enough newer ones have held the baton. The next election may close at any moment, and the winners of the
+    /// last one may still wait for their seal.
     ///
     /// The time counts from the tip's slot. After an outage that lies far back, and miners can still draw the tickets since then.
     fn forwards_for_seconds(&self, epoch: Epoch) -> u64 {
-        let newer = self.chain.offices().iter().rev().take_while(|office| office.epoch() > epoch).count();
+        let seated = self.chain.offices().iter().rev().take_while(|office| office.epoch() > epoch).count();
+        let waiting = usize::from(self.chain.voters().epoch() > self.chain.office().epoch());
+        let epochs = (FORWARDING_SETS - 1).saturating_sub(seated + waiting + SPARE_EPOCHS);
         let lag = self.now.wall.since(self.genesis.start_of(self.chain.tip_header().slot));
-        least_seconds_of(self.genesis, (FORWARDING_SETS - 1).saturating_sub(newer) as u64)
-            .saturating_sub(lag.0 / 1_000)
+        least_seconds_of(self.genesis, epochs as u64).saturating_sub(lag.0 / 1_000)
     }
 
     pub(in crate::http) fn deposit_memo(&self, account: Key, amount: Sats) -> Option<DepositMemo> {

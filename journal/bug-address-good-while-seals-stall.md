@@ -1,0 +1,23 @@
+# `good_for_seconds` was an epoch too long while seals had stopped
+
+## How it showed
+
+An independent tester found it on real processes. Two of four devices were down for over an epoch, and a node gave out an address with the full figure. When they returned, two sets took office in quick succession. Payments at 85, 90 and 95% of the figure were never forwarded, and had to be reclaimed.
+
+The tester also saw one address in 12 retire 3 s before its 144 s were up, with no fault at all.
+
+## Cause
+
+The node counted only the newer sets that a seal had seated, and not winners who waited for theirs. The figure was also the mean of a lottery, with no time left for the payment to be mined and forwarded.
+
+## Fix
+
+Winners who wait count as a newer set, and the figure leaves one epoch to spare. At real speed the standard deviation of six epochs is 66 minutes.
+
+## Cost
+
+A new address is said to be good for five days, and not six. Payments to it are forwarded for as long as before.
+
+## Tests
+
+`it_is_good_for_an_epoch_less_while_the_winners_of_an_election_wait_for_their_seal`, in `crates/larkspur/tests/product/deposits.rs`, fails without the fix.
