@@ -7,6 +7,8 @@ from typing import NamedTuple
 import taproot
 from formats import Leaf, Commitment
 
+from .payments import least_apparent_depth, tip_at
+
 WAYS = ("key path", "one-key leaf", "two-key leaf", "normal leaf", "emergency leaf")
 SMALL_ALLOWANCE = 2_500
 
@@ -93,11 +95,18 @@ def posts_a_price(run, tx):
 
 
 def settles_a_block(run, tx, signers):
-    """Whether it is by the emergency leaf, and relies on a later block than the payout before it. That ends locks on a seal which cannot be decided."""
+    """Whether it is by the emergency leaf, and relies on a later block than the payout before it. That ends locks on a seal which cannot be decided.
+
+    The block must be deep, and no withdrawal may wait up to it. Only a block of the final chain shows that, and any other is judged as a lost one.
+    """
     baton, witness = tx.inputs[0].spends, tx.inputs[0].witness
     before = Commitment.of(run.transactions[baton.txid]) if baton.txid in run.payouts else None
     own = Commitment.of(tx)
-    return len(witness) > 2 and witness[-2] == signers.emergency.script and own and own.height > (before.height if before else 0)
+    if not (len(witness) > 2 and witness[-2] == signers.emergency.script and own and own.height > (before.height if before else 0)):
+        return False
+    is_waiting = any(withdrawal.height <= own.height for withdrawal in run.queue[run.payouts[tx.txid].end :])
+    is_shallow = tx.txid in run.accepted_ms and tip_at(run, run.accepted_ms[tx.txid]) - own.height + 1 < least_apparent_depth(run)
+    return run.larkspur_hash(own.height) != own.hash or not (is_waiting or is_shallow)
 
 
 def priced_vbytes(tx, signers):

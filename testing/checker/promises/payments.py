@@ -104,9 +104,17 @@ def tip_at(run, ms):
     return height
 
 
+def staged_forks(run):
+    return [line["depth"] for line in run.recorded("fault") if line.get("chain") == "larkspur"]
+
+
+def least_apparent_depth(run):
+    """How shallow a block that was 12 deep may look on the final chain, since the tip above it may have been orphaned."""
+    return SAVED_DEPTH - ORPHANS - max(staged_forks(run), default=0)
+
+
 def not_before_depth_12(run):
     """An orphan can make one payout look a block or two early. It cannot do that to most, nor by many blocks."""
-    forks = [line["depth"] for line in run.recorded("fault") if line.get("chain") == "larkspur"]
     depths, lost = {}, overruled(run)
     for txid, payout in run.payouts.items():
         if payout.payments and txid in run.accepted_ms and payout.end <= len(run.queue) and txid not in lost:
@@ -114,8 +122,7 @@ def not_before_depth_12(run):
             depth = tip_at(run, run.accepted_ms[txid]) - height + 1
             depths[height] = min(depth, depths.get(height, depth))
     early = {height: depth for height, depth in depths.items() if depth < SAVED_DEPTH}
-    unexplained = SAVED_DEPTH - ORPHANS - max(forks, default=0)
     for height, depth in early.items():
-        if depth < unexplained or len(early) > ORPHANS + sum(forks) + len(depths) // 10:
+        if depth < least_apparent_depth(run) or len(early) > ORPHANS + sum(staged_forks(run)) + len(depths) // 10:
             yield "paid too soon", f"block {height} was paid at depth {depth}"
     return f"{len(depths)} blocks when first paid, {len(early)} of them under a tip that was later orphaned"

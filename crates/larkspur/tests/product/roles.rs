@@ -6,7 +6,7 @@ use reqwest::Method;
 
 use crate::deposits::{address, pay, with_basalt_paused};
 use crate::http::{answer, call};
-use crate::network::{NODES, Network, until};
+use crate::network::{EMERGENCY_DELAY, NODES, Network, until};
 
 async fn metrics_show(network: &Network, node: &str, lines: &[&str]) -> String {
     let client = Client::new(network.operator_url(node));
@@ -110,6 +110,26 @@ async fn the_metric_and_readyz_both_wait_for_the_deposit_addresses() {
     let node = network.client("producer-3");
     let seen = answer(async || node.deposits(txid).await).await.map_or(0, |it| it.len());
     assert_eq!(seen, newest.len(), "it was ready before it had its addresses");
+}
+
+/// It needs the pledges of all three others. Basalt stays paused, so no later payout can be buried instead.
+#[tokio::test]
+async fn in_an_emergency_a_wiped_device_answers_but_fails_readyz_until_it_has_the_others_pledges() {
+    let mut network = Network::running().await;
+    network.kill_between_seals(["device-3", "device-4"]).await;
+    network.basalt().pause().await.unwrap();
+    network.basalt().mine(EMERGENCY_DELAY).await.unwrap();
+    std::fs::remove_dir_all(network.path("device-3")).unwrap();
+    network.start("device-3");
+
+    network.until("device-3", "it is in sync", |status| status.sync_state == SyncState::Ready).await;
+    let url = format!("{}/readyz", network.operator_url("device-3"));
+    let is_verdict = |(code, reason): &(u16, String)| *code == 200 || reason.contains("counts as lost");
+    let verdict = async || Some(call(Method::GET, url.clone(), "").await).filter(is_verdict);
+    assert_eq!(until("nothing else holds it up", verdict).await.0, 503, "it passed with a new disk");
+
+    network.start("device-4");
+    assert_eq!(readiness(&network, "device-3", "ready\n").await, (200, RoleKind::Device));
 }
 
 #[tokio::test]
