@@ -38,7 +38,7 @@ An independent tester reached the same stall by another route, in the simulation
 The miner of that block then evicted it from every honest node with a dozen twins. The device took on a lock whose block only the liar had, and no seal followed in 60 simulated seconds.
 
 A memory now also stops counting while the device lacks the block of its undecided lock. The next answer would have had that effect, so an honest device loses nothing more by it.
-`nor_does_a_lock_whose_block_a_miner_evicts_once_the_device_has_checked_it` fails without this repair. The repair has not been run on real processes.
+`nor_does_a_lock_whose_block_a_miner_evicts_once_the_device_has_checked_it` fails without this repair.
 
 No new stall or lost lock was found with honest devices:
 
@@ -48,3 +48,7 @@ No new stall or lost lock was found with honest devices:
   All 1,158 withdrawals were paid once and in order. Restored founders still decided seal 1 again from the lock of a device that had been cut off.
 
 A lock during a recovery from an undone credit was checked by reading alone.
+
+Another independent tester then tried to make that repair keep honest devices out, and could not. By reading, a lock on a block that is final or conflicts with a final one never counts as lacking. Any other block is asked for with each answer,
+and a locked device holds on to it. On real processes with the repair, restored founders again decided seal 1 from the lock of a device that had been cut off, and sealed no rival. Every device also rejoined in
+[two runs of mixed faults](bug-ready-while-its-disk-counts-as-lost.md#checked-independently). No run on real processes evicted a lock's block.

@@ -19,3 +19,17 @@ In an emergency, such a device fails `/readyz` until enough devices are back, a 
 ## Tests
 
 `that_one_answers_but_says_that_its_disk_is_new_until_a_later_payout_is_buried`, in `testing/sim/tests/network/lost_disks.rs`, shows the state that `/readyz` now reports, and that it ends. The seed passes.
+
+`in_an_emergency_a_wiped_device_answers_but_fails_readyz_until_it_has_the_others_pledges`, in `crates/larkspur/tests/product/roles.rs`, asks the route itself on real processes. It gets a 200 if the route's change is undone.
+
+## Checked independently
+
+An independent tester found no case on real processes in which `/readyz` stayed down for good, or passed while the disk counted as lost. Each run paid all its withdrawals once and in order.
+
+- With four devices, it passed at a first start, also after the deadline with one founder missing, and for that founder when it came.
+- In an emergency it failed for a wiped device, also after a restart and a second wipe. It passed after a burial, for which nobody had to withdraw, and at once when the operator vouched.
+  Three devices were wiped in turn by it and the power was then cut, and all came back unaided.
+- With eight of 15 devices alive, it passed after a burial, or as soon as a ninth came back. Until then no node answered, since a roll call needs all eight and the new disk may have missed a settlement. So such a device answers only if enough others are up.
+- Two runs of 100 s mixed one-way cuts, pauses, reorgs, old and empty disks and emergencies, and one of them replaced three devices. In the end every node passed, the retired and the new devices included.
+
+By reading, the route answers only once the record that makes the disk count as kept has been synced. A device that has the others' pledges still passes while it votes nil for its blank pledge, as [the list of what is left](left-to-check.md#suspected-from-reading) says.

@@ -13,7 +13,6 @@ Every first fix was checked independently, although for many that check was a re
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
 - Having a founder [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#founders-checked-independently). Someone else has read the new setup of one test that came with it, and found it as strict.
 - Having a founder [make a stamp](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start). Someone else has checked the new setups of three tests that came with it, and found them as strict.
-- Counting a device as heard only while [the block of its lock](bug-lock-without-attestations.md#checked-independently) is at hand.
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
@@ -23,6 +22,7 @@ These were attacked by reading alone, or little more: [one pause for all peers](
 [the hash of a reorg's winner](bug-old-server-in-the-middle-of-a-reorg.md#checked-independently), [checking payouts that show late](bug-old-disks-miss-a-late-payout.md), and [an inherited pledge](bug-inherited-pledge-ends-early.md) on a fork that is abandoned. No run on real processes has had a peer that lies about payments.
 The same goes for [the waits before a deficit is shown](bug-44-honest-deposits-counted-as-lost.md#checked-independently), and for [gifts to lapsed sets and the audit's order of handovers](bug-46-twin-seals.md#checked-independently).
 So it does for showing [the secure reserve](bug-gift-hides-an-empty-reserve.md), and for the audit's reading on past [an input that it cannot place](bug-audit-cannot-place-an-input.md).
+No miner on real processes has evicted [the block of a lock](bug-lock-without-attestations.md#checked-independently) that a device had just checked.
 No peer on real processes has trickled out [the transactions of undone deposits](bug-ready-before-its-undone-deposits.md).
 No hostile peer has tried to make [the acknowledgement of copies](bug-copies-slow-a-refill.md#checked-independently) costly.
 
@@ -34,7 +34,7 @@ No hostile peer has tried to make [the acknowledgement of copies](bug-copies-slo
 - Only the simulation has shown a denial by [devices that are behind on payments](bug-29-wiped-node-denies-deposit.md#a-device-that-is-behind-names-no-inventory). Nobody has run that fix with more than 100,000 outputs of dust, or with a device that acknowledges payments which it lacks.
 - Bug 42's backlog of 4,500 deposits has been cleared on two cores at 100× speed, but [not at 200×](bug-42-slow-signers.md#the-first-case-run-again).
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
-- Nobody else has checked [the shorter wait](promise-check.md#what-broke) of the operators in `undone_handover`. No run has shown that an overloaded disk alone explains the void elections with seed 3802.
+- No run has shown that an overloaded disk alone explains [the void elections](promise-check.md#what-broke) with seed 3802.
 - The `deep_reorg` act's wait for a top-up's address has never been reached in a run.
 - [The long runs](long-runs.md#the-runs-after-the-testers-finds) are from before the chain went to version 3. The fault scenarios, the new seeds, 1,000 nodes, the larger model, the fuzzers and the hard hour have not been run since.
   A run of seeds 1,007,000 to 1,007,999 at 5ad31d97 was stopped for lack of cores, before it had reported anything.

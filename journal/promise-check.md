@@ -100,7 +100,7 @@ At 94600ce8, where such copies are acknowledged at once, the same script measure
 **Promise 7, with seed 3745.** In `undone_handover` the network was halted for 45 s, and the whole term of election 2 fell into that time. Halted nodes seal nothing, as promise 56 and the runbook say, so that set never took office, and the next one did.
 The harness is at fault. Its operators spent 30 s of the halt waiting to be asked for a top-up, which that act never needs, and the judge counts a halted network as one with a quorum. The verdict stands, and the judge is unchanged.
 The operators of that act now go on as soon as a node awaits either a top-up or its operator, as steps 3 and 4 of the runbook say. No check, limit or fault has changed, and `deep_reorg` waits as before. With seed 3803 the first operator accepted
-after 7 s of the halt. So `deep_halts` watches a shorter halt in that act. Nobody else has checked this change yet.
+after 7 s of the halt. So `deep_halts` watches a shorter halt in that act. Someone else has [checked this change](tests-that-were-changed.md#the-operators-of-undone_handover).
 
 **Promise 7, with seed 3802.** Elections 21 and 28 were void and renewed nobody, in `silent_cuts` and `churn`. Their epochs took 58 s and 65 s in place of 24 s, so their winners made under 45% of the usual blocks. The handover to the set before each was not yet buried,
 and the rules then renew nobody. The next election's set took the baton in both cases, and nothing was lost or stranded. A quorum was running, so the judge excuses neither, and the verdict stands.

@@ -107,6 +107,23 @@ In the same campaign the checker failed `emergency-devices`, for four payouts by
 It now accepts an empty payout if it is by the emergency leaf and relies on a higher block than its parent. The same record passes, and nothing was played again.
 `test_an_empty_payout_by_the_emergency_leaf_must_settle_a_later_block` shows that any other still fails.
 
+An independent tester read the record, and agreed that the checker was wrong. All four payouts came after the deadline of the set in office, with nothing left to pay, and three of them were mined.
+All 15 devices were up by then, but on the busy machine the seals at times fell four blocks behind, which a coordinator takes for a stop. The policy then has it settle the block of its own lock.
+The logs do not show those locks, but they fit the heights. So the payouts kept to the policy, although the seals caught up within two seconds and they proved needless.
+
+The replacement was not as strict as it could be. It accepted an empty payout that passed over waiting withdrawals, and its own test planted just that as the good case. It also accepted one that settled a block which was not deep.
+Both now fail, the test plants both, and the record still passes. The checker still cannot tell whether the parent's block was final at the signers, since the record does not say when each had a seal.
+
 ## The simulation's wait for a wiped device
 
 The simulation wiped the next devices as soon as the last was ready to answer clients. It now also waits until that one's disk no longer counts as lost, [as `/readyz` does](bug-ready-while-its-disk-counts-as-lost.md). Seed 1008756 failed without that.
+
+An independent tester agreed that the old wait was wrong. It wiped devices while an earlier one still counted as lost, and the devices must then wait for their operators. The seed fails at cc0e35d6 and passes at d7b7064c.
+The new wait is still no longer than `/readyz` asks of an operator. But a disk that counted as lost for ever would have ended a run's wipes without failing it. A run now fails if any honest device's disk still counts as lost when the calm ends.
+With that check, the first 24 seeds pass, and so do 36 later ones, of which 18 play the network that wipes several devices. Nobody has seen the check fail.
+
+## The operators of `undone_handover`
+
+They now [go on as soon as a node awaits its operator](promise-check.md#what-broke), and no longer wait 30 s to be asked for a top-up (68fd34a4). An independent tester checked that by reading, and found it as strict.
+The outcome of the old wait was never judged, and the runbook has no such wait. A node awaits its operator only when its figures are complete and it needs no top-up, so a top-up that is needed is still paid and judged.
+The halt is shorter, so fewer answers are asked for during it. `deep_reorg` still has its long halt.

@@ -208,7 +208,11 @@ impl Checker {
         epoch: Epoch,
         height: u32,
     ) -> Option<String> {
+        // The faults wipe no device while one has a new disk, so one that stayed new would silently end them.
+        let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
+        let new_disks = replicas.filter(|replica| replica.has_new_disk()).count();
         self.work_besides(cluster, users, epoch, &self.unowed_forwards(cluster, users, height))
+            .or_else(|| (new_disks > 0).then(|| format!("{new_disks} disks still count as lost")))
     }
 
     fn work_besides(

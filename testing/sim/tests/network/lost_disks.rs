@@ -32,7 +32,7 @@ fn has_rejoined(cluster: &Cluster, host: HostId) -> bool {
     cluster.replica(host).unwrap().has_rejoined()
 }
 
-/// Whether the device would pass `/readyz`.
+/// Whether the device is up to date, and has a say in roll calls.
 fn is_back(cluster: &Cluster, host: HostId) -> bool {
     cluster.is_ready(host) && cluster.replica(host).unwrap().absence().is_none()
 }
