@@ -203,6 +203,7 @@ when its decision was made, so its figures belong to the code of that day. [docs
 - [address-good-while-the-chain-lags](bug-address-good-while-the-chain-lags.md): `good_for_seconds` was up to twice too long after an outage.
 - [ready-while-its-disk-counts-as-lost](bug-ready-while-its-disk-counts-as-lost.md): in an emergency, a wiped device passed `/readyz` too early.
 - [address-good-while-seals-stall](bug-address-good-while-seals-stall.md): `good_for_seconds` was an epoch too long while seals had stopped.
+- [stream-repeats-ready](bug-stream-repeats-ready.md): a stream repeated a `ready` status while its node was cut off.
 - [wait-follows-dust](bug-wait-follows-dust.md): `wallet deposits --wait` followed a stranger's dust, and missed the payment.
 - [scan-at-a-lagging-server](bug-scan-at-a-lagging-server.md): `wallet reclaim --scan` succeeded at a Basalt server that lagged.
 - [announcements-hold-the-permits](bug-announcements-hold-the-permits.md): announcements that waited for their quota kept other clients waiting.
