@@ -33,3 +33,11 @@ A stranger who holds those can stretch that to the limit. A transaction whose on
 The unit tests in `relay/refill.rs` have the transactions that nobody has, and the trickle.
 
 The tester's case now passes on real processes. Each node passed `/readyz` after 12 to 15 s, and all eight then showed every sampled deposit as saved.
+
+## Checked independently
+
+The first case passed again, with 12 to 15 s for each node. So did a case with 200 transactions of 43 kB each, in which each node took 13 s.
+In the middle of its wait, a device was killed, a follower and a device each had all their peers paused for 85 s, and a producer had Basalt paused. Each showed every sampled deposit as saved as soon as it passed `/readyz`.
+
+All nodes were then wiped in haste, so that nobody had most of 2,500 transactions. A device that was restarted passed `/readyz` after 88 s, and answered `not_ready` for those.
+Once it was given a server with the stale blocks, all eight nodes had them within 11 s. No hostile peer was run.
