@@ -21,3 +21,10 @@ A new address is said to be good for five days, and not six. Payments to it are 
 ## Tests
 
 `it_is_good_for_an_epoch_less_while_the_winners_of_an_election_wait_for_their_seal`, in `crates/larkspur/tests/product/deposits.rs`, fails without the fix.
+
+## Checked independently
+
+A tester read the change, and found no way to make the figure too long. A seal can seat only the newest election that has closed at its block, so one waiting set is enough however long seals have stopped.
+If a newer election is not yet 12 deep, both can be seated, but the figure already allows for one that closes at any moment. Lapsed sets only make forwarding last longer.
+
+Promise 40 held in the whole runs with seeds 3821 and 3822, whose judge does not test the figure. The first case was not run again for this check.

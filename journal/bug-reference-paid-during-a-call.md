@@ -46,3 +46,6 @@ That tester then made 34 more runs of the wallet and the example, in which staff
 One attack worked, three times out of three. Two machines ran `wallet withdraw all` with one reference, and the first one's request was late. The second offered a higher maximum fee, so it signed another amount under the same nonce, and that was paid.
 The first run then failed for good, and said that its payment was not made and never would be. Run again, it showed the payment. With equal fees, both runs succeeded. The wallet had looked for the reference only under other nonces.
 It now goes on with any other request that has the reference. `withdrawing_all_under_a_reference_succeeds_if_another_machine_has_done_so_under_the_same_nonce` fails without that, and the tester's case now holds.
+
+A fourth tester read that last change, and found no way to make it pay twice or loop. The wallet starts again only after the node has shown another request with the reference, and then goes on with that one, or refuses because it is another payment.
+The node prefers a recorded request to one in its mempool, so the dead request cannot hide the one that was paid. Promise 29 held in the whole runs with seeds 3821 and 3822. The case of the two machines was not run again for this check.

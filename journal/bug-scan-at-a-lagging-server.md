@@ -28,3 +28,11 @@ One attack worked, twice out of two tries. The node used the same lagging server
 The command warned that the node was not up to date, reclaimed the first payment, said nothing of the other 1 BTC, and succeeded. With a server that was up to date, it reclaimed both.
 
 A scan now also fails if the node says that it is behind Basalt, and the wallet's server is no further. `nor_at_one_that_is_no_further_than_a_node_which_knows_that_it_is_behind` fails without that, and the tester's case now holds.
+
+A third tester ran that case twice on real processes at 765a2c68, and it held. With a server that was up to date, the command reclaimed both payments. Two other attacks worked in both runs, with Basalt at height 2,021 and the node's server at 1,010.
+
+- The wallet's server was at height 1,011, and so one block further than the node, which said that it was behind Basalt. By our reading the same can happen if both use one server that is still catching up.
+- Both used the same server, and the node was also cut off from its peers. Its status gives only one reason, which was then the cut.
+
+Each time the command warned that the node was not up to date, reclaimed the first payment, said nothing of the other 1 BTC, and succeeded. That payment stays where it is, and can still be reclaimed.
+The node knows from its sealed chain a height that Basalt has reached, but its status does not give that.

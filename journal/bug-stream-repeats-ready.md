@@ -20,3 +20,13 @@ None.
 ## Tests
 
 Only that line of the checker shows it. We found no way to stage it by design, since the cut must fall between two roll calls that are milliseconds apart.
+
+## Checked independently
+
+A tester read the change, and found no way for a stream to stall or spin. Each failed read is followed by a pause of 250 ms. The stream then either reads again or has a new status to take, and any later `ready` status that counts unsent events starts a read.
+Promise 36 held in the whole runs with seeds 3821 and 3822. Their judge does not look for a repeated status, and the first case was not staged again.
+
+Two things remain by that reading, and neither skips an event or sends a wrong one.
+
+- A failed read of an account's deposits still repeats the last status, but only when that counts no withdrawal which the stream has yet to send.
+- If a second `ready` status is published just before the cut, while the stream's read waits for a roll call that then fails, the stream sends it without its withdrawals. The checker would call that a stall too.

@@ -45,6 +45,8 @@
 | 52dc5d54 | 3803 | `drop_index`, the mended `undone_handover`, `dusty_wipe` | 36,957 | None. 48 held, 2 held in part, and 16 were not exercised. |
 | 52dc5d54 | 3804 | `drop_index`, `undone_settlement`, `total_amnesia` | 12,006 | None. 49 held, 2 held in part, and 15 were not exercised. |
 | 52dc5d54 | 3805 | `drop_index`, `rolling_wipe` | 15,125 | None. 46 held, 2 held in part, and 18 were not exercised. |
+| 765a2c68 | 3821 | All 31 of a whole run | 84,191 | 60, by the price of bug 3's fix, and a handover that a reorg undid left 7 undecided. Of the others 58 held, 3 held in part, and 50, 52 and 53 were not exercised. |
+| 765a2c68 | 3822 | All 31 of a whole run | 99,809 | 60, by the price of bug 3's fix. Of the others 60 held, 4 held in part, and 53 was not exercised. |
 
 Single acts were also played with seed 3713 on builds between those commits, to rerun a bug's first case, and each bug's file has the result. One of the two runs of `churn` and `empty_disks` **broke promise 61**: a paused device got SIGHUP when the shell
 that had started the run ended. That was reproduced with a paused `sleep`, and is no fault of the node. Promise 16 held in both runs.
@@ -70,6 +72,9 @@ Seed 3746 was played once, with a release build, and took 32 minutes on a busy m
 
 Seed 3802 was played once, with a release build, and took 39 minutes. `plant.py` was not run on its record. Seeds 3803 to 3805 kept the nodes' stores in memory, because the disk was overloaded, so they say nothing about a slow disk.
 They were each played once, and overlapped in part on the same cores. Seed 3803 was the first to play `dusty_wipe` to its end. Its four waves passed `/readyz` after 73, 74, 56 and 76 s.
+
+Seeds 3821 and 3822 were each played once, side by side on separate cores, with a release build. Their acts took 20 and 23 minutes. The nodes' stores were in memory, so these runs say nothing about a slow disk.
+`plant.py` was not run on their records, and no second checker read them.
 
 With seed 3743, other work took about two thirds of the cores. In `rolling_wipe` the follower needed 145 s for its addresses, and gave out 5,627 of the 8,000 with a copy. The first two waves took 96 s and 62 s. Seals stopped from the first wave on.
 The wiped devices passed `/readyz` although their logs said that they vote nil until a later payout is buried, and the act keeps Basalt paused. That is likely because an emergency had only just ended, so play `rolling_wipe` before `undone_settlement`.
@@ -108,6 +113,17 @@ The likely cause is the disk, which other tests shared. At the end of `churn` so
 took up to 5 s to give their status before any cut. The record counts only the cores that other work takes, so it cannot tell a starved disk from a slow node.
 
 A third complaint is only a doubt. Election 49 seated nobody while five devices were dead in `lagging_emergency`. They were started again about a second before its term ended, and the judge leaves any such term undecided.
+
+**Promise 7, with seed 3821.** The baton skipped the set of epoch 3, whose term lasted 23 s in `churn`. The next handover named it, and nothing was lost or stranded. The judge calls that undecided, because other work took about half of the cores.
+That work included a small cluster with which we were testing the wallet. But the record points to another cause than the cores:
+
+- A handover to that set was in the mempool 2 s into the term, and was mined at 7 s. Half a second later a reorg undid it, with the two payouts before it.
+- Those two were mined again at 19 s, and the handover was not. With their sweeps, forwards and deposits they formed a cluster of 117 transactions and 128 kvB, where Basalt allows 64 and 101 kvB. So Basalt very likely dropped it, although its log does not record such refusals.
+- The coordinator at once signed one payout in place of all three, at 3.3 sat/vB. Basalt refused it, because the oldest of them paid 20.8 sat/vB. That coordinator was then killed, and no payout was signed for 11 s. The logs do not say why.
+  By our reading, a signer does not pay that much more to replace a payout that Basalt is going to mine.
+- A new handover was in the mempool 0.7 s after the block that held the two payouts. It missed a second block by 0.4 s, and the third came only after set 4 had taken office.
+
+So the handover waited for one Basalt block after a reorg, which is minutes of a day's epoch at full length. On a quiet machine the judge would have called the same times a breach, since the frozen promise makes no exception for that wait.
 
 **A halt that the judge overlooks, with seed 3802.** `no_false_halt` ignores `credit_undone` from the first deep reorg to the end of the run. A second checker allowed it only until the calm after that reorg, and found it in 51 later answers.
 All came from three nodes that had lost their stores in `churn`, and were reading the old reorg's history. They said `halted` for up to about 80 s, and cleared the alarm unaided as they caught up. The runbook said so before the list was frozen, although promise 59 words no such exception.
