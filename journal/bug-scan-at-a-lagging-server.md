@@ -27,7 +27,7 @@ Another tester ran the case again on real processes. The command reclaimed the f
 One attack worked, twice out of two tries. The node used the same lagging server as the wallet, so their heights were equal, although the node's status said that it was behind Basalt.
 The command warned that the node was not up to date, reclaimed the first payment, said nothing of the other 1 BTC, and succeeded. With a server that was up to date, it reclaimed both.
 
-A scan now also fails if the node says that it is behind Basalt, and the wallet's server is no further. `nor_at_one_that_is_no_further_than_a_node_which_knows_that_it_is_behind` fails without that, and the tester's case now holds.
+A scan now also fails if the node says that it is behind Basalt, and the wallet's server is no further. The tester's case then held.
 
 A third tester ran that case twice on real processes at 765a2c68, and it held. With a server that was up to date, the command reclaimed both payments. Two other attacks worked in both runs, with Basalt at height 2,021 and the node's server at 1,010.
 
@@ -36,3 +36,10 @@ A third tester ran that case twice on real processes at 765a2c68, and it held. W
 
 Each time the command warned that the node was not up to date, reclaimed the first payment, said nothing of the other 1 BTC, and succeeded. That payment stays where it is, and can still be reclaimed.
 The node knows from its sealed chain a height that Basalt has reached, but its status does not give that.
+
+A scan now fails whenever the node says that it is behind Basalt, whatever the heights. It still sends the reclaims that it has found. `nor_at_a_node_which_says_that_it_is_behind_basalt` fails without that.
+
+## What stays open
+
+If the node is cut off, or there is none, a lagging server still goes unnoticed. A node that is cut off knows only how far Basalt once was, so its sealed chain would narrow this and not close it. To fail in every such case would make each reclaim fail
+[while the devices are down](bug-59-reclaim-without-devices.md), which is when it is needed. The payment stays its owner's, and a later run finds it. `nor_at_a_lagging_server_while_no_node_is_up_to_date` is expected to fail.

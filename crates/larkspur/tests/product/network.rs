@@ -243,6 +243,25 @@ impl Network {
         basalt::control::Client::new(([127, 0, 0, 1], self.basalt_port).into(), CREDENTIAL).unwrap()
     }
 
+    /// Starts a Basalt server that has the present blocks, and never gets another. Returns its address.
+    pub(crate) async fn stalled_basalt(&mut self) -> String {
+        let mut config: basalt::server::Config = toml::from_str(&self.read("basalt.toml")).unwrap();
+        self.signal("basalt", "STOP");
+        assert!(
+            self.program("cp").arg("-r").arg(&config.data_dir).arg("stalled").status().unwrap().success()
+        );
+        self.signal("basalt", "CONT");
+        config.listen.set_port(free_port());
+        (config.data_dir, config.p2p_listen, config.block_interval_ms) = ("stalled".into(), None, None);
+        self.write("stalled.toml", &toml::to_string(&config).unwrap());
+        let mut command = self.command(&["basalt", "--config", "stalled.toml"]);
+        self.processes.insert("stalled", Process::start(&mut command, &self.path("stalled.log")));
+        let server = basalt::control::Client::new(config.listen, CREDENTIAL).unwrap();
+        until("it answers", async || server.rpc::<u32>("getblockcount", Value::Array(Vec::new())).await.ok())
+            .await;
+        config.listen.to_string()
+    }
+
     pub(crate) async fn until(&self, node: &str, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
         let client = self.client(node);
         until(&format!("{node} says {what}"), async || client.status().await.ok().filter(&holds)).await

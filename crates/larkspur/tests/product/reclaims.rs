@@ -113,20 +113,38 @@ async fn a_scan_does_not_succeed_at_a_basalt_server_that_is_behind_the_node() {
 }
 
 #[tokio::test]
-async fn nor_at_one_that_is_no_further_than_a_node_which_knows_that_it_is_behind() {
+async fn nor_at_a_node_which_says_that_it_is_behind_basalt() {
     let network = with_basalt_paused().await;
     ripe_payments(&network, &[COIN]).await;
-    let tip: u32 = network.basalt().rpc("getblockcount", json!([])).await.unwrap();
-    let behind = move |path: &str, _, answer: &mut Value| {
+    let behind = |path: &str, _, answer: &mut Value| {
         if path.contains("/status") {
-            (answer["basalt_height"], answer["reason"]) = (json!(tip), json!(api::Status::BEHIND_BASALT));
+            (answer["basalt_height"], answer["reason"]) = (json!(1), json!(api::Status::BEHIND_BASALT));
         }
     };
     let node = proxy::start(network.operator_url("device-1"), behind).await;
 
     let outcome = network.run(&["wallet", "reclaim", RECIPIENT, "--scan", "--node", &node]).await;
 
-    assert!(outcome.expect_err("Basalt may be further").message.contains("your Basalt server is behind"));
+    assert!(outcome.expect_err("Basalt may be further").message.contains("the node is behind Basalt"));
+}
+
+/// Nothing tells the wallet that Basalt has gone on.
+#[tokio::test]
+#[should_panic(expected = "it succeeded, and left a payment behind")]
+async fn nor_at_a_lagging_server_while_no_node_is_up_to_date() {
+    let mut network = with_basalt_paused().await;
+    let to: DepositAddress = from_value(network.run(&["wallet", "deposit"]).await.unwrap()).unwrap();
+    NODES.into_iter().for_each(|node| network.kill(node));
+    pay(&network, &[(&to.script, COIN)]).await;
+    network.basalt().mine(1_008).await.unwrap();
+    let lagging = network.stalled_basalt().await;
+    pay(&network, &[(&to.script, COIN)]).await;
+    network.basalt().mine(1).await.unwrap();
+
+    let reclaim = ["wallet", "reclaim", RECIPIENT, "--without-node", "--scan", "--fee-rate", "5"];
+    let outcome = network.run(&[&reclaim[..], &["--basalt", &lagging]].concat()).await;
+
+    assert!(outcome.is_err(), "it succeeded, and left a payment behind");
 }
 
 #[tokio::test]
