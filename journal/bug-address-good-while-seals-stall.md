@@ -20,7 +20,7 @@ A new address is said to be good for five days, and not six. Payments to it are 
 
 ## Tests
 
-`it_is_good_for_an_epoch_less_while_the_winners_of_an_election_wait_for_their_seal`, in `crates/larkspur/tests/product/deposits.rs`, fails without the fix.
+`it_is_good_for_an_epoch_less_while_the_winners_of_an_election_wait_for_their_seal`, in `crates/larkspur/tests/product/deposits.rs`, fails without the fix. In the tester's case, the payments at 75% to 95% of the figure are now all credited.
 
 ## Checked independently
 

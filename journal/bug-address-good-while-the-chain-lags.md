@@ -30,3 +30,5 @@ The check found two other ways in which the figure was too long. Neither needs a
 - **Seals have stalled.** Two of four devices were off for two epochs, and an address was fetched just before they returned. The election that had waited then took office at once, and the next a moment later, but the figure allowed for only one of them.
   In one run the payments at 85%, 90% and 95% of the figure were never forwarded, and in a second the one at 95%. All were credited in a run without the stall, and in one where the baton skipped the first of those sets.
 - **Blocks come quickly by chance.** The figure was the mean length of six epochs, with no margin. With epochs of 80 blocks, one of twelve sets stopped forwarding 3 s before its 144 s were up. With epochs of 2,880 blocks, the standard deviation is about an hour.
+
+Both are [fixed](bug-address-good-while-seals-stall.md).

@@ -37,7 +37,7 @@ A third tester ran that case twice on real processes at 765a2c68, and it held. W
 Each time the command warned that the node was not up to date, reclaimed the first payment, said nothing of the other 1 BTC, and succeeded. That payment stays where it is, and can still be reclaimed.
 The node knows from its sealed chain a height that Basalt has reached, but its status does not give that.
 
-A scan now fails whenever the node says that it is behind Basalt, whatever the heights. It still sends the reclaims that it has found. `nor_at_a_node_which_says_that_it_is_behind_basalt` fails without that.
+A scan now fails whenever the node says that it is behind Basalt, whatever the heights. It still sends the reclaims that it has found. The tester's first case now holds, and the run with an up-to-date server now fails too, since its node is behind. `nor_at_a_node_which_says_that_it_is_behind_basalt` fails without that.
 
 ## What stays open
 

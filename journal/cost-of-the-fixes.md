@@ -24,6 +24,9 @@ Each bug's file states its own cost. This page adds them up. Nothing was tuned.
 - A memo or a top-up gets a new address only once the handover to it is buried ([bug 46](bug-46-twin-seals.md)).
 - A handover is 33 bytes longer for each election that seated nobody, and every node derives those winners' address ([bug 46](bug-46-twin-seals.md#handovers-that-name-every-elected-set)).
 - A start reads the whole store, so it takes longer as history grows ([a copy of a running node's store](bug-live-copy-passes-for-sound.md)).
+- A new deposit address is said to be good for five days, and [for less while the chain's time lags](bug-address-good-while-the-chain-lags.md).
+- A wiped node also fails `/readyz` until it has [the transactions of undone deposits](bug-ready-before-its-undone-deposits.md), and a wiped device [while its disk counts as lost](bug-ready-while-its-disk-counts-as-lost.md).
+- `wallet reclaim --scan` fails at a node that is behind Basalt, even if it has found and sent everything ([a lagging server](bug-scan-at-a-lagging-server.md)).
 
 ## Formats
 
@@ -60,3 +63,18 @@ We played the same again with e42aa271, which has the later fixes but for three 
 | CPU of the whole run, s | 1,380, 1,445, 1,364 | 1,755, 1,748, 1,651 |
 
 The median run now takes **27% more CPU, and 39% more at the devices.** It also lasts 270 s instead of 253 s, which may explain some of that. We did not look into why.
+
+We played it a last time with 765a2c68, which has every fix to the nodes. Every promise held in all six runs. We did not keep the devices' share of the CPU this time, and the last row is the machine's own measure.
+
+| | c5b4744 | 765a2c68 |
+|---|---|---|
+| p99 wait, Basalt blocks | 2, 1, 1 | 2, 1, 1 |
+| Mean signing wait, ms | 36, 35, 35 | 37, 43, 43 |
+| p99 signing wait, ms | 111, 95, 73 | 88, 98, 109 |
+| Longest signing wait, ms | 114, 167, 274 | 133, 312, 172 |
+| Longest wait to be recorded, Larkspur blocks | 4, 5, 3 | 8, 9, 7 |
+| Recycle, Basalt blocks | 5, 5, 5 | 4, 4, 5 |
+| vB for a swept UTXO | 245, 245, 245 | 245, 246, 245 |
+| CPU of the whole run, s | 1,342, 1,332, 1,340 | 1,557, 1,643, 1,594 |
+
+The median run takes **19% more CPU, and its mean signing wait is 8 ms longer.** The slowest request takes about twice as long to be recorded, although the p99 stays at two blocks. We did not look into why.

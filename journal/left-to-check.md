@@ -6,13 +6,21 @@ The README's [known issues](../README.md#known-issues) are the bugs that a test 
 
 A wiped device passes `/readyz` while it still votes nil for its blank pledge, which it can have until the handover that ends an emergency is buried. In one run, wiping four devices at a time then stopped the seals until a later payout was buried. Nothing was lost or answered wrongly.
 
+Testers saw these once each, and we have not followed them up:
+
+- With thresholds of 3 and 2 of 4, an emergency and a cut, nodes said `ready` at the old office for over 2 s after one device had shown the new one. That fits [a known issue](bug-roll-call-misses-a-seating.md#what-remains), but nobody proved that it was that case. Four more runs did not repeat it.
+- The dashboard showed a reclaimed payment of unknown size as 0.00 BTC, and a search for a payout that paid a deposit address showed only the deposit.
+- `larkspur audit` cannot reach a node over HTTPS, and its error advises `--ca-cert`, which only the wallet has.
+- A truncated store makes its library log a panic, although the node catches that and recovers.
+
+By reading, `wallet deposits --wait` misses a payment that is saved before its first look succeeds. Genesis also accepts an `emergency_delay_blocks` so large that later deadlines would not be valid heights.
+
 ## Repairs that have had no attack of their own
 
 Every first fix was checked independently, although for many that check was a reading and a rerun of their tests. Each bug's file says which. These repairs followed, and nobody else has tried to break them:
 
 - Having a device with a founding mark [wait for its frontier](bug-02-empty-disks.md#giving-up-rounds-checked-independently) once there is a seal.
-- Having a founder [ask again about the deadline](bug-old-disk-forgets-a-pledge.md#founders-checked-independently). Someone else has read the new setup of one test that came with it, and found it as strict.
-- Having a founder [make a stamp](bug-clock-behind-ends-a-doubt.md#stamps-at-the-first-start). Someone else has checked the new setups of three tests that came with it, and found them as strict.
+- Failing [a scan](bug-scan-at-a-lagging-server.md#checked-independently) at any node that is behind Basalt. It is the only change to the programs since [the last long runs](long-runs.md#the-last-runs).
 - Dropping a question for gossip while evicted connections hold memory ([bug 18](bug-18-gossip-memory.md#checked-independently)).
 - Keeping [a block's hash apart](bug-payments-read-their-whole-block.md) from its list of deposits.
 - Limiting a payout's next bid by [its chunk's rate](bug-fee-raised-through-a-halt.md#checked-independently). The case that showed the need for it passes.
@@ -36,5 +44,5 @@ No hostile peer has tried to make [the acknowledgement of copies](bug-copies-slo
 - No test covers `/readyz` at a device that waits for its votes on their way. The other devices end that wait after a timeout, so a test on real processes would race with it.
 - No run has shown that an overloaded disk alone explains [the void elections](promise-check.md#what-broke) with seed 3802.
 - The `deep_reorg` act's wait for a top-up's address has never been reached in a run.
-- [The long runs](long-runs.md#the-runs-after-the-testers-finds) are from before the chain went to version 3. The fault scenarios, the new seeds, 1,000 nodes, the larger model, the fuzzers and the hard hour have not been run since.
-  A run of seeds 1,007,000 to 1,007,999 at 5ad31d97 was stopped for lack of cores, before it had reported anything.
+- [A stream's repeated status](bug-stream-repeats-ready.md) has no test that stages it.
+- `when_the_market_jumps_from_5_to_450_in_mid_recycle_payouts_and_sweeps_are_bumped` once gave up waiting for the sweeps of 5,500 coins, on a machine of 32 cores with a load of about 280. It has passed every run since, and we did not establish the cause.

@@ -2,6 +2,34 @@
 
 These are the results of the longest test runs, newest first. [docs/testing.md](../docs/testing.md) describes the tools.
 
+## The last runs
+
+These are at **765a2c68**, on one machine of 32 cores, beside each other. Only the wallet's [scan](bug-scan-at-a-lagging-server.md) has changed since. The clusters kept their stores in memory.
+[promise-check.md](promise-check.md) has the two runs of the outside check at this commit, and [cost-of-the-fixes.md](cost-of-the-fixes.md) the hard hour.
+
+| Run | Result |
+|---|---|
+| 1,000 nodes at 20× speed, with seed 3803 and shared derivations | The oracle and the checker passed it. 7,329 withdrawals were paid once and in order, and all 760 deposits were credited, through six recycles. 106 nodes were killed, 52 of them wiped, and 104 paused. A silent cut parted 303 from the rest, and then all 15 devices and the 20 members were killed at once. Seals stopped for about two minutes while other work took half of the cores. The run had no probe, so the checker's lines on freshness and streams had nothing to judge. |
+| The 37 fault scenarios with `--seed 3811`, and `random-38111` and `38112` | 38 passed. **`all-killed` did not finish:** see 1. |
+| `credit-recovered --seed 2901` and `random-29011` | Both passed. |
+| Simulation, seeds 1,010,000 to 1,011,999 | All passed. |
+| The model with five devices | 6,984,277 states, and every promise held in each. |
+| `scripts/fuzz 90`, 13 targets | 2,761,487 inputs, with no panic, hang or broken oracle. The slow targets were not searched deeply: `api` and `replica` had under 10,000 each. |
+
+1. Nothing was paid wrongly, but 1,362 of over 3,000 coins were still to be swept when the lab's two epochs ran out. Four clusters and the simulation shared ten cores, and a sweep of 99 coins took 2 to 10 s to sign, where a Basalt block comes every 6 s.
+   The sweeps went on to the end. As a control we played it once on eight cores with no other cluster, and it passed in 114 s. The first result stands.
+
+## The runs before those, at cc0e35d6
+
+| Run | Result |
+|---|---|
+| The 37 fault scenarios with `--seed 3801`, and `random-1` to `3` | 35 passed. **Five failed the checker,** although the lab passed them. Four were [faults of the checker](tests-that-were-changed.md#an-election-that-closes-after-the-run), and their records now pass. `random-1` showed [a stream that repeated its status](bug-stream-repeats-ready.md), which is fixed. |
+| Simulation, seeds 1,008,000 to 1,009,999 | **Two failed,** with no wrong payment or answer. 1008756 showed [a device that passed `/readyz` too early](bug-ready-while-its-disk-counts-as-lost.md), which is fixed. **1009436 is not fixed:** see below. |
+
+In 1009436, five deposits to an old address were not credited within the calm's 80 Basalt blocks. That run has two hostile devices of seven throughout, and epochs of 25 blocks, so the vault moves about every five Basalt blocks.
+Twice the sweep with those deposits was mined in the same block as a handover, and so arrived at an address that had just become old. With a longer calm, which we tried only to find this out, they were credited and every check passed.
+It is a delay, and at full length an epoch has 144 Basalt blocks. We changed neither the rule nor the limit.
+
 ## The runs after the testers' finds
 
 Each ran once, on one machine of 32 cores beside other work. None is at the last commit.
