@@ -76,6 +76,11 @@ impl<K: TableKey, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         Self { name, types: PhantomData }
     }
 
+    /// The name, under which the store holds the table's bytes.
+    pub const fn name(&self) -> &'static str {
+        self.name
+    }
+
     /// The value under `key`.
     pub fn get(&self, store: &dyn Store, key: &K) -> Option<V> {
         self.decode(store, &store.get(self.name, &key.to_key_bytes())?)

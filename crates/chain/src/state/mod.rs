@@ -9,5 +9,6 @@ mod tree;
 pub use advances::UndoneCredit;
 pub(crate) use seal_log::SealLog;
 pub use snapshot::{Account, Candidacy};
-pub(crate) use snapshot::{Change, Delta, State};
+pub(crate) use snapshot::{Change, Delta, ExtensionDelta, State};
+pub use tables::migrate;
 pub(crate) use tree::{BlockTree, TreeNode};

@@ -19,6 +19,9 @@ pub enum InvalidBlock {
     /// Over the network's limits.
     #[error("it holds too many requests, credits or orphans")]
     TooLarge,
+    /// A miner could go back to rules under which a reference is paid twice.
+    #[error("it lacks the extension, which its chain already has")]
+    NoExtension,
     /// Only genesis has height zero.
     #[error("its height is not one more than its parent's")]
     WrongHeight,

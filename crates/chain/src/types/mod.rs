@@ -3,6 +3,7 @@
 mod block;
 mod credit;
 mod device_change;
+mod extension;
 mod genesis;
 mod invalid_block;
 mod params;
@@ -23,7 +24,8 @@ pub use credit::{
     Credit, MAX_UNDONE_CREDITS, Peg, Rewind, deposit_memo, deposit_memo_len, memo_amounts, memo_entries,
 };
 pub use device_change::{ApprovedChange, DeviceChange, DeviceProposal};
-pub use genesis::{BasaltStart, CHAIN_VERSION, Genesis, GenesisError, first_vault};
+pub use extension::Extension;
+pub use genesis::{BasaltStart, CHAIN_VERSION, Genesis, GenesisError, OLDEST_CHAIN_VERSION, first_vault};
 pub use invalid_block::InvalidBlock;
 pub use params::{BURIED_DEPTH, DAY_SLOTS, Params, SAVED_DEPTH};
 pub use reference::{BadReference, Reference};

@@ -40,6 +40,7 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
             requests,
             orphans: vec![orphan; orphans],
             rewind: Some(rewind(MAX_UNDONE_CREDITS).into()),
+            ..Body::default()
         };
         net.block(&net.genesis.header(), 0, body)
     };
