@@ -5,14 +5,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use primitives::GenesisHash;
-use store::{Store, StoreError, Table};
+use store::StoreError;
 
-use super::{DiskStore, STORE_VERSION, version};
+use super::{DiskStore, FILES_VERSION, schema, version};
 
 pub(super) const STORE: &str = "store";
 const SET_ASIDE: &str = "store.corrupt";
-
-const GENESIS: Table<(), GenesisHash> = Table::new("node/genesis");
 
 /// A directory that no other node can use while this value lives.
 pub struct DataDir {
@@ -31,14 +29,12 @@ pub enum DataDirError {
     OtherGenesis(GenesisHash),
     /// Its store is in a format that this build does not know.
     #[error(
-        "its store has format version {0}, and this build reads only version {STORE_VERSION}; nothing was changed, \
-         so run the build that wrote it"
+        "its store has format version {0}, which this build does not know; nothing was changed, so run the build that wrote it"
     )]
     OtherVersion(u32),
     /// Its store does not say which format it is in.
     #[error(
-        "its store has no format version in store/version, and this build reads only version {STORE_VERSION}; \
-         nothing was changed, so run the build that wrote it"
+        "its store has no format version in store/version; nothing was changed, so run the build that wrote it"
     )]
     NoVersion,
     /// The store failed.
@@ -61,27 +57,26 @@ impl DataDir {
         }
     }
 
-    /// Opens the store, which must be new, or be of this build's version and belong to this network.
+    /// Opens the store, which must be new or belong to this network, and migrates it if an earlier release wrote it.
     pub fn open(&self, genesis: GenesisHash) -> Result<DiskStore, DataDirError> {
         let directory = self.path.join(STORE);
         if !directory.try_exists()? || fs::read_dir(&directory)?.next().is_none() {
             version::create(&directory)?;
         }
         match version::read(&directory)? {
-            [Some(STORE_VERSION), Some(STORE_VERSION)] => {}
-            [Some(STORE_VERSION), _] | [_, Some(STORE_VERSION)] => {
+            [Some(FILES_VERSION), Some(FILES_VERSION)] => {}
+            [Some(FILES_VERSION), _] | [_, Some(FILES_VERSION)] => {
                 return Err(StoreError::Corrupt("its two files with the format version differ".into()).into());
             }
             [Some(other), _] => return Err(DataDirError::OtherVersion(other)),
             [None, _] => return Err(DataDirError::NoVersion),
         }
         let store = DiskStore::open(&directory)?;
-        match GENESIS.get(&store, &()) {
-            Some(other) if other != genesis => return Err(DataDirError::OtherGenesis(other)),
-            Some(_) => {}
-            None => GENESIS.put(&store, &(), &genesis),
+        match schema::read(&store)? {
+            Some((other, _)) if other != genesis => return Err(DataDirError::OtherGenesis(other)),
+            Some((_, other)) if !schema::is_known(other) => return Err(DataDirError::OtherVersion(other)),
+            found => schema::raise(&store, genesis, found.map(|(_, version)| version))?,
         }
-        store.sync()?;
         // A file's contents are of no use after a power cut unless its name is durable too.
         for parent in [&directory, &self.path] {
             File::open(parent)?.sync_all()?;

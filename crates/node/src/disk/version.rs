@@ -1,4 +1,4 @@
-//! The version of a store's format, in a text file of its own beside the store's other files.
+//! The version of a store's files, in a text file beside them. The version of its rows is in `schema.rs`.
 //!
 //! It is not a row, because opening the database already writes to it, and because another version's database may
 //! not open at all, which would look like damage. A second file repeats it, so that damage to one does not look like another version.
@@ -7,11 +7,10 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-/// It covers the files, every table's name, and the encoding of every key and value. Raise it whenever one of
-/// these changes. The `golden` crate records the names and the encodings.
-pub const STORE_VERSION: u32 = 4;
+/// It covers the names and the layout of the files. Never raise it in place: a crash between the two files looks like damage, for which
+/// a build sets the store aside.
+pub const FILES_VERSION: u32 = 4;
 
-/// Stores before version 3 have only the first.
 const FILES: [&str; 2] = ["version", "version.copy"];
 const MAX_FILE_BYTES: u64 = 32;
 
@@ -21,7 +20,7 @@ pub(super) fn create(store: &Path) -> io::Result<()> {
     fs::create_dir_all(&temporary)?;
     for name in FILES {
         let mut file = File::create(temporary.join(name))?;
-        writeln!(file, "{STORE_VERSION}")?;
+        writeln!(file, "{FILES_VERSION}")?;
         file.sync_all()?;
     }
     File::open(&temporary)?.sync_all()?;

@@ -1,0 +1,47 @@
+//! The row that says whose network a store is for and which format its rows have, and the migration that raises that format.
+
+use primitives::GenesisHash;
+use store::{Store, StoreError, Table};
+use tracing::info;
+
+/// It covers every table's name, and the encoding of every key and value. A release that changes one of these raises it, and adds
+/// a migration. The `golden` crate records the names and the encodings.
+pub const STORE_VERSION: u32 = 5;
+
+/// The version of release 0.1.0, whose row holds the hash alone. That release cannot decode a longer row, so it stops at a migrated
+/// store and keeps it.
+const UNNUMBERED: u32 = 4;
+
+const SCHEMA: Table<(), (GenesisHash, u32)> = Table::new("node/genesis");
+
+/// The store's network and version, unless it is new.
+pub(super) fn read(store: &dyn Store) -> Result<Option<(GenesisHash, u32)>, StoreError> {
+    let schema = match store.get(SCHEMA.name(), &[]).map(<[u8; 32]>::try_from) {
+        Some(Ok(hash)) => Some((GenesisHash(hash), UNNUMBERED)),
+        _ => SCHEMA.get(store, &()),
+    };
+    store.health().map(|()| schema)
+}
+
+/// Whether this build can read or migrate a store of that version.
+pub(super) fn is_known(version: u32) -> bool {
+    (UNNUMBERED..=STORE_VERSION).contains(&version)
+}
+
+/// Brings a store of version `from`, or a new one, to this build's version.
+///
+/// The rows and their version reach the disk in one sync. A crash thus leaves the old store or the new one, and never loses a vote.
+pub(super) fn raise(store: &dyn Store, genesis: GenesisHash, from: Option<u32>) -> Result<(), StoreError> {
+    if from == Some(UNNUMBERED) {
+        info!(
+            from = UNNUMBERED,
+            to = STORE_VERSION,
+            "migrating the store, which older builds will then refuse"
+        );
+        replica::migrate(store);
+    }
+    if from != Some(STORE_VERSION) {
+        SCHEMA.put(store, &(), &(genesis, STORE_VERSION));
+    }
+    store.sync()
+}
