@@ -101,7 +101,8 @@ async fn a_peer_that_sends_nonsense_or_too_much_at_once_is_dropped() {
     let malformed = Misbehaviour::Malformed;
 
     trial.convicts("no frame", malformed, async |it| _ = it.write(b"GET / HTTP/1.1\r\n").await).await;
-    let nonsense = || vec![0xee; 100];
+    // Its first byte is a tag that the node knows, as gossip and as a direct message.
+    let nonsense = || [&[0][..], &[0xee; 100]].concat();
     trial
         .convicts("direct", malformed, async |it| _ = it.send(Frame::Message(nonsense().into())).await)
         .await;
@@ -172,6 +173,14 @@ async fn a_peer_that_floods_with_harmless_messages_is_dropped() {
         presence(&[]).write(&mut burst).await.unwrap();
     }
     trial.convicts("direct", Misbehaviour::Flooding, async |it| while it.write(&burst).await {}).await;
+
+    let mut unknown = Vec::new();
+    for _ in 0..1000 {
+        Frame::Message(vec![0xee; 100].into()).write(&mut unknown).await.unwrap();
+    }
+    trial.convicts("unknown", Misbehaviour::Flooding, async |it| while it.write(&unknown).await {}).await;
+    let frame = [0xee, 0, 0, 0, 1, 7];
+    trial.convicts("unknown frame", Misbehaviour::Flooding, async |it| while it.write(&frame).await {}).await;
 
     let still_here = || Frame::Control(Control::KeepAlive);
     trial.convicts("control", Misbehaviour::Flooding, async |it| while it.send(still_here()).await {}).await;

@@ -79,6 +79,10 @@ impl Frame {
             CONTROL if length <= MAX_CONTROL_BYTES => borsh::from_slice(&body(reader, length).await?)
                 .map(Self::Control)
                 .map_err(|_| io::ErrorKind::InvalidData.into()),
+            // A later build's frame shows only that its sender is alive, and is limited as that is.
+            _ if length <= MAX_CONTROL_BYTES => {
+                body(reader, length).await.map(|_| Self::Control(Control::KeepAlive))
+            }
             _ => Err(io::ErrorKind::InvalidData.into()),
         }
     }
@@ -117,6 +121,14 @@ mod tests {
 
         let mut wire = &wire[..];
         frames.iter().for_each(|frame| assert_eq!(&block_on(Frame::read(&mut wire)).unwrap(), frame));
+    }
+
+    #[test]
+    fn a_frame_of_a_later_build_is_read_past() {
+        let mut wire = &[9, 0, 0, 0, 2, 7, 7, MESSAGE, 0, 0, 0, 1, 5][..];
+
+        assert_eq!(block_on(Frame::read(&mut wire)).unwrap(), Frame::Control(Control::KeepAlive));
+        assert_eq!(block_on(Frame::read(&mut wire)).unwrap(), Frame::Message(vec![5].into()));
     }
 
     #[test]
