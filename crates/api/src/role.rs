@@ -11,6 +11,8 @@ use utoipa::ToSchema;
 pub struct Version {
     /// The release, as `larkspurd --version` prints it.
     pub release: String,
+    /// The first twelve digits of the commit that it was built from, or `unknown` if it was not built in a clone.
+    pub commit: String,
     /// The version of the peer-to-peer protocol.
     pub protocol: u16,
     /// The version of the store's format.

@@ -11,7 +11,7 @@ use clap::Parser;
 
 /// Larkspur's withdrawal network, and a simulated Bitcoin to run it against.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = larkspurd::VERSION)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

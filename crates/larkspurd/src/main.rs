@@ -6,9 +6,14 @@ use clap::Parser;
 use larkspurd::Program;
 
 const VERSION: &str = if vault::HAS_TEST_CODE {
-    concat!(env!("CARGO_PKG_VERSION"), " (holds test code: build it alone with `-p larkspurd`)")
+    concat!(
+        env!("CARGO_PKG_VERSION"),
+        " (commit ",
+        env!("LARKSPUR_COMMIT"),
+        "; holds test code: build it alone with `-p larkspurd`)"
+    )
 } else {
-    env!("CARGO_PKG_VERSION")
+    larkspurd::VERSION
 };
 
 /// Runs a Larkspur node: a device, a producer, or one that only follows.

@@ -13,25 +13,27 @@ use crate::config::DeviceName;
 use crate::{Config, Identity, disk};
 
 /// The version of this build.
-pub(crate) fn version() -> Version {
+pub(crate) fn version(commit: &str) -> Version {
     Version {
         release: env!("CARGO_PKG_VERSION").into(),
+        commit: commit.into(),
         protocol: p2p::WIRE_VERSION,
         store: disk::STORE_VERSION,
     }
 }
 
-/// What the operator's settings say about who is who.
+/// Which build this node is, and what the operator's settings say about who is who.
 pub(crate) struct Roles {
+    pub(crate) version: Version,
     /// Whether the node lists itself in `p2p.federation`, and so is meant to be a device.
     is_federation_host: bool,
     device_names: BTreeMap<Bech32Key, DeviceName>,
 }
 
 impl Roles {
-    pub(crate) fn new(config: &Config, identity: Identity) -> Self {
+    pub(crate) fn new(config: &Config, identity: Identity, version: Version) -> Self {
         let is_federation_host = config.p2p.federation.iter().any(|host| host.identity == identity);
-        Self { is_federation_host, device_names: config.device_names.clone() }
+        Self { version, is_federation_host, device_names: config.device_names.clone() }
     }
 
     pub(crate) fn of(&self, replica: &Replica) -> Role {

@@ -91,7 +91,7 @@ async fn start() -> (SocketAddr, Network) {
         let p2p = P2p { listen: *p2p, bootstrap: federation.clone(), federation: federation.clone() };
         let config = configure(&genesis, secret, p2p, *api, basalt);
         tokio::spawn(async {
-            node::run(config, std::future::pending()).await.expect("the node keeps running")
+            node::run(config, "unknown", std::future::pending()).await.expect("the node keeps running")
         });
     }
     let (address, network) = (hosts[0].2, Network::with(genesis));

@@ -33,6 +33,7 @@ async fn a_node_shows_its_role_seat_and_version_but_a_member_shows_them_only_to_
     let role = status.role.unwrap();
     assert_eq!((role.kind, role.seats[0].number), (RoleKind::Device, 1));
     assert_eq!((role.seats[0].name.as_deref(), status.version.release.as_str()), (Some("device-2"), release));
+    assert_eq!(larkspurd::VERSION, format!("{release} (commit {})", status.version.commit));
     let build = format!("larkspur_build_info{{release=\"{release}\"");
     let seat = "larkspur_seat_weight{seat=\"1\",name=\"device-2\"} 1";
     metrics_show(&network, "device-2", &[&build, seat, "larkspur_role{role=\"device\"} 1"]).await;

@@ -7,7 +7,7 @@ use primitives::{Millis, Seq};
 
 use super::View;
 use crate::http::error::HttpError;
-use crate::role::{self, Roles};
+use crate::role::Roles;
 use crate::timeouts;
 use crate::{Identity, elections};
 
@@ -91,7 +91,7 @@ impl View<'_> {
             network: self.genesis.name.clone(),
             genesis: self.chain.network(),
             node: node.to_string(),
-            version: role::version(),
+            version: roles.version.clone(),
             role: Some(roles.of(self.replica)),
             sync_state,
             reason,
