@@ -3,32 +3,75 @@
 //! ```text
 //! key path: the same as the vault's
 //! root ─┬─ the vault's whole tree
-//!       └─ <max_fee> DROP <1008> CHECKSEQUENCEVERIFY DROP <account> CHECKSIG
+//!       └─ the reclaim leaf
 //! ```
 //!
-//! The vault's signers can spend it in all their usual ways. The extra leaf binds the address to one account and one fee limit, and
-//! lets that account take back a payment that was not forwarded.
+//! The vault's signers can spend it in all their usual ways. The extra leaf binds the address to its [terms](AddressTerms), and
+//! lets the account take back a payment that was not forwarded.
 
 use bitcoin::hashes::Hash;
-use bitcoin::key::{TapTweak, XOnlyPublicKey};
-use bitcoin::opcodes::all::{OP_CHECKSIG, OP_CSV, OP_DROP};
+use bitcoin::key::{TweakedPublicKey, XOnlyPublicKey};
 use bitcoin::relative::LockTime;
+use bitcoin::secp256k1::Scalar;
 use bitcoin::taproot::{TAPROOT_LEAF_MASK, TAPROOT_LEAF_TAPSCRIPT};
 use bitcoin::transaction::Version;
-use bitcoin::{
-    OutPoint, Script, ScriptBuf, Sequence, TapNodeHash, TapTweakHash, Transaction, TxIn, TxOut, Witness,
-};
+use bitcoin::{OutPoint, Script, ScriptBuf, Sequence, TapNodeHash, Transaction, TxIn, TxOut, Witness};
 use primitives::{Key, SECP, Sats, SecretKey};
 
+use crate::address_terms::{AddressTerms, RECLAIM_AFTER_BLOCKS};
 use crate::merkle::{self, Node};
 use crate::transaction;
 
-/// A deposit can be reclaimed once it has this many confirmations, which takes about a week.
-pub const RECLAIM_AFTER_BLOCKS: u16 = 1_008;
+/// All the deposit addresses of one signer set. Deriving them takes only the two public values that make the set's own address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DepositAddresses {
+    internal_key: XOnlyPublicKey,
+    vault_root: Node,
+}
+
+impl DepositAddresses {
+    /// Those of the vault with this internal key and Merkle root. `None` if the key is not a point.
+    pub fn new(internal_key: Key, vault_root: [u8; 32]) -> Option<Self> {
+        Some(Self { internal_key: XOnlyPublicKey::from_slice(&internal_key.0).ok()?, vault_root })
+    }
+
+    /// Joins the leaf of `terms` to the vault's tree.
+    pub fn of(&self, terms: AddressTerms) -> DepositAddress {
+        let (internal_key, reclaim_script) = (Key(self.internal_key.serialize()), terms.reclaim_script());
+        let root = merkle::branch(&self.vault_root, &merkle::leaf(reclaim_script.as_bytes()));
+        let tweak = merkle::tweak(&internal_key.0, &root);
+        let (output_key, parity) = Scalar::from_be_bytes(tweak)
+            .ok()
+            .and_then(|tweak| self.internal_key.add_tweak(&SECP, &tweak).ok())
+            .expect("nobody can find a hash that is no valid tweak");
+        DepositAddress {
+            terms,
+            internal_key,
+            vault_root: self.vault_root,
+            reclaim_script,
+            script_pubkey: ScriptBuf::new_p2tr_tweaked(TweakedPublicKey::dangerous_assume_tweaked(
+                output_key,
+            )),
+            tweak,
+            control_byte: TAPROOT_LEAF_TAPSCRIPT | parity.to_u8(),
+        }
+    }
+
+    /// The Taproot output key of the address with `terms`.
+    pub fn output_key(&self, terms: AddressTerms) -> [u8; 32] {
+        *self.of(terms).script_pubkey.as_bytes().last_chunk().expect("a Taproot script ends with its key")
+    }
+
+    /// The script of the set's own address.
+    pub fn vault_script(&self) -> ScriptBuf {
+        ScriptBuf::new_p2tr(&SECP, self.internal_key, Some(TapNodeHash::from_byte_array(self.vault_root)))
+    }
+}
 
 /// The address at which one signer set takes deposits for one account.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DepositAddress {
+    terms: AddressTerms,
     internal_key: Key,
     vault_root: Node,
     reclaim_script: ScriptBuf,
@@ -41,19 +84,12 @@ pub struct DepositAddress {
 impl DepositAddress {
     /// Joins the leaf of `account` to the vault with this internal key and Merkle root. `None` if the key is not a point.
     pub fn new(internal_key: Key, vault_root: [u8; 32], account: Key, max_fee: Sats) -> Option<Self> {
-        let reclaim_script = reclaim_script(account, max_fee);
-        let root = merkle::branch(&vault_root, &merkle::leaf(reclaim_script.as_bytes()));
-        let (point, root) =
-            (XOnlyPublicKey::from_slice(&internal_key.0).ok()?, Some(TapNodeHash::from_byte_array(root)));
-        let (output_key, parity) = point.tap_tweak(&SECP, root);
-        Some(Self {
-            internal_key,
-            vault_root,
-            reclaim_script,
-            script_pubkey: ScriptBuf::new_p2tr_tweaked(output_key),
-            tweak: TapTweakHash::from_key_and_tweak(point, root).to_byte_array(),
-            control_byte: TAPROOT_LEAF_TAPSCRIPT | parity.to_u8(),
-        })
+        Some(DepositAddresses::new(internal_key, vault_root)?.of(AddressTerms::plain(account, max_fee)))
+    }
+
+    /// What it commits to.
+    pub fn terms(&self) -> AddressTerms {
+        self.terms
     }
 
     /// The script of an output that pays it.
@@ -106,19 +142,14 @@ impl DepositAddress {
 
     /// If a valid `witness` is a reclaim's, the account that made it and the script of the vault to which its address belongs.
     pub fn reclaimed_by(witness: &Witness) -> Option<(Key, ScriptBuf)> {
-        let script = witness.taproot_leaf_script()?.script;
-        let max_fee = Sats(u64::from_le_bytes(*script.as_bytes().get(1..)?.first_chunk()?));
-        let account = Key(*script.as_bytes().split_last()?.1.last_chunk()?);
+        let terms = AddressTerms::of_reclaim_script(witness.taproot_leaf_script()?.script)?;
         let (control_byte, path) = witness.taproot_control_block()?.split_first()?;
-        let (internal_key, vault_root) = path.split_at_checked(32)?;
-        if *script != *reclaim_script(account, max_fee)
-            || control_byte & TAPROOT_LEAF_MASK != TAPROOT_LEAF_TAPSCRIPT
-        {
+        let (internal_key, vault_root) = path.split_first_chunk()?;
+        if control_byte & TAPROOT_LEAF_MASK != TAPROOT_LEAF_TAPSCRIPT {
             return None;
         }
-        let (point, root) =
-            (XOnlyPublicKey::from_slice(internal_key).ok()?, TapNodeHash::from_slice(vault_root).ok()?);
-        Some((account, ScriptBuf::new_p2tr(&SECP, point, Some(root))))
+        let addresses = DepositAddresses::new(Key(*internal_key), vault_root.try_into().ok()?)?;
+        Some((terms.account, addresses.vault_script()))
     }
 
     /// Turns a witness for one of the vault's leaves into the witness for the same leaf here.
@@ -140,16 +171,4 @@ impl DepositAddress {
     pub(crate) fn tweak(&self) -> [u8; 32] {
         self.tweak
     }
-}
-
-fn reclaim_script(account: Key, max_fee: Sats) -> ScriptBuf {
-    ScriptBuf::builder()
-        .push_slice(max_fee.0.to_le_bytes())
-        .push_opcode(OP_DROP)
-        .push_int(RECLAIM_AFTER_BLOCKS.into())
-        .push_opcode(OP_CSV)
-        .push_opcode(OP_DROP)
-        .push_slice(account.0)
-        .push_opcode(OP_CHECKSIG)
-        .into_script()
 }

@@ -16,6 +16,7 @@ pub(crate) type Node = [u8; 32];
 
 static LEAF: LazyLock<Sha256> = LazyLock::new(|| tagged("TapLeaf"));
 static BRANCH: LazyLock<Sha256> = LazyLock::new(|| tagged("TapBranch"));
+static TWEAK: LazyLock<Sha256> = LazyLock::new(|| tagged("TapTweak"));
 
 fn tagged(tag: &str) -> Sha256 {
     let tag = Sha256::digest(tag);
@@ -32,6 +33,11 @@ pub(crate) fn leaf(script: &[u8]) -> Node {
 
 pub(crate) fn branch(a: &Node, b: &Node) -> Node {
     BRANCH.clone().chain_update(a.min(b)).chain_update(a.max(b)).finalize().into()
+}
+
+/// What is added to an internal key to commit it to the tree with this `root`.
+pub(crate) fn tweak(internal_key: &[u8; 32], root: &Node) -> [u8; 32] {
+    TWEAK.clone().chain_update(internal_key).chain_update(root).finalize().into()
 }
 
 /// The shape of a Huffman tree. Its leaves are numbered from zero, and its branches follow in the order they were made.
