@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::Txid;
+use ledger::timer::Timer;
 use primitives::{Key, Millis};
 use vault::{Tier, Vault};
 
@@ -17,7 +18,6 @@ use super::unresponsive::live_seats;
 use crate::protocol::context::Context;
 use crate::protocol::message::{NoncesId, SessionId};
 use crate::timeouts;
-use crate::timer::Timer;
 
 /// The most rounds that are remembered.
 const MAX_OVERDUE: usize = 64;

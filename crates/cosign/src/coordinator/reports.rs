@@ -6,14 +6,14 @@
 
 use std::collections::BTreeMap;
 
+use ledger::timer::Timer;
+use ledger::view::chains::View;
+use ledger::view::mempool::MempoolView;
 use primitives::{FeeRate, Key, Seq};
 
 use crate::protocol::context::Context;
 use crate::protocol::message::{Message, Report, ReportedPayout};
 use crate::timeouts;
-use crate::timer::Timer;
-use crate::view::chains::View;
-use crate::view::mempool::MempoolView;
 
 #[derive(Default)]
 pub(super) struct Reports {

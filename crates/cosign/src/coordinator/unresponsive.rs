@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 
+use ledger::timer::Timer;
 use primitives::Key;
 use vault::{Seat, SpendPath, Tier, Vault};
 
 use crate::protocol::context::Context;
-use crate::timer::Timer;
 
 /// A payout follows each Larkspur block, so ten signers that take turns to stall slow down one payout in twelve.
 const LEFT_OUT_FOR_BLOCKS: u64 = 120;

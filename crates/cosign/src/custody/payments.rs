@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use chain::{Chain, Credit};
+use ledger::books::ledger::Books;
 use primitives::{BasaltHeight, Epoch, Key};
 
 use super::Custody;
-use crate::books::ledger::Books;
 use crate::deposits::hearsay::Hearsay;
 use crate::deposits::records::{Payment, Records, Source};
 use crate::deposits::sightings::{Sighting, Tree};

@@ -7,12 +7,11 @@
 //! as owed, and approves no payment while the vault is short.
 
 use chain::{Chain, Peg};
+use ledger::books::alarm::Alarm;
+use ledger::books::follower::Follower;
+use ledger::books::ledger::Books;
+use ledger::tx::top_ups;
 use primitives::Sats;
-
-use crate::books::alarm::Alarm;
-use crate::books::follower::Follower;
-use crate::books::ledger::Books;
-use crate::tx::top_ups;
 
 /// Where a node stands after Basalt has undone a credit.
 #[derive(Clone, Debug, PartialEq, Eq)]

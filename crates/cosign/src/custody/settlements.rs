@@ -1,13 +1,13 @@
 //! Showing and checking the payouts that settled a block before a deep reorg undid them.
 
 use chain::Chain;
+use ledger::books::settlement::Settlement;
+use ledger::sender::Sender;
+use ledger::tx::spend::Spend;
 use primitives::{Height, Now};
 use vault::{SpendPath, Tier};
 
 use super::Custody;
-use crate::books::settlement::Settlement;
-use crate::deposits::announcement::Sender;
-use crate::tx::spend::Spend;
 
 impl Custody {
     /// The payout that made the sealed block of `chain` final, if neither a seal nor Basalt can show that any longer.

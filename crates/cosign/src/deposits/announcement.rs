@@ -3,9 +3,8 @@
 use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::tx::deposit::Deposit;
 use primitives::Epoch;
-
-use crate::tx::deposit::Deposit;
 
 /// The most deposits that a node keeps, or announces after one block. It is four blocks' worth of forwards.
 pub(crate) const MAX_POOLED: usize = 4_096;
@@ -18,10 +17,6 @@ pub struct Announcement {
     /// The payment.
     pub deposit: Deposit,
 }
-
-/// The peer that an announcement or an address came from, by its identity on the network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sender(pub [u8; 32]);
 
 /// The order in which deposits get a node's room. The sets take turns, and each puts first the deposits that can pay most.
 ///

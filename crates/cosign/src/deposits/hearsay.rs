@@ -8,14 +8,14 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{BlockHash, OutPoint};
+use ledger::basalt::{BasaltBlock, Request, Utxo};
+use ledger::books::ledger::Books;
+use ledger::timeouts;
+use ledger::timer::Timer;
 use primitives::{BasaltHeight, Millis};
 
 use super::records::{Payment, Records, Source, Spending};
 use super::sightings::Sighting;
-use crate::basalt::{BasaltBlock, Request, Utxo};
-use crate::books::ledger::Books;
-use crate::timeouts;
-use crate::timer::Timer;
 
 /// A sighting of a spent payment.
 struct Spent {

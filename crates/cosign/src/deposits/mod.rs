@@ -1,6 +1,6 @@
 //! Finding deposits, bringing them to a coordinator, and saying what became of them.
 //!
-//! No money depends on anything here. A payment to a deposit address is not the vault's until its [forward](crate::tx::forward) is
+//! No money depends on anything here. A payment to a deposit address is not the vault's until its [forward](ledger::tx::forward) is
 //! mined. If every node forgets the payment, its owner can announce it again, or reclaim it.
 
 pub(crate) mod announcement;

@@ -7,14 +7,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
+use ledger::basalt::{Request, Utxo};
+use ledger::sender::Sender;
+use ledger::tx::deposit::Deposit;
+use ledger::view::chains::View;
 use primitives::Epoch;
 use vault::{RECLAIM_AFTER_BLOCKS, Vault};
 
-use super::announcement::{Announcement, MAX_POOLED, Sender, by_priority};
+use super::announcement::{Announcement, MAX_POOLED, by_priority};
 use super::unchecked::Unchecked;
-use crate::basalt::{Request, Utxo};
-use crate::tx::deposit::Deposit;
-use crate::view::chains::View;
 
 /// A deposit with more confirmations is not forwarded, because its owner could soon reclaim it and so spoil everyone's forward.
 pub const FORWARD_UNTIL_BLOCKS: u32 = RECLAIM_AFTER_BLOCKS as u32 - 144;

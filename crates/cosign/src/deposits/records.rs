@@ -9,13 +9,13 @@ use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Credit;
+use ledger::basalt::{BasaltBlock, BasaltTx};
+use ledger::books::coins::Coin;
+use ledger::books::ledger::{Books, Entries};
 use primitives::{BasaltHeight, Key, Sats, codec};
 use store::{SharedStore, Table};
 
 use super::announcement::Announcement;
-use crate::basalt::{BasaltBlock, BasaltTx};
-use crate::books::coins::Coin;
-use crate::books::ledger::{Books, Entries};
 
 /// The hash of each block. It is read for every payment, so it is kept apart from the list below, which grows with the block's payments.
 const HASHES: Table<u64, [u8; 32]> = Table::new("deposits/hashes");

@@ -9,13 +9,13 @@ use bitcoin::hashes::Hash;
 use bitcoin::key::XOnlyPublicKey;
 use bitcoin::{OutPoint, ScriptBuf, TapNodeHash, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::books::coins::Address;
 use primitives::{BasaltHeight, Epoch, Key, SECP};
 use store::{SharedStore, Table};
 use vault::{DepositAddress, Vault};
 
 use super::announcement::Announcement;
 use super::records::{OutputKey, output_key};
-use crate::books::coins::Address;
 
 /// By place. A read returns only the value, so it repeats the key.
 const LIST: Table<u64, (u64, Announcement)> = Table::new("deposits/sightings");

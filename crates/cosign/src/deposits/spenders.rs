@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::basalt::{Request, Witnesses};
+use ledger::books::coins::Address;
+use ledger::timeouts;
+use ledger::timer::Timer;
 use primitives::{BasaltHeight, Key, Millis, codec};
 use store::{SharedStore, Table};
 use vault::DepositAddress;
 
 use super::records::{OutputKey, Records, Source, Spending, output_key};
-use crate::basalt::{Request, Witnesses};
-use crate::books::coins::Address;
-use crate::timeouts;
-use crate::timer::Timer;
 
 /// The blocks whose witnesses have yet to be read, by height.
 const UNREAD: Table<u64, Source> = Table::new("deposits/unread-spends");

@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use ledger::sender::Sender;
 use primitives::Sats;
 
-use super::announcement::{Announcement, MAX_POOLED, Sender};
+use super::announcement::{Announcement, MAX_POOLED};
 
 /// The most that wait, from all senders together.
 const MAX_WAITING: usize = 4 * MAX_POOLED;
@@ -54,7 +55,7 @@ mod tests {
     use primitives::{Epoch, Key};
 
     use super::*;
-    use crate::tx::deposit::Deposit;
+    use ledger::tx::deposit::Deposit;
 
     fn announcement(vout: u32, max_fee: Sats) -> Announcement {
         let outpoint = OutPoint { vout, ..OutPoint::null() };

@@ -10,13 +10,13 @@ use bitcoin::consensus::{deserialize, serialize};
 use bitcoin::hashes::Hash;
 use bitcoin::{Block, BlockHash, Transaction, Txid};
 use chain::{Chain, Credit};
+use ledger::basalt::Request;
+use ledger::timer::Timer;
 use primitives::{BasaltHeight, BlockId, Millis};
 use store::{SharedStore, Table};
 
 use super::records::{Records, Source};
-use crate::basalt::Request;
 use crate::timeouts;
-use crate::timer::Timer;
 
 /// By txid, without their witnesses.
 const TRANSACTIONS: Table<[u8; 32], Vec<u8>> = Table::new("deposits/undone-transactions");

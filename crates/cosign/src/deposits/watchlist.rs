@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::basalt::BasaltTx;
+use ledger::books::coins::Address;
+use ledger::sender::Sender;
+use ledger::tx::deposit::Deposit;
 use primitives::{Epoch, Key, Sats};
 use store::{SharedStore, Table};
 
-use super::announcement::{Announcement, Sender};
-use crate::basalt::BasaltTx;
-use crate::books::coins::Address;
-use crate::tx::deposit::Deposit;
+use super::announcement::Announcement;
 
 /// How many addresses a node gives out, and how many it copies from strangers. They take about 150 MB of disk.
 const MAX_WATCHED: u64 = 500_000;

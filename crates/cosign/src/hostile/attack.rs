@@ -1,6 +1,6 @@
 //! What an adversary can try, and the record of how it went.
 
-use crate::tx::refusal::Refusal;
+use ledger::tx::refusal::Refusal;
 
 /// One attack on the vault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

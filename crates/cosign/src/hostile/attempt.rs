@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Transaction, Txid};
+use ledger::tx::proposal::{Proposal, Terms};
+use ledger::tx::spend::Spend;
+use ledger::view::chains::View;
 use primitives::{Digest, Key, Millis, SecretKey};
 use vault::testing::forge_witness;
 use vault::{Seat, SpendPath};
@@ -10,9 +13,7 @@ use vault::{Seat, SpendPath};
 use super::actions::AdversaryAction;
 use super::attack::Attack;
 use super::session::Session;
-use crate::protocol::message::{Message, Proposal, SessionId, Signatures, Terms};
-use crate::tx::spend::Spend;
-use crate::view::chains::View;
+use crate::protocol::message::{Message, SessionId, Signatures};
 
 /// How long an attempt that wants every signature waits for more, once it has enough.
 const STRAGGLERS: Millis = Millis(50);

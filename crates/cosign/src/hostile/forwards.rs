@@ -1,5 +1,11 @@
 //! Forwards that rob a depositor, or keep the others waiting.
 
+use ledger::tx::deposit::Deposit;
+use ledger::tx::forward::{self, ForwardTerms};
+use ledger::tx::proposal::Terms;
+use ledger::tx::spend::Spend;
+use ledger::view::chains::View;
+use ledger::view::mempool::MempoolView;
 use primitives::{Key, Sats};
 use vault::{SpendPath, Tier};
 
@@ -8,12 +14,6 @@ use super::attempt::Attempt;
 use super::theft::loot;
 use crate::coordinator::bid;
 use crate::deposits::pool::Pool;
-use crate::protocol::message::Terms;
-use crate::tx::deposit::Deposit;
-use crate::tx::forward::{self, ForwardTerms};
-use crate::tx::spend::Spend;
-use crate::view::chains::View;
-use crate::view::mempool::MempoolView;
 
 /// The account that stolen deposits are credited to.
 const THIEVES: Key = Key([0x10; 32]);

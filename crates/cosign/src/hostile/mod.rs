@@ -18,6 +18,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use chain::Chain;
+use ledger::basalt::Reply;
+use ledger::timer::Timer;
+use ledger::view::chains::View;
+use ledger::view::mempool::MempoolView;
 use primitives::{Key, Millis, SecretKey};
 use vault::{SpendPath, Tier};
 
@@ -27,14 +31,10 @@ pub use self::attack::{Attack, Score};
 use self::attempt::Attempt;
 use self::sabotage::Saboteur;
 pub use self::theft::loot;
-use crate::basalt::Reply;
 use crate::coordinator::plan;
 use crate::custody::Custody;
 use crate::deposits::pool::Pool;
 use crate::protocol::message::{Message, Signatures};
-use crate::timer::Timer;
-use crate::view::chains::View;
-use crate::view::mempool::MempoolView;
 
 /// Thefts are tried whenever there are payments to tamper with, but not more often than this, and not less.
 const THEFTS_AT_MOST_EVERY: Millis = Millis(1_000);

@@ -4,14 +4,15 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Transaction;
+use ledger::tx::proposal::Proposal;
+use ledger::tx::spend::Spend;
 use primitives::{Digest, Key, SecretKey};
 use vault::musig::{AggregateNonce, NonceSource};
 
 use crate::protocol::message::{
-    Message, NonceRequest, Nonces, PartialSignatures, Proposal, SessionId, SessionProposal,
+    Message, NonceRequest, Nonces, PartialSignatures, SessionId, SessionProposal,
 };
 use crate::protocol::rounds::{SecretNonces, Transcript};
-use crate::tx::spend::Spend;
 
 pub(super) struct Session {
     id: SessionId,

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use chain::Chain;
+use ledger::basalt::Request;
+use ledger::view::poller::Poller;
 use primitives::{BlockId, Height, Key, Millis};
 
 use super::job::Job;
 use super::message::Message;
-use crate::basalt::Request;
 use crate::deposits::announcement::Announcement;
-use crate::view::poller::Poller;
 
 /// Something for the driver to do.
 #[derive(Debug)]

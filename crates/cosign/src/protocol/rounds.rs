@@ -12,12 +12,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bitcoin::Transaction;
+use ledger::tx::proposal::Proposal;
+use ledger::tx::spend::{Expanded, Spend};
 use primitives::{Key, SecretKey, Signature};
 use vault::Group;
 use vault::musig::{AggregateNonce, NonceSource, PartialSignature, PublicNonce, SecretNonce};
 
-use super::message::{Nonces, NoncesId, PartialSignatures, Proposal, SessionProposal};
-use crate::tx::spend::{Expanded, Spend};
+use super::message::{Nonces, NoncesId, PartialSignatures, SessionProposal};
 
 /// One key's nonces for one transaction, of up to as many inputs.
 pub(crate) struct SecretNonces {

@@ -6,10 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::Txid;
+use ledger::view::chains::View;
+use ledger::view::mempool::MempoolView;
 use primitives::{BasaltHeight, Key, Sats};
-
-use crate::view::chains::View;
-use crate::view::mempool::MempoolView;
 
 /// More proposals than a coordinator can have validated between two polls of the mempool.
 const MAX_APPROVED: usize = 256;

@@ -5,12 +5,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use ledger::timer::Timer;
 use primitives::{Key, Millis};
 
 use crate::protocol::message::NoncesId;
 use crate::protocol::rounds::SecretNonces;
 use crate::timeouts;
-use crate::timer::Timer;
 
 /// What one coordinator may hold open with one key. An honest one needs about ten sessions, and enough nonces for the largest
 /// payout beside its sweeps. The nonces take about 1 MB.

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Txid};
 use chain::{Chain, Credit};
+use ledger::basalt::BasaltTx;
+use ledger::books::follower::Follower;
+use ledger::books::ledger::Books;
 use primitives::{BasaltHeight, Epoch, Key, Sats};
 use vault::RECLAIM_AFTER_BLOCKS;
 
-use crate::basalt::BasaltTx;
-use crate::books::follower::Follower;
-use crate::books::ledger::Books;
 use crate::deposits::announcement::Announcement;
 use crate::deposits::pool::FORWARD_UNTIL_BLOCKS;
 use crate::deposits::records::{self, Arrival, Listed, Payment, Source, Uncredited};

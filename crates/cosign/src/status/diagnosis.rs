@@ -1,14 +1,14 @@
 //! Finds out why a saved withdrawal is waiting.
 
+use ledger::tx::budget::{self, FeeBudget};
+use ledger::tx::delay::Delay;
+use ledger::tx::fee_outputs::Planner;
+use ledger::view::chains::View;
+use ledger::view::mempool::MempoolView;
 use primitives::{BlockId, Epoch, Sats};
 use vault::SpendPath;
 
 use crate::coordinator::plan;
-use crate::tx::budget::{self, FeeBudget};
-use crate::tx::delay::Delay;
-use crate::tx::fee_outputs::Planner;
-use crate::view::chains::View;
-use crate::view::mempool::MempoolView;
 
 /// The last reason that was found for a delay. Finding one means planning a payout, and the later payments are, the
 /// more people ask.

@@ -1,0 +1,409 @@
+//! Keeps the books on Basalt's best chain, through reorgs, outages and restarts.
+//!
+//! It never asks for a sync. All that it stores can be read from a sound Basalt server again, but for a [`Settlement`], which is written before its block is settled.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::{BURIED_DEPTH, Chain, Credit, Genesis, Peg};
+use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Millis, Sats, Seq, codec};
+use store::{Paged, SharedStore, Table};
+use vault::Vault;
+
+use super::ahead::Ahead;
+use super::alarm::Alarm;
+use super::baton::Baton;
+use super::coins::Address;
+use super::filters;
+use super::ledger::{Books, Entries};
+use super::records::PayoutRecord;
+use super::rescan::{Reorganized, Rescan};
+use super::settlement::Settlement;
+use crate::basalt::{BasaltBlock, Fetched, Request};
+use crate::timeouts;
+use crate::timer::Timer;
+
+const SNAPSHOT: Paged<Books> = Paged::new("books");
+/// By number. Entries past the books' count are left over from a reorg and are never read.
+const CREDITS: Table<u64, Credit> = Table::new("credits");
+/// By first withdrawal.
+const PAYOUTS: Table<u64, PayoutRecord> = Table::new("payouts");
+
+/// The price, the count of payments and the baton's holder after each block. Entries above the books' height are never read.
+const PRICES: Table<u64, ((FeeRate, Seq), Epoch)> = Table::new("prices");
+/// The server's tip when the books last lost a block to a reorg.
+const WINNER: Table<(), Option<Tip>> = Table::new("reorg_winner");
+
+/// A restart reads at most this many blocks again.
+const SNAPSHOT_EVERY: u32 = 8;
+
+/// Bounds the work of a node whose Larkspur is far behind its Basalt. Leaving credits out can only overstate the loss.
+const MAX_CREDITS_ON_THE_WAY: usize = 10_000;
+
+/// A block that the books have connected, and what it added to them.
+pub type Connected = (Arc<BasaltBlock>, Entries);
+
+/// The tips of both chains, and the number of offices.
+type LossInputs = (bitcoin::BlockHash, BlockId, usize);
+
+/// Where a server's best chain ends.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Tip {
+    height: BasaltHeight,
+    #[borsh(serialize_with = "codec::write", deserialize_with = "codec::read")]
+    hash: bitcoin::BlockHash,
+}
+
+/// A node's own reading of Basalt.
+pub struct Follower {
+    genesis: Arc<Genesis>,
+    store: SharedStore,
+    books: Option<Books>,
+    /// The books' block at the last [`save`](Self::save).
+    saved_at: Option<bitcoin::BlockHash>,
+    /// The next block, while it waits for earlier ones to be read again.
+    waiting: Option<(Arc<BasaltBlock>, Rescan)>,
+    /// The newest block, until it is [taken](Self::take_connected).
+    connected: Option<Connected>,
+    ahead: Option<Ahead>,
+    /// The books' block when `ahead` was last extended.
+    extended_at: Option<bitcoin::BlockHash>,
+    /// The height of the outstanding request, if it is for `ahead`.
+    asked_ahead: Option<BasaltHeight>,
+    /// When the outstanding request was made.
+    asked_at: Option<Millis>,
+    retry: Timer,
+    /// Runs from the moment we asked, so that an answer that sat in a socket during a pause is already stale.
+    fresh: Timer,
+    /// The last request failed.
+    pub is_unreachable: bool,
+    /// A height that Basalt is known to have reached. A server that has not is itself behind, whatever it says.
+    reached: BasaltHeight,
+    /// See [`WINNER`]. A server that ends below it, or beside it, may be on the losing branch, however little of the winning one the books have read.
+    winner: Option<Tip>,
+    /// The last loss that was worked out, and what it is for.
+    loss: Cell<Option<(LossInputs, Sats)>>,
+}
+
+impl Follower {
+    pub fn open(genesis: Arc<Genesis>, store: SharedStore) -> Self {
+        let (books, winner) = (SNAPSHOT.get(&*store), WINNER.get(&*store, &()).flatten());
+        let (waiting, connected, asked_at, retry, fresh, is_unreachable, reached, loss) = Default::default();
+        let (saved_at, ahead, extended_at, asked_ahead) = Default::default();
+        Self {
+            genesis,
+            store,
+            books,
+            saved_at,
+            ahead,
+            extended_at,
+            asked_ahead,
+            waiting,
+            connected,
+            asked_at,
+            retry,
+            fresh,
+            is_unreachable,
+            reached,
+            winner,
+            loss,
+        }
+    }
+
+    pub fn books(&self) -> Option<&Books> {
+        self.books.as_ref()
+    }
+
+    /// The books, if the server has lately confirmed that they are at its tip, and nothing shows the server to be behind.
+    ///
+    /// Funds are lost if a node answers from a tip of the past, since it would send depositors to an address whose keys may be gone.
+    pub fn current(&self, now: Millis) -> Option<&Books> {
+        let is_current = |books: &&Books| {
+            books.height() >= self.reached
+                && self.is_no_loser(Tip { height: books.height(), hash: books.block() })
+        };
+        self.at_servers_tip(now).filter(is_current)
+    }
+
+    fn is_no_loser(&self, tip: Tip) -> bool {
+        self.winner.is_none_or(|winner| tip == winner || tip.height > winner.height)
+    }
+
+    fn at_servers_tip(&self, now: Millis) -> Option<&Books> {
+        self.books().filter(|_| self.fresh.is_running(now))
+    }
+
+    /// Notes how far Basalt had got when both layers signed for the sealed block.
+    pub fn follow_seals(&mut self, chain: &Chain) {
+        let buried = chain.header(chain.sealed()).map(|header| header.basalt_height);
+        // Headers repeat the vault's first height until a later one is buried.
+        let buried = buried.filter(|&height| height > self.genesis.basalt.height);
+        self.reached = buried.map(|height| height.plus(BURIED_DEPTH - 1)).unwrap_or_default();
+    }
+
+    /// The next request, unless one is outstanding.
+    pub fn ask(&mut self, now: Millis) -> Option<Request> {
+        if self.asked_at.is_some() || self.retry.is_running(now) {
+            return None;
+        }
+        self.asked_at = Some(now);
+        if let Some(height) = self.waiting.as_ref().and_then(|(_, rescan)| rescan.wanted()) {
+            return Some(Request::Block { height, parent: None });
+        }
+        self.asked_ahead = self.current(now).and(self.ahead.as_ref()).and_then(Ahead::wanted);
+        if let Some(height) = self.asked_ahead {
+            return Some(Request::Block { height, parent: None });
+        }
+        Some(Request::Block {
+            height: self.books().map_or(self.genesis.basalt.height, |books| books.height().plus(1)),
+            parent: self.at_servers_tip(now).map(Books::block),
+        })
+    }
+
+    pub fn handle_block(&mut self, fetched: Fetched, now: Millis) -> Result<(), Alarm> {
+        let Some(asked_at) = self.asked_at.take() else { return Ok(()) };
+        self.is_unreachable = matches!(fetched, Fetched::Unreachable);
+        if let Some(height) = self.asked_ahead.take() {
+            self.read_ahead(height, fetched, now);
+            return Ok(());
+        }
+        let was_fresh = std::mem::take(&mut self.fresh);
+        let waiting = self.waiting.take();
+        let is_rescanning = waiting.is_some();
+        let at_tip = match fetched {
+            Fetched::Block { block, tip, tip_hash }
+                if self.is_no_loser(Tip { height: tip, hash: tip_hash }) =>
+            {
+                let hash = block.hash;
+                self.read(block, Tip { height: tip, hash: tip_hash }, waiting)
+                    .inspect_err(|_| self.retry.start(now, timeouts::BASALT_FRESH_FOR))?;
+                // A short rescan is like a slow download of the next block. It confirms nothing, and fails no client's call.
+                if is_rescanning || self.waiting.is_some() {
+                    self.fresh = was_fresh;
+                    return Ok(());
+                }
+                self.books().is_some_and(|books| books.block() == hash && books.height() >= tip)
+            }
+            Fetched::NoneYet { tip } if self.books().is_some_and(|books| books.block() == tip) => true,
+            // A Basalt whose tip is below ours, or beside it, is itself catching up. So is one that has not passed the winner of a reorg.
+            Fetched::Block { .. } | Fetched::NoneYet { .. } | Fetched::Unreachable => {
+                self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
+                false
+            }
+        };
+        if at_tip {
+            self.fresh.start(asked_at, timeouts::BASALT_FRESH_FOR);
+        }
+        Ok(())
+    }
+
+    /// Keeps track of the buried deposits to `vaults`, oldest first, which must be those that the buried baton has yet to reach.
+    pub fn look_ahead(&mut self, vaults: &[&Vault]) {
+        let addresses = Vec::from_iter(vaults.iter().copied().map(Address::from));
+        if self.ahead.take_if(|ahead| !ahead.is_for(&addresses)).is_some() {
+            self.loss.set(None);
+        }
+        let (Some(_), Some(buried), Some(books)) = (vaults.first(), self.buried(), &self.books) else {
+            return;
+        };
+        if self.extended_at.replace(books.block()) == Some(books.block()) && self.ahead.is_some() {
+            return;
+        }
+        let ahead = self.ahead.get_or_insert_with(|| Ahead::new(&self.genesis, vaults));
+        if ahead.extend(&*self.store, buried).is_err() {
+            self.ahead = None;
+        }
+        self.loss.set(None);
+    }
+
+    pub fn is_reading_ahead(&self) -> bool {
+        self.ahead.as_ref().is_some_and(|ahead| ahead.wanted().is_some())
+    }
+
+    fn read_ahead(&mut self, height: BasaltHeight, fetched: Fetched, now: Millis) {
+        let Some(ahead) = self.ahead.as_mut().filter(|ahead| ahead.wanted() == Some(height)) else { return };
+        let Fetched::Block { block, .. } = fetched else {
+            return self.retry.start(now, timeouts::BLOCK_RETRY_AFTER);
+        };
+        if ahead.read(&*self.store, &block).is_err() {
+            // The books are on another branch too, and must follow first.
+            (self.ahead, self.fresh) = Default::default();
+        }
+        self.loss.set(None);
+    }
+
+    fn read(
+        &mut self,
+        block: Arc<BasaltBlock>,
+        tip: Tip,
+        waiting: Option<(Arc<BasaltBlock>, Rescan)>,
+    ) -> Result<(), Alarm> {
+        let Some(books) = &self.books else {
+            // The height of another network's chain must not outlast the operator's mistake.
+            let books = Books::open(&self.genesis, &block).inspect_err(|_| self.set_winner(None))?;
+            self.books = Some(books);
+            filters::add(&*self.store, self.genesis.basalt.height, &block);
+            return Ok(());
+        };
+        let (next, mut rescan) = match waiting {
+            Some((next, mut rescan)) => match rescan.read(&block) {
+                Ok(()) => (next, rescan),
+                Err(Reorganized) => return Ok(()),
+            },
+            None if block.parent == books.block() => (block.clone(), books.rescan_for(&self.genesis, &block)),
+            None => {
+                self.set_winner(Some(tip));
+                self.step_back();
+                return Ok(());
+            }
+        };
+        rescan.skip(|height| filters::get(&*self.store, height));
+        if rescan.wanted().is_some() {
+            self.waiting = Some((next, rescan));
+            return Ok(());
+        }
+        self.connect(&next, &rescan)
+    }
+
+    fn connect(&mut self, block: &Arc<BasaltBlock>, rescan: &Rescan) -> Result<(), Alarm> {
+        let (store, Some(books)) = (&*self.store, &mut self.books) else { return Ok(()) };
+        let entries = books.connect_block(block, rescan)?;
+        let baton = books.baton();
+        PRICES.put(store, &books.height().0.into(), &((baton.prices.rate, baton.paid), baton.holder));
+        filters::add(store, books.height(), block);
+        // No later rescan starts earlier, not even for a handover that replaces this one in a reorg.
+        if let Some(start) = rescan.start {
+            filters::remove_before(store, start);
+        }
+        for credit in &entries.credits {
+            CREDITS.put(store, &credit.number, credit);
+        }
+        Settlement::connect(store, books.height(), books.block(), &entries.settlements);
+        for payout in &entries.payouts {
+            // Payouts that a reorg undid may have started inside this one, and would shadow it.
+            let undone = PAYOUTS.scan(store, &payout.first.0, usize::from(u16::MAX));
+            for undone in undone.iter().take_while(|undone| undone.first < payout.end) {
+                PAYOUTS.remove(store, &undone.first.0);
+            }
+            PAYOUTS.put(store, &payout.first.0, payout);
+        }
+        if books.height().0 % SNAPSHOT_EVERY == 0 {
+            SNAPSHOT.put(store, books);
+        }
+        self.connected = Some((block.clone(), entries));
+        Ok(())
+    }
+
+    /// Stores the books as they are now. Returns false if the last call has stored just these.
+    pub fn save(&mut self) -> bool {
+        let Some(books) = &self.books else { return false };
+        let is_new = self.saved_at.replace(books.block()) != Some(books.block());
+        if is_new {
+            SNAPSHOT.put(&*self.store, books);
+        }
+        is_new
+    }
+
+    /// The block that the last reply added to the books, if it added one.
+    pub fn take_connected(&mut self) -> Option<Connected> {
+        self.connected.take()
+    }
+
+    fn set_winner(&mut self, tip: Option<Tip>) {
+        self.winner = tip;
+        WINNER.put(&*self.store, &(), &tip);
+    }
+
+    /// Our newest block has lost a reorg. The logs are about to be overwritten from here on, so the snapshot must
+    /// not stay on the losing branch.
+    fn step_back(&mut self) {
+        self.saved_at = None;
+        self.books = self.books.take().and_then(|mut books| books.disconnect_block().then_some(books));
+        match &self.books {
+            Some(books) => SNAPSHOT.put(&*self.store, books),
+            None => SNAPSHOT.remove(&*self.store),
+        }
+    }
+
+    /// The newest baton that is buried.
+    pub fn buried_baton(&self) -> Option<&Baton> {
+        self.books()?.baton_at_depth(BURIED_DEPTH as usize)
+    }
+
+    /// The emergency payout that relies on the `last` final block, even if a reorg has undone it.
+    pub fn settlement(&self, last: BlockId) -> Option<Settlement> {
+        Settlement::load(&*self.store, last)
+    }
+
+    /// Keeps one that this node did not see buried, and whose block it is about to settle.
+    pub fn keep(&self, settlement: &Settlement) {
+        settlement.save(&*self.store);
+    }
+
+    /// The mined payout that pays `seq`.
+    pub fn payout_of(&self, seq: Seq) -> Option<PayoutRecord> {
+        (seq < self.books()?.baton().paid).then(|| PAYOUTS.floor(&*self.store, &seq.0))?
+    }
+
+    /// Whether Basalt's best chain holds the newest credit of `chain`, and so every credit before it.
+    pub fn backs(&self, chain: &Chain) -> bool {
+        self.holds(chain.last_credit())
+    }
+
+    /// The same for any log that ends in `newest`.
+    pub fn holds(&self, newest: Option<&Credit>) -> bool {
+        newest.is_none_or(|credit| self.logged(credit.number).as_ref() == Some(credit))
+    }
+
+    /// The [`Books::loss`] at the tips of both chains.
+    pub fn loss(&self, chain: &Chain) -> Sats {
+        let Some(books) = self.books() else { return Sats::ZERO };
+        let inputs = (books.block(), chain.tip(), chain.offices().len());
+        let known = self.loss.get().filter(|&(of, _)| of == inputs);
+        let (_, loss) = known.unwrap_or_else(|| {
+            let next = chain.last_credit().map_or(0, |credit| credit.number.saturating_add(1));
+            let on_the_way = (next..=u64::MAX).map_while(|number| self.logged(number));
+            let ahead = self.ahead.as_ref().map_or(&[][..], |ahead| &ahead.claims);
+            (inputs, books.loss_with(chain, on_the_way.take(MAX_CREDITS_ON_THE_WAY), ahead))
+        });
+        self.loss.set(Some((inputs, loss)));
+        loss
+    }
+
+    pub fn logged(&self, number: u64) -> Option<Credit> {
+        (number < self.books()?.credits()).then(|| CREDITS.get(&*self.store, &number))?
+    }
+
+    /// A store that has failed shows every row as missing, until the node stops.
+    pub fn can_read(&self) -> bool {
+        self.store.health().is_ok()
+    }
+
+    /// What headers repeat of the newest baton at `height`, once that is buried.
+    fn posted(&self, height: BasaltHeight) -> Option<((FeeRate, Seq), Epoch)> {
+        if height == self.genesis.basalt.height {
+            return Some(((self.genesis.params.opening_price, Seq::ZERO), Epoch::ZERO));
+        }
+        (height <= self.buried()?).then(|| PRICES.get(&*self.store, &height.0.into()))?
+    }
+}
+
+impl Peg for Follower {
+    fn buried(&self) -> Option<BasaltHeight> {
+        let buried = self.books()?.height().0.saturating_sub(BURIED_DEPTH - 1);
+        Some(BasaltHeight(buried).max(self.genesis.basalt.height))
+    }
+
+    fn credit(&self, number: u64) -> Option<Credit> {
+        self.logged(number).filter(|credit| Some(credit.basalt_height) <= self.buried())
+    }
+
+    fn price(&self, height: BasaltHeight) -> Option<(FeeRate, Seq)> {
+        self.posted(height).map(|(price, _)| price)
+    }
+
+    fn holder(&self, height: BasaltHeight) -> Option<Epoch> {
+        self.posted(height).map(|(_, holder)| holder)
+    }
+}

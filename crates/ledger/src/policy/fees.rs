@@ -1,0 +1,40 @@
+//! Which fees a signer accepts for a payout. This is the only rule that reads anything but the two chains: the signer's own estimate
+//! of the market fee rate. It protects no money, since the [budget](crate::tx::budget) bounds every fee. It keeps prices fair and waste small.
+
+use primitives::{FeeRate, Sats, VBytes};
+
+use crate::tx::refusal::{Refusal, require};
+use crate::view::chains::View;
+
+/// Any payout may pay for this much more than its own size, which evicts the ordinary transactions of its recipients.
+pub const LEAST_ALLOWANCE: VBytes = VBytes(2_500);
+/// The allowance covers a whole cluster once this many blocks have held no payout.
+const BLOCKS_TO_FULL_ALLOWANCE: u64 = 4;
+
+/// The coordinator's rate is within a quarter of the signer's estimate, and the fee is at most the top of that band, on its size and the allowance.
+pub fn check(view: &View, estimate: FeeRate, rate: FeeRate, size: VBytes, fee: Sats) -> Result<(), Refusal> {
+    require(rate >= estimate.scaled(3, 4), Refusal::FeeTooLow)?;
+    let is_within =
+        rate <= top_of_band(view, estimate) && fee <= most_fee(view, estimate, size, allowance(view));
+    require(is_within, Refusal::FeeTooHigh)
+}
+
+/// The highest rate that a signer with this estimate accepts.
+pub fn top_of_band(view: &View, estimate: FeeRate) -> FeeRate {
+    (estimate.scaled(5, 4) + FeeRate::from_sat_per_vb(1)).min(view.genesis.params.fee_cap)
+}
+
+/// The allowance too is priced at the top of the band, or a signer whose estimate is low could make a pin last for ever.
+pub fn most_fee(view: &View, estimate: FeeRate, size: VBytes, allowance: VBytes) -> Sats {
+    top_of_band(view, estimate).fee_for(size + allowance)
+}
+
+/// How many vB of other transactions a payout may pay for evicting: a quarter of a cluster for each block since the last payout.
+///
+/// A cluster that Basalt does not mine pays less than the market fee rate, so the whole allowance evicts any pin. Spending it takes a
+/// mined payout, which starts the count again, so a hostile coordinator wastes at most a quarter of a cluster a block.
+pub fn allowance(view: &View) -> VBytes {
+    let blocks = u64::from(view.books.blocks_since_payout()).min(BLOCKS_TO_FULL_ALLOWANCE);
+    let cluster = view.genesis.params.max_cluster_size;
+    VBytes(cluster.0.saturating_mul(blocks) / BLOCKS_TO_FULL_ALLOWANCE).max(LEAST_ALLOWANCE)
+}

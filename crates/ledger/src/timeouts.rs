@@ -1,0 +1,11 @@
+//! The timeouts of following Basalt, in real time. No money depends on them.
+
+use primitives::Millis;
+
+/// For how long an answer from Basalt shows that we follow it.
+pub(crate) const BASALT_FRESH_FOR: Millis = Millis(5_000);
+pub const BLOCK_RETRY_AFTER: Millis = Millis(200);
+/// Keeps peers whose claims of a burial are false from loading the server.
+pub(crate) const NEXT_BURIAL_AFTER: Millis = Millis(500);
+/// How long to wait after a poll that failed.
+pub(crate) const POLL_RETRY_AFTER: Millis = Millis(50);

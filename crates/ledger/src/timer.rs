@@ -1,0 +1,27 @@
+//! A timer that is told the time.
+
+use primitives::Millis;
+
+/// Runs from when it is started until its time is up. A new one is not running. Of two, the one that ends later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timer {
+    until: Option<Millis>,
+}
+
+impl Timer {
+    pub fn started(now: Millis, length: Millis) -> Self {
+        Self { until: Some(now + length) }
+    }
+
+    pub fn start(&mut self, now: Millis, length: Millis) {
+        *self = Self::started(now, length);
+    }
+
+    pub fn stop(&mut self) {
+        self.until = None;
+    }
+
+    pub fn is_running(&self, now: Millis) -> bool {
+        self.until.is_some_and(|until| now < until)
+    }
+}

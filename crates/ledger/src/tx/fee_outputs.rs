@@ -1,0 +1,249 @@
+//! Fee outputs: how the reserve pays for sweeps.
+//!
+//! A payout sends one small output to a retired address for each batch of coins there, and a sweep may burn nothing else. An output
+//! can be spent once, so Basalt itself bounds what sweeps cost, however many are signed and whenever they are broadcast.
+//!
+//! Fee outputs are not among a payout's terms, because one coordinator can win every payout and would then leave them out. They
+//! follow from the books and the posted price. They need no derived address, so every signer gets the same ones.
+
+use std::cmp::Reverse;
+
+use bitcoin::TxOut;
+use chain::Genesis;
+use primitives::{FeeRate, Sats, VBytes};
+
+use super::spend::VAULT_OUTPUT_BYTES;
+use crate::books::baton::SMALLEST_COIN;
+use crate::books::coins::{Address, FeeOutput, Holding};
+use crate::books::fetches::{unmarked_at_least, unmarked_at_most};
+use crate::books::ledger::Books;
+
+/// The most in one payout. They move about 12,000 coins.
+const MAX_FEE_OUTPUTS: u64 = 128;
+/// The budget is shared among at most this many batches of an address, so that the first payout leaves some for the next.
+const BATCHES_IN_SIGHT: usize = 512;
+/// One place in this many is left empty in each batch, for the deposits that are mined in the same block as the fee outputs.
+const ROOM_DIVISOR: usize = 32;
+/// An input by the key path.
+const SMALLEST_INPUT: VBytes = VBytes(58);
+/// A sweep without its inputs.
+const EMPTY_SWEEP: VBytes = VBytes(56);
+/// A sweep of one fee output by aggregated keys is no larger.
+const LONE_SWEEP: VBytes = VBytes(400);
+/// A coin at a lapsed set's address is dust unless it is worth more than this many of its own sweeps by the script.
+const LAPSED_DUST_SWEEPS: u64 = 20;
+/// Sweeps have this many blocks before their address can be sent larger fee outputs.
+const FRESH_BLOCKS: u32 = 3;
+
+/// No input is larger, even by the script with every seat signed. With the default seats it is 1,000 vB.
+pub(crate) fn largest_input(genesis: &Genesis) -> VBytes {
+    let seats = genesis.federation.devices().len() + genesis.params.committee_size;
+    VBytes(90 + 26 * seats as u64)
+}
+
+/// How many coins one fee output is for. Together with it they fit in a transaction, whichever spend path it takes.
+pub(crate) fn batch_len(genesis: &Genesis) -> usize {
+    let inputs = genesis.params.max_tx_size.saturating_sub(EMPTY_SWEEP).0 / largest_input(genesis).0;
+    inputs.saturating_sub(1).max(1) as usize
+}
+
+/// The fee rate that fee outputs are reckoned at. A posted price is at least 3/4 of the market fee rate, so a sweep that burns all
+/// that it may pays more than the market asks, and one that pays too little can be replaced.
+pub(crate) fn planned_rate(posted: FeeRate) -> FeeRate {
+    posted.scaled(7, 5)
+}
+
+/// What a sweep must leave of a fee output, so that this can replace it by going home alone.
+pub(crate) fn left_for_replacing(genesis: &Genesis) -> Sats {
+    SMALLEST_COIN + genesis.params.replacement_rate.fee_for(LONE_SWEEP)
+}
+
+pub(crate) fn is_fresh(books: &Books, output: &FeeOutput) -> bool {
+    books.height() < output.height.plus(FRESH_BLOCKS)
+}
+
+/// The addresses other than `home` that hold more than a connector, and no fee output that sweeps have yet to get their turn at.
+pub fn unfunded(books: &Books, home: Address) -> impl Iterator<Item = (Address, &Holding)> {
+    books.holdings().filter(move |&(address, holding)| {
+        let is_funded = holding.fee_outputs.values().any(|(_, output)| is_fresh(books, output));
+        address != home && holding.largest_first().len() + holding.fee_outputs.len() > 0 && !is_funded
+    })
+}
+
+/// A fee output that a payout is to make.
+#[derive(Clone, Copy)]
+pub struct Planned {
+    pub address: Address,
+    /// How many coins of the address are larger than those of its batch.
+    pub(crate) coins_before: usize,
+    /// What its batch is worth.
+    pub(crate) moves: Sats,
+    pub amount: Sats,
+}
+
+impl Planned {
+    pub fn output(&self) -> TxOut {
+        TxOut { value: self.amount.into(), script_pubkey: self.address.script_pubkey() }
+    }
+}
+
+/// Works out the fee outputs of one payout.
+pub struct Planner<'a> {
+    pub genesis: &'a Genesis,
+    pub books: &'a Books,
+    /// Where the payout sends the baton.
+    pub to: Address,
+    pub(crate) posted: FeeRate,
+}
+
+struct Batch {
+    address: Address,
+    coins_before: usize,
+    coins: usize,
+    /// How many of them are dust.
+    dust: usize,
+    /// The value of those of its coins that are not dust.
+    value: Sats,
+    /// Twice the largest fee output that its address already holds, so that a stuck sweep can be replaced.
+    doubled: Sats,
+}
+
+impl<'a> Planner<'a> {
+    /// For a payout that leaves the baton where it is, and the price as it is.
+    pub fn as_posted(genesis: &'a Genesis, books: &'a Books) -> Self {
+        Self { genesis, books, to: books.baton().address, posted: books.baton().prices.rate }
+    }
+
+    /// A coin of up to this much at `address` is dust: it is worth no more than its input.
+    ///
+    /// The limit is far higher where the winners may never have taken office. Nobody is meant to pay there, and they may well not sign.
+    pub fn dust_limit(&self, address: Address) -> Sats {
+        match self.books.has_lapsed(address) {
+            true => self.by_script(1).saturating_mul(LAPSED_DUST_SWEEPS),
+            false => self.smallest_input_fee(),
+        }
+    }
+
+    fn smallest_input_fee(&self) -> Sats {
+        planned_rate(self.posted).fee_for(SMALLEST_INPUT)
+    }
+
+    /// One output for each batch, the most valuable first, until `budget` is used up.
+    ///
+    /// Each is enough for the key path, and for the script if the budget allows. None is larger than its batch, so a stranger who pays
+    /// an address whose signers are gone loses about as much as the reserve does. Only the dust budget makes up the difference.
+    pub fn plan(&self, mut budget: Sats) -> Vec<Planned> {
+        let params = &self.genesis.params;
+        let mut for_dust = if self.pays_for_dust() { params.dust_budget } else { Sats::ZERO };
+        let mut batches: Vec<_> = unfunded(self.books, self.to).flat_map(|it| self.batches(it)).collect();
+        batches.extend(self.books.holdings().flat_map(|it| self.dust_passed_over(it)));
+        batches.sort_by_key(|batch| Reverse(batch.value));
+        let sharing = batches.partition_point(|batch| batch.value > Sats::ZERO);
+        let share = Sats(budget.0 / sharing.max(1) as u64);
+
+        let fund = |batch: Batch| {
+            let amount = self.wanted(&batch, share).min(self.most(&batch, for_dust)).min(budget);
+            let amount = unmarked_at_most(amount);
+            (amount >= self.cost(SMALLEST_INPUT, 1).max(batch.doubled)).then(|| {
+                budget = budget.saturating_sub(amount);
+                for_dust = for_dust.saturating_sub(self.on_dust(&batch, amount));
+                Planned {
+                    address: batch.address,
+                    coins_before: batch.coins_before,
+                    moves: batch.value,
+                    amount,
+                }
+            })
+        };
+        // They leave most of the payout to payments.
+        let most = (params.max_tx_size.0 / 4 / VAULT_OUTPUT_BYTES).clamp(1, MAX_FEE_OUTPUTS);
+        batches.into_iter().filter_map(fund).take(most as usize).collect()
+    }
+
+    /// What `batch` should get, given its `share` of the budget.
+    fn wanted(&self, &Batch { coins, dust, value, doubled, .. }: &Batch, share: Sats) -> Sats {
+        // A batch that is worth little, such as a week-old connector, should not have to wait for the signers of the key path.
+        let offer = share.min(value.max(self.by_script(1)));
+        let enough =
+            self.by_script((coins - dust).max(1)) + self.smallest_input_fee().saturating_mul(dust as u64);
+        offer.min(enough).clamp(self.cost(SMALLEST_INPUT, coins), self.by_script(coins)).max(doubled)
+    }
+
+    /// How much of a fee output of `amount` comes out of the dust budget: what it has beyond its batch's value, or else what a sweep
+    /// could burn on the dust in that batch.
+    fn on_dust(&self, batch: &Batch, amount: Sats) -> Sats {
+        let spare = amount.saturating_sub(self.cost(SMALLEST_INPUT, batch.coins - batch.dust));
+        amount.saturating_sub(batch.value).max(spare.min(self.most_on_dust(batch)))
+    }
+
+    /// The largest amount for which [that](Self::on_dust) is within `for_dust`.
+    fn most(&self, batch: &Batch, for_dust: Sats) -> Sats {
+        let for_others = self.cost(SMALLEST_INPUT, batch.coins - batch.dust);
+        for_dust + if self.most_on_dust(batch) > for_dust { batch.value.min(for_others) } else { batch.value }
+    }
+
+    fn most_on_dust(&self, batch: &Batch) -> Sats {
+        self.by_script(batch.dust).saturating_sub(self.by_script(0))
+    }
+
+    /// What it takes to sweep `coins` whichever signers are left.
+    pub fn by_script(&self, coins: usize) -> Sats {
+        self.cost(largest_input(self.genesis), coins)
+    }
+
+    /// An address gets no more once it has about enough for the script. What it lacks then is signers.
+    fn batches(&self, (address, holding): (Address, &Holding)) -> Vec<Batch> {
+        let len = batch_len(self.genesis);
+        let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
+        // Fee outputs that are too small to go home are dust like any other, once there is nothing else to move.
+        let left_over =
+            if holding.largest_first().len() == 0 { holding.fee_outputs.len().min(len) } else { 0 };
+        let by_script = self.by_script(len.min(holding.largest_first().len() + left_over));
+        if held.saturating_mul(5) >= by_script.saturating_mul(4) && held >= self.by_script(1) {
+            return Vec::new();
+        }
+        let dust = self.dust_limit(address);
+        let amounts = holding.largest_first().map(|(_, amount)| amount).take(BATCHES_IN_SIGHT * len);
+        let amounts = amounts.chain(std::iter::repeat_n(Sats::ZERO, left_over));
+        let amounts: Vec<_> = amounts.take_while(|&amount| amount > dust || self.pays_for_dust()).collect();
+        self.divide(address, &amounts, held)
+    }
+
+    /// The dust at an address whose fresh fee outputs are for its other coins alone. It cannot wait for those, or a stranger could keep
+    /// every dust budget from it with one deposit at the right moment.
+    fn dust_passed_over(&self, (address, holding): (Address, &Holding)) -> Vec<Batch> {
+        let newest = holding.fee_outputs.values().map(|(_, output)| output).max_by_key(|it| it.height);
+        if !self.pays_for_dust() || !newest.is_some_and(|it| is_fresh(self.books, it) && !it.moves_dust) {
+            return Vec::new();
+        }
+        let amounts = holding.largest_first().map(|(_, amount)| amount);
+        let dust = amounts.skip_while(|&amount| amount > self.dust_limit(address));
+        let in_sight = Vec::from_iter(dust.take(BATCHES_IN_SIGHT * batch_len(self.genesis)));
+        self.divide(address, &in_sight, Sats::ZERO)
+    }
+
+    /// Makes batches of `amounts`, at an address whose largest fee output is `held`.
+    fn divide(&self, address: Address, amounts: &[Sats], held: Sats) -> Vec<Batch> {
+        let (len, dust) = (batch_len(self.genesis), self.dust_limit(address));
+        // Sweeps fill their batches from the first, so the empty places end up in the last ones.
+        let known = len - len / ROOM_DIVISOR;
+        let batch = |(index, coins): (usize, &[Sats])| Batch {
+            address,
+            coins_before: index * known,
+            coins: coins.len() * len / known,
+            dust: coins.iter().filter(|&&amount| amount <= dust).count() * len / known,
+            value: coins.iter().filter(|&&amount| amount > dust).sum(),
+            doubled: held.saturating_mul(2),
+        };
+        amounts.chunks(known).enumerate().map(batch).collect()
+    }
+
+    fn cost(&self, input: VBytes, coins: usize) -> Sats {
+        let fee = planned_rate(self.posted).fee_for(EMPTY_SWEEP + VBytes(input.0 * (coins as u64 + 1)));
+        unmarked_at_least(fee + left_for_replacing(self.genesis))
+    }
+
+    fn pays_for_dust(&self) -> bool {
+        self.books.pays_for_dust(self.to)
+    }
+}

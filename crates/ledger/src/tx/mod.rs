@@ -1,0 +1,16 @@
+//! Building a [`payout`] or a [`sweep`] from a few terms. Every signer builds the same transaction, and none is ever sent.
+
+pub mod budget;
+pub mod delay;
+pub mod deposit;
+pub mod fee_outputs;
+pub mod forward;
+pub mod joint;
+pub mod payout;
+pub mod prices;
+pub mod proposal;
+pub mod refusal;
+pub mod settings;
+pub mod spend;
+pub mod sweep;
+pub mod top_ups;

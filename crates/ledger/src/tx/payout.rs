@@ -1,0 +1,527 @@
+//! Builds the one payout that follows from a few terms.
+//!
+//! A coordinator chooses only the terms. The payments, the inputs, the fee outputs and the change follow from them and from the
+//! two chains, so every honest node builds the same bytes and a coordinator has no way to say "pay someone else", "skip this one"
+//! or "add that input". A payout always spends the mined baton, so nothing here reads the mempool.
+
+use std::cmp::Reverse;
+
+use bitcoin::{OutPoint, TxOut};
+use borsh::{BorshDeserialize, BorshSerialize};
+use chain::Withdrawal;
+use primitives::{BasaltHeight, BlockId, Epoch, FeeRate, Sats, Seq, VBytes};
+use vault::{SignerSet, SpendPath, Tier, Vault};
+
+use super::budget::{self, FeeBudget, half};
+use super::delay::Delay;
+use super::fee_outputs::{Planned, Planner, batch_len};
+use super::refusal::{Refusal, require};
+use super::spend::{Spend, VAULT_OUTPUT_BYTES, input_size, spend_size};
+use super::{prices, top_ups};
+use crate::books::baton::{FIRST_PAYMENT, SMALLEST_COIN};
+use crate::books::coins::CONNECTOR;
+use crate::books::commitment::{Commitment, Handover, Skipped};
+use crate::view::chains::View;
+
+/// The serialized size of the smallest payment, to a P2WPKH recipient.
+const SMALLEST_PAYMENT_BYTES: u64 = 31;
+/// A handover takes large coins along until the baton holds this fraction of the vault, so that payments go on
+/// until the first sweeps are mined.
+const FLOAT_DIVISOR: u64 = 10;
+/// A payout takes at most this many coins that no payment needs, since each is signed again whenever it is replaced.
+const SPARE_COINS: usize = 48;
+/// Work for one withdrawal begins only if it will leave this fraction of the reserve when the withdrawal has been paid.
+const KEPT_DIVISOR: u64 = 4;
+
+/// What a coordinator chooses about a payout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PayoutTerms {
+    /// Pay what is recorded up to this block.
+    pub relies_on: BlockId,
+    /// Where the next baton goes. If that is not where the mined one is, the payout is a handover.
+    pub to: Epoch,
+    /// How it is to be signed. The fee is signed too, so the size must be fixed before anyone signs.
+    pub spend_path: SpendPath,
+    /// The coordinator's estimate of the market fee rate. It sets the price for users, and the least fee.
+    pub rate: FeeRate,
+    /// What it pays the miner, if that is more than `rate` comes to. It changes the baton's amount and nothing else.
+    pub fee: Sats,
+    /// A set that the baton has skipped, and that is to get a connector because a deposit waits at one of its addresses.
+    pub connector_for: Option<Epoch>,
+}
+
+/// A payout whose fee is still open.
+pub struct Payout<'a> {
+    from: &'a Vault,
+    to: &'a Vault,
+    spend_path: SpendPath,
+    pub inputs: Vec<(OutPoint, Sats)>,
+    /// All but the baton.
+    outputs: Vec<TxOut>,
+    /// What is left for the baton and the fee together.
+    remainder: Sats,
+    pub size: VBytes,
+    least_fee: Sats,
+    pub most_fee: Sats,
+    /// The next withdrawal after its payments.
+    pub paid: Seq,
+    pub fee_outputs: usize,
+    /// Whether all that it does is to settle its block.
+    pub only_settles: bool,
+    /// Why it does not pay the next withdrawal too, if one is due.
+    pub delay: Option<Delay>,
+}
+
+impl<'a> Payout<'a> {
+    /// It does not read `terms.fee`.
+    pub fn build(view: &View<'a>, terms: &PayoutTerms) -> Result<Self, Refusal> {
+        let (baton, params) = (view.books.baton(), &view.genesis.params);
+        let from = view.vault_at(baton.address).ok_or(Refusal::UnknownEpoch)?;
+        let to = view.vault_of(terms.to).ok_or(Refusal::UnknownEpoch)?;
+        if let Some(epoch) = terms.connector_for {
+            // Funds are lost if a set that may be safe to forget can forward again.
+            require(view.forwards(view.vault_of(epoch).ok_or(Refusal::UnknownEpoch)?), Refusal::NoConnector)?;
+        }
+        let recorded = view.chain.recorded_at(terms.relies_on).ok_or(Refusal::NotSealed)?;
+        let due = recorded.since(baton.paid).min(params.max_tx_size.0 / SMALLEST_PAYMENT_BYTES + 1);
+        let queue = view.chain.withdrawals(baton.paid, due as usize);
+        let commitment = Commitment {
+            paid: baton.paid,
+            relies_on: terms.relies_on,
+            fees: baton.fees,
+            prices: prices::at(prices::with_margin(view, terms.rate), to, params),
+            handover: handover(view, from, to)?,
+        };
+
+        let mut builder = Builder::new(view, terms, from, to, &commitment);
+        let planner = Planner {
+            genesis: view.genesis,
+            books: view.books,
+            to: to.into(),
+            posted: commitment.prices.rate,
+        };
+        let (draft, fee_outputs, delay) = match view.is_short() {
+            true => builder.fetch_top_ups(&planner)?,
+            false => builder.select(&planner, &queue)?,
+        };
+        let does_something = draft.payments > 0
+            || !fee_outputs.is_empty()
+            || (delay == Some(Delay::Gathering) && draft.inputs > 1)
+            || !builder.connectors.is_empty()
+            || commitment.handover.is_some()
+            || prices::is_stale(baton.prices.rate, commitment.prices.rate);
+        // Nobody answers while devices are locked on a seal that cannot be decided, or disagree on a settlement. No wallet can then make
+        // the withdrawal that would settle that block. So a payout may do just that, once the last one's block is final.
+        let sealed = view.chain.sealed().height;
+        let settles = delay.is_none() && baton.relies_on.height <= sealed && sealed < terms.relies_on.height;
+        require(does_something || settles, delay.map_or(Refusal::NothingNew, Refusal::Delayed))?;
+
+        let paid = baton.paid.plus(draft.payments as u64);
+        let fees = view.chain.fees_earned(terms.relies_on, paid).ok_or(Refusal::NotSealed)?;
+        let mut outputs = vec![Commitment { paid, fees, ..commitment }.output()];
+        outputs.extend(queue.iter().take(draft.payments).map(payment));
+        outputs.extend(fee_outputs.iter().map(Planned::output).chain(builder.connectors.clone()));
+        let (least_fee, change) = (builder.fee(draft), builder.change(draft));
+        let from_baton = half(change).min(change.saturating_sub(SMALLEST_COIN));
+        Ok(Self {
+            from,
+            to,
+            spend_path: terms.spend_path,
+            inputs: builder.inputs.iter().take(draft.inputs).copied().collect(),
+            outputs,
+            remainder: least_fee + change,
+            size: builder.size(draft),
+            least_fee,
+            most_fee: (least_fee + from_baton).min(builder.budget.fee + draft.user_fees),
+            paid,
+            fee_outputs: fee_outputs.len(),
+            only_settles: !does_something,
+            delay,
+        })
+    }
+
+    /// Users' money is lost, or the daily limit passed, if the fee is more than the budget.
+    pub fn with_fee(&self, fee: Sats) -> Result<Spend, Refusal> {
+        let fee = fee.max(self.least_fee);
+        require(fee <= self.most_fee, Refusal::OverBudget)?;
+        let baton = self.to.output(self.remainder.saturating_sub(fee));
+        let outputs = [baton].into_iter().chain(self.outputs.iter().cloned()).collect();
+        Ok(Spend::new(self.from, self.spend_path, &self.inputs, outputs))
+    }
+}
+
+/// What the commitment says about a move of the baton from one address to another, if it moves.
+fn handover(view: &View, from: &Vault, to: &Vault) -> Result<Option<Handover>, Refusal> {
+    let home = view.chain.elected_before(from.epoch()).ok_or(Refusal::UnknownEpoch)?;
+    let named = view.chain.elected_from(home + 1).take_while(|set| set.epoch() <= to.epoch());
+    let Some(first) = named.clone().next() else { return Ok(None) };
+    let delay = view.genesis.params.emergency_delay_blocks;
+    // Funds are lost if a set is left out for want of its seating. The devices may have kept that back, after its address was given out.
+    let skipped = named.map(SignerSet::epoch).filter(|&epoch| epoch < to.epoch()).map(|epoch| {
+        let has_lapsed = view.chain.office_of(epoch).is_none();
+        Some(Skipped { address: view.vault_of(epoch)?.into(), has_lapsed })
+    });
+    Ok(Some(Handover {
+        to: to.epoch(),
+        elected_at: BasaltHeight(first.deadline().0.saturating_sub(delay)),
+        skipped: skipped.collect::<Option<_>>().ok_or(Refusal::UnknownEpoch)?,
+    }))
+}
+
+pub fn payment(withdrawal: &Withdrawal) -> TxOut {
+    TxOut { value: withdrawal.amount.to_amount(), script_pubkey: withdrawal.script.clone() }
+}
+
+/// A payout in the making, as counts: the first `inputs` of the builder's inputs and the first `payments` that are due.
+#[derive(Clone, Copy)]
+struct Draft {
+    inputs: usize,
+    funds: Sats,
+    payments: usize,
+    /// What the payments hold, what their users have paid for them, and their serialized size.
+    paying: Sats,
+    user_fees: Sats,
+    payment_bytes: u64,
+    fee_outputs: usize,
+    in_fee_outputs: Sats,
+}
+
+impl Draft {
+    fn with_payment(self, withdrawal: &Withdrawal) -> Self {
+        Self {
+            payments: self.payments + 1,
+            paying: self.paying + withdrawal.amount,
+            user_fees: self.user_fees + withdrawal.fee,
+            // An amount, a length, and a script that is standard and therefore short.
+            payment_bytes: self.payment_bytes + 8 + 1 + withdrawal.script.len() as u64,
+            ..self
+        }
+    }
+
+    fn with_fee_outputs(self, outputs: &[Planned]) -> Self {
+        Self { fee_outputs: outputs.len(), in_fee_outputs: outputs.iter().map(|it| it.amount).sum(), ..self }
+    }
+}
+
+/// Chooses a payout's payments and inputs.
+struct Builder<'a> {
+    view: &'a View<'a>,
+    terms: &'a PayoutTerms,
+    from: &'a Vault,
+    budget: FeeBudget,
+    /// The baton, then the coins beside it that pay for their inputs, largest first: more than can fit.
+    inputs: Vec<(OutPoint, Sats)>,
+    input_fee: Sats,
+    commitment_bytes: u64,
+    /// Each address that has the baton gets a connector for its [forwards](super::forward), and so does a skipped one that needs it.
+    connectors: Vec<TxOut>,
+}
+
+impl<'a> Builder<'a> {
+    fn new(
+        view: &'a View<'a>,
+        terms: &'a PayoutTerms,
+        from: &'a Vault,
+        to: &Vault,
+        commitment: &Commitment,
+    ) -> Self {
+        let (baton, params) = (view.books.baton(), &view.genesis.params);
+        let input_size = input_size(from, terms.spend_path);
+        let input_fee = terms.rate.fee_for(input_size);
+        let coins =
+            view.books.at(baton.address).largest_first().take_while(|&(_, amount)| amount > input_fee);
+        // An input's size is rounded up, and the transaction's only once.
+        let most = params.max_tx_size.0 / input_size.0.saturating_sub(1).max(1) + 1;
+        let inputs = [(baton.outpoint, baton.amount)].into_iter().chain(coins.take(most as usize)).collect();
+        let (budget, commitment_bytes) =
+            (FeeBudget::of(view.books, view.loss, params), commitment.output().size() as u64);
+        let holders = [from].into_iter().filter(|&from| from != to).chain([to]);
+        let skipped = terms.connector_for.and_then(|epoch| view.vault_of(epoch)).filter(|&it| it != from);
+        let lacking = skipped
+            .into_iter()
+            .chain(holders)
+            .filter(|&vault| view.books.at(vault.into()).connector.is_none());
+        let connectors = lacking.map(|vault| vault.output(CONNECTOR)).collect();
+        Self { view, terms, from, budget, inputs, input_fee, commitment_bytes, connectors }
+    }
+
+    /// The draft, its fee outputs, and why it pays no more of `queue`.
+    fn select(
+        &self,
+        planner: &Planner,
+        queue: &[Withdrawal],
+    ) -> Result<(Draft, Vec<Planned>, Option<Delay>), Refusal> {
+        let cash = self.cash_for_fee_outputs();
+        let mut fee_outputs = planner.plan(self.budget.sweeps.min(cash));
+        if fee_outputs.is_empty() {
+            fee_outputs = top_ups::plan(planner, self.budget.urgent_sweeps.min(cash), false);
+        }
+        let (mut draft, mut delay) = self.pay(self.bare().with_fee_outputs(&fee_outputs), queue);
+        let mut cannot_sweep = false;
+        if let (0, Some(Delay::AwaitingSweeps), Some(next)) = (draft.payments, delay, queue.first())
+            && fee_outputs.is_empty()
+        {
+            // Small coins at home count in full here, so there is always at least one batch.
+            let mut missing = (next.amount + self.budget.cushion).saturating_sub(self.at_home()).max(Sats(1));
+            let can_finish = self.can_sweep(missing);
+            let is_needed = |it: &Planned| {
+                let still_missing = missing.saturating_sub(it.moves);
+                std::mem::replace(&mut missing, still_missing) > Sats::ZERO
+            };
+            let urgent = planner.plan(self.budget.urgent_sweeps.min(cash));
+            fee_outputs = urgent.into_iter().take_while(is_needed).collect();
+            if !can_finish && !fee_outputs.is_empty() {
+                (fee_outputs, cannot_sweep) = (Vec::new(), true);
+            }
+        }
+        if draft.payments == 0 {
+            let empty = self.fund(self.bare().with_fee_outputs(&fee_outputs), SMALLEST_COIN);
+            let affordable = empty.and_then(|it| self.afford(it));
+            draft = affordable.map_err(Refusal::Delayed)?;
+        }
+        if cannot_sweep {
+            delay = Some(Delay::ReserveEmpty);
+        } else if let Some(next) = queue.get(draft.payments) {
+            delay = delay.map(|delay| self.why_it_waits(draft, next, delay));
+        }
+        let must_wait = self.terms.to == self.from.epoch() && !self.has_turn_to_gather();
+        draft = match (delay, queue.get(draft.payments)) {
+            (Some(Delay::Gathering), Some(next)) if !must_wait => {
+                self.add_coins_while(draft, |it| self.missing(it, next) > Sats::ZERO)
+            }
+            // Any other payout would start the wait again, so a stranger who caused one in each block could prolong it for ever. That
+            // goes for a spend path that cannot afford to gather too, since a cheaper one may be waiting for its turn.
+            (Some(delay), Some(next)) if draft.payments == 0 && must_wait && self.at_home() > next.amount => {
+                return Err(Refusal::Delayed(delay));
+            }
+            _ => self.add_spare_coins(draft),
+        };
+        // The coins that a handover takes along need no sweep.
+        let left =
+            (self.view.books.at(self.from.into()).largest_first().len() + 1).saturating_sub(draft.inputs);
+        fee_outputs.retain(|it| it.address != self.from.into() || it.coins_before < left);
+        Ok((draft.with_fee_outputs(&fee_outputs), fee_outputs, delay))
+    }
+
+    /// Decides whether coins are gathered for `next`, which `draft` leaves unpaid because of `delay`.
+    ///
+    /// They are if its inputs are too many for one payout, by size or by cost, and the reserve can pay for every step. Otherwise the
+    /// reserve would be gone, at a fee rate that may not last, and the withdrawal still unpaid.
+    fn why_it_waits(&self, draft: Draft, next: &Withdrawal, delay: Delay) -> Delay {
+        let is_too_costly = matches!(delay, Delay::ReserveEmpty | Delay::FeeLimit) && draft.payments == 0;
+        if delay != Delay::Gathering && !is_too_costly {
+            return delay;
+        }
+        let coins = self.view.books.at(self.from.into()).largest_first().skip(draft.inputs - 1);
+        match coins_for(self.missing(draft, next), coins.map(|(_, amount)| amount), self.input_fee) {
+            0 => delay,
+            coins if self.can_gather(coins, next, self.budget.fee) => Delay::Gathering,
+            coins if self.can_gather(coins, next, Sats::MAX) => Delay::FeeLimit,
+            _ => Delay::ReserveEmpty,
+        }
+    }
+
+    /// Plays through the payouts that would take `coins` more inputs and pay `next`, if none may spend more than `most`.
+    fn can_gather(&self, mut coins: u64, next: &Withdrawal, most: Sats) -> bool {
+        let bare = self.bare().with_payment(next);
+        let room = self.view.genesis.params.max_tx_size.saturating_sub(self.size(bare));
+        let fit = (room.0 / input_size(self.from, self.terms.spend_path).0.max(1)).max(1);
+        let mut reserve = self.reserve();
+        while coins > 0 {
+            let for_inputs = at_first(half(reserve).min(most)).saturating_sub(self.fee(bare));
+            let taken = (for_inputs.0 / self.input_fee.0.max(1)).min(fit).min(coins);
+            if taken == 0 {
+                return false;
+            }
+            reserve = reserve.saturating_sub(self.fee(bare) + self.input_fee.saturating_mul(taken));
+            coins -= taken;
+        }
+        self.is_enough_left(reserve)
+    }
+
+    /// Whether the reserve can pay for sweeping `missing` from the old addresses and for the inputs at home, by this payout's spend path.
+    fn can_sweep(&self, missing: Sats) -> bool {
+        let old = self.view.books.holdings().filter(|&(address, _)| address != self.from.into());
+        let mut amounts =
+            Vec::from_iter(old.flat_map(|(_, it)| it.largest_first().map(|(_, amount)| amount)));
+        amounts.sort_unstable_by_key(|&amount| Reverse(amount));
+        // A coin gets a fee output if it pays for its input by the key path, whichever path then sweeps it.
+        let least_fee = self.terms.rate.fee_for(input_size(self.from, SpendPath::KeyPath));
+        let swept = coins_for(missing, amounts.iter().copied(), least_fee);
+        // Sweeps move whole batches, and what they bring beyond `missing` takes the place of the smallest coins at home.
+        let in_batches = amounts.iter().take((swept as usize).next_multiple_of(batch_len(self.view.genesis)));
+        let home = self.view.books.at(self.from.into());
+        let from_home = (missing + home.value).saturating_sub(in_batches.sum());
+        let gathered = coins_for(from_home, home.largest_first().map(|(_, amount)| amount), self.input_fee);
+        self.is_enough_left(self.reserve().saturating_sub(self.input_fee.saturating_mul(swept + gathered)))
+    }
+
+    /// What the inputs of `draft` lack for paying `next` as well.
+    fn missing(&self, draft: Draft, next: &Withdrawal) -> Sats {
+        let with_next = draft.with_payment(next);
+        (self.outlay(with_next) + self.budget.cushion.max(SMALLEST_COIN)).saturating_sub(draft.funds)
+    }
+
+    fn at_home(&self) -> Sats {
+        self.view.books.baton().amount + self.view.books.at(self.from.into()).value
+    }
+
+    fn reserve(&self) -> Sats {
+        self.view.books.spendable_reserve(self.view.loss)
+    }
+
+    fn is_enough_left(&self, left: Sats) -> bool {
+        left.saturating_mul(KEPT_DIVISOR) >= self.reserve()
+    }
+
+    /// Each kind of spend path leaves the cheaper ones a block to gather in. One hostile device could otherwise win every payout, and
+    /// take a hundred coins at a time by the script.
+    ///
+    /// The emergency leaf leaves them none. Devices that have stopped sealing could start its wait again for ever, with payouts that
+    /// rely on the last seal and know nothing of the withdrawal.
+    fn has_turn_to_gather(&self) -> bool {
+        let wait = match self.terms.spend_path {
+            SpendPath::KeyPath | SpendPath::Script { tier: Tier::Emergency, .. } => 0,
+            SpendPath::OneKey(_) => 1,
+            SpendPath::TwoKeys { .. } => 2,
+            SpendPath::Script { .. } => 3,
+        };
+        self.view.books.blocks_since_payout() >= wait
+    }
+
+    /// The only payout of a vault that is short. It pays nobody, and funds the sweep of the [top-ups](top_ups) that make the vault whole.
+    fn fetch_top_ups(&mut self, planner: &Planner) -> Result<(Draft, Vec<Planned>, Option<Delay>), Refusal> {
+        self.budget = top_ups::budget(self.view).ok_or(Refusal::BooksDoNotBalance)?;
+        let fee_outputs =
+            top_ups::plan(planner, self.budget.urgent_sweeps.min(self.cash_for_fee_outputs()), true);
+        require(!fee_outputs.is_empty(), Refusal::Delayed(Delay::AwaitingSweeps))?;
+        let funded = self.fund(self.bare().with_fee_outputs(&fee_outputs), SMALLEST_COIN);
+        let draft = funded.and_then(|it| self.afford(it)).map_err(Refusal::Delayed)?;
+        Ok((draft, fee_outputs, Some(Delay::AwaitingSweeps)))
+    }
+
+    /// Half of what a few inputs bring, so that the fee outputs can always be funded and leave room for payments.
+    fn cash_for_fee_outputs(&self) -> Sats {
+        let fit =
+            self.view.genesis.params.max_tx_size.0 / input_size(self.from, self.terms.spend_path).0.max(1);
+        let few = self.inputs.iter().take((fit as usize / 3).clamp(1, SPARE_COINS));
+        half(few.map(|(_, amount)| amount.saturating_sub(self.input_fee)).sum())
+    }
+
+    /// Adds the longest run of `queue` that fits, is funded and can be afforded, and says why that is not all of it.
+    fn pay(&self, mut draft: Draft, queue: &[Withdrawal]) -> (Draft, Option<Delay>) {
+        let (mut best, mut delay) = (draft, None);
+        for withdrawal in queue {
+            draft = match self.fund(draft.with_payment(withdrawal), self.budget.cushion) {
+                Ok(funded) => funded,
+                Err(reason) => return (best, delay.or(Some(reason))),
+            };
+            // Each withdrawal brings its own fee, so a longer run can be affordable where a shorter one is not.
+            (best, delay) = self.afford(draft).map_or_else(|why| (best, Some(why)), |draft| (draft, None));
+        }
+        (best, delay)
+    }
+
+    /// Adds coins until the draft pays for itself and leaves `change`, and not one more.
+    fn fund(&self, mut draft: Draft, change: Sats) -> Result<Draft, Delay> {
+        if !self.fits(draft) {
+            return Err(Delay::Full);
+        }
+        let change = change.max(SMALLEST_COIN);
+        while self.change(draft) < change {
+            draft = self.with_next_coin(draft).ok_or(Delay::AwaitingSweeps)?;
+            if !self.fits(draft) {
+                let rest = self.view.books.at(self.from.into()).largest_first().skip(draft.inputs - 1);
+                let funds = draft.funds + rest.map(|(_, amount)| amount.saturating_sub(self.input_fee)).sum();
+                let is_at_hand = self.change(Draft { funds, ..draft }) >= change;
+                return Err(if is_at_hand { Delay::Gathering } else { Delay::AwaitingSweeps });
+            }
+        }
+        Ok(draft)
+    }
+
+    fn afford(&self, draft: Draft) -> Result<Draft, Delay> {
+        let loss = self.fee(draft).saturating_sub(draft.user_fees);
+        let shortage = budget::shortage(self.budget.fee, self.view.books.limit().left_for_payouts());
+        (loss <= at_first(self.budget.fee)).then_some(draft).ok_or(shortage)
+    }
+
+    /// Fills the baton's cushion, and in a handover its float. Like a sweep, the float leaves the reserve its floor.
+    fn add_spare_coins(&self, draft: Draft) -> Draft {
+        let is_handover = self.terms.to != self.from.epoch();
+        let float = if is_handover { Sats(self.view.balance().held.0 / FLOAT_DIVISOR) } else { Sats::ZERO };
+        let most_fee = self.budget.sweeps + draft.user_fees;
+        self.add_coins_while(draft, |draft| {
+            let wants_float = self.change(draft) < float && self.fee(draft) + self.input_fee <= most_fee;
+            draft.inputs <= SPARE_COINS && (wants_float || self.change(draft) < self.budget.cushion)
+        })
+    }
+
+    fn add_coins_while(&self, mut draft: Draft, wanted: impl Fn(Draft) -> bool) -> Draft {
+        let works = |&next: &Draft| {
+            self.fits(next) && self.afford(next).is_ok() && self.change(next) >= SMALLEST_COIN
+        };
+        while let Some(next) = self.with_next_coin(draft).filter(|next| wanted(draft) && works(next)) {
+            draft = next;
+        }
+        draft
+    }
+
+    fn bare(&self) -> Draft {
+        Draft {
+            inputs: 1,
+            funds: self.view.books.baton().amount,
+            payments: 0,
+            paying: Sats::ZERO,
+            user_fees: Sats::ZERO,
+            payment_bytes: 0,
+            fee_outputs: 0,
+            in_fee_outputs: Sats::ZERO,
+        }
+    }
+
+    fn with_next_coin(&self, draft: Draft) -> Option<Draft> {
+        let &(_, amount) = self.inputs.get(draft.inputs)?;
+        Some(Draft { inputs: draft.inputs + 1, funds: draft.funds + amount, ..draft })
+    }
+
+    fn size(&self, draft: Draft) -> VBytes {
+        let to_vault = draft.fee_outputs + self.connectors.len();
+        let outputs = FIRST_PAYMENT as usize + draft.payments + to_vault;
+        let bytes = VAULT_OUTPUT_BYTES * (1 + to_vault as u64) + self.commitment_bytes + draft.payment_bytes;
+        spend_size(self.from, self.terms.spend_path, draft.inputs, outputs, bytes)
+    }
+
+    fn fits(&self, draft: Draft) -> bool {
+        self.size(draft) <= self.view.genesis.params.max_tx_size
+    }
+
+    fn fee(&self, draft: Draft) -> Sats {
+        self.terms.rate.fee_for(self.size(draft))
+    }
+
+    /// What is left for the next baton.
+    fn change(&self, draft: Draft) -> Sats {
+        draft.funds.saturating_sub(self.outlay(draft))
+    }
+
+    /// The fee, and every output but the baton.
+    fn outlay(&self, draft: Draft) -> Sats {
+        let connectors = CONNECTOR.saturating_mul(self.connectors.len() as u64);
+        draft.paying + draft.in_fee_outputs + connectors + self.fee(draft)
+    }
+}
+
+/// What a payout may plan to spend of `budget`. A quarter is held back, because a replacement must pay more than what it replaces.
+fn at_first(budget: Sats) -> Sats {
+    Sats(budget.0.saturating_mul(3) / 4)
+}
+
+/// How many of `amounts` it takes to bring in `missing`, or else how many of them pay for their inputs.
+fn coins_for(mut missing: Sats, amounts: impl Iterator<Item = Sats>, input_fee: Sats) -> u64 {
+    let is_needed = |&amount: &Sats| {
+        let still_missing = (missing + input_fee).saturating_sub(amount);
+        amount > input_fee && std::mem::replace(&mut missing, still_missing) > Sats::ZERO
+    };
+    amounts.take_while(is_needed).count() as u64
+}

@@ -1,0 +1,113 @@
+//! Top-ups that a handover has overtaken.
+//!
+//! Operators pay the baton's address, and a handover can be mined first. Their payment joins the reserve only once it is swept, and
+//! the reserve may be unable to pay for that. So a top-up goes first in its address's sweeps, and gets a fee output even below the floor.
+//! A vault that is short without it may spend a little of it on that, and on nothing else.
+
+use std::collections::BTreeSet;
+
+use bitcoin::OutPoint;
+use chain::Genesis;
+use primitives::Sats;
+
+use super::budget::{FeeBudget, half};
+use super::fee_outputs::{Planned, Planner, batch_len, unfunded};
+use crate::books::coins::{Address, Holding};
+use crate::books::fetches::marked;
+use crate::books::ledger::{Books, SweptGifts};
+use crate::view::chains::View;
+
+/// A top-up is worth at least this many times what a payout may spend on its fee output, or on its own fee.
+const COST_DIVISOR: u64 = 20;
+
+/// The top-ups at `address`, largest first, each with what it will add to the reserve.
+pub fn at(genesis: &Genesis, books: &Books, address: Address) -> Vec<(OutPoint, Sats)> {
+    books.buried_gifts(address, smallest(genesis, books))
+}
+
+/// The top-ups whose sweep is mined and not buried. Only a recovery counts them, and nothing is spent against them.
+pub fn swept(genesis: &Genesis, books: &Books) -> SweptGifts {
+    books.swept_gifts(smallest(genesis, books))
+}
+
+fn smallest(genesis: &Genesis, books: &Books) -> Sats {
+    marked(Planner::as_posted(genesis, books).by_script(1)).saturating_mul(COST_DIVISOR)
+}
+
+/// What those that a short vault can still get by the script will add to the reserve. It may fund their sweep, or that is funded already.
+pub fn within_reach(genesis: &Genesis, books: &Books) -> Sats {
+    let (planner, len) = (Planner::as_posted(genesis, books), batch_len(genesis));
+    let reached = |(address, holding): (Address, &Holding)| {
+        let top_ups = at(genesis, books, address);
+        if books.may_fetch_from(address) {
+            return total(top_ups.iter().take(len));
+        }
+        let paid_for = |(amount, batch): (Sats, &[(OutPoint, Sats)])| {
+            let count = (1..=batch.len()).take_while(|&count| planner.by_script(count) <= amount).count();
+            total(batch.iter().take(count))
+        };
+        movers(books, holding).zip(top_ups.chunks(len)).map(paid_for).sum()
+    };
+    books.holdings().map(reached).sum()
+}
+
+/// The amounts of the fee outputs that move coins, in the order of their [batches](super::sweep::batches): the newest, if they were made
+/// for the baton's address.
+fn movers(books: &Books, holding: &Holding) -> impl Iterator<Item = Sats> {
+    let newest = holding.fee_outputs.values().map(|(_, output)| output.height).max();
+    holding.fee_outputs.values().filter_map(move |&(amount, output)| {
+        (Some(output.height) == newest && output.made_for == books.baton().address).then_some(amount)
+    })
+}
+
+fn total<'a>(top_ups: impl IntoIterator<Item = &'a (OutPoint, Sats)>) -> Sats {
+    top_ups.into_iter().map(|&(_, gift)| gift).sum()
+}
+
+/// The coins at `address` in the order in which sweeps take them: the top-ups, and then the others by size.
+pub fn first(genesis: &Genesis, books: &Books, address: Address) -> Vec<(OutPoint, Sats)> {
+    let top_ups = BTreeSet::from_iter(at(genesis, books, address).into_iter().map(|(coin, _)| coin));
+    let mut coins = Vec::from_iter(books.at(address).largest_first());
+    coins.sort_by_key(|(coin, _)| !top_ups.contains(coin));
+    coins
+}
+
+/// What a vault that is short may spend on fetching them. There is nothing unless they make it whole.
+pub fn budget(view: &View) -> Option<FeeBudget> {
+    let open = view.books.holdings().filter(|&(address, _)| view.books.may_fetch_from(address));
+    let total = open.map(|(address, _)| total(&at(view.genesis, view.books, address))).sum();
+    let limit = view.books.limit();
+    let most = half(view.books.spendable_reserve_with(total, view.loss)).min(Sats(total.0 / COST_DIVISOR));
+    (most > Sats::ZERO).then(|| FeeBudget {
+        fee: most.min(limit.left_for_payouts()),
+        sweeps: Sats::ZERO,
+        urgent_sweeps: most.min(limit.left_for_sweeps()),
+        cushion: Sats::ZERO,
+    })
+}
+
+/// One fee output for each address that has a top-up and lacks the means to sweep it by the script, until `budget` is used up.
+///
+/// A vault that `is_short` gives up on an address after a few, so each of its fee outputs is for as many top-ups as the budget allows.
+pub fn plan(planner: &Planner, mut budget: Sats, is_short: bool) -> Vec<Planned> {
+    let mut planned = Vec::new();
+    let most = if is_short { batch_len(planner.genesis) } else { 1 };
+    for (address, holding) in unfunded(planner.books, planner.to) {
+        let held = holding.fee_outputs.values().map(|&(amount, _)| amount).max().unwrap_or_default();
+        let top_ups = at(planner.genesis, planner.books, address);
+        let amount_for = |count| {
+            let least = planner.by_script(count).max(held.saturating_mul(2));
+            // Users' money is lost if a fetch lacks its mark, since the books would not count it.
+            if is_short { marked(least) } else { least }
+        };
+        if held < planner.by_script(1)
+            && (!is_short || planner.books.may_fetch_from(address))
+            && let Some(count) = (1..=top_ups.len().min(most)).rfind(|&count| amount_for(count) <= budget)
+        {
+            let (moves, amount) = (total(top_ups.iter().take(count)), amount_for(count));
+            budget = budget.saturating_sub(amount);
+            planned.push(Planned { address, coins_before: 0, moves, amount });
+        }
+    }
+    planned
+}

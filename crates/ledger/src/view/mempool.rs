@@ -1,0 +1,182 @@
+//! A node's own view of Basalt's mempool: the newest snapshot, and what the node itself has broadcast since.
+//!
+//! Coordinators plan by it and the status shows it. A signer takes nothing from it but the estimate.
+
+use bitcoin::OutPoint;
+use primitives::{BasaltHeight, Epoch, FeeRate};
+
+use crate::basalt::{MempoolSnapshot, PendingPayout};
+use crate::books::baton::Baton;
+use crate::books::ledger::Books;
+
+/// The pending payout was replaced by a more expensive one, so that it need not wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bump {
+    /// What made it necessary.
+    pub cause: BumpCause,
+    /// The rate of the payout that was replaced.
+    pub from: FeeRate,
+    /// The rate of its replacement.
+    pub to: FeeRate,
+}
+
+/// Why a payout was bumped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BumpCause {
+    /// The market fee rate had risen above it.
+    Market,
+    /// A recipient had spent from it, which the replacement had to pay for.
+    Pin,
+    /// Blocks had left it out, although it paid the estimate.
+    PassedOver,
+}
+
+#[derive(Default)]
+pub struct Mempool {
+    snapshot: Option<MempoolSnapshot>,
+    /// The snapshot that is under way may have missed a payout of our own that we already know of.
+    overtaken: bool,
+    /// Counts changes, so that work which depends on the snapshot is not repeated.
+    version: u64,
+    spends: Option<Spends>,
+}
+
+/// What was seen of the payouts that have replaced each other as spends of one baton.
+struct Spends {
+    baton: OutPoint,
+    first_entered: BasaltHeight,
+    /// The rate of the last one that was replaced after a block had left it out.
+    left_out: FeeRate,
+    bump: Option<Bump>,
+}
+
+/// The mempool beside the newest block. A snapshot that is older still serves: what was mined, or lost to a conflict, drops out.
+#[derive(Clone, Copy)]
+pub struct MempoolView<'a> {
+    pub snapshot: &'a MempoolSnapshot,
+    pub version: u64,
+    /// The range of the devices' estimates. These are the snapshot's, unless a coordinator has heard of others.
+    pub lowest_urgent: FeeRate,
+    pub highest_urgent: FeeRate,
+    pub highest_patient: FeeRate,
+    /// The payout that spends the mined baton.
+    pub pending: Option<&'a PendingPayout>,
+    /// The baton that the pending payout makes, or else the mined one.
+    pub newest_baton: Baton,
+    /// How many blocks have left out the pending payout and those that it replaced.
+    pub missed: u32,
+    /// The rate of the newest of those payouts that a block has left out.
+    pub left_out: FeeRate,
+    /// Whether deposits wait for a forward. Only a coordinator sets it.
+    pub has_deposits: bool,
+    /// A skipped set among theirs that has no connector. Only a coordinator sets it.
+    pub awaiting_connector: Option<Epoch>,
+}
+
+impl<'a> MempoolView<'a> {
+    /// The mempool as it will be once Basalt has accepted `payout`.
+    pub fn with(self, books: &Books, payout: Option<&'a PendingPayout>) -> Self {
+        match payout.and_then(|payout| books.baton().pass(&payout.tx)) {
+            Some(newest_baton) => Self { pending: payout, newest_baton, ..self },
+            None => self,
+        }
+    }
+}
+
+impl Mempool {
+    pub fn snapshot(&self) -> Option<&MempoolSnapshot> {
+        self.snapshot.as_ref()
+    }
+
+    /// `None` until the mempool has been polled.
+    pub fn view(&self, books: &Books) -> Option<MempoolView<'_>> {
+        let (snapshot, baton) = (self.snapshot.as_ref()?, *books.baton());
+        let empty = MempoolView {
+            snapshot,
+            version: self.version,
+            lowest_urgent: snapshot.urgent_rate,
+            highest_urgent: snapshot.urgent_rate,
+            highest_patient: snapshot.patient_rate,
+            pending: None,
+            newest_baton: baton,
+            missed: 0,
+            left_out: FeeRate::ZERO,
+            has_deposits: false,
+            awaiting_connector: None,
+        };
+        let snapshot = empty.with(books, snapshot.payout.as_ref());
+        let Some((spends, pending)) = self.spends.as_ref().zip(snapshot.pending) else {
+            return Some(snapshot);
+        };
+        let missed = books.height().0.saturating_sub(spends.first_entered.0);
+        let left_out = if pending.entered < books.height() { offered(pending) } else { spends.left_out };
+        Some(MempoolView { missed, left_out, ..snapshot })
+    }
+
+    /// The last bump of the payout that spends `baton`. It is for people: a snapshot can miss one.
+    pub fn bump(&self, baton: OutPoint) -> Option<Bump> {
+        self.spends.as_ref().filter(|spends| spends.baton == baton)?.bump
+    }
+
+    pub fn poll_begun(&mut self) {
+        self.overtaken = false;
+    }
+
+    pub fn update(&mut self, mut snapshot: MempoolSnapshot, lists_sweeps: bool) {
+        if let Some(known) = &self.snapshot {
+            if self.overtaken {
+                snapshot.payout.clone_from(&known.payout);
+            }
+            if !lists_sweeps {
+                snapshot.sweeps.clone_from(&known.sweeps);
+            }
+        }
+        self.replace(snapshot);
+    }
+
+    /// Notes a payout of our own that Basalt has accepted, so that the next one need not wait for a snapshot.
+    pub fn add_payout(&mut self, payout: PendingPayout) {
+        if let Some(known) = &self.snapshot {
+            self.replace(MempoolSnapshot { payout: Some(payout), ..known.clone() });
+            self.overtaken = true;
+        }
+    }
+
+    fn replace(&mut self, snapshot: MempoolSnapshot) {
+        let baton = snapshot.payout.as_ref().and_then(|payout| payout.tx.inputs.first());
+        self.spends = snapshot.payout.as_ref().zip(baton).map(|(new, &baton)| {
+            let old = self.snapshot.as_ref().and_then(|known| known.payout.as_ref());
+            match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
+                Some((spends, old)) => {
+                    let left_out = if old.entered < new.entered { offered(old) } else { spends.left_out };
+                    Spends { left_out, bump: bump(old, new, snapshot.urgent_rate).or(spends.bump), ..spends }
+                }
+                None => Spends { baton, first_entered: new.entered, left_out: FeeRate::ZERO, bump: None },
+            }
+        });
+        self.version += u64::from(self.snapshot.as_ref() != Some(&snapshot));
+        self.snapshot = Some(snapshot);
+    }
+}
+
+/// The rate that a block turns down if it leaves the payout out. A recipient's child may have raised it.
+fn offered(payout: &PendingPayout) -> FeeRate {
+    payout.own.rate().max(payout.chunk_rate)
+}
+
+/// Whether `new` replaces `old` for another reason than to pay more withdrawals.
+fn bump(old: &PendingPayout, new: &PendingPayout, market: FeeRate) -> Option<Bump> {
+    let (from, to) = (old.own.rate(), new.own.rate());
+    let cause = if old.tx.txid == new.tx.txid {
+        return None;
+    } else if old.is_pinned() {
+        BumpCause::Pin
+    } else if old.chunk_rate < market {
+        BumpCause::Market
+    } else if old.entered < new.entered && from < to.scaled(3, 4) {
+        BumpCause::PassedOver
+    } else {
+        return None;
+    };
+    Some(Bump { cause, from, to })
+}
