@@ -6,7 +6,8 @@ It keeps to docs/api.md, and so signs every change under the nonce of the withdr
 import random
 
 from client import NoAnswer, Refused, now_ms
-from formats import CANCEL, account_name, digest, request_id, withdrawal_id
+from reader.encoding import account_name
+from reader.requests import CANCEL, request_id, signed_digest, withdrawal_id
 
 MOST_SATS, MAX_FEE = 20_000, 200_000
 # From racing the first request's gossip to following its block.
@@ -26,7 +27,7 @@ def new_reference():
 
 
 def sign(secret, genesis, nonce, id, action, max_fee):
-    signature = secret.sign_schnorr(digest("request", genesis + id + max_fee.to_bytes(8, "little")))
+    signature = secret.sign_schnorr(signed_digest(genesis, id, max_fee))
     return {"account": account_name(secret.public_key_xonly.format()), "nonce": nonce, "action": action, "signature": signature.hex()}
 
 

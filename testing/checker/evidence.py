@@ -10,9 +10,11 @@ from typing import NamedTuple
 
 import basalt
 import formats
-from basalt import Block, Outpoint, Output, Reader, Transaction
 from devices import with_devices
 from fees import fees_by_block
+from reader.basalt import Block, Outpoint, Output, Transaction
+from reader.encoding import Reader
+from reader.op_returns import Commitment
 
 CONNECTOR = 330
 FORWARDING_SETS = 7
@@ -218,7 +220,7 @@ class Evidence:
 
     def is_beyond_the_record(self, tx):
         """Whether it relies on a block after the next election's close. The record cannot show who has won that."""
-        commitment = formats.Commitment.of(tx)
+        commitment = Commitment.of(tx)
         return commitment and commitment.height >= (self.last_closed + 1) * self.genesis["params"]["epoch_blocks"]
 
     def stays_in_the_vault(self, tx):
@@ -330,7 +332,7 @@ class Evidence:
     @cached_property
     def lapsed(self):
         """The scripts of the addresses that a handover has listed as lapsed."""
-        commitments = filter(None, (formats.Commitment.of(payout.tx) for payout in self.mined_payouts))
+        commitments = filter(None, (Commitment.of(payout.tx) for payout in self.mined_payouts))
         return {script for commitment in commitments for script, has_lapsed in commitment.skipped() if has_lapsed}
 
     @cached_property
@@ -341,10 +343,10 @@ class Evidence:
     def commitments(self):
         """For each Basalt height, the commitment of the newest baton. The first baton's is made up from genesis."""
         params, commitments = self.genesis["params"], []
-        commitment = formats.Commitment(0, 0, "", 0, params["opening_price"], params["opening_deposit_fee"])
+        commitment = Commitment(0, 0, "", 0, params["opening_price"], params["opening_deposit_fee"])
         for block in self.basalt:
             for tx in block.transactions:
-                commitment = (tx.txid in self.payouts and formats.Commitment.of(tx)) or commitment
+                commitment = (tx.txid in self.payouts and Commitment.of(tx)) or commitment
             commitments.append(commitment)
         return commitments
 

@@ -1,6 +1,6 @@
 """What each request of the final chain must have paid, by the rules in docs/formats.md."""
 
-from formats import key_bytes
+from reader.encoding import key_bytes
 
 
 def withdrawal_fee(params, price, backlog, script):

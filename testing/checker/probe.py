@@ -17,7 +17,8 @@ from coincurve import PrivateKey
 
 from amending import MAX_FEE, MOST_SATS, Amender, signed
 from client import NoAnswer, Refused, Server, now_ms, summary
-from formats import account_name, secret_in, withdrawal_id
+from reader.encoding import account_name, secret_in
+from reader.requests import withdrawal_id
 from roaming import Roamer, follow
 
 # The first answer of a node that is coming back is the likeliest to be wrong, so one that is away is asked more often.

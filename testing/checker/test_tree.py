@@ -7,9 +7,10 @@ from pathlib import Path
 
 from coincurve import PrivateKey
 
-from basalt import Output, Reader, Transaction
-from formats import SignerSet
 from promises.layers import who_signed
+from reader.addresses import SignerSet
+from reader.basalt import Output, Transaction
+from reader.encoding import Reader
 
 VECTORS = json.loads((Path(__file__).parents[2] / "docs/addresses.json").read_text())
 

@@ -14,9 +14,10 @@ from types import SimpleNamespace
 
 from embit import bech32
 
-from cluster import SPEED, connect
-from encoding import BTC, Key, le, sized, unhex
-from larkspur_format import digest, is_saved, request_id
+from cluster import SPEED, connect, is_saved
+from encoding import BTC, Key, unhex
+from reader.op_returns import memo_script
+from reader.requests import CANCEL, request_id, signed_digest, transfer_action, withdraw_action
 
 # The brief's peak of 2,500 an hour, in chain time.
 WITHDRAWALS_PER_SECOND = 2500 * SPEED / 3600
@@ -70,15 +71,15 @@ class Crowd:
     def sign(self, key, nonce, script=None, amount=0, to=None, max_fee=100_000, reference=None, forged=False):
         """A withdrawal to `script`, a transfer `to` an account, or else a cancellation."""
         if script:
-            data = b"\1" + le(len(script) // 2 + 1, 4) + sized(unhex(script)) + le(amount, 8)
+            data = withdraw_action(unhex(script), amount)
             action = {"withdraw": dict(script=script, amount=amount, max_fee=max_fee)}
         elif to:
-            data, action, max_fee = b"\0" + unhex(to.hex) + le(amount, 8), {"transfer": dict(to=to.text, amount=amount)}, 0
+            data, action, max_fee = transfer_action(unhex(to.hex), amount), {"transfer": dict(to=to.text, amount=amount)}, 0
         else:
-            data, action, max_fee = b"\3", "cancel", 0
-        id = request_id(key.hex, nonce, data, reference)
+            data, action, max_fee = CANCEL, "cancel", 0
+        id = request_id(unhex(key.hex), nonce, data, reference)
         signer = self.small if forged else key
-        signature = signer.sign(digest("request", unhex(self.cluster.genesis) + id + le(max_fee, 8))).hex()
+        signature = signer.sign(signed_digest(unhex(self.cluster.genesis), id, max_fee)).hex()
         terms = dict(account=key.hex, nonce=nonce, script=script, amount=amount, reference=reference)
         self.cluster.log("signed", id=id.hex(), **terms, signature=signature, forged=forged)
         body = dict(account=key.text, nonce=nonce, action=action, signature=signature)
@@ -298,7 +299,7 @@ class Depositor(Client):
     def pay(self, via, offer, amount):
         outs = [(amount, offer.script)]
         if via == "memo":
-            outs.append((0, "6a2c" + (b"LKSD" + unhex(offer.key.hex) + le(amount, 8)).hex()))
+            outs.append((0, memo_script([(unhex(offer.key.hex), amount)]).hex()))
         if not (txid := self.cluster.pay(*outs)):
             return
         small = offer.key is self.crowd.small

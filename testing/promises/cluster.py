@@ -32,6 +32,10 @@ def lean(value):
     return [lean(each) for each in value] if isinstance(value, list) else value
 
 
+def is_saved(status):
+    return bool(status) and status["state"] in ("saved", "pending", "paid") and not status["provisional"]
+
+
 def connect(port, timeout):
     link = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
     link.connect()
@@ -211,7 +215,6 @@ class Cluster:
             plan += f'[[accounts]]\nkey = "{key.text}"\nbalance = "{sats}sat"\n'
         (self.out / "network.toml").write_text(plan)
         self.genesis = self.cli("genesis", self.out / "network.toml", "--out", self.out)[1]["genesis"]
-        self.version = json.loads((self.out / "genesis.json").read_text())["version"]
         self.basalt_settings = (self.out / "basalt.toml").read_text()
 
     def configure_basalt(self, server, **settings):

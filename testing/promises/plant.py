@@ -8,9 +8,10 @@ import traceback
 from pathlib import Path
 from types import SimpleNamespace
 
-from basalt_format import SEATS, policy_leaf
+from basalt_format import SEATS, commitment_of, policy_leaf
 from checks import outcome
 from checks.recycles import Doubt, _term
+from reader.blocks import Extension
 from record import NEVER, Record
 
 PLANTS = {}
@@ -91,10 +92,8 @@ def the_baton_skips_sets_for_no_reason(record):
     for tx in record.vault.payouts[:-1]:
         tx.outs[0] = (tx.outs[0][0], record.scripts[0])
     last = record.vault.payouts[-1]
-    plain = bytes.fromhex(last.outs[1][1]).partition(b"LKB")[2][:64]
-    skipped = b"".join(bytes.fromhex(script[4:]) + bytes(record.genesis["version"] >= 3) for script in record.scripts.values())
-    data = b"LKB" + plain + bytes(8 if record.genesis["version"] >= 2 else 4) + skipped
-    last.outs[1] = (0, (b"\x6a\x4d" + len(data).to_bytes(2, "little") + data).hex())
+    skipped = b"".join(bytes.fromhex(script[4:]) + b"\0" for script in record.scripts.values())
+    last.outs[1] = (0, commitment_of(last)._replace(handover=bytes(8) + skipped).script().hex())
 
 
 @caught_by("every_boundary")
@@ -292,6 +291,27 @@ def a_running_node_denies_a_payment(record):
 def a_nonce_is_used_twice(record):
     first, second = [tx for _, tx in record.accepted if tx.txid in {payout.txid for payout in record.vault.payouts[1:3]}][:2]
     first.witnesses[0][0], second.witnesses[0][0] = bytes(64), bytes(63) + b"\1"
+
+
+def extend(record, version, blocks):
+    record.genesis["version"] = version
+    for block in record.blocks:
+        block.extension = (block.extension or Extension()) if block.height in blocks else None
+
+
+@caught_by("formats_match_version")
+def a_block_lacks_the_extension_that_its_parent_has(record):
+    extend(record, version=3, blocks=range(10, len(record.blocks)))
+
+
+@caught_by("formats_match_version")
+def a_new_network_starts_without_the_extension(record):
+    extend(record, version=4, blocks=range(2, len(record.blocks) + 1))
+
+
+@caught_by("formats_match_version")
+def a_block_has_an_unknown_flag(record):
+    record.blocks[-1].flags |= 0x80
 
 
 def breaches(record, name):

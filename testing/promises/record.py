@@ -8,9 +8,9 @@ from collections import defaultdict
 from types import SimpleNamespace
 
 import basalt_format
-import larkspur_format
-from encoding import Reader, key_of, unhex
-from larkspur_format import is_saved
+from cluster import is_saved
+from encoding import key_of, unhex
+from reader.blocks import Block
 from replay import Elections, Ledger, Vault
 
 NEVER = math.inf
@@ -30,7 +30,7 @@ class Record:
         # The name of the node that has each key.
         self.names = {key: name for line in self.lines["nodes"] for key, name in line.names.items()}
         self.hints, self.last_vault = chains["hints"], chains["vault"]
-        self.blocks = [larkspur_format.read_block(text, self.genesis["version"]) for text in chains["larkspur"]]
+        self.blocks = [Block.decode(unhex(text)) for text in chains["larkspur"]]
         self.basalt = [basalt_format.read_block(text) for text in chains["basalt"]]
         self.read_acceptance_log(out / "acceptance.jsonl")
         self.derive()
@@ -41,7 +41,7 @@ class Record:
         self.accepted, self.unmined = [], defaultdict(list)
         for entry in self.basalt_log:
             if entry.event == "accepted":
-                self.accepted.append((entry.ms / 1000, basalt_format.read_tx(Reader(unhex(entry.tx)))))
+                self.accepted.append((entry.ms / 1000, basalt_format.read_tx(entry.tx)))
             elif entry.event == "disconnected":
                 for txid in entry.txids:
                     self.unmined[txid].append(entry.ms / 1000)
@@ -58,7 +58,7 @@ class Record:
         self.offers = {call.reply["script"]: SimpleNamespace(**call.reply) for call in self.replies(".*/deposit-address")}
         self.ledger = Ledger(self.genesis, self.params, self.blocks)
         self.elections = Elections(self.genesis, self.params, self.blocks)
-        self.vault = Vault(self.genesis, self.basalt, self.epoch_of, self.scripts[0])
+        self.vault = Vault(self.basalt, self.epoch_of, self.scripts[0])
         self.collect_answers()
 
     def collect_answers(self):

@@ -4,8 +4,9 @@ import math
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
-from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, needed, op_return, weight_of
-from encoding import key_of
+from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, needed, weight_of
+from encoding import key_of, unhex
+from reader.op_returns import read_memo
 
 COMMITTEE_SIZE, CONNECTORS = 20, 7
 
@@ -135,8 +136,6 @@ class Elections:
                 self.rates = {epoch: rate for epoch, rate in self.rates.items() if epoch >= keep}
 
     def renew(self, signers, block):
-        if block.holder is None:  # Version 1 had no renewals.
-            return
         holders, week = self.sets[block.holder], max(12, self.params.emergency_delay_blocks // 4)
         overdue = any(block.paid < closer.withdrawals for closer in self.closers if closer.basalt_height + week <= block.basalt_height)
         are_voters = holders.members == self.voters.members
@@ -151,8 +150,8 @@ class Elections:
 class Vault:
     """The vault on Basalt. It notes on each transaction its height, its memo and the `coins` that it spends, and on a payout its commitment."""
 
-    def __init__(self, genesis, basalt, epoch_of, first_script):
-        self.version, self.epoch_of = genesis["version"], epoch_of
+    def __init__(self, basalt, epoch_of, first_script):
+        self.epoch_of = epoch_of
         self.txs, self.spender, self.utxos, self.fee_outputs, self.lapsed = {}, {}, {}, set(), set()
         self.payouts, self.forwards, self.sweeps = [], [], []
         # By address, the height from which it held the baton, was named, and had a connector.
@@ -172,8 +171,7 @@ class Vault:
         for vout, (value, script) in enumerate(tx.outs):
             if script in self.epoch_of:
                 self.utxos[tx.txid, vout] = (value, script)
-            if memo := op_return(script, b"LKSD"):
-                tx.memo += [(memo.hex(32), memo.int(8)) for _ in range(len(memo.getvalue()) // 40)]
+            tx.memo += [(account.hex(), amount) for account, amount in read_memo(unhex(script))]
             if tx.from_vault:
                 self.paid_to[script].append(value)
         if not tx.from_vault:
@@ -185,15 +183,11 @@ class Vault:
 
     def apply_payout(self, tx, commitment):
         tx.paid_before = self.payouts[-1].paid if self.payouts else 0
-        tx.paid, tx.relies_on, tx.block_hash, tx.fees = commitment.int(8), commitment.int(8), commitment.hex(32), commitment.int(8)
-        commitment.read(4)  # The price.
-        tx.deposit_fee = commitment.int(4)
-        commitment.read(8 if self.version >= 2 else 4)  # A handover's epoch and `elected_at`.
-        # From version 3 on, a byte after each key says whether its set has lapsed.
-        entries = list(iter(lambda: commitment.hex(33 if self.version >= 3 else 32), ""))
-        skipped = ["5120" + entry[:64] for entry in entries]
-        self.lapsed.update("5120" + entry[:64] for entry in entries if entry[64:] == "01")
-        for script in [tx.outs[0][1], *skipped]:
+        tx.paid, tx.relies_on, tx.block_hash = commitment.paid, commitment.height, commitment.hash
+        tx.fees, tx.deposit_fee = commitment.fees, commitment.deposit_fee
+        tx.skipped = [(script.hex(), lapsed) for script, lapsed in commitment.skipped()]
+        self.lapsed.update(script for script, lapsed in tx.skipped if lapsed)
+        for script in [tx.outs[0][1], *dict(tx.skipped)]:
             self.named.setdefault(script, tx.height)
         self.held.setdefault(tx.outs[0][1], tx.height)
 

@@ -6,8 +6,9 @@ from collections import defaultdict
 from itertools import accumulate
 from typing import NamedTuple
 
-from basalt import Outpoint
-from formats import key_bytes, withdrawal_id
+from reader.basalt import Outpoint
+from reader.encoding import key_bytes
+from reader.requests import withdrawal_id
 
 FINAL = ("saved", "pending", "paid")
 # How long a node may take to act on what it has just learned: to stop signing, or to send an event. No answer gets this allowance.

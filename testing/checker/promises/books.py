@@ -4,10 +4,10 @@ from bisect import bisect_right
 from functools import cache, partial
 from itertools import pairwise
 
-from basalt import Outpoint
 from evidence import CONNECTOR, FORWARDING_SETS, READING_MS
 from fees import fees_by_block
-from formats import Commitment
+from reader.basalt import Outpoint
+from reader.op_returns import Commitment
 
 from .costs import dust_period, is_handover
 from .deposits import CONFIRMATIONS, follow_deposits

@@ -5,8 +5,8 @@ from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
 
-from basalt import Outpoint
 from formats import deposits_in, memo_entries
+from reader.basalt import Outpoint
 
 from .forwards import entries_of
 

@@ -5,7 +5,7 @@ What the events say about their withdrawals is judged with all other answers.
 
 from collections import defaultdict
 
-from basalt import Outpoint
+from reader.basalt import Outpoint
 
 from .answers import FINAL, REACTING_MS
 

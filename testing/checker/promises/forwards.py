@@ -1,8 +1,9 @@
 """A forward names each payment for the account whose address it paid, takes the stated charge, and costs the reserve nothing."""
 
-from basalt import Outpoint
 from evidence import CONNECTOR
-from formats import Commitment, memo_entries
+from formats import memo_entries
+from reader.basalt import Outpoint
+from reader.op_returns import Commitment
 
 
 def entries_of(forward):

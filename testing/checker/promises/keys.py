@@ -2,8 +2,8 @@
 
 from collections import defaultdict
 
-from basalt import Outpoint
 from evidence import CONNECTOR
+from reader.basalt import Outpoint
 
 from .deposits import CONFIRMATIONS
 

@@ -4,8 +4,9 @@ from collections import Counter
 from functools import cache
 from typing import NamedTuple
 
-import taproot
-from formats import Leaf, Commitment
+from reader import taproot
+from reader.addresses import Leaf
+from reader.op_returns import Commitment
 
 from .payments import least_apparent_depth, tip_at
 

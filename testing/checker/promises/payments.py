@@ -3,7 +3,8 @@
 from bisect import bisect_right
 from collections import Counter
 
-from formats import SAVED_DEPTH, Commitment
+from formats import SAVED_DEPTH
+from reader.op_returns import Commitment
 
 # The final chain does not show the orphans that were once its tip, so it can understate how deep a block was.
 ORPHANS = 3

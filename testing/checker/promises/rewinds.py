@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from basalt import Outpoint
+from reader.basalt import Outpoint
 
 from .deposits import CONFIRMATIONS, follow_deposits
 

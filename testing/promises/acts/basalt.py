@@ -3,12 +3,13 @@
 import time
 
 from basalt_format import spend
-from encoding import BTC, sha
+from encoding import BTC
+from reader.encoding import sha256
 from stage import STRANGER, STRANGER_ADDRESS, stops_payments, until
 
 # An output that anyone can spend, with this witness.
 ANYONE_WITNESS = [b"\x51"]
-ANYONE = "0020" + sha(b"\x51").hex()
+ANYONE = "0020" + sha256(b"\x51").hex()
 
 
 @stops_payments

@@ -4,7 +4,7 @@ import time
 
 from clients import payment
 from cluster import fetch
-from larkspur_format import read_block
+from reader.blocks import Block
 from stage import stops_payments, until
 
 
@@ -95,7 +95,6 @@ def withdraw_at(stage, key, nodes):
 
 def buried_at(cluster, node, height):
     """The ids of the requests above `height` that have 11 blocks on top of them in that node's chain, whatever depth it reports."""
-    own_chain = "&even_if_behind=true" if cluster.version > 1 else ""
-    status, page, _ = fetch(node.api, f"/v1/blocks/raw?from={height + 1}&limit=100{own_chain}", timeout=5)
-    blocks = [read_block(item["hex"], cluster.version) for item in page["items"]] if status == 200 else []
+    status, page, _ = fetch(node.api, f"/v1/blocks/raw?from={height + 1}&limit=100&even_if_behind=true", timeout=5)
+    blocks = [Block.decode(bytes.fromhex(item["hex"])) for item in page["items"]] if status == 200 else []
     return {request.id for block in blocks[:-11] for request in block.requests}

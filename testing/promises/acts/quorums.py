@@ -5,8 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from basalt_format import commitment_of, read_tx
 from cluster import EPOCH_BLOCKS
-from encoding import Reader, unhex
-from larkspur_format import is_saved
+from cluster import is_saved
 from stage import stops_payments, until
 
 from .basalt import bury
@@ -136,7 +135,7 @@ def pay_provisionally(stage, nodes, may_refuse):
 def pending_payments(cluster):
     """What the payouts in Basalt's mempool pay."""
     texts = (cluster.rpc("getrawtransaction", txid) for txid in cluster.rpc("getrawmempool") or [])
-    txs = (read_tx(Reader(unhex(text))) for text in texts if text)
+    txs = (read_tx(text) for text in texts if text)
     return {output for tx in txs if commitment_of(tx) for output in tx.outs[2:]}
 
 

@@ -3,7 +3,8 @@
 import time
 from types import SimpleNamespace
 
-from basalt_format import SEATS, branch, leaf_hash, needed, policy_leaf, read_block, sighash, spend, weight_of
+from basalt_format import SEATS, needed, policy_leaf, read_block, sighash, spend, weight_of
+from reader.taproot import branch, leaf_hash
 from stage import STRANGER
 
 COIN_SATS = 10**6

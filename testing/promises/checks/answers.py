@@ -5,6 +5,8 @@ import itertools
 import math
 from collections import Counter
 
+from reader.blocks import format_errors
+
 # How long a node may take to hear of a Basalt reorg.
 REORG_SECONDS = 2
 
@@ -164,8 +166,9 @@ def one_chain(record):
 
 
 def formats_match_version(record):
-    for block in record.blocks:
-        yield block.intact and not block.unread, f"block {block.height} is not in the format of version {record.genesis['version']}"
+    version = record.genesis["version"]
+    for block, error in format_errors(version, record.blocks):
+        yield not error, f"block {block.height}, under a genesis of version {version}, {error}"
 
 
 def no_false_halt(record):

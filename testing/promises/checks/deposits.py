@@ -4,8 +4,9 @@ import bisect
 import math
 from collections import Counter
 
-from basalt_format import branch, leaf_hash, reclaim_leaf, taproot
 from encoding import key_of, unhex
+from reader.addresses import deposit_script, reclaim_leaf
+from reader.taproot import output_script
 from stage import STRANGER
 
 
@@ -68,10 +69,10 @@ def forward_fees(record):
 
 def deposit_address(record):
     for (path, script), offer in {(call.path, call.reply["script"]): call.reply for call in record.replies(".*/deposit-address")}.items():
-        account, key, root = key_of(path.split("/")[2]), offer["internal_key"], unhex(offer["merkle_root"])
-        own_root = branch(root, leaf_hash(reclaim_leaf(account, offer["max_fee"])))
+        account, key, root = key_of(path.split("/")[2]), unhex(offer["internal_key"]), unhex(offer["merkle_root"])
+        own = deposit_script(key, root, reclaim_leaf(unhex(account), offer["max_fee"]))
         yield (
-            taproot(key, root) == record.scripts.get(offer["epoch"]) and taproot(key, own_root) == script,
+            output_script(key, root).hex() == record.scripts.get(offer["epoch"]) and own.hex() == script,
             f"{script} is not the account's own",
         )
 

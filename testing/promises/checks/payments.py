@@ -3,8 +3,10 @@
 import json
 from collections import Counter, defaultdict
 
-from basalt_format import SEATS, THRESHOLD, aggregate, needed, policy_leaf, push, taproot, weight_of
+from basalt_format import SEATS, THRESHOLD, needed, policy_leaf, weight_of
 from encoding import unhex
+from reader.taproot import aggregate, output_script
+from reader.tree import one_key_leaf, two_key_leaf
 
 from . import reserve
 
@@ -93,9 +95,9 @@ def _quorum_leaves(record):
         devices = [signers.devices[seat] for seat in sorted({each["device"] for each in seats if "device" in each})]
         members = [signers.members[seat] for seat in sorted({each["member"] for each in seats if "member" in each})]
         if len(devices) >= THRESHOLD and weight_of(members) >= needed(signers)[1]:
-            members = [key for key, _ in members]
-            leaves[epoch].add(push(aggregate(devices + members)) + b"\xac")
-            leaves[epoch].add(push(aggregate(devices)) + b"\xad" + push(aggregate(members)) + b"\xac")
+            devices, members = [unhex(key) for key in devices], [unhex(key) for key, _ in members]
+            leaves[epoch].add(one_key_leaf(aggregate(devices + members)))
+            leaves[epoch].add(two_key_leaf(aggregate(devices), aggregate(members)))
     return leaves
 
 
@@ -121,8 +123,8 @@ def both_layers(record):
                 ok = witness[-2] in leaves[epoch]
             elif offer := offers.get(epoch):
                 ok = (
-                    push(offer.internal_key) + b"\xac" in leaves[epoch]
-                    and taproot(offer.internal_key, unhex(offer.merkle_root)) == record.scripts[epoch]
+                    one_key_leaf(unhex(offer.internal_key)) in leaves[epoch]
+                    and output_script(unhex(offer.internal_key), unhex(offer.merkle_root)).hex() == record.scripts[epoch]
                 )
             else:
                 continue  # No client learned the merkle root that this key path needs.

@@ -152,7 +152,7 @@ def every_boundary(record):
         elif epoch in record.elections.sets:
             yield _unseated(record, epoch)
         else:
-            yield record.genesis["version"] >= 2 and _had_outage(record, epoch), f"no set took office for {_describe(record, epoch)}"
+            yield _had_outage(record, epoch), f"no set took office for {_describe(record, epoch)}"
 
 
 def _unseated(record, epoch):

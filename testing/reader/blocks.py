@@ -1,0 +1,132 @@
+"""Larkspur's blocks. Keys and hashes are in hex."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from .basalt import Outpoint
+from .encoding import Reader, digest
+from .requests import Request
+
+# By the `version` in genesis, whether the first block must have the extension.
+STARTS_EXTENDED = {3: False, 4: True}
+# The flags in the byte after a body's orphans.
+HAS_REWIND, HAS_EXTENSION = 1, 2
+
+
+@dataclass
+class Header:
+    parent: str
+    height: int
+    slot: int
+    rig: int
+    producer: str
+    basalt_height: int
+    withdrawals: int
+    price: int
+    paid: int
+    holder: int
+    fees: int
+    body: str
+    hash: str
+    signature: str
+
+    @staticmethod
+    def read(reader: Reader) -> "Header":
+        start = reader.tell()
+        return Header(
+            parent=reader.hex(32),
+            height=reader.number(8),
+            slot=reader.number(8),
+            rig=reader.number(4),
+            producer=reader.hex(32),
+            basalt_height=reader.number(4),
+            withdrawals=reader.number(8),
+            price=reader.number(8),
+            paid=reader.number(8),
+            holder=reader.number(4),
+            fees=reader.number(8),
+            body=reader.hex(32),
+            hash=digest("header", reader.since(start)).hex(),
+            signature=reader.hex(64),
+        )
+
+
+@dataclass
+class Credit:
+    number: int
+    account: str
+    amount: int
+    txid: str
+    vout: int
+    basalt_height: int
+
+    @staticmethod
+    def read(reader: Reader) -> "Credit":
+        number = reader.number(8)
+        reader.take(32)  # The hash of the credit before.
+        account, amount, deposit = reader.hex(32), reader.number(8), Outpoint.read(Reader(reader.borsh_bytes()))
+        basalt_height = reader.number(4)
+        reader.borsh_bytes()  # The hash of that block.
+        return Credit(number, account, amount, deposit.txid, deposit.vout, basalt_height)
+
+
+@dataclass
+class Extension:
+    """The part of a body that follows the rewind."""
+
+    @staticmethod
+    def read(reader: Reader) -> "Extension":
+        return Extension()
+
+
+@dataclass
+class Block(Header):
+    credits: list[Credit]
+    requests: list[Request]
+    orphans: list[Header]
+    flags: int
+    undone: list[Credit]
+    extension: Extension | None
+    # Whether the header commits to this body, and how many bytes follow its last field.
+    intact: bool
+    unread: int
+
+    @staticmethod
+    def decode(data: bytes) -> "Block":
+        reader = Reader(data)
+        header = Header.read(reader)
+        return Block(
+            **vars(header),
+            intact=digest("body", data[reader.tell() :]).hex() == header.body,
+            credits=reader.borsh_list(Credit.read),
+            requests=reader.borsh_list(Request.read),
+            orphans=reader.borsh_list(Header.read),
+            flags=(flags := reader.number(1)),
+            undone=read_rewind(reader) if flags & HAS_REWIND else [],
+            extension=Extension.read(reader) if flags & HAS_EXTENSION else None,
+            unread=len(data) - reader.tell(),
+        )
+
+
+def read_rewind(reader: Reader) -> list[Credit]:
+    undone = reader.borsh_list(Credit.read)
+    if reader.number(1):
+        Credit.read(reader)  # The newest one that is kept.
+    return undone
+
+
+def format_errors(version: int, chain: Iterable[Block]) -> Iterator[tuple[Block, str | None]]:
+    """Each block from height 1 on, with what is wrong with its format under that version of genesis."""
+    must_extend = STARTS_EXTENDED.get(version)
+    for block in chain:
+        if version not in STARTS_EXTENDED:
+            yield block, "is of an unknown version"
+        elif not block.intact:
+            yield block, "has another body than its header names"
+        elif block.unread or block.flags & ~(HAS_REWIND | HAS_EXTENSION):
+            yield block, "has bytes or flags that mean nothing"
+        elif must_extend and block.extension is None:
+            yield block, "lacks the extension"
+        else:
+            yield block, None
+        must_extend = must_extend or block.extension is not None

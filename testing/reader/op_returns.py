@@ -1,0 +1,57 @@
+"""The two things that the vault reads in an `OP_RETURN`: a payout's commitment and a deposit's memo."""
+
+import struct
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from .basalt import Transaction
+from .script import RETURN, data_in, push
+from .taproot import pay_to
+
+COMMITMENT_TAG, COMMITMENT = b"LKB", struct.Struct("<3sQQ32sQII")
+MEMO_TAG, MEMO_ENTRY = b"LKSD", struct.Struct("<32sQ")
+
+
+class Commitment(NamedTuple):
+    """A payout's second output: how far the queue is paid, the Larkspur block that it relies on, and what users pay."""
+
+    paid: int
+    height: int
+    hash: str
+    fees: int
+    price: int
+    deposit_fee: int
+    handover: bytes = b""
+
+    @staticmethod
+    def parse(script: bytes) -> "Commitment | None":
+        data = data_in(script)
+        if len(data) < COMMITMENT.size or not data.startswith(COMMITMENT_TAG) or script != RETURN + push(data):
+            return None
+        _, paid, height, block, fees, price, deposit_fee = COMMITMENT.unpack_from(data)
+        return Commitment(paid, height, block.hex(), fees, price, deposit_fee, data[COMMITMENT.size :])
+
+    @staticmethod
+    def of(tx: Transaction) -> "Commitment | None":
+        return Commitment.parse(tx.outputs[1].script) if len(tx.outputs) > 1 else None
+
+    def skipped(self) -> list[tuple[bytes, bool]]:
+        """The script of each address that a handover lists, and whether it says that the set has lapsed."""
+        listing = self.handover[8:]  # After `epoch` and `elected_at`.
+        return [(pay_to(listing[at : at + 32]), listing[at + 32 : at + 33] == b"\1") for at in range(0, len(listing), 33)]
+
+    def script(self) -> bytes:
+        fields = self.paid, self.height, bytes.fromhex(self.hash), self.fees, self.price, self.deposit_fee
+        return RETURN + push(COMMITMENT.pack(COMMITMENT_TAG, *fields) + self.handover)
+
+
+def read_memo(script: bytes) -> list[tuple[bytes, int]]:
+    """The accounts' keys and the amounts that a script lists, if it is a memo."""
+    data = data_in(script)
+    if not data.startswith(MEMO_TAG) or len(data) % MEMO_ENTRY.size != len(MEMO_TAG):
+        return []
+    return list(MEMO_ENTRY.iter_unpack(data[len(MEMO_TAG) :]))
+
+
+def memo_script(entries: Iterable[tuple[bytes, int]]) -> bytes:
+    return RETURN + push(MEMO_TAG + b"".join(MEMO_ENTRY.pack(*entry) for entry in entries))

@@ -1,0 +1,83 @@
+"""Larkspur's requests: what a client signs, and what a block records."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from .encoding import Reader, borsh_bytes, digest, le, prefixed
+
+KINDS = ("transfer", "withdraw", "advertise", "cancel", "vote", "approve", "stamp")
+CANCEL = b"\3"
+
+
+def transfer_action(to: bytes, sats: int) -> bytes:
+    return b"\0" + to + le(sats, 8)
+
+
+def withdraw_action(script: bytes, sats: int) -> bytes:
+    return b"\1" + borsh_bytes(prefixed(script)) + le(sats, 8)
+
+
+def request_id(account: bytes, nonce: int, action: bytes, reference: str | None = None) -> bytes:
+    plain = digest("payment-id", account + le(nonce, 8) + action)
+    return digest("reference", plain + borsh_bytes(reference.encode())) if reference else plain
+
+
+def withdrawal_id(account: bytes, nonce: int, script: bytes, sats: int, reference: str | None = None) -> bytes:
+    return request_id(account, nonce, withdraw_action(script, sats), reference)
+
+
+def signed_digest(genesis: bytes, id: bytes, max_fee: int) -> bytes:
+    return digest("request", genesis + id + le(max_fee, 8))
+
+
+class DeviceChange(NamedTuple):
+    number: int
+    seat: int
+    key: str
+
+
+@dataclass
+class Request:
+    """A recorded request. Keys, scripts and ids are in hex. The `id` of an advertisement is unique, but not the one that nodes report."""
+
+    account: str
+    nonce: int
+    kind: str
+    id: str = ""
+    reference: str = ""
+    signature: str = ""
+    amount: int = 0
+    max_fee: int = 0
+    to: str | None = None
+    script: str | None = None
+    keep: int | None = None
+    change: DeviceChange | None = None
+
+    @staticmethod
+    def read(reader: Reader) -> "Request":
+        account, nonce, start = reader.take(32), reader.number(8), reader.tell()
+        request = Request(account.hex(), nonce, KINDS[reader.number(1)])
+        request.read_action(reader)
+        action = reader.since(start)
+        if request.kind == "withdraw":
+            request.max_fee = reader.number(8)
+        request.reference, request.signature = reader.borsh_bytes().decode(), reader.hex(64)
+        request.id = request_id(account, nonce, action, request.reference).hex()
+        return request
+
+    def read_action(self, reader: Reader) -> None:
+        match self.kind:
+            case "transfer":
+                self.to, self.amount = reader.hex(32), reader.number(8)
+            case "withdraw":
+                self.script, self.amount = Reader(reader.borsh_bytes()).prefixed().hex(), reader.number(8)
+            case "advertise":
+                reader.take(96 * reader.number(1))  # A replaced key and its consent.
+            case "vote":
+                self.keep = reader.number(4)
+                reader.take(40)  # The block that it names.
+            case "approve":
+                self.change = DeviceChange(reader.number(4), reader.number(1), reader.hex(32))
+                reader.take(68)  # The proof and the voters' epoch.
+            case "stamp":
+                reader.take(8)
