@@ -7,6 +7,8 @@ use primitives::{BasaltHeight, Bech32Key, Epoch, Sats};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Delay;
+
 /// The longest that a node holds back an answer until the devices have named the payments in it.
 pub const MAX_DEPOSIT_WAIT: Duration = Duration::from_secs(25);
 
@@ -66,7 +68,9 @@ pub struct Deposit {
     pub reclaim_from: Option<BasaltHeight>,
     /// The mean time until it is credited, unless it is held up.
     pub expected_seconds: Option<u64>,
-    /// Why it is held up, or does not add its whole amount to the balance.
+    /// Why the network is late with it, if it is. This loses no deposit, and its owner need do nothing.
+    pub delay: Option<Delay>,
+    /// What about the deposit itself holds it up, or keeps it from adding its whole amount to the balance.
     pub problem: Option<DepositProblem>,
 }
 

@@ -20,7 +20,10 @@ const STATES = {
 const STEPS = ["unconfirmed", "received", "confirming", "credited", "saved"];
 
 /** A deposit that repays an advance is credited like any other. */
-const isHeldUp = ({ problem }) => problem && problem.cause !== "repays_advance";
+const isHeldUp = ({ problem, delay }) => delay || (problem && problem.cause !== "repays_advance");
+
+/** A node that saw only a payment's reclaim does not know its size. */
+const size = ({ paid, amount }, ...digits) => ((paid ?? amount) === null ? "amount unknown" : btc(paid ?? amount, ...digits));
 
 export async function deposit({ get }, txid, vout) {
   const back = h("a.back", { href: "#/" }, "← Overview");
@@ -51,14 +54,14 @@ export function depositList(title, deposits) {
     ["Deposit", "", link],
     ["Account", "wide", ({ account }) => account && searchLink(account, short(account, 7))],
     ["Confirmations", "number.wide", ({ confirmations }) => count(confirmations)],
-    ["Amount", "number", ({ paid, amount }) => btc(paid ?? amount ?? 0, 8, 8)],
+    ["Amount", "number", (it) => size(it, 8, 8)],
     ["State", "number", state],
   ];
   return card("full", title, null, table(columns, deposits));
 }
 
 function progress(deposit) {
-  const { state, paid, amount, confirmations } = deposit;
+  const { state, confirmations } = deposit;
   // A payment with a memo goes straight to the vault.
   const steps = STEPS.filter((step) => step !== "received" || deposit.epoch !== null || deposit.spent_by);
   const reached = (step) => steps.indexOf(step) <= steps.indexOf(state);
@@ -69,7 +72,7 @@ function progress(deposit) {
     h(`li.${reached(name) ? "reached" : ""}`, meter(filled(name)), h("b", STATES[name][1]), h("span.muted", note(deposit, name)));
   return card(
     "hero.full",
-    `Deposit · ${btc(paid ?? amount ?? 0)}`,
+    `Deposit · ${size(deposit)}`,
     null,
     h(`p.answer.${tone}`, h("i", { "aria-hidden": true }), STATES[state][1]),
     h("p.detail", prose(outlook(deposit))),
@@ -77,8 +80,10 @@ function progress(deposit) {
   );
 }
 
-function outlook({ state, problem, amount, expected_seconds, final }) {
-  if (problem) return `${sentence(problem.message)} ${problem.what_to_do}`;
+function outlook({ state, problem, delay, amount, expected_seconds, final }) {
+  const late = delay ? `It is held up: ${delay.message}.` : "";
+  if (problem) return `${sentence(problem.message)} ${problem.what_to_do} ${late}`;
+  if (delay) return late;
   if (state === "reclaimed")
     return `Its owner has taken it back on Basalt${final ? "" : ", in a block that a reorg could still undo"}.`;
   if (state === "saved") return `The account got exactly ${btc(amount)}.`;

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod deposit_address;
+mod deposit_delay;
 mod deposits;
 mod federation;
 mod money;
