@@ -23,6 +23,34 @@ pub(crate) enum Command {
     Reorg { depth: u32 },
     MarketRate { sat_per_vb: Rate },
     Faucet { outputs: Vec<TxOut>, sat_per_vb: Option<Rate> },
+    Play { condition: Condition },
+}
+
+/// A state of Bitcoin Core that the server imitates. It changes the answers alone, and ends with a restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// It answers as Core 31 does when all is well.
+    #[default]
+    Healthy,
+    /// It has seen too few transactions to estimate a fee rate.
+    NoEstimate,
+    /// It is still loading its block index.
+    WarmingUp,
+    /// It has more calls waiting than `-rpcworkqueue` allows.
+    FullQueue,
+    /// It accepts nobody's password.
+    WrongPassword,
+    /// It has deleted the blocks below this height.
+    PrunedBelow(u32),
+    /// It answers as this major version does.
+    Version(u32),
+}
+
+impl Condition {
+    pub(crate) fn is_older_than(self, major: u32) -> bool {
+        matches!(self, Self::Version(version) if version < major)
+    }
 }
 
 /// Why a call failed.
@@ -101,6 +129,11 @@ impl Client {
     /// it pays just above the market.
     pub async fn faucet(&self, outputs: Vec<TxOut>, sat_per_vb: Option<Rate>) -> Result<Txid, Error> {
         self.send(Command::Faucet { outputs, sat_per_vb }).await
+    }
+
+    /// Answers from now on as Bitcoin Core does in that `condition`.
+    pub async fn play(&self, condition: Condition) -> Result<(), Error> {
+        self.send(Command::Play { condition }).await
     }
 
     /// Calls the ordinary RPC, with positional `params`.

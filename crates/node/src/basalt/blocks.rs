@@ -11,16 +11,14 @@ use serde_json::json;
 use tracing::debug;
 
 use super::decoder::Decoder;
+use super::error::{Error, OUT_OF_RANGE};
 use super::peer::Peer;
-use super::rpc::{Error, Rpc};
+use super::rpc::Rpc;
 use crate::timeouts;
-
-/// Core's code for a height above the tip.
-const OUT_OF_RANGE: i64 = -8;
 
 /// The tip, as `waitfornewblock` or `getblockchaininfo` returns it.
 #[derive(Deserialize)]
-struct Tip {
+pub(super) struct Tip {
     #[serde(alias = "bestblockhash")]
     hash: BlockHash,
     #[serde(alias = "blocks")]
@@ -33,8 +31,9 @@ struct Tip {
 
 impl Tip {
     /// A server that is one block behind its headers is only downloading the newest.
-    fn is_syncing(&self) -> bool {
-        self.initialblockdownload || self.headers > Some(self.height.plus(1))
+    pub(super) fn check_synced(&self) -> Result<(), Error> {
+        let is_syncing = self.initialblockdownload || self.headers > Some(self.height.plus(1));
+        if is_syncing { Err(Error::Syncing(self.height)) } else { Ok(()) }
     }
 }
 
@@ -51,9 +50,7 @@ pub(super) async fn fetch(
     // The tip is read first. The other way round, a block that came in between would look like a reorg.
     let [tip, hash] = rpc.calls([tip, ("getblockhash", json!([height]))]).await?;
     let tip: Tip = tip.parse()?;
-    if tip.is_syncing() {
-        return Err(Error::Syncing(tip.height));
-    }
+    tip.check_synced()?;
     let hash = match hash.parse() {
         Err(Error::Refused { code: OUT_OF_RANGE, .. }) => return Ok(Fetched::NoneYet { tip: tip.hash }),
         hash => hash?,
@@ -80,7 +77,7 @@ pub(super) async fn download(rpc: &Rpc, peer: Option<&Peer>, hash: BlockHash) ->
     let mut feed = |bytes: &[u8]| decoder.feed(bytes).map_err(Error::unexpected);
     match rpc.block(hash, &mut feed).await {
         // Core's REST is off unless its operator has turned it on.
-        Err(Error::Status(_)) => {
+        Err(error) if error.is_status() => {
             let [block] = rpc.calls([("getblock", json!([hash, 0]))]).await?;
             feed(&hex::decode(block.parse::<String>()?).map_err(Error::unexpected)?)?;
         }

@@ -10,11 +10,12 @@ use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use cosign::basalt::{
     BasaltTx, MempoolSnapshot, PATIENT_TARGET, PackageStats, PendingPayout, PendingSweep, URGENT_TARGET,
 };
-use primitives::{BasaltHeight, FeeRate, VBytes};
+use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::rpc::{Answer, Call, Error, Rpc};
+use super::error::Error;
+use super::rpc::{Answer, Call, Rpc};
 
 /// The one parameter of a call. As JSON values, the coins of a recycle would take megabytes.
 #[derive(Serialize)]
@@ -32,10 +33,13 @@ struct Prevout {
 }
 
 #[derive(Deserialize)]
-struct Estimate {
+struct SmartFee {
     /// The fee for 1,000 vB.
-    #[serde(with = "bitcoin::amount::serde::as_btc")]
-    feerate: Amount,
+    #[serde(default, with = "bitcoin::amount::serde::as_btc::opt")]
+    feerate: Option<Amount>,
+    /// Why there is none.
+    #[serde(default)]
+    errors: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -49,8 +53,9 @@ struct Spend {
 struct Entry {
     vsize: VBytes,
     height: BasaltHeight,
-    chunkweight: u64,
-    /// The descendants include the transaction itself.
+    chunkweight: Option<u64>,
+    /// The ancestors and the descendants each include the transaction itself.
+    ancestorsize: VBytes,
     descendantcount: u64,
     descendantsize: VBytes,
     fees: Fees,
@@ -63,7 +68,9 @@ struct Fees {
     #[serde(with = "bitcoin::amount::serde::as_btc")]
     descendant: Amount,
     #[serde(with = "bitcoin::amount::serde::as_btc")]
-    chunk: Amount,
+    ancestor: Amount,
+    #[serde(default, with = "bitcoin::amount::serde::as_btc::opt")]
+    chunk: Option<Amount>,
 }
 
 /// The payout is not fetched again if it is `known`.
@@ -149,8 +156,11 @@ fn spenders_of<'a>(coins: impl IntoIterator<Item = &'a OutPoint>) -> Call<[Param
     ("gettxspendingprevout", [Param::Coins(coins)])
 }
 
-fn rate(estimate: &Answer) -> Result<FeeRate, Error> {
-    Ok(FeeRate::of(estimate.parse::<Estimate>()?.feerate.into(), VBytes(1000)))
+/// Core names no rate until it has seen enough transactions mined. With `-blocksonly` it refuses the call.
+fn rate(answer: &Answer) -> Result<FeeRate, Error> {
+    let SmartFee { feerate, errors } = answer.parse().map_err(Error::no_estimate)?;
+    let why = || Error::no_estimate(errors.first().map_or("it names no rate", String::as_str));
+    Ok(FeeRate::of(feerate.filter(|&fee| fee > Amount::ZERO).ok_or_else(why)?.into(), VBytes(1000)))
 }
 
 impl Entry {
@@ -158,8 +168,16 @@ impl Entry {
         PackageStats { count: 1, size: self.vsize, fee: self.fees.base.into() }
     }
 
+    /// Core 30 has no chunks. Poor ancestors hold a transaction back there too, and rich descendants pull it in.
     fn chunk_rate(&self) -> FeeRate {
-        FeeRate::of(self.fees.chunk.into(), VBytes(self.chunkweight.div_ceil(4)))
+        if let Some((fee, weight)) = self.fees.chunk.zip(self.chunkweight) {
+            return FeeRate::of(fee.into(), VBytes(weight.div_ceil(4)));
+        }
+        let fee_before = Sats::from(self.fees.ancestor).saturating_sub(self.fees.base.into());
+        let size_before = VBytes(self.ancestorsize.0.saturating_sub(self.vsize.0));
+        let mined_at =
+            |it: PackageStats| it.rate().min(FeeRate::of(it.fee + fee_before, it.size + size_before));
+        mined_at(self.own()).max(mined_at(self.with_descendants()))
     }
 
     fn with_descendants(&self) -> PackageStats {

@@ -1,36 +1,40 @@
-//! The node's client for Basalt. It uses only interfaces that Bitcoin Core offers.
+//! The node's client for Basalt. It uses only interfaces that Bitcoin Core offers, and `requirements.rs` lists what it assumes of them.
 
 mod abridged;
 mod blocks;
 mod decoder;
+mod error;
+mod health;
 mod mempool;
 mod outputs;
 mod peer;
 mod peer_connection;
+mod requirements;
 mod rpc;
 mod witnesses;
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Instant;
 
 use bitcoin::consensus::encode::{deserialize_hex, serialize};
 use bitcoin::{Block, BlockHash, OutPoint, Transaction};
-use cosign::basalt::{BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
+use cosign::basalt::{BasaltBlock, BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
 use serde_json::json;
-use tracing::{debug, info, warn};
+use tracing::debug;
 
+use crate::timeouts;
+pub use error::Error;
+use error::{ALREADY_MINED, MISCELLANEOUS, NOT_FOUND};
+use health::Health;
+pub use health::Need;
 use peer::Peer;
 pub use peer_connection::PeerConnection;
 use primitives::BasaltHeight;
-pub use rpc::Error;
 use rpc::Rpc;
 
-/// Core's code for a transaction that is already mined.
-const ALREADY_MINED: i64 = -27;
-/// Its codes for a block that it does not know, and for one that it no longer stores.
-const NO_SUCH_BLOCK: i64 = -5;
-const PRUNED: i64 = -1;
+/// A command has no loop of its own that would try again, so it waits a few seconds for a busy server.
+const RETRIES_OF_A_COMMAND: u32 = 12;
 
 /// Answers custody's requests, any number at once.
 pub struct Client {
@@ -40,8 +44,9 @@ pub struct Client {
     pending: Mutex<Option<Arc<BasaltTx>>>,
     /// What the reclaims of a block spend, as far as the last try got before it failed.
     reclaimed: Mutex<witnesses::Scripts>,
-    /// Whether the last fetch failed, so that an outage is logged once and not at every retry.
-    failing: AtomicBool,
+    /// When the server last met the [requirements], unless a fetch has failed since.
+    checked_at: Mutex<Option<Instant>>,
+    health: Health,
 }
 
 impl Client {
@@ -52,28 +57,40 @@ impl Client {
             peer: p2p.map(Peer::new),
             pending: Mutex::default(),
             reclaimed: Mutex::default(),
-            failing: AtomicBool::new(false),
+            checked_at: Mutex::default(),
+            health: Health::default(),
         })
+    }
+
+    /// A client for a command, once the server has answered. The `url` may lack its scheme.
+    pub async fn connect(url: &str) -> Result<Self, Error> {
+        let scheme = if url.contains("://") { "" } else { "http://" };
+        let mut client = Self::new(&format!("{scheme}{}", url.trim()), None)?;
+        client.rpc.retries = RETRIES_OF_A_COMMAND;
+        client.height().await.map(|_| client)
+    }
+
+    /// Why the server failed to meet this `need` when it was last asked, if it did.
+    pub fn trouble(&self, need: Need) -> Option<String> {
+        self.health.trouble(need)
     }
 
     /// Serves one request. It always returns a reply, within a bounded time.
     pub async fn serve(&self, request: Request) -> Reply {
         match request {
             Request::Block { height, parent } => {
-                let fetched = blocks::fetch(&self.rpc, self.peer.as_ref(), height, parent).await;
-                match (&fetched, self.failing.swap(fetched.is_err(), Ordering::Relaxed)) {
-                    (Err(error), false) => warn!(%error, "lost sight of Basalt; will keep trying"),
-                    (Ok(_), true) => info!("Basalt answers again"),
-                    _ => {}
-                }
+                let fetched = self.follow(height, parent).await;
+                self.health.note(Need::Blocks, fetched.as_ref().err());
                 Reply::Block(fetched.unwrap_or(Fetched::Unreachable))
             }
-            Request::Mempool { baton, coins } => {
-                let snapshot = self.snapshot(baton, &coins).await;
-                Reply::Mempool(
-                    snapshot.inspect_err(|error| debug!(%error, "could not read the mempool")).ok(),
-                )
-            }
+            Request::Mempool { baton, coins } => match self.snapshot(baton, &coins).await {
+                // A transaction has left the mempool between two calls.
+                Err(Error::Refused { code: NOT_FOUND, .. }) => Reply::Mempool(None),
+                snapshot => {
+                    self.health.note(Need::Mempool, snapshot.as_ref().err());
+                    Reply::Mempool(snapshot.ok())
+                }
+            },
             Request::Outputs(outpoints) => {
                 let unspent = self.unspent(&outpoints).await;
                 let unspent = unspent.inspect_err(|error| debug!(%error, "could not look up deposits"));
@@ -89,7 +106,9 @@ impl Client {
                 let block = block.inspect_err(|error| debug!(%error, "could not read a block again"));
                 match block {
                     Ok(block) => Reply::OldBlock(Some(Arc::new(block))),
-                    Err(Error::Refused { code: NO_SUCH_BLOCK | PRUNED, .. }) => Reply::OldBlock(None),
+                    Err(Error::Pruned | Error::Refused { code: NOT_FOUND | MISCELLANEOUS, .. }) => {
+                        Reply::OldBlock(None)
+                    }
                     Err(_) => Reply::Unanswered,
                 }
             }
@@ -115,6 +134,27 @@ impl Client {
                 Reply::Broadcast { txid: tx.compute_txid(), outcome }
             }
         }
+    }
+
+    /// Fetches a block from a server that meets the [requirements].
+    async fn follow(&self, height: BasaltHeight, parent: Option<BlockHash>) -> Result<Fetched, Error> {
+        let checked_at = || self.checked_at.lock().unwrap_or_else(PoisonError::into_inner);
+        let recent = checked_at().take().filter(|at| at.elapsed() < timeouts::BASALT_CHECK_INTERVAL);
+        if recent.is_none() {
+            self.health.note(Need::Settings, requirements::check(&self.rpc).await?);
+        }
+        let fetched = blocks::fetch(&self.rpc, self.peer.as_ref(), height, parent).await?;
+        *checked_at() = recent.or(Some(Instant::now()));
+        Ok(fetched)
+    }
+
+    /// The block at `height` and the height of the tip. `None` if the chain is shorter.
+    pub async fn block_at(
+        &self,
+        height: BasaltHeight,
+    ) -> Result<Option<(Arc<BasaltBlock>, BasaltHeight)>, Error> {
+        let fetched = blocks::fetch(&self.rpc, self.peer.as_ref(), height, None).await?;
+        Ok(if let Fetched::Block { block, tip, .. } = fetched { Some((block, tip)) } else { None })
     }
 
     /// A block with all its witnesses, which a node needs only to tell a reclaim from a theft.

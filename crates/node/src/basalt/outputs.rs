@@ -8,10 +8,9 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::json;
 
 use super::Client;
-use super::rpc::{Answer, Error};
+use super::error::{Error, NOT_FOUND};
+use super::rpc::Answer;
 
-/// Core's code for a transaction that it does not have.
-const NO_SUCH_TRANSACTION: i64 = -5;
 /// How many of a transaction's outputs are asked for to find its block, when Basalt has no index.
 const OUTPUTS_GUESSED: u32 = 200;
 
@@ -111,7 +110,7 @@ pub(super) fn transaction(raw: &Answer) -> Result<Option<Transaction>, Error> {
 
 fn found<T: DeserializeOwned>(answer: &Answer) -> Result<Option<T>, Error> {
     match answer.parse() {
-        Err(Error::Refused { code: NO_SUCH_TRANSACTION, .. }) => Ok(None),
+        Err(Error::Refused { code: NOT_FOUND, .. }) => Ok(None),
         parsed => parsed.map(Some),
     }
 }

@@ -1,45 +1,18 @@
 //! Bitcoin Core's JSON-RPC and REST, with a bound on every answer's size and time.
 
 use bitcoin::BlockHash;
-use reqwest::{RequestBuilder, StatusCode, Url};
+use reqwest::{RequestBuilder, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::abridged::Abridger;
+use super::error::Error;
 use crate::timeouts;
 
 /// The limit on what is kept of a response, which is far above the 4 MB of a full block.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
-
-/// Why Basalt gave no usable answer.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The URL in the configuration is invalid.
-    #[error("Basalt's URL must look like http://HOST:PORT")]
-    BadUrl,
-    /// No answer came. The error holds no URL, since that may hold a password.
-    #[error("no answer from Basalt: {0}")]
-    Unreachable(reqwest::Error),
-    /// The server rejected the request with this HTTP status.
-    #[error("Basalt answered {0}; check the URL's credentials")]
-    Status(StatusCode),
-    /// The server refused one call.
-    #[error("{message}")]
-    Refused {
-        /// Bitcoin Core's code for the reason.
-        code: i64,
-        /// The reason.
-        message: String,
-    },
-    /// The server says itself that its tip is not the chain's.
-    #[error("the Basalt server is still syncing, and is at height {0}")]
-    Syncing(primitives::BasaltHeight),
-    /// The answer is not what Bitcoin Core would send.
-    #[error("unexpected answer from Basalt: {0}")]
-    Unexpected(String),
-}
 
 /// A method and its positional parameters.
 pub(super) type Call<P = Value> = (&'static str, P);
@@ -68,6 +41,8 @@ struct RpcError {
 pub(super) struct Rpc {
     http: reqwest::Client,
     url: Url,
+    /// How often a call is made again when the server's queue is full.
+    pub(super) retries: u32,
 }
 
 impl Rpc {
@@ -79,7 +54,7 @@ impl Rpc {
             .read_timeout(timeouts::BASALT_RPC_READ)
             .timeout(timeouts::BASALT_RPC_TOTAL)
             .pool_max_idle_per_host(4);
-        Ok(Self { http: http.build()?, url })
+        Ok(Self { http: http.build()?, url, retries: 0 })
     }
 
     /// Makes the calls in one round trip. The server runs them in order, and the answers are in that order too.
@@ -103,11 +78,17 @@ impl Rpc {
         let framed = |(id, (method, params))| RpcRequest { id, method, params };
         let calls: Vec<_> = calls.into_iter().enumerate().map(framed).collect();
         let mut body = Vec::new();
-        let take = |bytes: &[u8]| {
+        let mut take = |bytes: &[u8]| {
             keep(&mut body, bytes);
             check_length(body.len())
         };
-        fetch(self.http.post(self.url.clone()).json(&calls), take).await?;
+        let mut retries = 0..self.retries;
+        while let Err(error) = fetch(self.http.post(self.url.clone()).json(&calls), &mut take).await {
+            if !matches!(error, Error::Busy) || retries.next().is_none() {
+                return Err(error);
+            }
+            tokio::time::sleep(timeouts::BASALT_BUSY_RETRY).await;
+        }
         let mut answers: Vec<Answer> = serde_json::from_slice(&body).map_err(Error::unexpected)?;
         answers.sort_by_key(|answer| answer.id);
         if !answers.iter().map(|answer| answer.id).eq(0..calls.len()) {
@@ -146,7 +127,7 @@ async fn fetch(
 ) -> Result<(), Error> {
     let mut response = request.send().await?;
     if !response.status().is_success() {
-        return Err(Error::Status(response.status()));
+        return Err(Error::of_status(response.status()));
     }
     while let Some(chunk) = response.chunk().await? {
         take(&chunk)?;
@@ -161,20 +142,8 @@ fn check_length(length: usize) -> Result<(), Error> {
 impl Answer {
     pub(super) fn parse<T: DeserializeOwned>(&self) -> Result<T, Error> {
         if let Some(RpcError { code, message }) = &self.error {
-            return Err(Error::Refused { code: *code, message: message.clone() });
+            return Err(Error::of_refusal(*code, message));
         }
         serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get)).map_err(Error::unexpected)
-    }
-}
-
-impl Error {
-    pub(super) fn unexpected(what: impl ToString) -> Self {
-        Self::Unexpected(what.to_string())
-    }
-}
-
-impl From<reqwest::Error> for Error {
-    fn from(error: reqwest::Error) -> Self {
-        Self::Unreachable(error.without_url())
     }
 }

@@ -13,8 +13,8 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::Client;
+use super::error::Error;
 use super::outputs::{Script, transaction};
-use super::rpc::Error;
 
 pub(super) type Scripts = BTreeMap<OutPoint, ScriptBuf>;
 

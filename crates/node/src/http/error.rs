@@ -35,11 +35,9 @@ impl HttpError {
     }
 }
 
-/// The cause is for the operator's log alone.
 impl From<crate::basalt::Error> for HttpError {
     fn from(error: crate::basalt::Error) -> Self {
-        tracing::debug!(%error, "could not ask Basalt for a client");
-        Self::new(ErrorCode::NotReady, "this node got no answer from Basalt")
+        Self::new(ErrorCode::NotReady, format!("this node could not ask Basalt: {error}"))
     }
 }
 

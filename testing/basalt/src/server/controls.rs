@@ -1,4 +1,4 @@
-//! `POST /control`: mining, reorgs, the market rate and the faucet, for whoever holds the credential.
+//! `POST /control`: mining, reorgs, the market rate, the faucet and Core's conditions, for whoever holds the credential.
 
 use std::sync::Arc;
 
@@ -37,6 +37,7 @@ pub(super) async fn serve(
 
 async fn obey(service: &Arc<Service>, command: Command) -> Result<Value, Error> {
     Ok(match command {
+        Command::Play { condition } => json!(service.play(condition)),
         Command::Pause => json!(service.set_paused(true).await),
         Command::Resume => json!(service.set_paused(false).await),
         Command::Mine { blocks } => json!(service.blocking(move |s| s.mine(blocks)).await?),

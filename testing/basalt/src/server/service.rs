@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, RwLock, RwLockReadGuard, Semaphore, watch};
 
 use super::store::{EncodedBlock, Store};
 use super::{Config, Error, p2p};
+use crate::control::Condition;
 use crate::faucet::{self, Faucet};
 use crate::log::{self, Event};
 use crate::scripts::MAX_INLINE_INPUTS;
@@ -52,6 +53,7 @@ pub(super) struct Service {
     tip: watch::Sender<Tip>,
     large_checks: Arc<Semaphore>,
     credential: Option<sha256::Hash>,
+    condition: ArcSwap<Condition>,
 }
 
 impl Service {
@@ -78,6 +80,7 @@ impl Service {
             store,
             log,
             recent: ArcSwap::default(),
+            condition: ArcSwap::default(),
             tip: watch::Sender::new(tip),
             large_checks: Arc::new(Semaphore::new(MAX_LARGE_CHECKS)),
             credential: (!config.credential.is_empty()).then(|| Hash::hash(config.credential.as_bytes())),
@@ -128,6 +131,20 @@ impl Service {
 
     pub(super) fn viewpoints_mut(&self) -> std::sync::RwLockWriteGuard<'_, MempoolViews> {
         self.views.write().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn condition(&self) -> Condition {
+        **self.condition.load()
+    }
+
+    pub(super) fn play(&self, condition: Condition) {
+        self.condition.store(Arc::new(condition));
+    }
+
+    /// Whether it acts as if it had deleted this block.
+    pub(super) async fn has_pruned(&self, hash: BlockHash) -> bool {
+        let Condition::PrunedBelow(first) = self.condition() else { return false };
+        self.ledger().await.known_block(&hash).is_some_and(|block| block.height < first)
     }
 
     pub(super) fn tip(&self) -> Tip {

@@ -1,5 +1,7 @@
 //! The client against a real Basalt server.
 
+use std::sync::atomic::Ordering;
+
 use basalt::control;
 use basalt::server::{Config, Server};
 use bitcoin::absolute::LockTime;
@@ -10,6 +12,7 @@ use primitives::{BasaltHeight, Sats, VBytes};
 
 use super::*;
 
+mod conditions;
 mod no_index;
 mod peer_port;
 mod reclaims;
@@ -225,6 +228,7 @@ async fn a_server_that_says_it_is_still_syncing_confirms_no_tip() {
         let server = axum::Router::new().fallback(async move || answers.to_string());
         tokio::spawn(axum::serve(listener, server).into_future());
 
-        assert_eq!(matches!(fetch(&client, 6, None).await, Fetched::NoneYet { .. }), confirms);
+        let fetched = client.block_at(BasaltHeight(6)).await;
+        assert!(matches!((confirms, fetched), (true, Ok(None)) | (false, Err(Error::Syncing(_)))));
     }
 }

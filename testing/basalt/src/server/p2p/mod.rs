@@ -104,6 +104,11 @@ impl Peer {
         let mut not_found = Vec::new();
         for item in wanted {
             let message = match item {
+                Inventory::Block(hash) | Inventory::WitnessBlock(hash)
+                    if self.service.has_pruned(hash).await =>
+                {
+                    None
+                }
                 Inventory::Block(hash) => self.service.stripped_block(hash).await?,
                 Inventory::WitnessBlock(hash) => {
                     self.service.block(hash).await?.and_then(|bytes| frame::block(bytes.into()))

@@ -11,16 +11,17 @@ use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{Block, BlockHash, Transaction};
 use serde_json::{Value, json};
 
-use super::call::{Answer, Code, Failure, Params};
+use super::call::{Answer, Code, FULL_QUEUE, Failure, Params, WARMING_UP};
+use crate::control::Condition;
 use crate::server::service::{Service, Tip};
 use crate::{KnownBlock, Ledger};
 
 /// Core's figure for regtest's target.
 const DIFFICULTY: f64 = 4.656542373906925e-10;
 
-pub(super) fn chain_info(ledger: &Ledger) -> Value {
+pub(super) fn chain_info(ledger: &Ledger, condition: Condition) -> Value {
     let tip = ledger.known_block(&ledger.tip());
-    json!({
+    let mut info = json!({
         "chain": "regtest",
         "blocks": ledger.height(),
         "headers": ledger.height(),
@@ -33,7 +34,12 @@ pub(super) fn chain_info(ledger: &Ledger) -> Value {
         "chainwork": chain_work(ledger.height()),
         "pruned": false,
         "warnings": [],
-    })
+    });
+    if let Condition::PrunedBelow(first) = condition {
+        info["pruned"] = json!(true);
+        info["pruneheight"] = json!(first);
+    }
+    info
 }
 
 pub(super) async fn hash_at(service: &Service, params: Params<'_>) -> Answer {
@@ -52,6 +58,7 @@ pub(super) async fn header(service: &Service, params: Params<'_>) -> Answer {
 
 pub(super) async fn block(service: &Arc<Service>, params: Params<'_>) -> Answer {
     let (hash, verbose) = (params.required(0)?, params.verbose(1, true)?);
+    check_not_pruned(service, hash).await?;
     let bytes = service.block(hash).await?.ok_or_else(not_found)?;
     if !verbose {
         return Ok(service.blocking(move |_| Ok(Value::String(hex::encode(bytes)))).await?);
@@ -72,6 +79,7 @@ pub(super) async fn block(service: &Arc<Service>, params: Params<'_>) -> Answer 
 /// Only the height, and only by hash. Core refuses a block that it never connected, and Basalt knows of no such block.
 pub(super) async fn stats(service: &Service, params: Params<'_>) -> Answer {
     let hash = params.required(0)?;
+    check_not_pruned(service, hash).await?;
     let ledger = service.ledger().await;
     Ok(json!({ "height": ledger.known_block(&hash).ok_or_else(not_found)?.height }))
 }
@@ -84,11 +92,26 @@ pub(in crate::server) async fn rest_block(
     let hash = file.strip_suffix(".bin");
     let hash = hash.ok_or((StatusCode::NOT_FOUND, "output format not found (available: bin)".to_owned()))?;
     let hash: BlockHash = hash.parse().map_err(|_| (StatusCode::BAD_REQUEST, "Invalid hash".to_owned()))?;
+    match service.condition() {
+        Condition::FullQueue => return Err((StatusCode::SERVICE_UNAVAILABLE, FULL_QUEUE.into())),
+        Condition::WarmingUp => {
+            let text = format!("Service temporarily unavailable: {WARMING_UP}");
+            return Err((StatusCode::SERVICE_UNAVAILABLE, text));
+        }
+        _ if service.has_pruned(hash).await => {
+            return Err((StatusCode::NOT_FOUND, format!("{hash} not available (pruned data)")));
+        }
+        _ => {}
+    }
     let block = service.block(hash).await.map_err(|e| (StatusCode::INTERNAL_SERVER_ERROR, e.to_string()))?;
     block.ok_or_else(|| (StatusCode::NOT_FOUND, format!("{hash} not found")))
 }
 
 pub(super) async fn wait_for_new_block(service: &Service, params: Params<'_>) -> Answer {
+    if params.0.len() > 1 && service.condition().is_older_than(30) {
+        // Core answers a call that has too many parameters with its help text.
+        return Err(Code::Misc.saying("waitfornewblock ( timeout )"));
+    }
     let known = params.optional(1)?.unwrap_or(service.tip().hash);
     wait_until(service, params.optional(0)?, |tip| tip.hash != known).await
 }
@@ -136,6 +159,13 @@ fn describe(ledger: &Ledger, known: &KnownBlock) -> Value {
 /// Each block takes two hashes on average.
 fn chain_work(height: u32) -> String {
     format!("{:064x}", 2 * (u64::from(height) + 1))
+}
+
+async fn check_not_pruned(service: &Service, hash: BlockHash) -> Result<(), Failure> {
+    match service.has_pruned(hash).await {
+        true => Err(Code::Misc.saying("Block not available (pruned data)")),
+        false => Ok(()),
+    }
 }
 
 fn not_found() -> Failure {

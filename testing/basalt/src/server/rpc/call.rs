@@ -10,6 +10,9 @@ use crate::server::Error;
 
 pub(super) type Answer = Result<Value, Failure>;
 
+pub(super) const FULL_QUEUE: &str = "Work queue depth exceeded";
+pub(super) const WARMING_UP: &str = "Loading block index…";
+
 /// The values are those of Core's `rpc/protocol.h`.
 #[derive(Clone, Copy)]
 pub(super) enum Code {
@@ -21,6 +24,7 @@ pub(super) enum Code {
     Verify = -25,
     Rejected = -26,
     AlreadyInUtxoSet = -27,
+    InWarmup = -28,
     InvalidRequest = -32600,
     MethodNotFound = -32601,
     Internal = -32603,

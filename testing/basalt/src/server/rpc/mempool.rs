@@ -5,6 +5,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::call::{Answer, Code, Failure, Params, btc_per_kvb};
+use crate::control::Condition;
 use crate::server::service::Service;
 use crate::{Chunk, ClientId, Entry, Ledger, Mempool};
 
@@ -37,7 +38,7 @@ pub(super) async fn spenders(service: &Service, client: Option<ClientId>, params
 pub(super) async fn entry(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
     let ledger = service.ledger().await;
     let mempool = service.mempool(&ledger, client);
-    Ok(describe(&mempool, find(&mempool, params)?))
+    Ok(describe(&mempool, find(&mempool, params)?, service.condition()))
 }
 
 pub(super) async fn cluster(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
@@ -60,15 +61,18 @@ pub(super) async fn list(service: &Service, client: Option<ClientId>, params: Pa
     let ledger = service.ledger().await;
     let mempool = &service.mempool(&ledger, client);
     Ok(if verbose {
-        mempool.entries().map(|entry| (entry.txid.to_string(), describe(mempool, entry))).collect()
+        mempool
+            .entries()
+            .map(|entry| (entry.txid.to_string(), describe(mempool, entry, service.condition())))
+            .collect()
     } else {
         mempool.entries().map(|entry| json!(entry.txid)).collect()
     })
 }
 
-pub(super) fn info(ledger: &Ledger) -> Value {
+pub(super) fn info(ledger: &Ledger, condition: Condition) -> Value {
     let (mempool, rules) = (ledger.mempool(), ledger.rules());
-    json!({
+    let mut info = json!({
         "loaded": true,
         "size": mempool.entries().len(),
         "bytes": mempool.vbytes(),
@@ -78,10 +82,15 @@ pub(super) fn info(ledger: &Ledger) -> Value {
         "minrelaytxfee": btc_per_kvb(rules.min_relay_rate),
         "incrementalrelayfee": btc_per_kvb(rules.incremental_rate),
         "fullrbf": true,
-        "maxdatacarriersize": rules.max_op_return_bytes,
-        "limitclustercount": rules.max_cluster_transactions,
-        "limitclustersize": rules.max_cluster_vbytes,
-    })
+    });
+    if !condition.is_older_than(30) {
+        info["maxdatacarriersize"] = json!(rules.max_op_return_bytes);
+    }
+    if !condition.is_older_than(31) {
+        info["limitclustercount"] = json!(rules.max_cluster_transactions);
+        info["limitclustersize"] = json!(rules.max_cluster_vbytes);
+    }
+    info
 }
 
 pub(super) async fn estimate(service: &Service, client: Option<ClientId>, params: Params<'_>) -> Answer {
@@ -89,6 +98,9 @@ pub(super) async fn estimate(service: &Service, client: Option<ClientId>, params
     if !(1..=MAX_TARGET_BLOCKS).contains(&blocks) {
         let message = format!("Invalid conf_target, must be between 1 and {MAX_TARGET_BLOCKS}");
         return Err(Code::InvalidParameter.saying(message));
+    }
+    if service.condition() == Condition::NoEstimate {
+        return Ok(json!({"errors": ["Insufficient data or no feerate found"], "blocks": 0}));
     }
     let ledger = service.ledger().await;
     let rate = match client {
@@ -102,12 +114,12 @@ fn find<'a>(mempool: &'a Mempool, params: Params<'_>) -> Result<&'a Entry, Failu
     mempool.get(&params.required(0)?).ok_or_else(|| Code::NotFound.saying("Transaction not in mempool"))
 }
 
-fn describe(mempool: &Mempool, entry: &Entry) -> Value {
+fn describe(mempool: &Mempool, entry: &Entry, condition: Condition) -> Value {
     let (ancestors, descendants) = (mempool.with_ancestors(entry.txid), mempool.with_descendants(entry.txid));
     let vbytes = |entries: &[&Entry]| entries.iter().map(|entry| entry.vbytes).sum::<u64>();
     let fees = |entries: &[&Entry]| entries.iter().map(|entry| entry.fee).sum::<Amount>().to_btc();
     let chunk = mempool.chunk_of(entry.txid).map(|chunk| chunk.entries).unwrap_or_default();
-    json!({
+    let mut answer = json!({
         "vsize": entry.vbytes,
         "weight": entry.tx.weight().to_wu(),
         "height": entry.height,
@@ -115,16 +127,19 @@ fn describe(mempool: &Mempool, entry: &Entry) -> Value {
         "descendantsize": vbytes(&descendants),
         "ancestorcount": ancestors.len(),
         "ancestorsize": vbytes(&ancestors),
-        "chunkweight": 4 * vbytes(&chunk),
         "wtxid": entry.wtxid,
         "fees": {
             "base": entry.fee.to_btc(),
             "modified": entry.fee.to_btc(),
             "ancestor": fees(&ancestors),
             "descendant": fees(&descendants),
-            "chunk": fees(&chunk),
         },
         "depends": mempool.parents(&entry.tx),
         "spentby": mempool.children(entry.txid),
-    })
+    });
+    if !condition.is_older_than(31) {
+        answer["chunkweight"] = json!(4 * vbytes(&chunk));
+        answer["fees"]["chunk"] = json!(fees(&chunk));
+    }
+    answer
 }

@@ -15,9 +15,10 @@ use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 
 pub(super) use self::blocks::rest_block;
-use self::call::{Answer, Code, Params};
+use self::call::{Answer, Code, FULL_QUEUE, Params, WARMING_UP};
 use super::service::Service;
 use crate::ClientId;
+use crate::control::Condition;
 
 const MAX_BATCH_CALLS: usize = 10_000;
 const MAX_BATCH_REPLY_BYTES: usize = 256 << 20;
@@ -27,6 +28,11 @@ pub(super) async fn serve(
     RawQuery(query): RawQuery,
     body: Bytes,
 ) -> Response {
+    match service.condition() {
+        Condition::WrongPassword => return StatusCode::UNAUTHORIZED.into_response(),
+        Condition::FullQueue => return (StatusCode::SERVICE_UNAVAILABLE, FULL_QUEUE).into_response(),
+        _ => {}
+    }
     let client = query.and_then(|query| query.strip_prefix("client=")?.parse().ok()).map(ClientId);
     let reply = match serde_json::from_slice(&body) {
         Ok(Value::Array(calls)) => return batch(&service, client, calls).await,
@@ -104,8 +110,10 @@ async fn dispatch(
     method: &str,
     params: Params<'_>,
 ) -> Answer {
+    let condition = service.condition();
     match method {
-        "getblockchaininfo" => Ok(blocks::chain_info(&*service.ledger().await)),
+        _ if condition == Condition::WarmingUp => Err(Code::InWarmup.saying(WARMING_UP)),
+        "getblockchaininfo" => Ok(blocks::chain_info(&*service.ledger().await, condition)),
         "getblockcount" => Ok(json!(service.tip().height)),
         "getbestblockhash" => Ok(json!(service.tip().hash)),
         "getblockhash" => blocks::hash_at(service, params).await,
@@ -122,7 +130,7 @@ async fn dispatch(
         "getmempoolentry" => mempool::entry(service, client, params).await,
         "getmempoolcluster" => mempool::cluster(service, client, params).await,
         "getrawmempool" => mempool::list(service, client, params).await,
-        "getmempoolinfo" => Ok(mempool::info(&*service.ledger().await)),
+        "getmempoolinfo" => Ok(mempool::info(&*service.ledger().await, condition)),
         "estimatesmartfee" => mempool::estimate(service, client, params).await,
         _ => Err(Code::MethodNotFound.saying("Method not found")),
     }

@@ -1,0 +1,121 @@
+//! The ways in which a call to Bitcoin Core fails, and how each is recognized.
+
+use primitives::BasaltHeight;
+use reqwest::StatusCode;
+
+// These are from Core's `rpc/protocol.h`.
+
+/// It refuses for a reason that has no code of its own, such as a parameter too many or a block that it lacks.
+pub(super) const MISCELLANEOUS: i64 = -1;
+/// It knows no such block or transaction.
+pub(super) const NOT_FOUND: i64 = -5;
+/// A parameter is out of range, such as a height above the tip.
+pub(super) const OUT_OF_RANGE: i64 = -8;
+/// The transaction is already mined.
+pub(super) const ALREADY_MINED: i64 = -27;
+const WARMING_UP: i64 = -28;
+/// It has no such method.
+pub(super) const NO_SUCH_METHOD: i64 = -32601;
+
+/// A server's own words end up in the log and the status. Core's help texts run to pages.
+const MAX_QUOTED_CHARS: usize = 400;
+
+/// Why Basalt gave no usable answer. No message holds the URL, since that may hold a password.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The URL is invalid.
+    #[error(
+        "Basalt's URL must look like http://HOST:PORT or http://USER:PASSWORD@HOST:PORT, with any / ? # or % in the password percent-encoded"
+    )]
+    BadUrl,
+    /// No answer came.
+    #[error("no answer from Basalt: {0}")]
+    Unreachable(String),
+    /// The server wants another user name or password.
+    #[error("the Basalt server refuses the user name or the password in its URL (401)")]
+    WrongPassword,
+    /// The server does not take this call from this caller.
+    #[error("the Basalt server forbids the call (403); check its `rpcallowip` and `rpcwhitelist`")]
+    Forbidden,
+    /// The server has turned the call away without running it.
+    #[error(
+        "the Basalt server is busy, and its work queue is full (503); if that lasts, raise its `rpcworkqueue`"
+    )]
+    Busy,
+    /// The server rejected the request with some other HTTP status.
+    #[error("the Basalt server answered {0}; check that the URL names its RPC port")]
+    Status(StatusCode),
+    /// The server has just started.
+    #[error("the Basalt server is still warming up: {0}")]
+    WarmingUp(String),
+    /// The server says itself that its tip is not the chain's.
+    #[error("the Basalt server is still syncing, and is at height {}", .0.0)]
+    Syncing(BasaltHeight),
+    /// The server has deleted the block.
+    #[error("the Basalt server has pruned a block that is needed; use one that keeps all blocks")]
+    Pruned,
+    /// A node cannot follow this server.
+    #[error(
+        "the Basalt server's version is too old, since its `waitfornewblock` takes no tip; a node needs Bitcoin Core 30 or later"
+    )]
+    TooOld,
+    /// The server cannot say what the market fee rate is.
+    #[error("the Basalt server has no fee estimate: {0}")]
+    NoEstimate(String),
+    /// The server refused one call for another reason.
+    #[error("{message}")]
+    Refused {
+        /// Bitcoin Core's code for the reason.
+        code: i64,
+        /// The reason.
+        message: String,
+    },
+    /// The answer is not what Bitcoin Core would send.
+    #[error("unexpected answer from Basalt: {0}")]
+    Unexpected(String),
+}
+
+impl Error {
+    pub(super) fn of_status(status: StatusCode) -> Self {
+        match status {
+            StatusCode::UNAUTHORIZED => Self::WrongPassword,
+            StatusCode::FORBIDDEN => Self::Forbidden,
+            StatusCode::SERVICE_UNAVAILABLE => Self::Busy,
+            _ => Self::Status(status),
+        }
+    }
+
+    pub(super) fn of_refusal(code: i64, message: &str) -> Self {
+        match code {
+            WARMING_UP => Self::WarmingUp(quoted(message)),
+            MISCELLANEOUS if message.contains("pruned") => Self::Pruned,
+            _ => Self::Refused { code, message: quoted(message) },
+        }
+    }
+
+    pub(super) fn no_estimate(why: impl ToString) -> Self {
+        Self::NoEstimate(quoted(&why.to_string()))
+    }
+
+    pub(super) fn unexpected(what: impl ToString) -> Self {
+        Self::Unexpected(quoted(&what.to_string()))
+    }
+
+    /// Whether the server answered with nothing but an HTTP status.
+    pub(super) fn is_status(&self) -> bool {
+        matches!(self, Self::WrongPassword | Self::Forbidden | Self::Busy | Self::Status(_))
+    }
+}
+
+impl From<reqwest::Error> for Error {
+    /// The last of its causes says most, such as that the connection was refused.
+    fn from(error: reqwest::Error) -> Self {
+        let error = error.without_url();
+        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+        Self::Unreachable(causes.last().map(ToString::to_string).unwrap_or_default())
+    }
+}
+
+fn quoted(text: &str) -> String {
+    text.chars().take_while(|it| !it.is_control()).take(MAX_QUOTED_CHARS).collect()
+}

@@ -1,0 +1,94 @@
+//! All that a node assumes about its Bitcoin Core, and the check of it. `docs/basalt.md` has the same list for operators.
+//!
+//! The check goes by what the server does, and never by the version that it claims. A node makes it before its first block, after every
+//! failure and now and then, since a server can be replaced while the node runs.
+//!
+//! | What | Since | Without it |
+//! |---|---|---|
+//! | `waitfornewblock` takes the tip that the caller knows | 30 | The node does not follow the server. |
+//! | `gettxspendingprevout`, and `getrawtransaction` at verbosity 2 | 25 | Any server that has the first has these. |
+//! | It has synced, and loaded its mempool | | The node waits. |
+//! | It keeps all blocks, and has Core's default relay policy | | The node follows it, and reports a [`Flaw`]. |
+//! | It has a fee estimate | | The node signs no payout, and says why. |
+//! | Mempool entries name their chunks | 31 | The node works the rate out from ancestors and descendants. |
+//! | REST, the port for peers and `-txindex` | | The node makes slower calls. |
+
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, BlockHash};
+use chain::Params;
+use primitives::{FeeRate, VBytes};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::json;
+
+use super::blocks::Tip;
+use super::error::{Error, MISCELLANEOUS, NO_SUCH_METHOD};
+use super::rpc::Rpc;
+
+/// Core's default from version 30 on. A forward's memo names each of its deposits.
+const DATA_CARRIER_BYTES: u64 = 100_000;
+
+/// A setting of the server with which the node works for now, and fails when it matters.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Flaw {
+    #[error("the Basalt server is pruned, and a node must be able to read old blocks again; set `prune=0`")]
+    Prunes,
+    #[error(
+        "the Basalt server relays only {0} bytes of OP_RETURN, so it refuses forwards; remove its `datacarrier` and `datacarriersize`"
+    )]
+    SmallMemos(u64),
+    #[error(
+        "the Basalt server asks {0} for a replacement, so it refuses payouts that replace others; remove its `incrementalrelayfee`"
+    )]
+    DearReplacements(FeeRate),
+    #[error("the Basalt server limits a cluster to {} vB, and the signers' fees are set for Core's default; remove its `limitclustersize`", .0.0)]
+    OtherClusters(VBytes),
+}
+
+#[derive(Deserialize)]
+struct ChainInfo {
+    pruned: bool,
+}
+
+#[derive(Deserialize)]
+struct MempoolInfo {
+    loaded: bool,
+    /// The fee for 1,000 vB.
+    #[serde(with = "bitcoin::amount::serde::as_btc")]
+    incrementalrelayfee: Amount,
+    maxdatacarriersize: u64,
+    /// Core 30 has no clusters.
+    limitclustersize: Option<VBytes>,
+}
+
+/// Fails if a node must not follow this server, at least for now.
+pub(super) async fn check(rpc: &Rpc) -> Result<Option<Flaw>, Error> {
+    // That is nobody's tip, so the answer comes at once.
+    let wait = ("waitfornewblock", json!([1, BlockHash::all_zeros()]));
+    let [chain, wait, mempool] =
+        rpc.calls([("getblockchaininfo", json!([])), wait, ("getmempoolinfo", json!([]))]).await?;
+    wait.parse::<IgnoredAny>().map_err(|error| match error {
+        Error::Refused { code: MISCELLANEOUS | NO_SUCH_METHOD, .. } => Error::TooOld,
+        error => error,
+    })?;
+    chain.parse::<Tip>()?.check_synced()?;
+    let (chain, mempool): (ChainInfo, MempoolInfo) = (chain.parse()?, mempool.parse()?);
+    // Until then a pending payout would look absent.
+    if !mempool.loaded {
+        return Err(Error::WarmingUp("it is loading its mempool".into()));
+    }
+    Ok(flaw(&chain, &mempool))
+}
+
+/// A network that holds money has the default limits, which [`cosign::check_relay_limits`] ensures.
+fn flaw(chain: &ChainInfo, mempool: &MempoolInfo) -> Option<Flaw> {
+    let (expected, memo) = (Params::default(), mempool.maxdatacarriersize);
+    let increment = FeeRate::of(mempool.incrementalrelayfee.into(), VBytes(1000));
+    let flaws = [
+        chain.pruned.then_some(Flaw::Prunes),
+        (memo < DATA_CARRIER_BYTES).then_some(Flaw::SmallMemos(memo)),
+        (increment > expected.replacement_rate).then_some(Flaw::DearReplacements(increment)),
+        mempool.limitclustersize.filter(|&it| it != expected.max_cluster_size).map(Flaw::OtherClusters),
+    ];
+    flaws.into_iter().flatten().next()
+}

@@ -1,0 +1,77 @@
+//! The client against the states that Bitcoin Core can be in.
+
+use basalt::control::Condition;
+use basalt::{Rate, Rules};
+
+use super::*;
+
+#[tokio::test]
+async fn a_server_that_cannot_be_followed_is_refused_with_the_cause_and_followed_once_it_is_well() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, _) = start(&directory).await;
+    for (condition, cause) in [
+        (Condition::Version(29), "Core 30 or later"),
+        (Condition::WarmingUp, "warming up"),
+        (Condition::FullQueue, "work queue"),
+        (Condition::WrongPassword, "password"),
+        (Condition::PrunedBelow(2), "pruned"),
+    ] {
+        controls.play(condition).await.unwrap();
+        assert!(matches!(fetch(&client, 1, None).await, Fetched::Unreachable), "{condition:?}");
+        let trouble = client.trouble(Need::Blocks).unwrap();
+        assert!(trouble.contains(cause), "{trouble}");
+    }
+    controls.play(Condition::Healthy).await.unwrap();
+    block(&client, 1, None).await;
+    assert_eq!((client.trouble(Need::Blocks), client.trouble(Need::Settings)), (None, None));
+}
+
+#[tokio::test]
+async fn a_server_whose_settings_will_fail_later_is_followed_and_the_setting_is_named() {
+    let usual = Rules::default;
+    for (rules, condition, setting) in [
+        (usual(), Condition::PrunedBelow(0), "`prune=0`"),
+        (Rules { max_op_return_bytes: 83, ..usual() }, Condition::Healthy, "`datacarriersize`"),
+        (
+            Rules { incremental_rate: Rate::from_sat_per_vb(1), ..usual() },
+            Condition::Healthy,
+            "`incrementalrelayfee`",
+        ),
+        (Rules { max_cluster_vbytes: 50_000, ..usual() }, Condition::Healthy, "`limitclustersize`"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let config = Config {
+            data_dir: directory.path().into(),
+            credential: "test".into(),
+            rules,
+            ..Config::default()
+        };
+        let server = Server::bind(config).await.unwrap();
+        let address = server.address();
+        tokio::spawn(server.serve());
+        control::Client::new(address, "test").unwrap().play(condition).await.unwrap();
+
+        let client = Client::connect(&address.to_string()).await.unwrap();
+        block(&client, 0, None).await;
+        assert!(client.trouble(Need::Settings).unwrap().contains(setting));
+    }
+}
+
+#[tokio::test]
+async fn without_chunks_it_finds_the_same_rates_for_a_parent_and_its_richer_or_poorer_child() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, coins) = start(&directory).await;
+    for (coin, childs_fee) in std::iter::zip(coins, [FEE / 2, 5 * FEE]) {
+        let parent = spend(coin, COIN - FEE);
+        let between = OutPoint::new(parent.compute_txid(), 0);
+        for tx in [parent, spend(between, COIN - FEE - childs_fee)] {
+            broadcast(&client, &tx).await.unwrap();
+        }
+        controls.play(Condition::Healthy).await.unwrap();
+        let with_chunks = client.snapshot(coin, &[between]).await.unwrap();
+
+        controls.play(Condition::Version(30)).await.unwrap();
+        block(&client, 1, None).await;
+        assert_eq!(client.snapshot(coin, &[between]).await.unwrap(), with_chunks);
+    }
+}
