@@ -176,8 +176,10 @@ class Node(Process):
 class Cluster:
     """Fifteen devices and a spare one, 22 producers, two followers and Basalt."""
 
-    def __init__(self, binary, out, seed, balances):
-        self.binary, self.out, self.seed = binary, out, seed
+    def __init__(self, binary, out, seed, balances, released=None):
+        # A `released` build founds the network, and runs its processes and its commands until the act `upgrade`.
+        self.current, self.released = binary, released
+        self.binary, self.out, self.seed = released or binary, out, seed
         self.lock, self.record = threading.Lock(), gzip.open(out / "record.jsonl.gz", "wt", 1)
         ports = free_ports(3 * (SEATS + 1 + len(SHARES) + 2) + 4)
         self.devices, self.producers, self.followers = (
@@ -191,6 +193,7 @@ class Cluster:
             node.identity = self.cli("pubkey", node.dir / "identity.key")[1]["identity"]
         self.basalt, self.stalled_basalt = Process("basalt", out, ports), Process("stalled-basalt", out / "stalled-basalt", ports)
         self.keeps_index = True
+        self.on_release = {*self.nodes, self.basalt} if released else set()
         self.found(balances)
         self.configure_basalt(self.basalt, market_rate=float(MARKET_RATE), seed=seed, estimate_spread=0.05, mempool_lag_ms=50)
         (out / "addresses").mkdir()
@@ -353,7 +356,7 @@ class Cluster:
     def start(self, node):
         if node in self.nodes:
             (node.dir / "node.toml").write_text(self.settings(node))
-        node.start(self.binary)
+        node.start(self.released if node in self.on_release else self.current)
 
     def kill(self, node):
         if node.process:

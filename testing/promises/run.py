@@ -29,12 +29,15 @@ def arguments():
     parser.add_argument(
         "--seed", type=int, default=random.randrange(10**6), help="by default a new one; odd and even seeds play different acts"
     )
+    parser.add_argument("--released", type=Path, help="release 0.1.0 of `larkspur`, for the act `upgrade`; see scripts/upgrade")
     parser.add_argument("--out", type=Path, help="a new or empty folder; by default out/promises-SEED")
     parser.add_argument("--acts", type=lambda text: text.split(","), help="play only these acts, separated by commas")
     args = parser.parse_args()
     args.out = (args.out or Path(f"out/promises-{args.seed}")).resolve()
     if unknown := set(args.acts or []) - set(acts.BY_NAME):
         parser.error(f"there is no act {', '.join(unknown)}")
+    if bool(args.released) != ((args.acts or [])[:1] == ["upgrade"]):
+        parser.error("--released goes with --acts that begin with `upgrade`")
     if args.out.exists() and any(args.out.iterdir()):
         parser.error(f"{args.out} is not empty")
     return args
@@ -67,7 +70,7 @@ def main():
     args.out.mkdir(parents=True, exist_ok=True)
     print(f"Seed {args.seed}, recorded in {args.out}", flush=True)
     rng, crowd = random.Random(args.seed), Crowd(args.seed)
-    cluster = Cluster(str(args.binary.resolve()), args.out, args.seed, crowd.balances)
+    cluster = Cluster(str(args.binary.resolve()), args.out, args.seed, crowd.balances, args.released and str(args.released.resolve()))
     threading.Thread(target=load.watch, args=[cluster], daemon=True).start()
     try:
         play(Stage(cluster, crowd, rng), [acts.BY_NAME[name] for name in args.acts] if args.acts else acts.programme(rng, args.seed))

@@ -9,6 +9,7 @@ from .ends import begin, drop_index, end
 from .links import boundary_fork, even_split, forgetful_split, silent_cuts, uneven_split
 from .processes import blackout, churn, clock_jump, outage, power_cut
 from .quorums import emergency, lagging_emergency, no_quorum, refusing_signers, undone_settlement
+from .upgrading import upgrade
 from .wallets import restored_wallet
 
 SHUFFLED = [
@@ -35,6 +36,7 @@ OTHERS = [
     dusty_wipe,
     undone_handover,
     undone_settlement,
+    upgrade,
 ]
 BY_NAME = {act.__name__: act for act in SHUFFLED + OTHERS}
 
