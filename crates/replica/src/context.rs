@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use chain::{Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Relation, Seal, SealError, Update};
 use cosign::Custody;
-use primitives::{BlockId, Key, Now, SecretKey};
+use primitives::{BlockId, Key, Now};
 use seal::PreferredPolka;
+use signer::Signer;
 use store::SharedStore;
 
 use crate::keys::Keys;
@@ -34,13 +35,14 @@ impl Context {
     pub(crate) fn open(
         genesis: Arc<Genesis>,
         store: &SharedStore,
-        secrets: Vec<SecretKey>,
+        secrets: Vec<primitives::SecretKey>,
         run: u64,
     ) -> Result<Self, OpenError> {
+        let signer = Signer::open(secrets, store.clone());
         let mut cx = Self {
             chain: Chain::open(genesis.clone(), store.clone())?,
-            custody: Custody::open(genesis.clone(), store.clone(), secrets.clone()),
-            keys: Keys::new(secrets),
+            custody: Custody::open(genesis.clone(), store.clone(), signer.clone()),
+            keys: Keys::new(signer),
             peers: Peers::default(),
             outbox: Outbox::default(),
             requeued: BTreeSet::new(),

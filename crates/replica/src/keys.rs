@@ -1,34 +1,27 @@
-//! The keys that this process holds.
+//! This process's signer, with its public keys and its seat at hand.
 
 use std::collections::BTreeSet;
 
-use primitives::{Key, SecretKey};
+use primitives::Key;
+use signer::Signer;
 use vault::Federation;
 
 /// A device's key, or a producer's keys, or none.
 pub(crate) struct Keys {
-    secrets: Vec<SecretKey>,
+    pub(crate) signer: Signer,
     public: BTreeSet<Key>,
     device: Option<u8>,
 }
 
 impl Keys {
-    pub(crate) fn new(secrets: Vec<SecretKey>) -> Self {
-        let public = secrets.iter().map(SecretKey::key).collect();
-        Self { secrets, public, device: None }
+    pub(crate) fn new(signer: Signer) -> Self {
+        let public = signer.keys().collect();
+        Self { signer, public, device: None }
     }
 
     /// Takes this node's seat in `federation`, or gives up the one that it had.
     pub(crate) fn take_seat(&mut self, federation: &Federation) {
-        self.device = self.public.iter().find_map(|key| federation.index_of(key));
-    }
-
-    pub(crate) fn secrets(&self) -> &[SecretKey] {
-        &self.secrets
-    }
-
-    pub(crate) fn secret_of(&self, key: &Key) -> Option<&SecretKey> {
-        self.secrets.iter().find(|secret| secret.key() == *key)
+        self.device = self.signer.seat_in(federation);
     }
 
     pub(crate) fn public(&self) -> &BTreeSet<Key> {

@@ -11,7 +11,7 @@
 //! ```
 //!
 //! The attester is in `attest/`, the voter in `bft/`, and all their timeouts in `timeouts.rs`. Neither has a clock, a
-//! socket or randomness. The voter writes to the store and never syncs it.
+//! socket or randomness. Both ask a [`signer::Signer`] for their signatures.
 
 mod attest;
 mod bft;

@@ -7,12 +7,13 @@ use bitcoin::Transaction;
 use ledger::tx::proposal::Proposal;
 use ledger::tx::spend::Spend;
 use primitives::{Digest, Key, SecretKey};
+use signer::SecretNonces;
 use vault::musig::{AggregateNonce, NonceSource};
 
 use crate::protocol::message::{
     Message, NonceRequest, Nonces, PartialSignatures, SessionId, SessionProposal,
 };
-use crate::protocol::rounds::{SecretNonces, Transcript};
+use crate::protocol::rounds::Transcript;
 
 pub(super) struct Session {
     id: SessionId,
@@ -69,9 +70,10 @@ impl Session {
         };
         let mut messages = Vec::new();
         for (keys, proposal) in transcript.proposals(proposal) {
-            for secret in secrets.extract_if(.., |secret| keys.contains(&secret.key)) {
-                let key = secret.key;
-                self.partials.extend(secret.sign(spend, &proposal.sums).map(|partials| (key, partials)));
+            for secret in secrets.extract_if(.., |secret| keys.contains(&secret.key())) {
+                let key = secret.key();
+                self.partials
+                    .extend(secret.sign_unapproved(spend, &proposal.sums).map(|partials| (key, partials)));
             }
             let other =
                 SessionProposal { sums: proposal.sums.iter().map(swapped).collect(), ..proposal.clone() };

@@ -5,13 +5,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::tx::proposal::Proposal;
 use ledger::tx::refusal::Refusal;
 use primitives::{BasaltHeight, Digest, FeeRate, Key, Seq, Signature, codec};
-use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
+pub(crate) use signer::MAX_SESSION_INPUTS;
+pub use signer::{Nonces, NoncesId, PartialSignatures};
+use vault::musig::AggregateNonce;
 use vault::{MAX_DEVICES, MAX_MEMBERS};
 
 /// More inputs than any transaction has, even with Basalt's limits lifted.
 const MAX_INPUTS: usize = 20_000;
-/// More inputs than a standard transaction has, even by the key path.
-pub(crate) const MAX_SESSION_INPUTS: usize = 2_048;
 pub(crate) const MAX_SEATS: usize = MAX_DEVICES + MAX_MEMBERS;
 
 /// A message between two signing keys. The transport vouches for the sender.
@@ -99,23 +99,6 @@ pub struct NonceRequest {
     pub count: u16,
 }
 
-/// One signer's public nonces for one transaction. Those beyond its last input are thrown away.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Nonces(
-    #[borsh(deserialize_with = "codec::bounded::<MAX_SESSION_INPUTS, _, _>")] pub Vec<PublicNonce>,
-);
-
-/// The hash of some [`Nonces`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct NoncesId(pub Digest);
-
-impl Nonces {
-    /// What the second round calls them.
-    pub fn id(&self) -> NoncesId {
-        NoncesId(Digest::of("nonces", self))
-    }
-}
-
 /// A proposal to the signers of one aggregate key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SessionProposal {
@@ -128,9 +111,3 @@ pub struct SessionProposal {
     #[borsh(deserialize_with = "codec::bounded::<MAX_SESSION_INPUTS, _, _>")]
     pub sums: Vec<AggregateNonce>,
 }
-
-/// One signer's partial signatures, one for each input.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PartialSignatures(
-    #[borsh(deserialize_with = "codec::bounded::<MAX_SESSION_INPUTS, _, _>")] pub Vec<PartialSignature>,
-);

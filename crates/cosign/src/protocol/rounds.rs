@@ -1,12 +1,9 @@
 //! The four steps of signing a transaction with aggregated keys (MuSig2, BIP 327). Each is pure work for a worker thread.
 //!
-//! 1. Each signer makes [`SecretNonces`] and sends their public halves. This needs no transaction, so it can be done ahead.
+//! 1. Each signer makes [`signer::SecretNonces`] and sends their public halves. This needs no transaction, so it can be done ahead.
 //! 2. The coordinator adds them up into a [`Transcript`], and sends the sums with its proposal.
 //! 3. Each signer validates the proposal, and spends its nonces on [`PartialSignatures`].
 //! 4. The coordinator combines those into the witnesses.
-//!
-//! Two partial signatures under one nonce can give away the signer's key. So secret nonces cannot be copied, encoded or
-//! printed, and signing destroys them.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,49 +11,11 @@ use std::fmt;
 use bitcoin::Transaction;
 use ledger::tx::proposal::Proposal;
 use ledger::tx::spend::{Expanded, Spend};
-use primitives::{Key, SecretKey, Signature};
+use primitives::{Key, Signature};
 use vault::Group;
-use vault::musig::{AggregateNonce, NonceSource, PartialSignature, PublicNonce, SecretNonce};
+use vault::musig::{AggregateNonce, PartialSignature, PublicNonce};
 
-use super::message::{Nonces, NoncesId, PartialSignatures, SessionProposal};
-
-/// One key's nonces for one transaction, of up to as many inputs.
-pub(crate) struct SecretNonces {
-    pub(crate) key: Key,
-    pub(crate) id: NoncesId,
-    nonces: Vec<SecretNonce>,
-}
-
-impl SecretNonces {
-    pub(crate) fn new(source: &mut NonceSource, key: &SecretKey, count: usize) -> (Self, Nonces) {
-        let (nonces, public): (_, Vec<_>) = (0..count).map(|_| source.nonce(key, None)).unzip();
-        let public = Nonces(public);
-        (Self { key: key.key(), id: public.id(), nonces }, public)
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.nonces.len()
-    }
-
-    /// Signs every input of `spend`. The leaf, the aggregate key, its tweak and the sighashes all come from `spend`, which the
-    /// signer built. Only `sums` is the coordinator's, and MuSig2 is safe whatever they are.
-    pub(crate) fn sign(self, spend: &Spend, sums: &[AggregateNonce]) -> Option<PartialSignatures> {
-        let expanded = spend.expand()?;
-        let seat = spend.vault.signers().seat_of(&self.key)?;
-        let inputs = self.nonces.into_iter().zip(expanded.sighashes.iter().zip(sums)).enumerate();
-        let signed = inputs.map(|(input, (nonce, (sighash, sum)))| {
-            let group = expanded.input(input).groups().iter().find(|group| group.seats.contains(&seat))?;
-            nonce.sign(&group.key, sighash, sum).ok()
-        });
-        signed.collect::<Option<_>>().map(PartialSignatures)
-    }
-}
-
-impl fmt::Debug for SecretNonces {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "SecretNonces({} of {})", self.len(), self.key)
-    }
-}
+use super::message::{Nonces, PartialSignatures, SessionProposal};
 
 /// The signers whose nonces or partial signatures spoiled a session.
 pub(crate) type Culprits = Vec<Key>;

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use ledger::timer::Timer;
 use primitives::{Key, Millis};
+use signer::SecretNonces;
 
 use crate::protocol::message::NoncesId;
-use crate::protocol::rounds::SecretNonces;
 use crate::timeouts;
 
 /// What one coordinator may hold open with one key. An honest one needs about ten sessions, and enough nonces for the largest
@@ -26,9 +26,9 @@ pub(crate) struct UnusedNonces {
 impl UnusedNonces {
     /// A coordinator that asks for too many loses its own oldest sessions, and nobody else's.
     pub(crate) fn add(&mut self, now: Millis, coordinator: Key, nonces: SecretNonces) {
-        let open = self.sessions.entry((coordinator, nonces.key)).or_default();
+        let open = self.sessions.entry((coordinator, nonces.key())).or_default();
         open.push_back((nonces, Timer::started(now, timeouts::NONCES_EXPIRE_AFTER)));
-        while open.len() > MAX_SESSIONS || open.iter().map(|(it, _)| it.len()).sum::<usize>() > MAX_NONCES {
+        while open.len() > MAX_SESSIONS || open.iter().map(|(it, _)| it.count()).sum::<usize>() > MAX_NONCES {
             open.pop_front();
         }
     }
@@ -38,7 +38,7 @@ impl UnusedNonces {
         self.expire(now);
         let theirs = self.sessions.iter_mut().filter(|((asked_by, _), _)| *asked_by == coordinator);
         let named = theirs.filter_map(|(_, open)| {
-            let place = open.iter().position(|(nonces, _)| ids.contains(&nonces.id))?;
+            let place = open.iter().position(|(nonces, _)| ids.contains(&nonces.id()))?;
             open.remove(place)
         });
         named.map(|(nonces, _)| nonces).collect()

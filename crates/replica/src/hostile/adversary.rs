@@ -52,7 +52,7 @@ impl Attacks {
         let adversary = Adversary {
             accomplices: BTreeSet::new(),
             greet_at: Millis::ZERO,
-            vault: VaultAdversary::new(keys.secrets().to_vec(), &attacks),
+            vault: VaultAdversary::new(keys.signer.leak().to_vec(), &attacks),
             slow_voter: SlowVoter::default(),
             forks: Forks::default(),
             decoy: Decoy::default(),

@@ -49,7 +49,7 @@ impl AttackContext<'_> {
     /// This process's number in the federation, and its key. A retired device goes on using the number that it had.
     pub(super) fn device(&self) -> Option<(u8, &primitives::SecretKey)> {
         self.node.chain.offices().iter().rev().find_map(|office| {
-            let mut secrets = self.node.keys.secrets().iter();
+            let mut secrets = self.node.keys.signer.leak().iter();
             secrets.find_map(|secret| Some((office.signers.federation().index_of(&secret.key())?, secret)))
         })
     }

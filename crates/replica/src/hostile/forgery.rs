@@ -81,7 +81,7 @@ pub(super) fn attest(cx: &AttackContext, block: BlockId) -> Vec<Attestation> {
     let chain = &cx.node.chain;
     let Some(elected) = chain.newest_election(block) else { return Vec::new() };
     let members = || [&chain.office().signers, elected].into_iter().flat_map(SignerSet::members);
-    let secrets = cx.node.keys.secrets().iter();
+    let secrets = cx.node.keys.signer.leak().iter();
     let seated = secrets.filter(|it| members().any(|member| member.key == it.key()));
     let after_seal = chain.last_seal_number();
     seated.map(|secret| Attestation::sign(chain.network(), secret, block, after_seal)).collect()

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use chain::{Genesis, Hashrate, Lottery, RigId, Ticket};
-use primitives::{Key, Millis, Now, SecretKey, Slot};
+use primitives::{Key, Millis, Now, Slot};
 
 use crate::context::Context;
 use crate::timeouts::{MINING_LOOK_AHEAD, TICKET_MAX_AGE};
@@ -70,8 +70,8 @@ impl Miner {
         for ticket in self.due(now.wall) {
             let Some(rig) = self.rig(ticket.rig) else { continue };
             // An advertisement needs a block. If every rig waited for its new key's, there would never be one.
-            let mut keys = [rig.target].into_iter().chain(cx.keys.secrets().iter().map(SecretKey::key));
-            let Some(producer) = keys.find(|&key| cx.chain.can_produce_for(key)) else { continue };
+            let keys = || [rig.target].into_iter().chain(cx.keys.signer.keys());
+            let Some(producer) = keys().find(|&key| cx.chain.can_produce_for(key)) else { continue };
             // A ticket is lost if its slot is taken.
             if let Ok(block) = cx.chain.build_block(ticket, producer, &rig.owner, cx.custody.peg()) {
                 let id = block.id();

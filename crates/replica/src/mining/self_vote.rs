@@ -1,7 +1,7 @@
 //! A member's votes to lower the usual rate: the one that its node casts by itself, and its operator's.
 
 use chain::{Chain, Objection, Request, RequestError, Ticket};
-use primitives::{BlockId, Epoch, Millis, Now, SecretKey, Slot};
+use primitives::{BlockId, Epoch, Key, Millis, Now, Slot};
 
 use crate::Rig;
 use crate::context::Context;
@@ -65,7 +65,7 @@ impl SelfVote {
         force: bool,
         mut submit: impl FnMut(&mut Context, Request) -> Result<(), RequestError>,
     ) -> Result<(), VoteError> {
-        let voters: Vec<_> = own_voters(cx).cloned().collect();
+        let voters: Vec<_> = own_voters(cx).collect();
         if voters.is_empty() {
             return Err(RequestError::NotAVoter.into());
         }
@@ -75,9 +75,13 @@ impl SelfVote {
         }
         // One key's waiting request must not keep the others from voting.
         let mut outcome = Ok(());
-        for voter in &voters {
-            if cx.chain.vote_of(voter.key()) < Some(keep) {
-                let vote = cx.chain.sign_vote(voter, keep).ok_or(RequestError::UnknownElection)?;
+        for voter in voters {
+            if cx.chain.vote_of(voter) < Some(keep) {
+                let vote = cx
+                    .keys
+                    .signer
+                    .vote_to_keep(&cx.chain, voter, keep)
+                    .ok_or(RequestError::UnknownElection)?;
                 outcome = outcome.and(submit(cx, vote));
             }
         }
@@ -140,6 +144,6 @@ impl SelfVote {
     }
 }
 
-fn own_voters(cx: &Context) -> impl Iterator<Item = &SecretKey> {
-    cx.keys.secrets().iter().filter(|secret| cx.chain.is_voter(secret.key()))
+fn own_voters(cx: &Context) -> impl Iterator<Item = Key> {
+    cx.keys.signer.keys().filter(|&key| cx.chain.is_voter(key))
 }

@@ -151,9 +151,8 @@ fn accept_to_mempool(
 fn advertise(Context { chain, keys, .. }: &mut Context, rigs: &[Rig]) {
     for key in rigs.iter().map(|rig| rig.target) {
         if !chain.can_produce_for(key)
-            && let Some(secret) = keys.secrets().iter().find(|secret| secret.key() == key)
+            && let Some(request) = keys.signer.advertise(chain, key)
         {
-            let request = Request::advertise(chain.network(), secret, chain.account(key).nonce, None);
             // Only a device's key is refused.
             _ = chain.submit_for_own_block(key, request);
         }

@@ -4,7 +4,7 @@
 //! behind as well. So it has a block record a *stamp*, which is a request with a number that it drew at its start. That block and
 //! those that build on it cannot be older, whatever any clock, server or peer says.
 
-use chain::{Action, Request, RequestStatus};
+use chain::{Request, RequestStatus};
 use primitives::{Millis, Now, RequestId};
 
 use crate::context::Context;
@@ -31,14 +31,7 @@ impl Stamp {
             cx.custody.note_stamp(block);
             return None;
         }
-        let key = cx.chain.federation().devices().get(usize::from(cx.keys.device()?))?;
-        let secret = cx.keys.secret_of(key).filter(|_| self.sign_at <= now.steady)?;
-        let stamp = Request::sign(
-            cx.chain.network(),
-            secret,
-            cx.chain.account(*key).nonce,
-            Action::Stamp { run: cx.run },
-        );
+        let stamp = (self.sign_at <= now.steady).then(|| cx.keys.signer.stamp(&cx.chain, cx.run))??;
         (self.signed, self.sign_at) = (Some(stamp.id()), now.steady + STAMP_INTERVAL);
         Some(stamp)
     }

@@ -1,7 +1,8 @@
 //! When and what a member attests.
 
 use chain::{Attestation, Chain};
-use primitives::{BlockId, Height, Millis, Now, SecretKey};
+use primitives::{BlockId, Height, Millis, Now};
+use signer::Signer;
 use vault::SignerSet;
 
 use crate::timeouts;
@@ -13,14 +14,14 @@ const MAX_BLOCKS_AT_ONCE: u64 = 4;
 
 /// Attests for all the producer keys of one process. A member may attest conflicting blocks, so nothing here needs a disk.
 pub struct Attester {
-    keys: Vec<SecretKey>,
+    signer: Signer,
     last: Option<(BlockId, Millis)>,
 }
 
 impl Attester {
     /// The keys need not be members': each attests only while it is one.
-    pub fn new(keys: Vec<SecretKey>) -> Self {
-        Self { keys, last: None }
+    pub fn new(signer: Signer) -> Self {
+        Self { signer, last: None }
     }
 
     /// The attestations to send to every device now: of blocks that have reached depth 12, or a repeat of the
@@ -51,8 +52,7 @@ impl Attester {
         }
         let sets = [Some(&chain.office().signers), incoming];
         let members = || sets.into_iter().flatten().flat_map(SignerSet::members);
-        let seated = self.keys.iter().filter(|secret| members().any(|member| member.key == secret.key()));
-        let after_seal = chain.last_seal_number();
-        seated.map(|secret| Attestation::sign(chain.network(), secret, block, after_seal)).collect()
+        let seated = self.signer.keys().filter(|&key| members().any(|member| member.key == key));
+        seated.filter_map(|key| self.signer.attest(chain, key, block)).collect()
     }
 }

@@ -1,6 +1,6 @@
 //! The devices' side of a seal: Tendermint, with one height for each seal number.
 //!
-//! Safety rests on `engine/` (Malachite), on `height_state.rs`, which signs the votes, and on `sign_state.rs`, which keeps
+//! Safety rests on `engine/` (Malachite), on `height_state.rs`, which asks for the votes, and on the crate [`signer`], which keeps
 //! them across a crash. `voter.rs` ties the parts together, and is the place to start reading.
 
 mod action;
@@ -11,11 +11,10 @@ mod pacemaker;
 mod preferred_polka;
 mod proposer_order;
 mod reputation;
-mod sign_state;
 mod validators;
 mod voter;
 
 pub use action::Action;
 pub use preferred_polka::PreferredPolka;
-pub use sign_state::{begin_record, has_record};
+pub use signer::{begin_record, has_record};
 pub use voter::{Status, Voter};

@@ -1,9 +1,8 @@
 //! The devices as Tendermint's validator set: their keys, how many make a quorum, and which of them this node is.
 
-use std::sync::Arc;
-
 use chain::Chain;
-use primitives::{GenesisHash, SecretKey};
+use primitives::GenesisHash;
+use signer::Signer;
 use vault::Federation;
 
 /// Cheap to clone.
@@ -12,15 +11,14 @@ pub(crate) struct Validators {
     network: GenesisHash,
     federation: Federation,
     me: u8,
-    secret: Arc<SecretKey>,
 }
 
 impl Validators {
-    /// `None` unless `secret` is that of a device in office.
-    pub(crate) fn new(chain: &Chain, secret: SecretKey) -> Option<Self> {
+    /// `None` unless `signer` is a device in office.
+    pub(crate) fn new(chain: &Chain, signer: &Signer) -> Option<Self> {
         let federation = chain.federation().clone();
-        let me = federation.index_of(&secret.key())?;
-        Some(Self { network: chain.network(), federation, me, secret: Arc::new(secret) })
+        let me = signer.seat_in(&federation)?;
+        Some(Self { network: chain.network(), federation, me })
     }
 
     /// The genesis hash, to which every signature is bound.
@@ -34,10 +32,6 @@ impl Validators {
 
     pub(crate) fn me(&self) -> u8 {
         self.me
-    }
-
-    pub(crate) fn secret(&self) -> &SecretKey {
-        &self.secret
     }
 
     pub(crate) fn len(&self) -> usize {

@@ -227,10 +227,12 @@ impl Network {
         let chain = Chain::open(genesis.clone(), store.clone()).unwrap();
         let role = match index {
             Some(index) => {
-                let voter = Voter::open(&chain, store.clone(), device(index.into())).unwrap();
+                let voter =
+                    Voter::new(&chain, signer::Signer::trusting(vec![device(index.into())], store.clone()))
+                        .unwrap();
                 Role::Device { index, voter: Box::new(voter) }
             }
-            None => Role::Members(Attester::new(Fixture::keys_of(node - self.devices()))),
+            None => Role::Members(Attester::new(Fixture::keys_of(node - self.devices()).into())),
         };
         let blocks = chain.tip().height.0 as usize;
         Node {

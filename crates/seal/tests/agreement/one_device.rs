@@ -37,7 +37,7 @@ impl Harness {
         let [main, rival] =
             [(4, 15), (5, 14)].map(|(by, len)| testnet.branch(&testnet.genesis.header(), vec![by; len]));
         testnet.feed(&mut chain, main.iter().chain(&rival));
-        let voter = Voter::open(&chain, store.clone(), device(me)).unwrap();
+        let voter = Voter::new(&chain, signer::Signer::trusting(vec![device(me)], store.clone())).unwrap();
         Self {
             testnet,
             me,
@@ -113,7 +113,9 @@ impl Harness {
         self.now = self.now + Millis(1);
         self.store = self.store.after_crash();
         self.chain = self.testnet.open(self.store.clone());
-        self.voter = Voter::open(&self.chain, self.store.clone(), device(self.me)).unwrap();
+        self.voter =
+            Voter::new(&self.chain, signer::Signer::trusting(vec![device(self.me)], self.store.clone()))
+                .unwrap();
         self.give([]);
     }
 
@@ -382,7 +384,7 @@ fn signatures_that_can_no_longer_matter_are_not_checked() {
 #[test]
 fn a_process_attests_each_newly_deep_block_with_each_of_its_keys_that_is_in_office() {
     let Harness { testnet, mut chain, now, .. } = Harness::new(0);
-    let mut attester = Attester::new(vec![producer(0), producer(3), producer(4)]);
+    let mut attester = Attester::new(vec![producer(0), producer(3), producer(4)].into());
     let mut attest = |chain: &Chain| -> Vec<_> {
         attester
             .attest(chain, now)

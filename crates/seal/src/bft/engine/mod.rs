@@ -111,7 +111,7 @@ impl Engine {
     /// The vote must not be from a round that the engine has yet to enter.
     pub(crate) fn add_vote(&mut self, vote: &Vote) {
         let message = context::Vote {
-            kind: vote.phase.into(),
+            kind: vote_type(vote.phase),
             number: self.driver.height(),
             round: vote.round.into(),
             value: vote.statement.map_or(NilOrVal::Nil, NilOrVal::Val),
@@ -130,7 +130,7 @@ impl Engine {
         let value = statement.map_or(NilOrVal::Nil, NilOrVal::Val);
         let counted =
             self.driver.votes().per_round(round.into()).into_iter().flat_map(|r| r.received_votes());
-        let matching = counted.filter(|vote| vote.kind == phase.into() && vote.value == value);
+        let matching = counted.filter(|vote| vote.kind == vote_type(phase) && vote.value == value);
         let mut votes: Vec<_> = matching.map(|vote| (vote.device.0, vote.signature)).collect();
         votes.sort_unstable();
         votes
@@ -165,11 +165,9 @@ fn effect(output: Output<Context>) -> Option<Effect> {
     }
 }
 
-impl From<Phase> for VoteType {
-    fn from(phase: Phase) -> Self {
-        match phase {
-            Phase::Prevote => Self::Prevote,
-            Phase::Precommit => Self::Precommit,
-        }
+fn vote_type(phase: Phase) -> VoteType {
+    match phase {
+        Phase::Prevote => VoteType::Prevote,
+        Phase::Precommit => VoteType::Precommit,
     }
 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use primitives::{Epoch, SealNumber};
 use store::{Store, Table};
 
-use crate::message::{Lock, Phase, Proposal, Vote};
+use crate::votes::{Lock, Phase, Proposal, Vote};
 
 const SIGN_STATE: Table<(), SignState> = Table::new("seal/record");
 const HAS_RECORD: Table<(), bool> = Table::new("seal/begun");
@@ -21,27 +21,35 @@ pub fn begin_record(store: &dyn Store) {
     HAS_RECORD.put(store, &(), &true);
 }
 
+/// Names one seal: the epoch in office, and the number.
+pub type Decision = (Epoch, SealNumber);
+
 /// One small value, overwritten in place. Earlier votes need no remembering, because a device never goes back to
 /// an earlier round.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SignState {
+pub struct SignState {
     /// The epoch that was in office.
-    pub(crate) sitting: Epoch,
-    pub(crate) number: SealNumber,
-    pub(crate) proposal: Option<Arc<Proposal>>,
-    pub(crate) prevote: Option<Vote>,
-    pub(crate) precommit: Option<Vote>,
+    pub sitting: Epoch,
+    /// The seal being decided.
+    pub number: SealNumber,
+    /// Its last proposal.
+    pub proposal: Option<Arc<Proposal>>,
+    /// Its last prevote.
+    pub prevote: Option<Vote>,
+    /// Its last precommit.
+    pub precommit: Option<Vote>,
     /// What it last precommitted, other than nil.
-    pub(crate) lock: Option<Arc<Lock>>,
+    pub lock: Option<Arc<Lock>>,
 }
 
 impl SignState {
-    pub(crate) fn blank((sitting, number): (Epoch, SealNumber)) -> Self {
+    /// That of a device which has signed nothing for this seal.
+    pub fn blank((sitting, number): Decision) -> Self {
         Self { sitting, number, proposal: None, prevote: None, precommit: None, lock: None }
     }
 
     /// Which decision this is. A seating that comes late can take the numbers back, and nothing signed before it can be sealed after it.
-    pub(crate) fn decision(&self) -> (Epoch, SealNumber) {
+    pub fn decision(&self) -> Decision {
         (self.sitting, self.number)
     }
 
@@ -53,22 +61,24 @@ impl SignState {
         SIGN_STATE.put(store, &(), self);
     }
 
-    pub(crate) fn votes(&self) -> impl Iterator<Item = Vote> + use<> {
+    /// Its last vote of each phase.
+    pub fn votes(&self) -> impl Iterator<Item = Vote> + use<> {
         self.prevote.into_iter().chain(self.precommit)
     }
 
     /// The last round in which the device signed anything.
-    pub(crate) fn round(&self) -> u32 {
+    pub fn round(&self) -> u32 {
         let proposed = self.proposal.iter().map(|proposal| proposal.round);
         self.votes().map(|vote| vote.round).chain(proposed).max().unwrap_or(0)
     }
 
     /// Whether the device has signed nothing at or after this point.
-    pub(crate) fn may_vote(&self, round: u32, phase: Phase) -> bool {
+    pub fn may_vote(&self, round: u32, phase: Phase) -> bool {
         self.votes().all(|vote| (vote.round, vote.phase) < (round, phase))
     }
 
-    pub(crate) fn may_propose(&self, round: u32) -> bool {
+    /// The same for a proposal.
+    pub fn may_propose(&self, round: u32) -> bool {
         self.may_vote(round, Phase::Prevote) && self.proposal.iter().all(|proposal| proposal.round < round)
     }
 }

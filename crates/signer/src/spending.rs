@@ -1,0 +1,109 @@
+//! Signatures for Basalt. Only what the policy has [`Approved`] can be signed.
+//!
+//! Each request returns work for another thread, which can do that one thing with the keys and nothing else.
+
+use ledger::policy::rules::Approved;
+use ledger::tx::spend::Spend;
+use primitives::{Key, SecretKey, Signature};
+use vault::musig::{AggregateNonce, NonceSource};
+
+use crate::keys::Keys;
+use crate::nonces::{Nonces, NoncesId, PartialSignatures, SecretNonces};
+use crate::signer::Signer;
+
+/// Making nonces.
+#[derive(Debug)]
+pub struct NonceWork {
+    keys: Keys,
+    signers: Vec<Key>,
+    count: usize,
+}
+
+/// Signing a transaction by the script, with each key that has a seat at its address.
+#[derive(Debug)]
+pub struct ScriptWork {
+    keys: Keys,
+    spend: Spend,
+}
+
+/// Signing a transaction with aggregated keys.
+#[derive(Debug)]
+pub struct SessionWork {
+    spend: Box<Spend>,
+    nonces: Vec<SecretNonces>,
+    sums: Vec<AggregateNonce>,
+}
+
+impl Signer {
+    /// `count` nonces for each of `signers` that is ours. They commit to nothing.
+    pub fn make_nonces(&self, signers: Vec<Key>, count: usize) -> NonceWork {
+        NonceWork { keys: self.keys.clone(), signers, count }
+    }
+
+    /// Signs by the script.
+    pub fn sign_by_script(&self, approved: Approved) -> ScriptWork {
+        ScriptWork { keys: self.keys.clone(), spend: approved.into_spend() }
+    }
+
+    /// Uses up `nonces`. `sums` are the coordinator's, one for each input.
+    pub fn sign_in_session(
+        &self,
+        approved: Approved,
+        nonces: Vec<SecretNonces>,
+        sums: Vec<AggregateNonce>,
+    ) -> SessionWork {
+        SessionWork { spend: approved.into_spend().into(), nonces, sums }
+    }
+}
+
+impl NonceWork {
+    /// The nonces follow from `fresh` and the keys alone. **The same bytes for two runs can leak a key.**
+    pub fn run(self, fresh: [u8; 32]) -> Vec<(SecretNonces, Nonces)> {
+        let mut source = NonceSource::new(fresh);
+        let wanted = self.keys.0.iter().filter(|secret| self.signers.contains(&secret.key()));
+        wanted.map(|secret| SecretNonces::new(&mut source, secret, self.count)).collect()
+    }
+}
+
+impl ScriptWork {
+    /// What is signed.
+    pub fn spend(&self) -> &Spend {
+        &self.spend
+    }
+
+    /// Who signs.
+    pub fn signers(&self) -> impl Iterator<Item = Key> {
+        self.seated().map(SecretKey::key)
+    }
+
+    /// Each signer's signature for each input.
+    pub fn run(self) -> Vec<(Key, Vec<Signature>)> {
+        let sighashes = self.spend.sighashes();
+        self.seated()
+            .map(|secret| (secret.key(), sighashes.iter().map(|it| secret.sign(it)).collect()))
+            .collect()
+    }
+
+    fn seated(&self) -> impl Iterator<Item = &SecretKey> {
+        self.keys.0.iter().filter(|secret| self.spend.vault.signers().seat_of(&secret.key()).is_some())
+    }
+}
+
+impl SessionWork {
+    /// What is signed.
+    pub fn spend(&self) -> &Spend {
+        &self.spend
+    }
+
+    /// Who signs.
+    pub fn signers(&self) -> impl Iterator<Item = Key> {
+        self.nonces.iter().map(SecretNonces::key)
+    }
+
+    /// Each signer's partial signatures, and the nonces that they have used up.
+    pub fn run(self) -> Vec<(Key, NoncesId, PartialSignatures)> {
+        let sign =
+            |secret: SecretNonces| Some((secret.key(), secret.id(), secret.sign(&self.spend, &self.sums)?));
+        self.nonces.into_iter().filter_map(sign).collect()
+    }
+}
