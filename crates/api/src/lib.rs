@@ -30,7 +30,7 @@ mod status;
 #[cfg(feature = "tls")]
 mod tls;
 
-pub use address::{NETWORK, address_of, script_of};
+pub use address::{NETWORK, Recipient, address_of, script_of};
 pub use blocks::{
     BehindQuery, BlockRef, BlockSummary, Credited, Recorded, Replacement, RequestKind, Transfer,
 };

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use primitives::{Bech32Key, KeyTextError, SecretKey};
+use primitives::{Bech32Key, KeyTextError, SecretKey, text};
 use zeroize::Zeroizing;
 
 use crate::{Identity, PeerAddress};
@@ -106,16 +106,16 @@ fn read_private(path: &Path) -> Result<Zeroizing<String>, KeyFileProblem> {
     if metadata.permissions().mode() & 0o077 != 0 {
         return Err(KeyFileProblem::Exposed);
     }
-    // A string that grew would leave pieces of the file behind.
-    let mut text = Zeroizing::new(String::with_capacity(metadata.len().min(MAX_FILE_BYTES) as usize));
-    if file.take(MAX_FILE_BYTES).read_to_string(&mut text)? as u64 == MAX_FILE_BYTES {
+    // A buffer that grew would leave pieces of the file behind.
+    let mut bytes = Zeroizing::new(Vec::with_capacity(metadata.len().min(MAX_FILE_BYTES) as usize));
+    if file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)? as u64 == MAX_FILE_BYTES {
         return Err(KeyFileProblem::TooLarge);
     }
-    Ok(text)
+    Ok(Zeroizing::new(text::decode(&bytes)?.into_owned()))
 }
 
 fn parse(text: &str) -> Result<Vec<SecretKey>, KeyFileProblem> {
-    let without_comments = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
+    let without_comments = text.lines().map(|line| text::trim(line.split('#').next().unwrap_or_default()));
     (1..)
         .zip(without_comments)
         .filter(|(_, line)| !line.is_empty())
@@ -141,6 +141,19 @@ mod tests {
         assert!(write(&path, &[generate()]).is_err());
         assert_eq!(read(&path).unwrap(), keys);
         assert!(matches!(read_one(&path).unwrap_err().problem, KeyFileProblem::NotOneKey(2)));
+    }
+
+    #[test]
+    fn a_file_that_windows_has_saved_holds_the_same_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, keys) = (dir.path().join("wallet.key"), [generate()]);
+        write(&path, &keys).unwrap();
+        let saved = format!("\u{feff}{}", fs::read_to_string(&path).unwrap().replace('\n', "\r\n"));
+
+        for bytes in [saved.encode_utf16().flat_map(u16::to_le_bytes).collect(), saved.into_bytes()] {
+            fs::write(&path, bytes).unwrap();
+            assert_eq!(read(&path).unwrap(), keys);
+        }
     }
 
     #[test]

@@ -8,6 +8,7 @@ pub mod codec;
 mod ids;
 mod keys;
 mod rate_limiter;
+pub mod text;
 mod time;
 mod units;
 
