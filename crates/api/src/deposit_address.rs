@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use bitcoin::{ScriptBuf, TapNodeHash};
+use bitcoin::{Script, ScriptBuf, TapNodeHash};
 use primitives::{Epoch, Key, Sats};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -82,10 +82,24 @@ pub struct DepositMemo {
     pub script: ScriptBuf,
     /// What the memo names. Pay exactly this: a smaller payment is lost whole, and so is the excess of a larger one.
     pub amount: Sats,
-    /// The script of the `OP_RETURN` output that names the account and the amount. Without it, the payment is lost.
+    /// The whole script of the `OP_RETURN` output that names the account and the amount. Without that output, the payment is lost.
+    /// Use it only where a wallet asks for a raw script.
     pub memo: ScriptBuf,
+    /// The data in that script, in hex. Use it where a wallet asks for `OP_RETURN` data and adds the opcodes itself, as Bitcoin
+    /// Core's `data` output does.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub memo_data: Vec<u8>,
     /// What is taken from the deposit.
     pub fee: Sats,
     /// How deep on Basalt it must be before it is credited.
     pub confirmations: u32,
+}
+
+impl DepositMemo {
+    /// What the `OP_RETURN` script `memo` pushes.
+    pub fn data_in(memo: &Script) -> Vec<u8> {
+        let pushed = memo.instructions().flatten().find_map(|it| Some(it.push_bytes()?.as_bytes().to_vec()));
+        pushed.unwrap_or_default()
+    }
 }

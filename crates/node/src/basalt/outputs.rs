@@ -1,5 +1,7 @@
 //! Looking up deposits in Basalt's UTXO set and mempool. Nothing here needs a transaction index.
 
+use std::ops::RangeInclusive;
+
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use cosign::basalt::{BasaltTx, Utxo};
@@ -11,8 +13,9 @@ use super::Client;
 use super::error::{Error, NOT_FOUND};
 use super::rpc::Answer;
 
-/// How many of a transaction's outputs are asked for to find its block, when Basalt has no index.
-const OUTPUTS_GUESSED: u32 = 200;
+/// Without an index, only an unspent output leads to a transaction's block. These are asked for, one round trip for each range.
+/// A standard transaction has room for 3,225 payments, so an announcement must name any output beyond them.
+const OUTPUTS_GUESSED: [RangeInclusive<u32>; 4] = [0..=199, 200..=1_199, 1_200..=2_199, 2_200..=3_299];
 
 #[derive(Deserialize)]
 struct Output {
@@ -68,9 +71,8 @@ impl Client {
         let tx = match transaction(&raw)? {
             Some(tx) => tx,
             None => {
-                let guesses = vout.map_or(0..=OUTPUTS_GUESSED - 1, |vout| vout..=vout);
-                let guesses = Vec::from_iter(guesses.map(|vout| OutPoint::new(txid, vout)));
-                match self.unspent(&guesses).await?.pop() {
+                let guesses = vout.map_or(OUTPUTS_GUESSED.to_vec(), |vout| vec![vout..=vout]);
+                match self.any_unspent(txid, guesses).await? {
                     None => return Ok(Vec::new()),
                     Some((utxo, _)) if vout.is_some() => return Ok(vec![(utxo.outpoint, utxo.output)]),
                     Some((utxo, tip)) => self.transaction_of(&utxo, tip).await?,
@@ -79,6 +81,20 @@ impl Client {
         };
         let outputs = (0..).map(|vout| OutPoint::new(txid, vout)).zip(tx.output);
         Ok(outputs.filter(|(it, _)| vout.is_none_or(|vout| vout == it.vout)).collect())
+    }
+
+    async fn any_unspent(
+        &self,
+        txid: Txid,
+        guesses: Vec<RangeInclusive<u32>>,
+    ) -> Result<Option<(Utxo, BlockHash)>, Error> {
+        for outputs in guesses {
+            let outpoints = Vec::from_iter(outputs.map(|vout| OutPoint::new(txid, vout)));
+            if let Some(found) = self.unspent(&outpoints).await?.pop() {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
     }
 
     /// The transaction that made `utxo`, from the block that its confirmations at `tip` point to.

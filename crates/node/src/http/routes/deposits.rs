@@ -133,6 +133,9 @@ pub(super) async fn announce(
     quota.spend_on(MAX_PAGE)?;
     let vaults = app.read(move |view| view.forwarding_payments(asked.epoch)).await??;
     let outputs = app.node.basalt.outputs(asked.txid, asked.vout).await?;
+    let needs_vout = outputs.is_empty() && asked.vout.is_none();
+    // Basalt has then been asked for every output that the transaction could have.
+    quota.owe_for(if needs_vout { MAX_PAGE } else { 0 });
     let payments = tokio::task::spawn_blocking(move || payments_among(outputs, &vaults, asked)).await;
     let payments = payments.map_err(|_| crate::Stopped)?;
     // To wait for the quota would keep other clients' calls waiting, since only a few long answers are built at once.
@@ -150,6 +153,13 @@ pub(super) async fn announce(
     }
     quota.owe_for(deposits.len().min(MAX_PAGE));
     deposits.retain(|deposit| deposit.account == Some(asked.account));
+    if deposits.is_empty() && needs_vout {
+        return Err(HttpError::advise(
+            ErrorCode::NotFound,
+            "this node cannot find that transaction without `vout`, so it cannot tell whether it pays that account",
+            "Announce it again with `vout`, the index of the output that pays you (`--vout` in the wallet). A Basalt server without a transaction index needs that if thousands of earlier outputs are spent. Check the transaction id too, and that it has reached Basalt.",
+        ));
+    }
     if deposits.is_empty() {
         return Err(HttpError::advise(
             ErrorCode::NotFound,

@@ -91,13 +91,15 @@ impl View<'_> {
 
     pub(in crate::http) fn deposit_memo(&self, account: Key, amount: Sats) -> Option<DepositMemo> {
         let home = self.or_hurry(self.custody.buried_home())?;
+        let memo = chain::deposit_memo(&[(account, amount)]);
         Some(DepositMemo {
             account,
             epoch: home.epoch(),
             address: home.address(api::NETWORK).to_string(),
             script: home.script_pubkey().into(),
             amount,
-            memo: chain::deposit_memo(&[(account, amount)]),
+            memo_data: DepositMemo::data_in(&memo),
+            memo,
             fee: self.custody.baton()?.prices.deposit_fee,
             confirmations: BURIED_DEPTH,
         })
