@@ -84,6 +84,7 @@ async fn the_wallet_refuses_a_memo_for_another_account_or_amount_and_an_address_
     for (field, forged) in [
         ("memo", memo(SecretKey::from_seed(b"thief").key(), 100_000_000)),
         ("memo", memo(network.key("wallet"), 1_000_000)),
+        ("memo_data", json!("00")),
         ("amount", json!(200_000_000)),
         ("address", json!(RECIPIENT)),
         ("script", json!(recipient())),

@@ -7,7 +7,7 @@ use bitcoin::Txid;
 use primitives::{Epoch, Sats};
 use serde_json::{Value, from_value, json};
 
-use crate::deposits::{address, pay, with_basalt_paused};
+use crate::deposits::{address, basalt_height, pay, with_basalt_paused};
 use crate::http::answer;
 use crate::network::{NODES, Network, RECIPIENT, until};
 use crate::proxy;
@@ -128,9 +128,8 @@ async fn nor_at_a_node_which_says_that_it_is_behind_basalt() {
     assert!(outcome.expect_err("Basalt may be further").message.contains("the node is behind Basalt"));
 }
 
-/// Nothing tells the wallet that Basalt has gone on.
+/// Only its owner can tell the wallet that Basalt has gone on.
 #[tokio::test]
-#[should_panic(expected = "it succeeded, and left a payment behind")]
 async fn nor_at_a_lagging_server_while_no_node_is_up_to_date() {
     let mut network = with_basalt_paused().await;
     let to: DepositAddress = from_value(network.run(&["wallet", "deposit"]).await.unwrap()).unwrap();
@@ -142,9 +141,46 @@ async fn nor_at_a_lagging_server_while_no_node_is_up_to_date() {
     network.basalt().mine(1).await.unwrap();
 
     let reclaim = ["wallet", "reclaim", RECIPIENT, "--without-node", "--scan", "--fee-rate", "5"];
-    let outcome = network.run(&[&reclaim[..], &["--basalt", &lagging]].concat()).await;
+    let height = basalt_height(&network).await;
+    for (through, cause) in [(&[][..], "no node is up to date"), (&["--through", &height], "has not reached")]
+    {
+        let outcome = network.run(&[&reclaim[..], &["--basalt", &lagging], through].concat()).await;
 
-    assert!(outcome.is_err(), "it succeeded, and left a payment behind");
+        let error = outcome.expect_err("it succeeded, and left a payment behind");
+        assert!(error.message.contains(cause) && error.message.contains("is sent back"), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_scan_says_which_blocks_it_has_read_and_claims_nothing_about_others() {
+    let network = with_basalt_paused().await;
+    ripe_payments(&network, &[COIN]).await;
+    let tip = basalt_height(&network).await;
+
+    let beyond = network.run(&["wallet", "reclaim", RECIPIENT, "--scan=999999"]).await.unwrap_err().message;
+    assert!(beyond.contains("no block was read") && beyond.contains(&tip), "{beyond}");
+
+    let (_, said) = network.output(network.command(&["wallet", "reclaim", RECIPIENT, "--scan=900"])).await;
+    assert!(said.contains(&format!("blocks 900 to {tip}. Earlier blocks may hold payments")), "{said}");
+}
+
+#[tokio::test]
+async fn a_reclaim_needs_consent_to_an_absurd_fee_and_pays_no_address_that_a_withdrawal_would_not() {
+    let network = with_basalt_paused().await;
+    ripe_payments(&network, &[Sats(5_000_000)]).await;
+    let reclaim = async |how: &[&str]| network.run(&[&["wallet", "reclaim"], how].concat()).await;
+    let anyone_can_spend = bitcoin::ScriptBuf::from_hex(&format!("5220{}", "11".repeat(32))).unwrap();
+
+    let refusal = reclaim(&[&api::address_of(&anyone_can_spend).unwrap()]).await.expect_err("it paid anyone");
+    assert_eq!(refusal.code, api::ErrorCode::NonStandardRecipient);
+    for rate in ["500", "25000"] {
+        let refusal = reclaim(&[RECIPIENT, "--fee-rate", rate]).await.expect_err("it paid that fee");
+        assert!(refusal.message.contains("--allow-high-fee"), "{refusal:?}");
+        assert!(refusal.what_to_do.contains("Nothing was sent"), "{refusal:?}");
+    }
+
+    let sent = reclaim(&[RECIPIENT, "--fee-rate", "25000", "--allow-high-fee"]).await.unwrap();
+    assert_eq!(sent[0]["fee"], 3_200_000);
 }
 
 #[tokio::test]

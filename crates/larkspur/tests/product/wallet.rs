@@ -119,7 +119,14 @@ async fn a_withdrawal_that_was_refused_but_gets_through_later_is_not_made_again(
         async |arguments: &[&str]| network.run(&[&["wallet", "--key", "new.key"], arguments].concat()).await;
     wallet(&["new"]).await.unwrap();
     let withdraw = ["withdraw", "0.25btc", RECIPIENT];
-    wallet(&withdraw).await.unwrap_err();
+    // The money seems to be there until the request is signed, as when another machine spends it just then.
+    let overstate = |_: &str, _, answer: &mut Value| {
+        for field in ["/latest/balance", "/available"] {
+            answer.pointer_mut(field).into_iter().for_each(|it| *it = json!(100_000_000));
+        }
+    };
+    let stale = crate::proxy::start(network.operator_url("device-1"), overstate).await;
+    let refusal = wallet(&[&withdraw[..], &["--node", &stale]].concat()).await.unwrap_err();
     wallet(&["deposit", "--faucet", "1btc"]).await.unwrap();
 
     // The node that refused the request has kept it, and passes it on now that it can be paid for.
@@ -131,6 +138,7 @@ async fn a_withdrawal_that_was_refused_but_gets_through_later_is_not_made_again(
         Request::withdraw(network_id, &secret, 0, api::script_of(RECIPIENT).unwrap(), Sats(25_000_000));
     answer(async || network.client("device-1").submit(&kept).await).await.unwrap();
 
+    assert!(refusal.what_to_do.contains(&format!("cancel {}", kept.id())), "{refusal:?}");
     assert_eq!(wallet(&withdraw).await.unwrap()["id"], json!(kept.id()));
     assert_eq!(wallet(&["resend", &kept.id().to_string(), "--wait"]).await.unwrap()["state"], "paid");
 }

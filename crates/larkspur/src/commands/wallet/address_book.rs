@@ -1,13 +1,15 @@
 //! The deposit addresses that this wallet has shown. With them it can reclaim a payment while no Larkspur node answers.
 
 use std::fs;
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use bitcoin::{ScriptBuf, TapNodeHash, XOnlyPublicKey};
 use primitives::{Key, SECP, Sats};
 use serde::{Deserialize, Serialize};
+
+use super::files::text_if_there;
 
 /// A file beside the key file, with one line of JSON for each address.
 pub(super) struct AddressBook(PathBuf);
@@ -33,13 +35,18 @@ impl AddressBook {
         Self(key_file.with_added_extension("addresses"))
     }
 
-    /// A line that a crash has cut short is skipped. Its address was never shown.
+    /// A line that a crash has cut short is skipped, since its address was never shown. Other damage may hide one that was.
     pub(super) fn read(&self) -> anyhow::Result<Vec<Entry>> {
-        let text = match fs::read_to_string(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-            text => text.with_context(|| format!("reading {}", self.0.display()))?,
-        };
-        Ok(text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect())
+        let mut entries = Vec::new();
+        for (number, line) in (1..).zip(text_if_there(&self.0)?.unwrap_or_default().lines()) {
+            match serde_json::from_str(line.trim_end_matches(['\0', '\r'])) {
+                Err(error) if error.is_eof() => {}
+                entry => entries.push(entry.with_context(|| {
+                    format!("line {number} of {} is damaged; repair it or remove it", self.0.display())
+                })?),
+            }
+        }
+        Ok(entries)
     }
 
     pub(super) fn add(&self, entry: &Entry) -> anyhow::Result<()> {
@@ -52,5 +59,32 @@ impl AddressBook {
         let written =
             file.and_then(|mut file| file.write_all(line.as_bytes()).and_then(|()| file.sync_all()));
         written.with_context(|| format!("writing {}", self.0.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+
+    use super::*;
+
+    #[test]
+    fn a_line_that_was_cut_short_is_skipped_and_a_damaged_one_is_named() {
+        let directory = tempfile::tempdir().unwrap();
+        let book = AddressBook::new(&directory.path().join("wallet.key"));
+        book.add(&Entry {
+            internal_key: Key([1; 32]),
+            merkle_root: TapNodeHash::all_zeros(),
+            max_fee: Sats(256),
+        })
+        .unwrap();
+        let line = fs::read_to_string(&book.0).unwrap();
+
+        for length in 0..line.len() {
+            fs::write(&book.0, format!("\u{feff}{}\0{line}", &line[..length])).unwrap();
+            assert_eq!(book.read().unwrap().len(), 1);
+        }
+        fs::write(&book.0, line.replace("0101", "01x1")).unwrap();
+        assert!(book.read().err().unwrap().to_string().contains("line 2 of"));
     }
 }

@@ -1,11 +1,11 @@
 //! Where to send a deposit, and on a test network a faucet that sends one.
 
 use std::io::IsTerminal;
-use std::net::SocketAddr;
 
 use anyhow::Context;
 use api::{DepositAddress, DepositAddressQuery};
 use bitcoin::hashes::Hash;
+use bitcoin::hex::DisplayHex;
 use bitcoin::key::XOnlyPublicKey;
 use bitcoin::{Denomination, ScriptBuf, TxOut};
 use primitives::{Key, SECP, Sats};
@@ -40,8 +40,14 @@ pub(super) struct Args {
     #[arg(long, value_name = "AMOUNT", requires = "credential", group = "how_much")]
     faucet: Option<Amount>,
     /// Where that Basalt listens.
-    #[arg(long, env = "LARKSPUR_BASALT", value_name = "IP:PORT", default_value = "127.0.0.1:8332")]
-    basalt: SocketAddr,
+    #[arg(
+        long,
+        env = "LARKSPUR_BASALT",
+        value_name = "IP:PORT",
+        default_value = "127.0.0.1:8332",
+        hide_env_values = true
+    )]
+    basalt: String,
     /// The credential of its test controls.
     #[arg(long, env = "LARKSPUR_BASALT_CREDENTIAL", hide_env_values = true)]
     credential: Option<String>,
@@ -62,7 +68,11 @@ impl Wallet {
             None => self.to_own_address(account, amount, args.max_fee).await?,
         };
         if let Some((_, credential)) = args.faucet.zip(args.credential) {
-            let basalt = basalt::control::Client::new(args.basalt, credential)?;
+            let socket = args.basalt.trim_start_matches("http://").trim_end_matches('/').parse();
+            let basalt = basalt::control::Client::new(
+                socket.context("the faucet needs --basalt as IP:PORT")?,
+                credential,
+            )?;
             let txid = basalt.faucet(outputs, None).await.context("asking the faucet")?;
             return self.follow_deposits(txid).await;
         }
@@ -123,6 +133,7 @@ impl Wallet {
         let sets = with_retries(async || self.node.committees().await).await?;
         let is_genuine = (to.account, to.amount) == (account, amount.0)
             && to.memo == chain::deposit_memo(&[(account, amount.0)])
+            && to.memo_data == api::DepositMemo::data_in(&to.memo)
             && sets.iter().any(|it| (it.epoch, &it.script) == (to.epoch, &to.script))
             && api::address_of(&to.script).as_ref() == Some(&to.address);
         if !is_genuine {
@@ -135,8 +146,12 @@ impl Wallet {
         let rows = vec![
             ("", "Send one Basalt transaction with these two outputs, in any order:\n".into()),
             ("", format!("  exactly {amount} to {}", to.address)),
-            ("", format!("  0 sat to the script {:x}\n", to.memo)),
-            ("", "The second names your account and the amount. Without it the payment is lost.".into()),
+            ("", "  0 sat to an OP_RETURN that names your account and the amount\n".into()),
+            ("", "If your wallet asks for OP_RETURN data, as Bitcoin Core does, enter this as hex and not as text:\n".into()),
+            ("", format!("  {:x}\n", to.memo_data.as_hex())),
+            ("", "Only if it asks for the output's whole script, enter this instead:\n".into()),
+            ("", format!("  {:x}\n", to.memo)),
+            ("", "Before you send it, check that the transaction has exactly that script. Otherwise the payment is lost.".into()),
             ("", "So is a smaller payment: do not let your wallet take its fee out of the amount.".into()),
             (
                 "",

@@ -170,7 +170,8 @@ impl Wallet {
             return Ok(last);
         }
         let id = found.id();
-        let problem = format!("the account's request number {nonce} is a withdrawal of a named amount, {id}");
+        let problem =
+            format!("the account's request with nonce {nonce} is a withdrawal of a named amount, {id}");
         Err(advise(problem, format!("Nothing was signed. See `larkspur wallet status {id}`.")).into())
     }
 
@@ -203,7 +204,7 @@ impl Wallet {
         let status = self.node.requests(vec![id]).await?.pop().flatten();
         let is_stuck = status.is_none_or(|it| it.waiting.is_some());
         let offers_more = |kept: Request| order.has_max_fee && order.action.max_fee() > kept.action.max_fee();
-        if is_stuck || outbox.is_closed(id) || outbox.find(id)?.is_some_and(offers_more) {
+        if is_stuck || outbox.is_closed(id)? || outbox.find(id)?.is_some_and(offers_more) {
             return Ok(Some(earlier));
         }
         Err(made_already("the very same request", id).into())
@@ -276,9 +277,9 @@ async fn wait_to_sign(
     progress: &mut Option<Progress<bool>>,
 ) -> anyhow::Result<()> {
     let problem = if account.held_up {
-        format!("the account's request number {} is held up, and not saved yet", account.latest.nonce)
+        format!("the account's request with nonce {} is held up, and not saved yet", account.latest.nonce)
     } else {
-        format!("the account's request number {} is not saved yet", account.saved.nonce)
+        format!("the account's request with nonce {} is not saved yet", account.saved.nonce)
     };
     if account.held_up && !options.wait {
         let advice = format!(

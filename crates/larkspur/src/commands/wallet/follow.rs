@@ -1,35 +1,18 @@
 //! Shows a request's progress, either once or until it has arrived.
 
-use std::str::FromStr;
 use std::time::Duration;
 
-use api::{ClientError, ErrorCode, RequestStatus, State, WaitingCause};
-use chain::{Request, SAVED_DEPTH};
-use primitives::{RequestId, Seq};
+use api::{ClientError, ErrorCode, RequestQuery, RequestStatus, State, WaitingCause};
+use chain::{Action, Request, SAVED_DEPTH};
+use primitives::{Bech32Key, Key};
 
 use super::Wallet;
+use super::names::Name;
 use super::progress::Progress;
 use crate::amount::Amount;
-use crate::output::{explain, roughly};
+use crate::output::{advise, explain, roughly};
 
 const POLL: Duration = Duration::from_millis(200);
-
-/// How someone names a withdrawal.
-#[derive(Clone, Copy)]
-pub(super) enum Name {
-    Id(RequestId),
-    Seq(Seq),
-}
-
-impl FromStr for Name {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        // The dashboard writes a number as #1,132.
-        let seq = |_| text.replace(['#', ','], "").parse().map(|seq| Self::Seq(Seq(seq)));
-        text.parse().map(Self::Id).or_else(seq).map_err(|_| "give an id of 64 hex digits, or a number")
-    }
-}
 
 impl Wallet {
     /// Prints where a request is. Given the `signed` request, it sends that again if the node forgets it.
@@ -39,8 +22,26 @@ impl Wallet {
         signed: Option<&Request>,
         wait: bool,
     ) -> anyhow::Result<RequestStatus> {
-        let status = if wait { self.follow(name, signed).await? } else { self.look(name, signed).await? };
-        let mut rows = rows(&status);
+        let account = self.account()?;
+        let look = async |name| own_if_numbered(self.look(name, signed).await?, name, account);
+        let status = if wait { follow(name, look).await? } else { look(name).await? };
+        let own = match (signed, account) {
+            (None, Some(account)) if status.withdrawal.is_none() => {
+                let query = RequestQuery { id: Some(status.id), ..RequestQuery::default() };
+                self.signed_at_node(account, &query).await?
+            }
+            _ => signed.cloned(),
+        };
+        let mut rows = rows(&status, own.as_ref());
+        let owner = status.withdrawal.as_ref().map(|it| it.account).or(own.map(|it| it.account));
+        if account.is_none() || owner != account {
+            rows.extend(owner.map(|owner| ("account", Bech32Key(owner).to_string())));
+            rows.splice(
+                ..0,
+                account.map(|_| ("", "This request is another account's, and not this wallet's.".into())),
+            );
+            return self.output.show(&status, &rows).map(|()| status);
+        }
         let cause = status.waiting.as_ref().map(|it| it.cause);
         if cause == Some(WaitingCause::FeeTooLow) {
             rows.push(("offer more", format!("larkspur wallet reprice {}", status.id)));
@@ -52,14 +53,14 @@ impl Wallet {
             rows.push(("follow it", format!("larkspur wallet status {} --wait", status.id)));
         }
         self.output.show(&status, &rows)?;
-        if status.is_saved() && self.key_file.exists() {
+        if status.is_saved() {
             // If this fails, the worst that follows is that a second payment like it is refused.
             _ = self.outbox().await?.close(status.id);
         }
         Ok(status)
     }
 
-    async fn look(&self, name: Name, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
+    async fn look(&self, name: Name, signed: Option<&Request>) -> anyhow::Result<RequestStatus> {
         let find = async || match name {
             Name::Id(id) => self.node.request(id).await,
             Name::Seq(seq) => self.node.withdrawal(seq).await,
@@ -70,41 +71,52 @@ impl Wallet {
         }
         // The chain never saw a cancelled request, but the wallet knows its nonce.
         if let Name::Id(id) = name
-            && let Ok(Some(Request { account, nonce, .. })) = self.outbox().await?.find(id)
-            && self
-                .node
-                .request(chain::Action::Cancel.id(account, nonce))
-                .await?
-                .is_some_and(|it| it.is_saved())
+            && let Some(Request { account, nonce, .. }) = self.outbox().await?.find(id)?
+            && self.node.request(Action::Cancel.id(account, nonce)).await?.is_some_and(|it| it.is_saved())
         {
             return Err(api::Error::cancelled().into());
         }
         self.node.submit(signed.ok_or_else(unknown)?).await?;
         Ok(find().await?.ok_or_else(unknown)?)
     }
+}
 
-    async fn follow(&self, mut name: Name, signed: Option<&Request>) -> Result<RequestStatus, ClientError> {
-        let mut progress = Progress::new();
-        loop {
-            let (stage, line) = match self.look(name, signed).await {
-                Ok(status) if is_done(&status) => return Ok(status),
-                Ok(status) => {
-                    // A reorg can give its number to another withdrawal.
-                    name = Name::Id(status.id);
-                    let cause = status.withdrawal.as_ref().and_then(|it| Some(it.delay.as_ref()?.cause));
-                    (
-                        Some((status.state, cause, status.waiting.as_ref().map(|it| it.cause))),
-                        summary(&status),
-                    )
-                }
-                Err(error) if error.is_retryable() => {
-                    (None, format!("still trying: {}", explain(&error.into()).message))
-                }
-                Err(error) => return Err(error),
-            };
-            progress.show(stage, line);
-            tokio::time::sleep(POLL).await;
+/// A number in the queue is easily taken for a nonce, so a stranger's withdrawal is shown only by its id.
+fn own_if_numbered(status: RequestStatus, name: Name, account: Option<Key>) -> anyhow::Result<RequestStatus> {
+    match (name, &status.withdrawal, account) {
+        (Name::Seq(seq), Some(withdrawal), Some(account)) if withdrawal.account != account => {
+            let owner = Bech32Key(withdrawal.account);
+            let problem =
+                format!("number {seq} in the queue of all withdrawals is another account's, {owner}");
+            let advice =
+                format!("Name your own request by its id. To see that account's, give the id {}.", status.id);
+            Err(advise(problem, advice).into())
         }
+        _ => Ok(status),
+    }
+}
+
+async fn follow(
+    mut name: Name,
+    look: impl AsyncFn(Name) -> anyhow::Result<RequestStatus>,
+) -> anyhow::Result<RequestStatus> {
+    let mut progress = Progress::new();
+    loop {
+        let (stage, line) = match look(name).await {
+            Ok(status) if is_done(&status) => return Ok(status),
+            Ok(status) => {
+                // A reorg can give its number to another withdrawal.
+                name = Name::Id(status.id);
+                let cause = status.withdrawal.as_ref().and_then(|it| Some(it.delay.as_ref()?.cause));
+                (Some((status.state, cause, status.waiting.as_ref().map(|it| it.cause))), summary(&status))
+            }
+            Err(error) if error.downcast_ref().is_some_and(ClientError::is_retryable) => {
+                (None, format!("still trying: {}", explain(&error).message))
+            }
+            Err(error) => return Err(error),
+        };
+        progress.show(stage, line);
+        tokio::time::sleep(POLL).await;
     }
 }
 
@@ -156,9 +168,27 @@ fn summary(status: &RequestStatus) -> String {
         .map_or_else(|| state(status), |(label, text)| format!("{}; {label} {text}", state(status)))
 }
 
-fn rows(status: &RequestStatus) -> Vec<(&'static str, String)> {
+/// What a request asks for. Its status says that only for a withdrawal that is recorded.
+fn terms(request: &Request) -> Vec<(&'static str, String)> {
+    let to = match &request.action {
+        Action::Withdraw { script, .. } => api::address_of(script),
+        Action::Transfer { to, .. } => Some(Bech32Key(*to).to_string()),
+        _ => None,
+    };
+    let rows = [
+        (!request.reference.is_empty()).then(|| ("reference", request.reference.to_string())),
+        to.is_some().then(|| ("amount", Amount(request.action.amount()).to_string())),
+        request.action.max_fee().map(|limit| ("fee", format!("at most {}", Amount(limit)))),
+        to.map(|to| ("to", to)),
+    ];
+    rows.into_iter().flatten().collect()
+}
+
+fn rows(status: &RequestStatus, request: Option<&Request>) -> Vec<(&'static str, String)> {
     let mut rows = vec![("id", status.id.to_string()), ("state", state(status))];
-    let Some(withdrawal) = &status.withdrawal else { return rows };
+    let Some(withdrawal) = &status.withdrawal else {
+        return [rows, request.map(terms).unwrap_or_default()].concat();
+    };
     rows.extend(withdrawal.reference.clone().map(|reference| ("reference", reference)));
     rows.push(("amount", Amount(withdrawal.amount).to_string()));
     rows.push(("fee", Amount(withdrawal.fee).to_string()));
