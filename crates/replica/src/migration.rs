@@ -5,4 +5,5 @@ use store::Store;
 /// Changes every row that this build would misread. It syncs nothing, so the caller's next sync makes all of it durable or none.
 pub fn migrate(store: &dyn Store) {
     chain::migrate(store);
+    cosign::migrate(store);
 }

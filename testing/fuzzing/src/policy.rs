@@ -165,6 +165,7 @@ impl Scene {
                 amount: Sats(COIN >> (4 * number)),
                 account: account(number.into()).key(),
                 max_fee: Sats(8_192),
+                customer: number.is_multiple_of(2).then_some(number.into()),
             };
             let deposits = (0..3).map(deposit).collect();
             all.push(Terms::Forward(ForwardTerms {
@@ -243,7 +244,10 @@ impl Scene {
         let entries = Vec::from_iter(chain::memo_entries(&tx.output));
         assert_eq!(entries.len(), deposits.len());
         for (deposit, &(account, amount)) in deposits.iter().zip(&entries) {
-            assert!(account == deposit.account && deposit.amount.0 - amount.0 <= deposit.max_fee.0);
+            let share = deposit.customer.map_or(0, |_| (deposit.amount.0 / 1_000).min(1_000_000));
+            assert!(
+                account == deposit.account && deposit.amount.0 - amount.0 <= deposit.max_fee.0.max(share)
+            );
         }
         let named: u128 = entries.iter().map(|(_, amount)| u128::from(amount.0)).sum();
         // No signature is valid for more coins than there are.

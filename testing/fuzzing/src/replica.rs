@@ -87,6 +87,7 @@ impl Story {
             amount: Sats(80_000),
             account: account(1).key(),
             max_fee: Sats(9_000),
+            customer: None,
         };
         let payment =
             cosign::testing::transaction(Vec::new(), vec![deposit.address(&vault).output(deposit.amount)]);

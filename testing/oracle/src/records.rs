@@ -93,8 +93,20 @@ pub struct AddressDeposit {
     pub epoch: Epoch,
     /// Who is to be credited.
     pub account: Key,
-    /// The most that a payment may be charged.
+    /// The fee limit that the address states.
     pub max_fee: Sats,
+    /// The customer number, if it has one.
+    pub customer: Option<u32>,
+}
+
+impl AddressDeposit {
+    /// The most that a payment may be charged. With a customer number it is at least a thousandth of up to 10 BTC.
+    pub fn limit(&self, paid: Sats) -> Sats {
+        match self.customer {
+            None => self.max_fee,
+            Some(_) => self.max_fee.max(Sats(paid.0.min(1_000_000_000) / 1_000)),
+        }
+    }
 }
 
 /// What a node says is held and owed.

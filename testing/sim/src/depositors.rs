@@ -6,6 +6,7 @@ use basalt::faucet::Faucet;
 use bitcoin::{OutPoint, ScriptBuf, TxOut, Txid};
 use chain::testing::account;
 use cosign::{Announcement, Deposit};
+use oracle::AddressDeposit;
 use primitives::{Key, Sats};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -73,6 +74,7 @@ impl Depositors {
     }
 
     /// A new account asks `host` for its address of `lag` sets ago, and pays it. Nothing happens unless the host is ready.
+    /// Every second address has a customer number.
     pub fn pay(&mut self, cluster: &mut Cluster, host: HostId, lag: usize, amount: Sats, max_fee: Sats) {
         let number = FIRST_ACCOUNT + self.payments.len();
         let vault = cluster.replica(host).and_then(|replica| {
@@ -83,7 +85,9 @@ impl Depositors {
                 .next_back()
                 .cloned()
         });
-        let deposit = Deposit { outpoint: OutPoint::null(), amount, account: account(number).key(), max_fee };
+        let customer = (number % 2 == 1).then_some(number as u32);
+        let deposit =
+            Deposit { outpoint: OutPoint::null(), amount, account: account(number).key(), max_fee, customer };
         if let Some(vault) = vault.filter(|vault| watch(cluster, host, vault, &deposit)) {
             let (address, watcher) = (deposit.address(&vault), (host, cluster.disk_number(host)));
             self.send(cluster, Payment { deposit, vault, address, account: number, watcher });
@@ -151,6 +155,16 @@ impl Depositors {
 }
 
 impl Payment {
+    pub(crate) fn asked(&self) -> AddressDeposit {
+        let Deposit { account, max_fee, customer, .. } = self.deposit;
+        AddressDeposit { epoch: self.vault.epoch(), account, max_fee, customer }
+    }
+
+    /// The most that it may be charged.
+    pub(crate) fn limit(&self) -> Sats {
+        self.asked().limit(self.deposit.amount)
+    }
+
     pub(crate) fn output(&self) -> TxOut {
         self.address.output(self.deposit.amount)
     }
@@ -164,7 +178,7 @@ impl Payment {
 /// Like the API, a host answers only once it is ready and has synced its disk.
 fn watch(cluster: &mut Cluster, host: HostId, vault: &Vault, deposit: &Deposit) -> bool {
     let watch = |replica: &mut replica::Replica, _| {
-        replica.watch_deposit_address(vault, deposit.account, deposit.max_fee) && replica.sync().is_ok()
+        replica.watch_deposit_address(vault, deposit.terms()) && replica.sync().is_ok()
     };
     cluster.is_ready(host) && cluster.call(host, watch) == Some(true)
 }

@@ -5,6 +5,7 @@
 
 pub(crate) mod announcement;
 pub(crate) mod hearsay;
+pub(crate) mod migration;
 pub(crate) mod pool;
 pub(crate) mod records;
 pub(crate) mod sightings;

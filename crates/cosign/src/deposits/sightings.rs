@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::books::coins::Address;
 use primitives::{BasaltHeight, Epoch, Key, SECP};
 use store::{SharedStore, Table};
-use vault::{DepositAddress, Vault};
+use vault::{DepositAddresses, Vault};
 
 use super::announcement::Announcement;
 use super::records::{OutputKey, output_key};
@@ -63,8 +63,8 @@ impl Sighting {
 
     pub(super) fn describes(&self, output: &TxOut) -> bool {
         let (Tree { internal_key, merkle_root }, deposit) = (self.tree, self.announcement.deposit);
-        DepositAddress::new(internal_key, merkle_root, deposit.account, deposit.max_fee)
-            .is_some_and(|address| address.output(deposit.amount) == *output)
+        DepositAddresses::new(internal_key, merkle_root)
+            .is_some_and(|all| all.of(deposit.terms()).output(deposit.amount) == *output)
     }
 }
 

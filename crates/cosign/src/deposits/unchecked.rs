@@ -61,7 +61,7 @@ mod tests {
         let outpoint = OutPoint { vout, ..OutPoint::null() };
         Announcement {
             epoch: Epoch(0),
-            deposit: Deposit { outpoint, amount: Sats::MAX, account: Key([0; 32]), max_fee },
+            deposit: Deposit { outpoint, amount: Sats::MAX, account: Key([0; 32]), max_fee, customer: None },
         }
     }
 

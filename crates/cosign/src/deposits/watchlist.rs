@@ -13,6 +13,7 @@ use ledger::sender::Sender;
 use ledger::tx::deposit::Deposit;
 use primitives::{Epoch, Key, Sats};
 use store::{SharedStore, Table};
+use vault::AddressTerms;
 
 use super::announcement::Announcement;
 
@@ -80,6 +81,15 @@ pub struct Watched {
     pub account: Key,
     /// The most that a payment to it may be charged.
     pub max_fee: Sats,
+    /// Its customer number, unless it is plain.
+    pub customer: Option<u32>,
+}
+
+impl Watched {
+    /// What the address commits to.
+    pub fn terms(&self) -> AddressTerms {
+        AddressTerms { account: self.account, max_fee: self.max_fee, customer: self.customer }
+    }
 }
 
 pub(crate) struct Watchlist {
@@ -103,9 +113,12 @@ impl Watchlist {
     /// The outputs of `tx` that pay a watched address.
     pub(crate) fn payments(&self, tx: &BasaltTx) -> impl Iterator<Item = Announcement> {
         (0..).zip(&tx.outputs).filter_map(|(vout, output)| {
-            let Watched { epoch, account, max_fee } = self.get(Address::of(&output.script_pubkey)?)?;
+            let watched = self.get(Address::of(&output.script_pubkey)?)?;
             let (outpoint, amount) = (OutPoint::new(tx.txid, vout), output.value.into());
-            Some(Announcement { epoch, deposit: Deposit { outpoint, amount, account, max_fee } })
+            Some(Announcement {
+                epoch: watched.epoch,
+                deposit: Deposit::new(outpoint, amount, watched.terms()),
+            })
         })
     }
 

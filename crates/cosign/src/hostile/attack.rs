@@ -47,6 +47,8 @@ pub enum Attack {
     Overcharge,
     /// The same, and say that the limit is higher.
     RaiseLimit,
+    /// Give a miner all that a large deposit may be charged, although the market asks for far less.
+    BurnLimit,
     /// Say that a deposit is the thieves'.
     Misname,
     /// Send a forward's output to the thieves.
@@ -75,7 +77,8 @@ impl Attack {
     ];
 
     /// The thefts from deposit addresses. Signers cannot see that a coordinator lies about a deposit, but Basalt then rejects the forward.
-    pub const DEPOSIT_THEFTS: [Self; 4] = [Self::Overcharge, Self::RaiseLimit, Self::Misname, Self::Redirect];
+    pub const DEPOSIT_THEFTS: [Self; 5] =
+        [Self::Overcharge, Self::RaiseLimit, Self::BurnLimit, Self::Misname, Self::Redirect];
 
     /// The attacks that pay the right people, but late or dearly. The policy can only bound them.
     pub const WASTES: [Self; 9] = [

@@ -6,8 +6,8 @@ use ledger::tx::proposal::Terms;
 use ledger::tx::spend::Spend;
 use ledger::view::chains::View;
 use ledger::view::mempool::MempoolView;
-use primitives::{Key, Sats};
-use vault::{SpendPath, Tier};
+use primitives::{FeeRate, Key, Sats};
+use vault::SpendPath;
 
 use super::attack::Attack;
 use super::attempt::Attempt;
@@ -26,17 +26,23 @@ pub(super) fn attempt(
     attack: Attack,
     nth: usize,
 ) -> Option<Attempt> {
-    let (from, deposits) = pool.by_set().pop_last()?;
+    let (from, mut deposits) = pool.by_set().pop_last()?;
+    deposits.retain(|it| attack != Attack::BurnLimit || it.affordable_fee() > it.max_fee);
     let (vault, real) = (view.vault_of(from)?, *deposits.get(nth.checked_rem(deposits.len())?)?);
-    let script =
-        SpendPath::Script { tier: Tier::Normal, members: vault.leaf(Tier::Normal).most_members() as u8 };
-    let spend_path = if nth.is_multiple_of(3) { SpendPath::KeyPath } else { script };
+    let spend_path =
+        if nth.is_multiple_of(3) { SpendPath::KeyPath } else { forward::largest_spend_path(vault) };
     let size = forward::size(vault, spend_path, 1);
-    let one_too_many = (real.max_fee + Sats(1)).saturating_sub(forward::charge(view, 1, Sats::ZERO));
+    let charging = |charge: Sats| charge.saturating_sub(forward::charge(view, 1, Sats::ZERO));
+    let one_too_many = charging(real.terms().fee_limit(real.amount) + Sats(1));
     let fair = bid::forward_rate(mempool).fee_for(size);
     let (said, fee) = match attack {
         Attack::Overcharge | Attack::RaiseLimit => {
             (Deposit { max_fee: Sats::MAX, ..real }, one_too_many.max(fair))
+        }
+        Attack::BurnLimit => {
+            // A signer's estimate may be higher than ours, and a fee within its band is no theft.
+            let beyond_doubt = (fair + FeeRate::from_sat_per_vb(1).fee_for(size)).saturating_mul(2);
+            (real, Some(charging(real.affordable_fee())).filter(|&fee| fee > beyond_doubt)?)
         }
         Attack::Misname => (Deposit { account: THIEVES, ..real }, fair),
         Attack::UnderpayForward => (real, view.genesis.params.replacement_rate.fee_for(size)),

@@ -5,6 +5,7 @@ use chain::Params;
 use chain::testing::account;
 use cosign::{Deposit, DepositState, FORWARDING_SETS};
 use primitives::{Epoch, Sats};
+use vault::AddressTerms;
 
 use crate::bench::{Bench, COIN};
 use crate::forwarding::{LIMIT, mine, pay, shop, state};
@@ -18,7 +19,11 @@ const OUTPUTS: usize = 2_100;
 /// A vault whose first set has given a rich user an address.
 fn with_old_address(mut bench: Bench) -> Bench {
     let vault = bench.vault(0);
-    assert!(bench.nodes.get_mut(&shop()).unwrap().watch(&bench.chain, &vault, account(9).key(), HIGH_LIMIT));
+    assert!(bench.nodes.get_mut(&shop()).unwrap().watch(
+        &bench.chain,
+        &vault,
+        AddressTerms::plain(account(9).key(), HIGH_LIMIT)
+    ));
     bench.elect();
     finish(&mut bench);
     bench
@@ -27,7 +32,8 @@ fn with_old_address(mut bench: Bench) -> Bench {
 /// The user pays that address many times, and can reclaim it all in a week.
 fn crowd(bench: &mut Bench, transactions: usize) -> Deposit {
     let (outpoint, amount) = (OutPoint::null(), HIGH_LIMIT.saturating_mul(2));
-    let deposit = Deposit { outpoint, amount, account: account(9).key(), max_fee: HIGH_LIMIT };
+    let deposit =
+        Deposit { outpoint, amount, account: account(9).key(), max_fee: HIGH_LIMIT, customer: None };
     let outputs = vec![deposit.address(&bench.vault(0)).output(amount); OUTPUTS];
     let outpoint = (0..transactions).map(|_| bench.send(&outputs)).max().unwrap();
     Deposit { outpoint, ..deposit }

@@ -363,7 +363,7 @@ fn a_node_checks_a_payment_to_a_set_that_the_baton_has_passed_over() {
     bench.mine(1);
     bench.run(Millis(1_000));
 
-    let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT };
+    let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT, customer: None };
     let announcement = cosign::Announcement { epoch: Epoch(2), deposit };
     assert!(tell_of(&mut bench, shop(), &[Sighting { announcement, tree: (&vault).into(), spent: None }]));
     assert!(matches!(state(&bench, &deposit), DepositState::AwaitingForward { .. }));

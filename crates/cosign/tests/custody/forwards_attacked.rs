@@ -9,7 +9,7 @@ use cosign::{
 };
 use primitives::{Epoch, Key, Millis, Sats};
 use vault::testing::{Keyring, spend};
-use vault::{SpendPath, Tier};
+use vault::{AddressTerms, SpendPath, Tier};
 
 use crate::bench::{Bench, COIN, STRANGER, devices, open_script};
 use crate::deposits::credited;
@@ -23,9 +23,15 @@ fn has_arrived(bench: &Bench, deposit: &Deposit) -> bool {
 /// One transaction that pays `count` deposit addresses.
 fn pay_many(bench: &mut Bench, count: u32, amount: Sats, max_fee: Sats) -> Vec<Deposit> {
     let (vault, account) = (bench.vault(0), account(9).key());
-    assert!(bench.nodes.get_mut(&shop()).unwrap().watch(&bench.chain, &vault, account, max_fee));
+    assert!(bench.nodes.get_mut(&shop()).unwrap().watch(
+        &bench.chain,
+        &vault,
+        AddressTerms::plain(account, max_fee)
+    ));
     let txid = bench.send(&vec![vault.deposit_address(account, max_fee).output(amount); count as usize]).txid;
-    (0..count).map(|vout| Deposit { outpoint: OutPoint::new(txid, vout), amount, account, max_fee }).collect()
+    (0..count)
+        .map(|vout| Deposit { outpoint: OutPoint::new(txid, vout), amount, account, max_fee, customer: None })
+        .collect()
 }
 
 fn memo(amounts: &[(Key, Sats)]) -> TxOut {

@@ -185,6 +185,20 @@ fn a_coordinator_can_neither_overcharge_nor_misname_nor_bring_in_a_bystander() {
 }
 
 #[test]
+fn neither_set_lets_a_coordinator_burn_a_customers_higher_limit() {
+    let (bench, deposit) = behind_an_undone_handover();
+    let deposits = vec![Deposit { max_fee: Sats(256), customer: Some(1), ..deposit }];
+    for signers in [Epoch(0), Epoch(1)] {
+        let verdict = |fee| {
+            let (from, deposits) = (Epoch(1), deposits.clone());
+            let forward = ForwardTerms { from, deposits, spend_path: SpendPath::KeyPath, fee: Sats(fee) };
+            bench.signed_for(Terms::Joint(JointTerms { signers, forward })).err()
+        };
+        assert_eq!([10_000, 90_000].map(verdict), [None, Some(Refusal::FeeTooHigh)]);
+    }
+}
+
+#[test]
 fn none_is_signed_outside_a_halt_or_for_a_set_that_has_a_connector() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.mute = devices(0..15);

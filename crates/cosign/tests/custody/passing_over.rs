@@ -238,7 +238,7 @@ fn nor_does_a_gift_there_pass_for_a_top_up() {
     let (account, amount) = (chain::testing::account(1).key(), Sats(50_000));
     let outpoint = bench.send(&[lapsed.deposit_address(account, LIMIT).output(amount)]);
     bench.mine(1);
-    let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT };
+    let deposit = Deposit { outpoint, amount, account, max_fee: LIMIT, customer: None };
     bench.tell_all(|| Event::Announced(STRANGER, vec![Announcement { epoch: Epoch(1), deposit }]));
     bench.mine_slowly(2);
     assert!(bench.witness().addresses().iter().any(|it| it.epoch == Epoch(1) && it.connector.is_some()));

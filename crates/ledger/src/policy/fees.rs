@@ -1,8 +1,10 @@
-//! Which fees a signer accepts for a payout. This is the only rule that reads anything but the two chains: the signer's own estimate
-//! of the market fee rate. It protects no money, since the [budget](crate::tx::budget) bounds every fee. It keeps prices fair and waste small.
+//! Which fees a signer accepts for a payout or a forward. This is the only rule that reads anything but the two chains: the signer's own estimate
+//! of the market fee rate. It protects no money, since the [budget](crate::tx::budget) and the deposits' limits bound every fee.
+//! It keeps prices fair and waste small.
 
 use primitives::{FeeRate, Sats, VBytes};
 
+use crate::tx::forward::{self, ForwardTerms};
 use crate::tx::refusal::{Refusal, require};
 use crate::view::chains::View;
 
@@ -17,6 +19,19 @@ pub fn check(view: &View, estimate: FeeRate, rate: FeeRate, size: VBytes, fee: S
     let is_within =
         rate <= top_of_band(view, estimate) && fee <= most_fee(view, estimate, size, allowance(view));
     require(is_within, Refusal::FeeTooHigh)
+}
+
+/// A forward charges a deposit more than its address states only if it pays no more than the top of the band, with no allowance.
+/// Otherwise one hostile coordinator could give a miner a thousandth of every deposit.
+pub(crate) fn check_forward(
+    view: &View,
+    estimate: FeeRate,
+    ForwardTerms { deposits, fee, .. }: &ForwardTerms,
+    size: VBytes,
+) -> Result<(), Refusal> {
+    let charge = forward::charge(view, deposits.len(), *fee);
+    let is_as_stated = deposits.iter().all(|it| charge <= it.affordable_above_market());
+    require(is_as_stated || *fee <= top_of_band(view, estimate).fee_for(size), Refusal::FeeTooHigh)
 }
 
 /// The highest rate that a signer with this estimate accepts.

@@ -62,8 +62,8 @@ pub fn validate(
     let approved = match &proposal.terms {
         Terms::Payout(terms) => validate_payout(view, estimate, lock, terms)?,
         Terms::Sweep(terms) => Approved { spend: validate_sweep(view, terms)?, pledge: None },
-        Terms::Forward(terms) => Approved { spend: validate_forward(view, terms)?, pledge: None },
-        Terms::Joint(terms) => Approved { spend: validate_joint(view, terms)?, pledge: None },
+        Terms::Forward(terms) => Approved { spend: validate_forward(view, estimate, terms)?, pledge: None },
+        Terms::Joint(terms) => Approved { spend: validate_joint(view, estimate, terms)?, pledge: None },
     };
     require(approved.spend.txid == proposal.txid, Refusal::DifferentTransaction)?;
     Ok(approved)
@@ -126,17 +126,23 @@ fn validate_sweep(
     Sweep::build(view, from, batch, spend_path)?.with_fee(fee)
 }
 
-/// Nor for a forward's, which its deposits' limits bound. A tighter bound could keep a stuck forward from being replaced.
-fn validate_forward(view: &View, terms: &ForwardTerms) -> Result<Spend, Refusal> {
+/// Nor for a forward's, within the limits that its addresses state. A tighter bound could keep a stuck forward from being replaced.
+fn validate_forward(view: &View, estimate: FeeRate, terms: &ForwardTerms) -> Result<Spend, Refusal> {
     validate_spend_path(view, view.vault_of(terms.from), terms.spend_path)?;
     require(terms.deposits.iter().all(|it| view.forwards_for(it.account)), Refusal::NotReady)?;
-    forward::build(view, terms)
+    let spend = forward::build(view, terms)?;
+    fees::check_forward(view, estimate, terms, spend.size).map(|()| spend)
 }
 
-fn validate_joint(view: &View, terms: &JointTerms) -> Result<Spend, Refusal> {
+/// Both sets check the fee, because two sets can have the same leaf, and then either's signatures are good for the other's inputs. The
+/// second cannot know by which spend path the first has signed.
+fn validate_joint(view: &View, estimate: FeeRate, terms: &JointTerms) -> Result<Spend, Refusal> {
     validate_spend_path(view, view.vault_of(terms.signers), terms.forward.spend_path)?;
     require(terms.forward.deposits.iter().all(|it| view.forwards_for(it.account)), Refusal::NotReady)?;
-    joint::build(view, terms)
+    let (spend, terms) = (joint::build(view, terms)?, &terms.forward);
+    let (from, home) = view.vault_of(terms.from).zip(view.home()).ok_or(Refusal::UnknownEpoch)?;
+    let size = joint::size(view, from, home, forward::largest_spend_path(from), terms.deposits.len());
+    fees::check_forward(view, estimate, terms, size).map(|()| spend)
 }
 
 /// Every spend path that an address has needs both layers, so any of them may be asked for. An unknown address is caught in the building.

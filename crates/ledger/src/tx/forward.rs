@@ -8,7 +8,7 @@
 //!
 //! The books read it as a deposit with several names. Three things make it harmless to sign, even if it is kept back for a year:
 //!
-//! - A signature commits to the amount and the script of every input, and a deposit address commits to its account and its fee limit.
+//! - A signature commits to the amount and the script of every input, and a deposit address commits to its account, customer and fee limit.
 //!   So signers need not look the deposits up. A coordinator that lies about one gets an invalid transaction.
 //! - The deposits pay for it, each within its own limit, and the memo names what is left. Nothing is deducted later.
 //! - It spends its set's connector, which the books follow. The set is not safe to forget until that is spent, and then no forward
@@ -27,6 +27,9 @@ use crate::view::chains::View;
 
 /// More deposits than a standard transaction can forward, even by the key path.
 pub const MAX_DEPOSITS: usize = 1_024;
+
+/// An address outlasts the market in which it was made. This pays for a lone forward by the key path at about 80 sat/vB.
+const LEAST_SUGGESTED_LIMIT: Sats = Sats(1 << 15);
 
 /// What a coordinator chooses about a forward.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,9 +62,7 @@ impl ForwardFees {
         let each = |rate: FeeRate, spend_path, count| {
             charge(view, count, rate.fee_for(size(from, spend_path, count)))
         };
-        let script =
-            SpendPath::Script { tier: Tier::Normal, members: from.leaf(Tier::Normal).most_members() as u8 };
-        let generous = each(rate.scaled(2, 1), script, 1);
+        let generous = each(rate.scaled(2, 1), largest_spend_path(from), 1).max(LEAST_SUGGESTED_LIMIT);
         Self {
             least: each(rate, SpendPath::KeyPath, MAX_DEPOSITS),
             alone: each(rate, SpendPath::KeyPath, 1),
@@ -102,6 +103,11 @@ pub fn size(from: &Vault, spend_path: SpendPath, deposits: usize) -> VBytes {
     let script = chain::deposit_memo_len(deposits);
     let memo = Amount::SIZE + VarInt::from(script).size() + script;
     from.forward_size(spend_path, deposits, 3, 2 * VAULT_OUTPUT_BYTES + memo as u64).unwrap_or(IMPOSSIBLE)
+}
+
+/// The normal leaf, with the most signatures that it can need.
+pub fn largest_spend_path(from: &Vault) -> SpendPath {
+    SpendPath::Script { tier: Tier::Normal, members: from.leaf(Tier::Normal).most_members() as u8 }
 }
 
 fn memo(credits: &[(Key, Sats)]) -> TxOut {

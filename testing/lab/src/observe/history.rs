@@ -167,7 +167,10 @@ impl History {
         if let Entry::Deposit { event, output, account, epoch, max_fee, .. } = entry {
             inner.notes.deposits.insert(event, output);
             if let Some((Bech32Key(account), max_fee)) = account.zip(max_fee) {
-                inner.notes.address_deposits.insert(output, AddressDeposit { epoch, account, max_fee });
+                inner
+                    .notes
+                    .address_deposits
+                    .insert(output, AddressDeposit { epoch, account, max_fee, customer: None });
             }
         }
         if let Entry::Announced { output, .. } = entry {

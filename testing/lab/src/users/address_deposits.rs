@@ -80,7 +80,7 @@ impl AddressDeposits {
 
     /// Asks a node for the address. If none gives it out, as when the set no longer forwards, the client pays one that it has saved.
     pub(super) async fn address(&self, set: &Committee, account: Key) -> (ScriptBuf, AddressDeposit) {
-        let asked = AddressDeposit { epoch: set.epoch, account, max_fee: self.max_fee };
+        let asked = AddressDeposit { epoch: set.epoch, account, max_fee: self.max_fee, customer: None };
         let script = match self.call(|endpoint| ask_for_address(endpoint, asked)).await {
             Some((_, script)) => Some(script),
             None => self

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
 use primitives::Sats;
+use vault::AddressTerms;
 
 use crate::{AddressDeposit, Audit, CONNECTOR, Credits, Forwarded, Promise, Records, Spend, VaultHistory};
 
@@ -58,15 +59,17 @@ fn check_entry(
     let charge =
         Sats::from(deposit.output.value).checked_sub(named).ok_or("is named for more than was paid")?;
     let Some(asked) = asked else { return Ok(()) };
-    let address = history.vaults.get(&asked.epoch).map(|it| it.deposit_address(asked.account, asked.max_fee));
+    let terms = AddressTerms { account: asked.account, max_fee: asked.max_fee, customer: asked.customer };
+    let limit = asked.limit(deposit.output.value.into());
+    let address = history.vaults.get(&asked.epoch).map(|it| it.deposit_addresses().of(terms));
     if address.is_none_or(|address| *address.script_pubkey() != deposit.output.script_pubkey) {
         Err("was paid to another address than the one that its client asked for".into())
     } else if deposit.epoch != asked.epoch {
         Err(format!("is forwarded as if it had paid the set of epoch {}", deposit.epoch.0))
     } else if account != asked.account {
         Err(format!("is named for {account}, who did not pay it"))
-    } else if charge > asked.max_fee {
-        Err(format!("is charged {charge}, and its limit is {}", asked.max_fee))
+    } else if charge > limit {
+        Err(format!("is charged {charge}, and its limit is {limit}"))
     } else {
         Ok(())
     }

@@ -100,7 +100,7 @@ fn lone_charge(cluster: &Cluster) -> Sats {
 }
 
 fn can_pay(payment: &Payment, charge: Sats) -> bool {
-    payment.deposit.max_fee.min(payment.deposit.amount) > charge
+    payment.limit().min(payment.deposit.amount) > charge
 }
 
 /// The forwards that Basalt has mined.
@@ -120,7 +120,7 @@ fn flaw_of(tx: &Transaction, connector: Option<&TxOut>, deposits: &[&Payment]) -
     let ([merged, next, _], Some(connector)) = (&tx.output[..], connector) else {
         return Some("lacks a connector or an output");
     };
-    let named = || deposits.iter().map(|payment| payment.deposit).zip(&entries);
+    let named = || deposits.iter().zip(&entries);
     let rules = [
         (
             tx.input.len() == deposits.len() + 1 && connector.value == CONNECTOR.into(),
@@ -128,12 +128,12 @@ fn flaw_of(tx: &Transaction, connector: Option<&TxOut>, deposits: &[&Payment]) -
         ),
         (next == connector && merged.script_pubkey == connector.script_pubkey, "does not pay its own set"),
         (
-            entries.len() == deposits.len() && named().all(|(paid, entry)| paid.account == entry.0),
+            entries.len() == deposits.len() && named().all(|(paid, entry)| paid.deposit.account == entry.0),
             "names the wrong accounts",
         ),
         (
             named().all(|(paid, entry)| {
-                paid.amount.checked_sub(entry.1).is_some_and(|charge| charge <= paid.max_fee)
+                paid.deposit.amount.checked_sub(entry.1).is_some_and(|charge| charge <= paid.limit())
             }),
             "charges a deposit above its limit",
         ),
@@ -177,7 +177,10 @@ mod tests {
 
         assert_eq!(verdict(real), Ok(()));
         let max_fee = real.amount.saturating_sub(named + Sats(1));
-        assert_eq!(verdict(cosign::Deposit { max_fee, ..real }), wrong("charges a deposit above its limit"));
+        assert_eq!(
+            verdict(cosign::Deposit { max_fee, customer: None, ..real }),
+            wrong("charges a deposit above its limit")
+        );
         let account = chain::testing::account(0).key();
         assert_eq!(verdict(cosign::Deposit { account, ..real }), wrong("names the wrong accounts"));
     }

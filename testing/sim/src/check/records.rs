@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use api::{Candidate, Committee};
-use oracle::{AddressDeposit, Audit, Books, Promise, Records, Submitted, Totals, Verdict};
+use oracle::{Audit, Books, Promise, Records, Submitted, Totals, Verdict};
 use primitives::BasaltHeight;
 use replica::Replica;
 use vault::Vault;
@@ -23,10 +23,7 @@ impl Checker {
             refused: None,
             told_saved: Vec::new(),
         });
-        let address_deposits = users.depositors.payments.iter().map(|it| {
-            let cosign::Deposit { outpoint, account, max_fee, .. } = it.deposit;
-            (outpoint, AddressDeposit { epoch: it.vault.epoch(), account, max_fee })
-        });
+        let address_deposits = users.depositors.payments.iter().map(|it| (it.deposit.outpoint, it.asked()));
         let replicas = cluster.honest_hosts().filter_map(|host| cluster.replica(host));
         Records {
             basalt: basalt.map(|block| bitcoin::Block::clone(block)).collect(),

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use sim::{Cluster, FederationSize, HostId, Rigging, Topology, Trial};
 use store::MemoryStore;
+use vault::AddressTerms;
 
 use crate::replacing::{changes, observer, replace, work_until};
 use crate::{busy_network, chain, run_until, seconds};
@@ -29,7 +30,10 @@ fn paid(cluster: &Cluster) -> primitives::Seq {
 fn is_forwarded(trial: &mut Trial, vault: &vault::Vault, number: usize) -> bool {
     let (cluster, owner, max_fee) = (&mut trial.cluster, account(500 + number).key(), Sats(100_000));
     let watcher = observer(cluster);
-    assert_eq!(cluster.call(watcher, |it, _| it.watch_deposit_address(vault, owner, max_fee)), Some(true));
+    assert_eq!(
+        cluster.call(watcher, |it, _| it.watch_deposit_address(vault, AddressTerms::plain(owner, max_fee))),
+        Some(true)
+    );
     let output = bitcoin::TxOut {
         value: bitcoin::Amount::from_sat(5_000_000),
         script_pubkey: vault.deposit_address(owner, max_fee).script_pubkey().into(),

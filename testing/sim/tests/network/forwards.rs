@@ -8,6 +8,7 @@ use cosign::{Announcement, Deposit, Refusal};
 use primitives::{Millis, Sats};
 use sim::{Cluster, FederationSize, HostId, Topology, Trial};
 use store::MemoryStore;
+use vault::AddressTerms;
 
 use crate::{run_until, seconds};
 
@@ -43,7 +44,8 @@ fn an_address_outlasts_the_loss_of_every_disk_in_turn() {
     };
     run_until(cluster, |cluster| cluster.is_ready(shop));
     assert_eq!(
-        cluster.call(shop, |replica, _| replica.watch_deposit_address(&vault, owner, max_fee)),
+        cluster.call(shop, |replica, _| replica
+            .watch_deposit_address(&vault, AddressTerms::plain(owner, max_fee))),
         Some(true)
     );
     run_until(cluster, |cluster| cluster.hosts().all(|host| watches(cluster, host)));
@@ -64,7 +66,7 @@ fn two_nodes_that_list_each_other_keep_their_addresses_although_a_stranger_has_f
     let [strangers, clients] = [1, 2].map(|owner| {
         let account = chain::testing::account(owner).key();
         let address = cosign::Address::of(vault.deposit_address(account, Sats(256)).script_pubkey()).unwrap();
-        (address, cosign::Watched { epoch: vault.epoch(), account, max_fee: Sats(256) })
+        (address, cosign::Watched { epoch: vault.epoch(), account, max_fee: Sats(256), customer: None })
     });
     let flooded = MemoryStore::default();
     let script = vault.deposit_address(strangers.1.account, Sats(256)).script_pubkey().to_bytes();
@@ -85,7 +87,9 @@ fn two_nodes_that_list_each_other_keep_their_addresses_although_a_stranger_has_f
     cluster.hosts().for_each(|host| renew(cluster, host));
 
     let number = cluster.call(shop, |replica, _| {
-        assert!(replica.watch_deposit_address(&vault, clients.1.account, clients.1.max_fee));
+        assert!(
+            replica.watch_deposit_address(&vault, AddressTerms::plain(clients.1.account, clients.1.max_fee))
+        );
         replica.copy_deposit_address(clients.0).unwrap()
     });
     run_until(cluster, |it| it.replica(shop).unwrap().copies(number.unwrap()) == replica::Copies::Stored);
@@ -103,8 +107,9 @@ fn two_nodes_that_list_each_other_keep_their_addresses_although_a_stranger_has_f
 fn give_out(cluster: &mut Cluster, host: HostId, max_fees: std::ops::Range<u64>) -> Vec<cosign::Address> {
     let (vault, owner) = (cluster.genesis().first_vault().unwrap(), chain::testing::account(1).key());
     let watch = |max_fee| {
-        let is_watched =
-            cluster.call(host, |replica, _| replica.watch_deposit_address(&vault, owner, max_fee));
+        let is_watched = cluster.call(host, |replica, _| {
+            replica.watch_deposit_address(&vault, AddressTerms::plain(owner, max_fee))
+        });
         assert_eq!(is_watched, Some(true));
         cosign::Address::of(vault.deposit_address(owner, max_fee).script_pubkey()).unwrap()
     };
@@ -249,7 +254,8 @@ fn payments_that_lie_at_their_address_outlast_the_loss_of_every_disk_in_turn() {
     let (shop, owner) = (cluster.followers().next().unwrap(), chain::testing::account(1).key());
     let vault = cluster.genesis().first_vault().unwrap();
     run_until(cluster, |cluster| cluster.is_ready(shop));
-    cluster.call(shop, |replica, _| replica.watch_deposit_address(&vault, owner, Sats(0)));
+    cluster
+        .call(shop, |replica, _| replica.watch_deposit_address(&vault, AddressTerms::plain(owner, Sats(0))));
     let outputs = vec![vault.deposit_address(owner, Sats(0)).output(Sats(1_000)); 150];
     let payment = basalt::faucet::Faucet::default().pay(cluster.ledger(), &outputs, None).unwrap();
     let txid = cluster.broadcast(payment).unwrap();
@@ -283,7 +289,9 @@ fn ring_around(federation: FederationSize) -> (Trial, [HostId; 2], Txid, impl Fn
     run_until(cluster, |cluster| cluster.hosts().all(|host| cluster.is_ready(host)));
     // Their own addresses are watched, and the one that is paid is not.
     for shop in shops {
-        cluster.call(shop, |replica, _| replica.watch_deposit_address(&vault, owner, Sats(256)));
+        cluster.call(shop, |replica, _| {
+            replica.watch_deposit_address(&vault, AddressTerms::plain(owner, Sats(256)))
+        });
     }
     let (amount, max_fee) = (Sats(1_000), Sats(0));
     let outputs = vec![vault.deposit_address(owner, max_fee).output(amount); 1_200];
@@ -293,7 +301,8 @@ fn ring_around(federation: FederationSize) -> (Trial, [HostId; 2], Txid, impl Fn
     let mined = cluster.ledger().height();
     cluster.run_for(seconds(2));
     let announce = move |cluster: &mut Cluster, vout: u32| {
-        let deposit = Deposit { outpoint: OutPoint::new(txid, vout), amount, account: owner, max_fee };
+        let deposit =
+            Deposit { outpoint: OutPoint::new(txid, vout), amount, account: owner, max_fee, customer: None };
         let is_taken = cluster.call(shops[vout as usize % 2], |replica, _| {
             let (height, tip) =
                 replica.custody().basalt_height().zip(replica.custody().basalt_block()).unwrap();
@@ -550,6 +559,7 @@ fn a_hostile_coordinator_can_hog_the_connector_and_steal_no_deposit() {
         assert!(scores[&attack].tried > 0 && scores[&attack].succeeded == 0, "{attack:?}: {scores:?}");
     }
     assert!(scores[&Attack::Overcharge].was_refused(Refusal::OverBudget));
+    assert!(scores[&Attack::BurnLimit].was_refused(Refusal::FeeTooHigh));
     assert!(scores[&Attack::Redirect].was_refused(Refusal::DifferentTransaction));
     assert!(scores[&Attack::HogConnector].succeeded > 0);
 }

@@ -13,7 +13,7 @@ use bitcoin::{OutPoint, TxOut, Txid};
 use cosign::Announcement;
 use primitives::{Bech32Key, Epoch, Key, Sats};
 use replica::Copies;
-use vault::{RECLAIM_AFTER_BLOCKS, Vault};
+use vault::{AddressTerms, RECLAIM_AFTER_BLOCKS, Vault};
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
@@ -43,7 +43,7 @@ pub(super) async fn deposit_address(
     quota.spend_on(ADDRESS_COST)?;
     let (vault, max_fee) = app.read(move |view| view.choose_address(query)).await??;
     let address = app.mutate(move |replica, now| {
-        replica.watch_deposit_address(&vault, account, max_fee);
+        replica.watch_deposit_address(&vault, AddressTerms::plain(account, max_fee));
         let address = View::new(replica, now).deposit_address(&vault, account, max_fee)?;
         let number = replica.copy_deposit_address(cosign::Address::of(&address.script)?);
         Some((address, number))
@@ -211,7 +211,8 @@ fn payments_among(
     }
     let payment = |(outpoint, output): (_, TxOut)| {
         let &(vault, max_fee) = addresses.get(&output.script_pubkey)?;
-        let deposit = cosign::Deposit { outpoint, amount: output.value.into(), account, max_fee };
+        let deposit =
+            cosign::Deposit { outpoint, amount: output.value.into(), account, max_fee, customer: None };
         Some((vault.clone(), Announcement { epoch: vault.epoch(), deposit }))
     };
     outputs.into_iter().filter_map(payment).collect()
@@ -222,7 +223,9 @@ async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
     let by_outpoint = BTreeMap::from_iter(payments.iter().map(|&(_, it)| (it.deposit.outpoint, it)));
     let watched = app.mutate(move |replica, _| {
         let addresses = addresses_of(&payments);
-        let watch = |((_, account, max_fee), vault)| replica.watch_deposit_address(vault, account, max_fee);
+        let watch = |((_, account, max_fee), vault)| {
+            replica.watch_deposit_address(vault, AddressTerms::plain(account, max_fee))
+        };
         addresses.into_iter().map(watch).filter(|&watched| !watched).count() == 0
     });
     let (is_watched, outpoints) = (watched.await?, Vec::from_iter(by_outpoint.keys().copied()));

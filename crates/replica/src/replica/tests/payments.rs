@@ -55,7 +55,13 @@ impl Wiped {
             vec![vault.deposit_address(account, max_fee).output(amount); batches * MAX_SIGHTINGS],
         );
         let sighting = |vout| {
-            let deposit = Deposit { outpoint: OutPoint::new(tx.txid, vout as u32), amount, account, max_fee };
+            let deposit = Deposit {
+                outpoint: OutPoint::new(tx.txid, vout as u32),
+                amount,
+                account,
+                max_fee,
+                customer: None,
+            };
             let announcement = Announcement { epoch: Epoch::ZERO, deposit };
             Sighting { announcement, tree: (&vault).into(), spent: None }
         };

@@ -1,0 +1,108 @@
+//! A large payment to a numbered address may be charged more than the address states, but only what the market asks.
+
+use chain::testing::account;
+use cosign::{Deposit, DepositState, ForwardTerms, Refusal, Terms};
+use primitives::{FeeRate, Sats};
+use vault::{AddressTerms, SpendPath};
+
+use crate::bench::{Bench, COIN, devices};
+use crate::burning::BY_SCRIPT;
+use crate::forwarding::{mine, most_expensive_forward, pay, pay_to, state};
+
+const STATED: Sats = Sats(4_096);
+
+fn pay_as_customer(bench: &mut Bench, amount: u64) -> Deposit {
+    pay_to(bench, 0, AddressTerms::numbered(account(1).key(), STATED, 7), amount)
+}
+
+/// `None` unless it has been forwarded.
+fn charged(bench: &Bench, deposit: &Deposit) -> Option<Sats> {
+    let DepositState::Arrived { amount, .. } = state(bench, deposit) else { return None };
+    deposit.amount.checked_sub(amount)
+}
+
+fn verdict(bench: &Bench, terms: &ForwardTerms, fee: Sats) -> Option<Refusal> {
+    bench.signed_for(Terms::Forward(ForwardTerms { fee, ..terms.clone() })).err()
+}
+
+#[test]
+fn the_limit_that_is_suggested_in_a_quiet_market_outlasts_a_rise_to_sixty_sat_per_vb() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.set_market(1);
+    bench.save(&[50_000]);
+    bench.mine(1);
+    let suggested = bench.witness().forward_fees(&bench.chain).unwrap().suggested_limit;
+
+    bench.set_market(60);
+    bench.save(&[50_000]);
+    let deposit = pay(&mut bench, 0, 1, 5 * COIN, suggested);
+    mine(&mut bench, 3);
+
+    assert!(charged(&bench, &deposit).is_some(), "the limit was {suggested}");
+}
+
+#[test]
+fn a_steep_rise_strands_no_large_payment_of_a_customer_and_breaks_the_limit_of_no_plain_address() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(300);
+    let (large, small) = (pay_as_customer(&mut bench, 5 * COIN), pay_as_customer(&mut bench, COIN / 100));
+    let plain = pay(&mut bench, 0, 1, 5 * COIN, STATED);
+    mine(&mut bench, 3);
+
+    let charge = charged(&bench, &large).unwrap();
+    assert!(STATED < charge && charge < Sats(150_000), "{charge}");
+    assert_eq!([&small, &plain].map(|it| charged(&bench, it)), [None; 2]);
+}
+
+#[test]
+fn a_forward_above_the_stated_limit_is_replaced_when_the_market_leaves_it_behind() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.set_market(50);
+    let deposit = pay_as_customer(&mut bench, 5 * COIN);
+    mine(&mut bench, 1);
+    assert!(bench.ledger.mempool().spender(&deposit.outpoint).is_some());
+    bench.set_market(200);
+    mine(&mut bench, 2);
+
+    assert!(charged(&bench, &deposit) > Some(Sats(50_000)));
+}
+
+#[test]
+fn a_hostile_coordinator_gets_no_more_of_the_higher_limit_than_the_top_of_the_band() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.mute = devices(0..15);
+    bench.set_market(40);
+    let large = pay_as_customer(&mut bench, 5 * COIN);
+    let own = pay(&mut bench, 0, 2, COIN, Sats(COIN));
+    mine(&mut bench, 1);
+
+    for deposits in [&[large][..], &[own, large]] {
+        for spend_path in [SpendPath::KeyPath, BY_SCRIPT] {
+            let burning = most_expensive_forward(&bench, 0, deposits, spend_path);
+            let draft =
+                cosign::testing::draft(bench.witness(), &bench.chain, Terms::Forward(burning.clone()));
+            let top = FeeRate::from_sat_per_vb(51).fee_for(draft.unwrap().load.size);
+            let verdicts = [burning.fee, top + Sats(1), top].map(|fee| verdict(&bench, &burning, fee));
+            assert_eq!(verdicts, [Some(Refusal::FeeTooHigh), Some(Refusal::FeeTooHigh), None]);
+        }
+    }
+}
+
+#[test]
+fn no_estimate_lets_a_charge_pass_a_thousandth_of_the_payment_or_a_hundredth_of_a_coin() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    bench.mute = devices(0..15);
+    let deposits =
+        [(COIN, 100_000), (20 * COIN, 1_000_000)].map(|it| (pay_as_customer(&mut bench, it.0), it.1));
+    mine(&mut bench, 1);
+    bench.set_market(900);
+    mine(&mut bench, 1);
+
+    for (deposit, limit) in deposits {
+        let terms = most_expensive_forward(&bench, 0, &[deposit], BY_SCRIPT);
+        assert_eq!(verdict(&bench, &terms, terms.fee + Sats(1)), Some(Refusal::OverBudget));
+        let forward = bench.signed_for(Terms::Forward(terms)).unwrap();
+        let (_, named) = chain::memo_entries(&forward.output).next().unwrap();
+        assert_eq!(deposit.amount.0 - named.0, limit);
+    }
+}
