@@ -2,6 +2,7 @@
 
 mod amount;
 mod commands;
+#[cfg(feature = "lab")]
 mod interrupt;
 mod output;
 

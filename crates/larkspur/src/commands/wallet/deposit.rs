@@ -2,12 +2,11 @@
 
 use std::io::IsTerminal;
 
-use anyhow::Context;
 use api::{DepositAddress, DepositAddressQuery};
 use bitcoin::hashes::Hash;
 use bitcoin::hex::DisplayHex;
 use bitcoin::key::XOnlyPublicKey;
-use bitcoin::{Denomination, ScriptBuf, TxOut};
+use bitcoin::{Denomination, ScriptBuf, TxOut, Txid};
 use primitives::{Key, SECP, Sats};
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
@@ -68,12 +67,7 @@ impl Wallet {
             None => self.to_own_address(account, amount, args.max_fee).await?,
         };
         if let Some((_, credential)) = args.faucet.zip(args.credential) {
-            let socket = args.basalt.trim_start_matches("http://").trim_end_matches('/').parse();
-            let basalt = basalt::control::Client::new(
-                socket.context("the faucet needs --basalt as IP:PORT")?,
-                credential,
-            )?;
-            let txid = basalt.faucet(outputs, None).await.context("asking the faucet")?;
+            let txid = ask_faucet(&args.basalt, credential, outputs).await?;
             return self.follow_deposits(txid).await;
         }
         self.output.show(&json, &rows)?;
@@ -162,6 +156,21 @@ impl Wallet {
         let outputs = vec![output(to.amount, &to.script), output(Sats::ZERO, &to.memo)];
         Ok(Instructions { outputs, json: serde_json::to_value(&to)?, rows })
     }
+}
+
+#[cfg(feature = "lab")]
+async fn ask_faucet(url: &str, credential: String, outputs: Vec<TxOut>) -> anyhow::Result<Txid> {
+    use anyhow::Context;
+
+    let socket = url.trim_start_matches("http://").trim_end_matches('/').parse();
+    let basalt =
+        basalt::control::Client::new(socket.context("the faucet needs --basalt as IP:PORT")?, credential)?;
+    basalt.faucet(outputs, None).await.context("asking the faucet")
+}
+
+#[cfg(not(feature = "lab"))]
+async fn ask_faucet(_: &str, _: String, _: Vec<TxOut>) -> anyhow::Result<Txid> {
+    anyhow::bail!("this wallet was built without the feature `lab`, so it has no faucet")
 }
 
 fn output(value: Sats, script: &ScriptBuf) -> TxOut {
