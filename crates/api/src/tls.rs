@@ -15,7 +15,9 @@ pub(crate) fn roots(authority: Option<&Path>) -> io::Result<Vec<Certificate>> {
         let usable = system.filter(|der| RootCertStore::empty().add(der.clone()).is_ok());
         return usable.map(|der| Certificate::from_der(&der).map_err(io::Error::other)).collect();
     };
-    let roots = Certificate::from_pem_bundle(&std::fs::read(file)?).map_err(io::Error::other)?;
+    let bytes = std::fs::read(file)?;
+    let roots = Certificate::from_pem_bundle(primitives::text::decode(&bytes)?.as_bytes())
+        .map_err(io::Error::other)?;
     if roots.is_empty() { Err(io::Error::other("it holds no certificate in PEM format")) } else { Ok(roots) }
 }
 

@@ -208,7 +208,7 @@ pub enum ConfigProblem {
 impl Config {
     /// Reads and checks a file, and resolves its paths.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let read = || Self::parse(&fs::read_to_string(path)?, path.parent().unwrap_or(Path::new("")));
+        let read = || Self::parse(&read_text(path)?, path.parent().unwrap_or(Path::new("")));
         read().map_err(|problem| ConfigError { path: path.into(), problem })
     }
 
@@ -230,6 +230,11 @@ impl Config {
         }
         Ok(config)
     }
+}
+
+/// The text of a file that a person may have edited or saved, on any system.
+pub fn read_text(path: &Path) -> std::io::Result<String> {
+    Ok(primitives::text::decode(&fs::read(path)?)?.into_owned())
 }
 
 /// Parses settings that may hold a password. No error quotes a line or a string of theirs, since it ends up in a log.

@@ -17,7 +17,7 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     let reading = || format!("reading {}", args.config.display());
-    let text = std::fs::read_to_string(&args.config).with_context(reading)?;
+    let text = node::config::read_text(&args.config).with_context(reading)?;
     let config: Config = node::config::parse_toml(&text).with_context(reading)?;
     let server = Server::bind(config).await.context("starting Basalt")?;
     let for_peers = server.p2p_address().map(|address| format!(", and for peers on {address}"));

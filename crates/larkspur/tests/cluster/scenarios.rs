@@ -207,7 +207,7 @@ fn no_process_outlives_a_lab_that_is_interrupted_or_killed() {
         wait_until("all are gone", || processes_under(&dir) == 0);
         if signal == "INT" {
             assert_eq!(code, Some(1));
-            assert!(FILES.iter().all(|name| out.join(name).exists()));
+            assert!(FILES.iter().all(|name| out.join(name).try_exists().unwrap()));
         }
     }
 }

@@ -105,7 +105,10 @@ fn a_run_over_three_machines_pays_everything_though_one_is_replaced_by_an_empty_
         assert!(nodes["device:0"][figure].as_f64().unwrap() > 0.0, "{usage}");
     }
     let disk = machines.dir.path().join(format!("disk-127.0.0.2/run-{}000", machines.start_at));
-    assert!(disk.join("device-0/signing.key").exists() && !disk.join("device-1").exists());
+    assert!(
+        disk.join("device-0/signing.key").try_exists().unwrap()
+            && !disk.join("device-1").try_exists().unwrap()
+    );
 }
 
 #[test]

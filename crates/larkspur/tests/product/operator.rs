@@ -46,12 +46,12 @@ async fn the_block_that_funds_the_vault_gives_it_its_first_connector() {
 async fn devices_found_a_network_only_once_and_after_that_say_what_their_operators_must_do() {
     let (mut network, devices) = (Network::founded().await, &NODES[..4]);
     let marks = Vec::from_iter(devices.iter().map(|node| network.path(&format!("{node}.key.founding"))));
-    assert!(marks.iter().all(|mark| mark.exists()));
+    assert!(marks.iter().all(|mark| mark.try_exists().unwrap()));
     devices.iter().for_each(|node| network.start(node));
     for node in devices {
         network.until(node, "it is ready", |status| status.sync_state == SyncState::Ready).await;
     }
-    assert!(marks.iter().all(|mark| !mark.exists()));
+    assert!(marks.iter().all(|mark| !mark.try_exists().unwrap()));
 
     devices.iter().for_each(|node| network.kill(node));
     devices.iter().for_each(|node| std::fs::remove_dir_all(network.path(node)).unwrap());

@@ -89,7 +89,7 @@ impl DataDir {
     /// Nothing is salvaged from it. A device forgets its votes, its lock and its pledges, as if it had lost its disk.
     pub fn set_aside(&self) -> io::Result<PathBuf> {
         let aside = self.path.join(SET_ASIDE);
-        if aside.exists() {
+        if aside.try_exists()? {
             fs::remove_dir_all(&aside)?;
         }
         fs::rename(self.path.join(STORE), &aside)?;

@@ -72,6 +72,12 @@ async fn read(body: Body, connection: &Connection, charge: &mut Charge) -> Resul
         charge.set(length + chunks.len() * CHUNK_OVERHEAD_BYTES);
         poll_fn(|context| connection.poll_room(context)).await;
     }
+    // JSON starts with ASCII, unless it is a file with a byte order mark. Only such a body needs to be copied.
+    if chunks.iter().flatten().next().is_some_and(|first| !first.is_ascii()) {
+        let text = primitives::text::decode(&chunks.concat()).map(|text| text.as_bytes().to_vec());
+        chunks = vec![text.map_err(|why| HttpError::new(ErrorCode::Malformed, why))?];
+        charge.set(chunks[0].len());
+    }
     Ok(Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>)))
 }
 

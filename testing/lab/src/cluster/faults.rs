@@ -40,7 +40,7 @@ impl Cluster {
     /// Puts back a disk that [`snapshot`](Self::snapshot) copied.
     pub fn stale_disk(&mut self, node: NodeId, name: Snapshot) -> anyhow::Result<()> {
         let service = &mut self.managed_mut(node)?.service;
-        ensure!(service.has_snapshot(name), "no copy of {node}'s disk was taken then");
+        ensure!(service.has_snapshot(name)?, "no copy of {node}'s disk was taken then");
         Ok(service.replace_disk(Some(name))?)
     }
 

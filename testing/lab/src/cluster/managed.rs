@@ -202,7 +202,7 @@ impl Drop for ManagedNode {
 /// A cluster's keys follow from its seed, so nothing is lost with a file that is replaced.
 fn write_keys(file: &Path, keys: &[SecretKey]) -> anyhow::Result<()> {
     // Keys that were here before may have signed.
-    if file.exists() { fs::remove_file(file) } else { node::founding::mark(file) }?;
+    if file.try_exists()? { fs::remove_file(file) } else { node::founding::mark(file) }?;
     Ok(node::keys::write(file, keys)?)
 }
 

@@ -175,8 +175,8 @@ impl Service {
         copied
     }
 
-    pub(super) fn has_snapshot(&self, name: Snapshot) -> bool {
-        self.snapshot_dir(name).exists()
+    pub(super) fn has_snapshot(&self, name: Snapshot) -> io::Result<bool> {
+        self.snapshot_dir(name).try_exists()
     }
 
     /// Puts `snapshot`, or nothing, in place of the disk. A process that is not dead is killed for it and restarted.
@@ -218,13 +218,13 @@ impl Service {
 }
 
 fn remove_dir(dir: &Path) -> io::Result<()> {
-    if dir.exists() { fs::remove_dir_all(dir) } else { Ok(()) }
+    if dir.try_exists()? { fs::remove_dir_all(dir) } else { Ok(()) }
 }
 
 /// A directory that does not exist is copied as an empty one.
 pub(super) fn copy_dir(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
-    if !from.exists() {
+    if !from.try_exists()? {
         return Ok(());
     }
     for entry in fs::read_dir(from)? {

@@ -342,7 +342,7 @@ async fn wait_until_up(
 
 /// Deletes an earlier cluster's files, and nobody else's.
 fn make_room(dir: &Path) -> anyhow::Result<()> {
-    if dir.join(BASALT_DIR).is_dir() {
+    if dir.join(BASALT_DIR).try_exists()? {
         fs::remove_dir_all(dir)?;
     }
     fs::create_dir_all(dir)?;

@@ -27,7 +27,9 @@ pub struct Parsed {
 impl Scenario {
     /// Reads and validates a file.
     pub fn read(path: &Path) -> Result<Parsed, BadScenario> {
-        Self::parse(&std::fs::read(path).map_err(|error| BadScenario::at("cannot read the file", error))?)
+        let text =
+            node::config::read_text(path).map_err(|error| BadScenario::at("cannot read the file", error))?;
+        Self::parse(text.as_bytes())
     }
 
     /// Parses and validates the text of a file.

@@ -147,7 +147,7 @@ fn a_range_is_an_event_for_each_process_and_errors_still_name_the_entry() {
 fn the_scenarios_that_we_ship_are_valid_and_bring_their_peak_load() {
     let shipped = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     let entries = [shipped.join("fees"), shipped].into_iter().flat_map(|folder| folder.read_dir().unwrap());
-    for file in entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()) {
+    for file in entries.map(|entry| entry.unwrap().path()).filter(|path| path.metadata().unwrap().is_file()) {
         let Parsed { scenario, ignored } = Scenario::read(&file).unwrap();
         assert!(ignored.is_empty(), "{ignored:?}");
         assert!(scenario.orders().count() > 2_500, "{}", scenario.name);
