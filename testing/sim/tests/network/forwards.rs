@@ -551,7 +551,14 @@ fn a_hostile_coordinator_can_hog_the_connector_and_steal_no_deposit() {
     let (mut trial, host) = (Trial::new(Topology::default(), 0), HostId(0));
     trial.takes_address_deposits = true;
     trial.cluster.compromise(host);
-    trial.work_for(seconds(40)).unwrap();
+    let shop = trial.cluster.followers().next().unwrap();
+    for _ in 0..20 {
+        trial.work_for(seconds(2)).unwrap();
+        // One of the two has a customer number, and so a higher limit to burn.
+        for _ in 0..2 {
+            trial.users.depositors.pay(&mut trial.cluster, shop, 0, Sats(300_000_000), Sats(32_768));
+        }
+    }
 
     assert!(trial.finish().unwrap().forwarded > 10);
     let scores = trial.cluster.replica(host).unwrap().attack_scores().unwrap();
