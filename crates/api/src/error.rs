@@ -16,11 +16,11 @@ pub struct Error {
     /// Whether the very same call may succeed later, or at another node. If not, that does not mean that the
     /// request is dead: only `final` says so.
     pub retryable: bool,
-    /// Whether another request has used this request's nonce in a sealed block. Only then is it safe to sign the same
-    /// payment under a new nonce. While this is false, either send the same request again or sign under the same nonce.
+    /// Whether a sealed block has given this request's nonce to another or, if it has none, its reference. While this is
+    /// false, never sign the same payment with neither that nonce nor that reference.
     #[serde(rename = "final")]
     pub is_final: bool,
-    /// Whether the code is `nonce_used` because the account cancelled the request.
+    /// Whether the code is `nonce_used` or `reference_used` because the account cancelled the request.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancelled: bool,
 }
@@ -55,6 +55,14 @@ pub enum ErrorCode {
     NonceContested,
     /// Another request with that nonce is in a sealed block, so this one can never be recorded.
     NonceUsed,
+    /// Another request with that reference is waiting, or is in a block that is not sealed. Either may win.
+    ReferenceContested,
+    /// Another request with that reference is in a sealed block, so this one can never be paid.
+    ReferenceUsed,
+    /// The chain has reached the request's `last_height`, but a reorg can still record it.
+    Expiring,
+    /// A sealed block has reached the request's `last_height`. Only a signature with a later one can still be recorded.
+    Expired,
     /// The nonce is too far beyond the account's next.
     NonceTooFar,
     /// Basalt would not relay so small an output.
@@ -83,7 +91,7 @@ impl Error {
             message,
             what_to_do,
             retryable: code.is_retryable(),
-            is_final: code == ErrorCode::NonceUsed,
+            is_final: matches!(code, ErrorCode::NonceUsed | ErrorCode::ReferenceUsed),
             cancelled: false,
         }
     }
@@ -92,6 +100,18 @@ impl Error {
     pub fn cancelled() -> Self {
         let message = "this request was cancelled, so it will never be recorded or paid";
         Self { cancelled: true, ..Self::new(ErrorCode::NonceUsed, message) }
+    }
+
+    /// The error for a named request whose reference a saved cancellation has used.
+    pub fn reference_cancelled() -> Self {
+        let what_to_do = "This is final. If you still want the payment, sign it with a new reference.".into();
+        Self { code: ErrorCode::ReferenceUsed, what_to_do, ..Self::cancelled() }
+    }
+
+    /// The error for a request whose nonce a sealed block has used, and whose reference is another request's.
+    pub fn duplicate() -> Self {
+        let message = "another request has used this one's reference, and its nonce is used too, so it will never be paid";
+        Self { code: ErrorCode::NonceUsed, ..Self::new(ErrorCode::ReferenceUsed, message) }
     }
 
     /// Whether the trouble is the node's, so that the call can be repeated at once. The other retryable errors wait
@@ -108,7 +128,12 @@ impl ErrorCode {
             Self::Malformed => 400,
             Self::Unauthorized => 401,
             Self::NoSuchRoute | Self::NotFound | Self::NoIndex => 404,
-            Self::NonceContested | Self::NonceUsed => 409,
+            Self::NonceContested
+            | Self::NonceUsed
+            | Self::ReferenceContested
+            | Self::ReferenceUsed
+            | Self::Expiring
+            | Self::Expired => 409,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::NotReady | Self::Busy => 503,
@@ -133,6 +158,8 @@ impl ErrorCode {
                 | Self::Busy
                 | Self::InsufficientBalance
                 | Self::NonceContested
+                | Self::ReferenceContested
+                | Self::Expiring
                 | Self::NonceTooFar
                 | Self::BlockTooEarly
         )
@@ -145,7 +172,7 @@ impl ErrorCode {
                 "Send `Authorization: Bearer` and the contents of the file `cookie` in the node's data directory, which changes at every start."
             }
             Self::NotFound => {
-                "Check the id. A request that this node does not know may still be recorded, so never sign it again under a new nonce. Send the same signed request again: that is always safe."
+                "Check the id. A request that this node does not know may still be recorded, so never sign it again under a new nonce or reference. Send the same signed request again: that is always safe."
             }
             Self::NoIndex => "Ask a node that has `index = true` under `[api]` in its settings.",
             Self::TooLarge => "Split it into smaller calls.",
@@ -153,10 +180,10 @@ impl ErrorCode {
             Self::NotReady => "Call again in a few seconds, or ask another node.",
             Self::Busy => "Send the same call again in a few seconds, here or to another node.",
             Self::BadSignature => {
-                "Sign under the same nonce with the account's key, over the genesis hash that /v1/status shows."
+                "Sign under the same nonce or reference with the account's key, over the genesis hash that /v1/status shows."
             }
             Self::InsufficientBalance => {
-                "This is not final: the request can be recorded as soon as the account can pay. Send it again after a deposit, or sign a smaller one under the same nonce."
+                "This is not final: the request can be recorded as soon as the account can pay. Send it again after a deposit, or sign a smaller one under the same nonce or reference."
             }
             Self::NonceContested => {
                 "This is not final, so do not sign it under a new nonce. Send the same request again until it is saved, or the answer is nonce_used."
@@ -164,15 +191,29 @@ impl ErrorCode {
             Self::NonceUsed => {
                 "This is final. If you still want the payment, sign it under the account's next nonce."
             }
+            Self::ReferenceContested => {
+                "This is not final, so do not give the payment a new reference. Send the same request again until it is saved, or the answer is final."
+            }
+            Self::ReferenceUsed => {
+                "Look the reference up at /v1/accounts/{key}/request. Sign with a new one only if this is meant to be another payment."
+            }
+            Self::Expiring => {
+                "Sign it again with a later last_height. To give it up instead, send it again until it is saved, or the answer is expired."
+            }
+            Self::Expired => {
+                "If you still want the payment, sign it again with the same reference and a later last_height."
+            }
             Self::NonceTooFar => "Send the account's earlier requests first, then this one again.",
-            Self::Dust => "Basalt does not relay so small a payment. Sign a larger one under the same nonce.",
+            Self::Dust => {
+                "Basalt does not relay so small a payment. Sign a larger one under the same nonce or reference."
+            }
             Self::NonStandardRecipient => {
-                "Sign under the same nonce, with a P2WPKH, P2WSH, P2TR, P2PKH or P2SH address."
+                "Sign under the same nonce or reference, with a P2WPKH, P2WSH, P2TR, P2PKH or P2SH address."
             }
             Self::RecipientIsVault => {
-                "Sign under the same nonce, with an address of your own. To pay another account, use a transfer."
+                "Sign under the same nonce or reference, with an address of your own. To pay another account, use a transfer."
             }
-            Self::InvalidRequest => "Correct the request, and sign it under the same nonce.",
+            Self::InvalidRequest => "Correct the request, and sign it under the same nonce or reference.",
             Self::InvalidBlock => "Do not send this block again.",
             Self::BlockTooEarly => "Send the blocks before it, then this one again once its slot has begun.",
             Self::Other => "If it happens again, tell the node's operator.",

@@ -1,7 +1,7 @@
 //! Balances, prices, and the vault's books.
 
 use bitcoin::{OutPoint, ScriptBuf};
-use primitives::{BasaltHeight, Epoch, FeeRate, Key, Sats};
+use primitives::{BasaltHeight, Epoch, FeeRate, Key, RequestId, Sats};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -24,8 +24,39 @@ pub struct Account {
     /// The nonce for a new request, past those that wait in this node's mempool. Other nodes may hold requests that this
     /// one has not seen, and asking reserves nothing.
     pub next_nonce: u64,
-    /// Whether its next request waits in this node's mempool and no block could record it now, as when its fee is too low.
+    /// The most that a new request may cost: the balance at the tip, less what the requests in this node's mempool will
+    /// take. Those that are held up count for nothing.
+    pub available: Sats,
+    /// Whether it has requests with nonces in this node's mempool, and no block could record any of them now.
     pub held_up: bool,
+    /// What holds them up.
+    pub hold: Option<Hold>,
+}
+
+/// The nonce behind which an account's later ones wait. Named requests do not wait for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    /// The account's first nonce that is not recorded.
+    pub nonce: u64,
+    /// The request that has it, unless that is missing.
+    pub request: Option<RequestId>,
+    /// Why no block can use that nonce.
+    pub cause: HoldCause,
+}
+
+/// What keeps a nonce from being used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldCause {
+    /// This node has no request with it. Send that request again, or a cancellation in its place.
+    MissingRequest,
+    /// The fee is above the request's maximum. Wait, sign it again with a higher maximum, or cancel it.
+    FeeTooLow,
+    /// The account cannot pay for the request.
+    InsufficientBalance,
+    /// Something else, which the request's own status explains.
+    #[serde(other)]
+    Other,
 }
 
 /// An account at one block.
@@ -33,7 +64,7 @@ pub struct Account {
 pub struct Balance {
     /// What it holds.
     pub balance: Sats,
-    /// How many of its requests are recorded.
+    /// How many of its requests with nonces are recorded.
     pub nonce: u64,
 }
 

@@ -14,7 +14,8 @@ use crate::{Delay, Error};
 pub enum State {
     /// In the node's mempool, waiting for a block. Keep the signed request: a mempool is not durable.
     Submitted,
-    /// In a block that a reorg may still undo. If one does, the request is recorded again, unless another takes its nonce.
+    /// In a block that a reorg may still undo. If one does, the request is recorded again, unless another takes its nonce
+    /// or its reference, or its last height passes.
     Recorded,
     /// At depth 12 and sealed. From here on a withdrawal is paid exactly once.
     Saved,
@@ -74,7 +75,6 @@ pub struct RequestStatus {
     /// How far it has come.
     pub state: State,
     /// Whether it is `pending` or `paid` without being saved, as only in an emergency. It can then go back to `recorded`.
-    #[serde(default)]
     pub provisional: bool,
     /// The block that records it.
     pub height: Option<Height>,
@@ -115,6 +115,8 @@ pub enum WaitingCause {
     InsufficientBalance,
     /// A request of the same account with a lower nonce is missing, or is itself waiting.
     EarlierRequest,
+    /// It has a nonce, and another request has used its reference. It will use up its nonce, and do nothing else.
+    Duplicate,
     /// It is a free advertisement, which waits for its producer's next block.
     OwnBlock,
     /// Something else; see the message.
@@ -161,4 +163,18 @@ pub struct Payment {
     pub basalt_height: Option<BasaltHeight>,
     /// That block and those above it; 0 while it is pending.
     pub confirmations: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_status_that_does_not_say_whether_it_is_provisional_is_not_taken_for_saved() {
+        let mut json = serde_json::json!({"id": RequestId([7; 32]), "state": "paid", "depth": 11});
+        assert!(serde_json::from_value::<RequestStatus>(json.clone()).is_err());
+
+        json["provisional"] = true.into();
+        assert!(!serde_json::from_value::<RequestStatus>(json).unwrap().is_saved());
+    }
 }

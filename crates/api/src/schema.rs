@@ -1,7 +1,7 @@
 //! Describes [`chain::Request`] for the OpenAPI document. A test holds the two to the same JSON.
 
 use bitcoin::ScriptBuf;
-use primitives::{Key, Sats, Signature};
+use primitives::{Height, Key, Sats, Signature};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -11,15 +11,20 @@ pub struct SignedRequest {
     /// Who asks: an x-only public key in bech32m, `lark1…`.
     #[serde(with = "primitives::as_bech32")]
     pub account: Key,
-    /// How many of the account's requests come before this one.
-    pub nonce: u64,
+    /// How many of the account's requests with nonces come before this one. Give either this or `last_height`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<u64>,
+    /// The highest block that may record it, if it has no nonce. Such a request is *named*: it must have a `reference`, and
+    /// must be a withdrawal, a transfer or a cancellation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_height: Option<Height>,
     /// What is asked.
     pub action: Action,
     /// Your own name for it, such as an order number: up to 64 printable ASCII characters, with no spaces. It is
-    /// part of the id, and it is public.
+    /// part of the id, and it is public. The chain records each of an account's references once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// BIP 340, over the genesis hash, the request's id and the maximum fee.
+    /// BIP 340, over the genesis hash, the request's id, the maximum fee and any last height.
     pub signature: Signature,
 }
 
@@ -49,7 +54,7 @@ pub enum Action {
         /// A key that gives way to this one.
         replaces: Option<Replaced>,
     },
-    /// Only uses up the nonce, so that no other request with it can be recorded.
+    /// Only uses up its nonce and its reference, so that no other request with either can be recorded.
     Cancel,
 }
 
@@ -81,6 +86,21 @@ mod tests {
     }
 
     #[test]
+    fn a_request_has_a_nonce_or_a_last_height_and_null_is_neither() {
+        let request =
+            Request::sign(GenesisHash([7; 32]), &SecretKey::from_seed(b"account"), 0, chain::Action::Cancel);
+        let mut json = to_value(&request).unwrap();
+        for given @ (nonce, last_height) in
+            [(None, None), (Some(1), None), (None, Some(Height(2))), (Some(1), Some(Height(2)))]
+        {
+            (json["nonce"], json["last_height"]) = (to_value(nonce).unwrap(), to_value(last_height).unwrap());
+
+            let read = from_value::<Request>(json.clone()).ok().map(|it| (it.nonce(), it.last_height()));
+            assert_eq!(read, (nonce.is_some() != last_height.is_some()).then_some(given));
+        }
+    }
+
+    #[test]
     fn the_documented_request_is_the_one_that_the_chain_reads() {
         let (network, secret) = (GenesisHash([7; 32]), SecretKey::from_seed(b"account"));
         for request in [
@@ -92,6 +112,7 @@ mod tests {
                 chain::Action::Withdraw { script: ScriptBuf::new(), amount: Sats(2), max_fee: Sats(3) },
             ),
             Request::sign_with_reference(network, &secret, 1, chain::Action::Cancel, "17".parse().unwrap()),
+            Request::named(network, &secret, "17".parse().unwrap(), chain::Action::Cancel, Height(9)),
             Request::advertise(network, &secret, 2, Some(&SecretKey::from_seed(b"old"))),
         ] {
             let json = to_value(request).unwrap();

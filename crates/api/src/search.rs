@@ -35,17 +35,21 @@ pub struct Entry {
     /// The account that was credited with the deposit, or that signed the request.
     #[schema(value_type = String)]
     pub account: Bech32Key,
-    /// The account that received it, if it is a transfer.
+    /// The account that received it, if it is a transfer or an opening balance.
     #[schema(value_type = Option<String>)]
     pub to: Option<Bech32Key>,
     /// What the recipient got. Fees are not included.
     pub amount: Sats,
+    /// What the account that signed the request paid on top. A deposit's fee was taken before its `amount`, so it has 0.
+    pub fee: Sats,
+    /// The part of a deposit's `amount` that repaid an advance, and so did not add to the balance.
+    pub repaid: Sats,
     /// The reference that the request was signed with, if any.
     pub reference: Option<String>,
     /// The output that paid the vault, if it is a deposit. For a payment to a deposit address, that is its forward's.
     #[schema(value_type = Option<String>)]
     pub deposit: Option<OutPoint>,
-    /// Where the request is now, unless it is a deposit.
+    /// Where it is now, if it is a request.
     pub request: Option<RequestStatus>,
 }
 
@@ -53,6 +57,8 @@ pub struct Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EntryKind {
+    /// The balance that genesis gave the account.
+    Opening,
     /// A credit for a payment to the vault.
     Deposit,
     /// A payment to another Larkspur account.
@@ -63,6 +69,8 @@ pub enum EntryKind {
     Advertise,
     /// A cancellation.
     Cancel,
+    /// A request that repeated a reference, and so only used up its nonce.
+    Duplicate,
     /// A vote to lower the usual rate of elections.
     Vote,
     /// An approval of a change of device.

@@ -31,7 +31,6 @@ pub struct Status {
     /// The number of the newest seal: 0 before the first.
     pub seal_number: SealNumber,
     /// The device that proposed that seal, by its number in the federation. It leads the next seal and the payouts.
-    #[serde(default)]
     pub leader: u8,
     /// The epoch whose signer set is in office.
     pub office: Epoch,

@@ -5,9 +5,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use chain::{Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Relation, Seal, SealError, Update};
+use chain::{
+    Added, Block, BlockError, Chain, Genesis, NotYet, OpenError, Place, Relation, Seal, SealError, Update,
+};
 use cosign::Custody;
-use primitives::{BlockId, Key, Now};
+use primitives::{BlockId, Now};
 use seal::PreferredPolka;
 use signer::Signer;
 use store::SharedStore;
@@ -27,8 +29,8 @@ pub(crate) struct Context {
     pub(crate) custody: Custody,
     pub(crate) peers: Peers,
     pub(crate) outbox: Outbox,
-    /// The accounts and nonces of the requests that reorgs have returned to the mempool.
-    requeued: BTreeSet<(Key, u64)>,
+    /// The places of the requests that reorgs have returned to the mempool.
+    requeued: BTreeSet<Place>,
 }
 
 impl Context {
@@ -216,15 +218,15 @@ impl Context {
         self.report_update(update);
     }
 
-    /// The accounts and nonces of the requests that have lost their block since the last call.
-    pub(crate) fn take_requeued(&mut self) -> BTreeSet<(Key, u64)> {
+    /// The places of the requests that have lost their block since the last call.
+    pub(crate) fn take_requeued(&mut self) -> BTreeSet<Place> {
         std::mem::take(&mut self.requeued)
     }
 
     fn report_update(&mut self, update: Update) {
         if !update.is_empty() {
             let Update { disconnected, connected, requeued } = update;
-            self.requeued.extend(requeued.iter().map(|request| (request.account, request.nonce)));
+            self.requeued.extend(requeued.iter().map(chain::Request::place));
             self.outbox.report(Report::Tip { disconnected, connected });
         }
     }

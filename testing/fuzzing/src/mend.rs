@@ -56,8 +56,7 @@ struct Mender(GenesisHash);
 impl Mender {
     fn requests(&self, requests: &mut [Request]) {
         for request in requests {
-            *request =
-                Request::sign(self.0, secret_of(request.account), request.nonce, request.action.clone());
+            *request = request.signed_again(self.0, secret_of(request.account), request.action.clone());
         }
     }
 

@@ -65,7 +65,9 @@ impl Charges {
                         (Sats::ZERO, Sats::ZERO)
                     }
                     (RequestKind::Advertise, _) => (Sats::ZERO, params.account_fee),
-                    (RequestKind::Cancel | RequestKind::Transfer, None) => (Sats::ZERO, params.transfer_fee),
+                    (RequestKind::Cancel | RequestKind::Duplicate | RequestKind::Transfer, None) => {
+                        (Sats::ZERO, params.transfer_fee)
+                    }
                 };
                 *charges.spent.entry(request.account).or_default() += amount + fee;
                 charges.fees += fee;

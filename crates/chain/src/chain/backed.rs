@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use primitives::{BlockId, Key, Sats};
 
 use super::Chain;
-use super::kept::{PAGE, key_of};
+use super::kept::{FIRST_NAMED, PAGE, key_of};
 use crate::state::tables::{self, BACKED, BLOCKS, Backing, KEPT, KeptKey};
 use crate::types::Request;
 
@@ -30,42 +30,61 @@ impl Chain {
         }
         let (store, credits) = (&*self.store, self.unsealed_credits(branch));
         let most = MAX_BLOCKS * self.genesis.params.max_block_requests;
-        let mut rows = BACKED.scan(store, &KeptKey::default(), most).len();
+        let backed = BACKED.scan(store, &KeptKey::default(), most);
+        let (mut rows, mut named) = (backed.len(), BTreeMap::<Key, u64>::new());
+        for backing in backed.iter().filter(|it| it.nonce >= FIRST_NAMED) {
+            *named.entry(backing.account).or_default() += 1;
+        }
         for request in requests.iter().rev() {
-            let Request { account, nonce, .. } = *request;
+            let (account, key @ (_, nonce)) = (request.account, key_of(request));
             let (credited, until_credit) = credits.get(&account).copied().unwrap_or_default();
             let backing = Backing { account, nonce, credited, until_credit };
-            let is_needed =
-                request.is_withdrawal() || KEPT.get(store, &(account.0, nonce.saturating_add(1))).is_some();
-            let is_new = BACKED.get(store, &key_of(request)).is_none();
-            if is_needed && self.is_backed(&backing) && (rows < most || !is_new) {
+            let is_followed = |nonce: u64| KEPT.get(store, &(account.0, nonce.saturating_add(1))).is_some();
+            let is_needed = request.is_withdrawal() || request.nonce().is_some_and(is_followed);
+            let (is_new, named) = (BACKED.get(store, &key).is_none(), named.entry(account).or_default());
+            let other_named = named.saturating_sub(u64::from(!is_new));
+            if is_needed && self.is_backed(&backing, other_named) && (rows < most || !is_new) {
                 rows += usize::from(is_new);
+                *named += u64::from(is_new && nonce >= FIRST_NAMED);
                 self.put_kept(request);
-                BACKED.put(store, &key_of(request), &backing);
+                BACKED.put(store, &key, &backing);
             }
         }
     }
 
     /// Looks at the next `count` requests that are kept only for their accounts' money.
     fn drop_unbacked(&mut self, count: usize) {
-        let page = BACKED.scan(&*self.store, &std::mem::take(&mut self.kept.next_backed), count);
-        for Backing { account, nonce, .. } in page.iter().filter(|it| !self.is_backed(it)) {
-            BACKED.remove(&*self.store, &(account.0, *nonce));
-            KEPT.remove(&*self.store, &(account.0, *nonce));
+        let (store, first) = (&*self.store, std::mem::take(&mut self.kept.next_backed));
+        let page = BACKED.scan(store, &first, count);
+        let mut named = BTreeMap::from([(first.0, std::mem::take(&mut self.kept.named_backed))]);
+        for backing in &page {
+            let (key, is_named) = ((backing.account.0, backing.nonce), backing.nonce >= FIRST_NAMED);
+            let has_ended = is_named && KEPT.get(store, &key).is_none_or(|it| self.ruled_out(&it).is_some());
+            let named = named.entry(key.0).or_default();
+            if has_ended || !self.is_backed(backing, *named) {
+                BACKED.remove(store, &key);
+                KEPT.remove(store, &key);
+            } else {
+                *named += u64::from(is_named);
+            }
         }
         if let Some(last) = page.get(count - 1) {
-            self.kept.next_backed = (last.account.0, last.nonce);
+            self.kept.next_backed = (last.account.0, last.nonce.saturating_add(1));
+            self.kept.named_backed = named.remove(&last.account.0).unwrap_or_default();
         }
     }
 
-    fn is_backed(&self, backing: &Backing) -> bool {
+    /// Whether the account's money covers the request, after those with lower nonces or, if it is named, after `other_named`.
+    fn is_backed(&self, backing: &Backing, other_named: u64) -> bool {
         let sealed = self.sealed_state.account(&backing.account);
         let is_awaited = self.sealed_state.next_credit() < backing.until_credit;
         let money = sealed.balance + if is_awaited { backing.credited } else { Sats::ZERO };
-        backing
-            .nonce
-            .checked_sub(sealed.nonce)
-            .is_some_and(|earlier| PER_REQUEST.saturating_mul(earlier) < money)
+        let earlier = if backing.nonce >= FIRST_NAMED {
+            Some(other_named)
+        } else {
+            backing.nonce.checked_sub(sealed.nonce)
+        };
+        earlier.is_some_and(|earlier| PER_REQUEST.saturating_mul(earlier) < money)
     }
 
     /// What the unsealed blocks up to `branch` credit to each account, and the number that follows its last credit.

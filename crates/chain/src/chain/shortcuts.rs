@@ -2,14 +2,13 @@
 
 use super::Chain;
 use crate::mempool::Submitted;
-use crate::rules::Admission;
 use crate::types::{CheckedRequest, RequestError, Seal};
 
 impl Chain {
     /// [`submit`](Self::submit) for a new request that another thread has checked.
     pub fn submit_checked(&mut self, request: CheckedRequest) -> Result<Submitted, RequestError> {
-        let admission = Admission { genesis: &self.genesis, state: &self.tip_state, tariff: self.tariff() };
-        self.mempool.submit(request, admission, self.tree.tip().height)
+        let (mempool, tip) = self.mempool_at_tip();
+        mempool.submit(request, tip)
     }
 
     /// [`add_seal`](Self::add_seal) for a valid seal in which nobody takes office.

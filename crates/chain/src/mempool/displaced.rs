@@ -1,26 +1,26 @@
 //! The requests that cancellations have lately pushed out of the mempool.
 //!
-//! No block holds a cancelled request, and its id does not reveal its account or its nonce. Without this list a node
-//! could not tell such an id from one that it has never seen.
+//! No block holds a cancelled request, and its id does not reveal its account, nonce or reference. Without this list a
+//! node could not tell such an id from one that it has never seen.
 
 use std::collections::VecDeque;
 
 use primitives::RequestId;
 
-use super::entry::AccountNonce;
+use crate::types::Claim;
 
 const CAPACITY: usize = 10_000;
 
 #[derive(Default)]
-pub(super) struct Displaced(VecDeque<(RequestId, AccountNonce)>);
+pub(super) struct Displaced(VecDeque<(RequestId, (RequestId, Claim))>);
 
 impl Displaced {
-    pub(super) fn push(&mut self, id: RequestId, place: AccountNonce) {
+    pub(super) fn push(&mut self, id: RequestId, cancellation: (RequestId, Claim)) {
         self.0.truncate(CAPACITY - 1);
-        self.0.push_front((id, place));
+        self.0.push_front((id, cancellation));
     }
 
-    pub(super) fn place(&self, id: RequestId) -> Option<AccountNonce> {
+    pub(super) fn cancellation_of(&self, id: RequestId) -> Option<(RequestId, Claim)> {
         self.0.iter().find(|entry| entry.0 == id).map(|entry| entry.1)
     }
 }

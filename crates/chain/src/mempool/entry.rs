@@ -1,17 +1,14 @@
 //! One waiting request, and the two classes of requests, each with its own capacity.
 
-use primitives::{Height, Key, Sats};
+use primitives::{Height, Sats};
 
-use crate::types::{CheckedRequest, Request};
+use crate::types::{CheckedRequest, Place, Request};
 
 /// How many withdrawals the mempool takes from users: eight hours of the heaviest load.
 pub const MAX_PENDING_WITHDRAWALS: usize = 20_000;
 
 /// How many other requests it takes: five full blocks.
 pub const MAX_PENDING_OTHERS: usize = 5_000;
-
-/// An account and a nonce.
-pub(super) type AccountNonce = (Key, u64);
 
 /// Withdrawals have room of their own, so that no flood of cheaper requests can keep them out.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,8 +19,11 @@ pub(super) enum Class {
 
 pub(super) struct Entry {
     pub(super) checked: CheckedRequest,
+    pub(super) place: Place,
     /// What it was expected to take from its account when it arrived.
     pub(super) cost: Sats,
+    /// Whether the fee is above its maximum or, if it is named, the account's earlier requests leave too little for it.
+    pub(super) is_held: bool,
     pub(super) arrival: u64,
     pub(super) arrived_at: Height,
 }
@@ -44,9 +44,5 @@ impl Class {
 impl Entry {
     pub(super) fn request(&self) -> &Request {
         self.checked.request()
-    }
-
-    pub(super) fn place(&self) -> AccountNonce {
-        (self.request().account, self.request().nonce)
     }
 }

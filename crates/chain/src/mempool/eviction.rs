@@ -6,8 +6,11 @@
 
 use std::collections::BinaryHeap;
 
-use super::entry::{AccountNonce, Class, Entry};
+use primitives::Sats;
+
+use super::entry::{Class, Entry, MAX_PENDING_WITHDRAWALS};
 use crate::rules::Admission;
+use crate::types::{DEFAULT_LIFETIME_BLOCKS, Place, Request};
 
 /// How far a request is from a block. The greatest is evicted first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,8 +19,25 @@ pub(super) struct Distance {
     pub(super) is_stuck: bool,
     /// An earlier request of its account is not a withdrawal, and so may be held up by a flood.
     pub(super) follows_others: bool,
-    /// How many of its account's nonces must be used before it.
+    /// How many of its account's requests come before it: those with lower nonces or, if it is named, those that came first.
     pub(super) behind: u64,
+}
+
+impl Distance {
+    /// That of a named request, for which the `behind` requests that came before it leave `available`.
+    pub(super) fn of_named(
+        request: &Request,
+        behind: u64,
+        available: Sats,
+        admission: Admission<'_>,
+    ) -> Self {
+        // One that can expire before a full mempool has drained may never pay.
+        let blocks = MAX_PENDING_WITHDRAWALS / admission.genesis.params.max_block_requests.max(1);
+        let may_expire =
+            request.ends_by(admission.height.plus((blocks as u64).min(DEFAULT_LIFETIME_BLOCKS / 2)));
+        let is_stuck = may_expire || admission.admit(request, available).is_err();
+        Self { is_stuck, follows_others: false, behind }
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -25,7 +45,7 @@ pub(super) struct EvictionCandidate {
     pub(super) distance: Distance,
     /// Also tells the request from one that has taken its place since.
     pub(super) arrival: u64,
-    pub(super) place: AccountNonce,
+    pub(super) place: Place,
 }
 
 /// The mempool's requests, ranked once for each tip, since a flood could ask at every request.
@@ -34,26 +54,40 @@ pub(super) struct EvictionCandidates {
 }
 
 impl EvictionCandidates {
-    /// `entries` are in the order of their accounts and nonces.
+    /// `entries` are in the order of their places.
     pub(super) fn rank(entries: &[&Entry], admission: Admission<'_>) -> Self {
         let mut candidates = Self { classes: Default::default() };
         for queue in entries.chunk_by(|a, b| a.request().account == b.request().account) {
             let account = admission.state.account(&queue[0].request().account);
             let (mut balance, mut follows_others) = (Some(account.balance), false);
-            for (earlier, entry) in (0..).zip(queue) {
+            let (mut left, mut ready, mut named) = (account.balance, 0, Vec::new());
+            for (earlier, &entry) in (0..).zip(queue) {
                 let request = entry.request();
-                let behind = request.nonce.saturating_sub(account.nonce);
+                let Some(nonce) = request.nonce() else {
+                    named.push(entry);
+                    continue;
+                };
+                let behind = nonce.saturating_sub(account.nonce);
                 balance =
                     balance.filter(|_| behind == earlier).and_then(|it| admission.admit(request, it).ok());
                 candidates.add(entry, Distance { is_stuck: balance.is_none(), follows_others, behind });
                 follows_others |= !request.is_withdrawal();
+                (left, ready) = balance.map_or((left, ready), |it| (it, ready + 1));
+            }
+            named.sort_by_key(|entry| entry.arrival);
+            for entry in named {
+                let distance = Distance::of_named(entry.request(), ready, left, admission);
+                candidates.add(entry, distance);
+                if !distance.is_stuck {
+                    (left, ready) = (left.saturating_sub(entry.cost), ready + 1);
+                }
             }
         }
         candidates
     }
 
     pub(super) fn add(&mut self, entry: &Entry, distance: Distance) {
-        let candidate = EvictionCandidate { distance, arrival: entry.arrival, place: entry.place() };
+        let candidate = EvictionCandidate { distance, arrival: entry.arrival, place: entry.place };
         self.classes[Class::of(entry.request()) as usize].push(candidate);
     }
 
@@ -61,10 +95,10 @@ impl EvictionCandidates {
     pub(super) fn furthest(
         &mut self,
         class: Class,
-        is_held: impl Fn(&EvictionCandidate) -> bool,
+        is_waiting: impl Fn(&EvictionCandidate) -> bool,
     ) -> Option<&EvictionCandidate> {
         let class = &mut self.classes[class as usize];
-        while !is_held(class.peek()?) {
+        while !is_waiting(class.peek()?) {
             class.pop();
         }
         class.peek()

@@ -1,9 +1,11 @@
 //! What a request costs, and whether its account may make it. Blocks and the mempool apply the same rules.
 
-use primitives::Sats;
+use std::borrow::Cow;
+
+use primitives::{Height, Sats};
 
 use super::{device_change, turnout};
-use crate::state::State;
+use crate::state::{State, UsedReferences};
 use crate::types::{Action, Genesis, Request, RequestError, Tariff};
 
 /// Everything that decides whether a request can be recorded next.
@@ -11,32 +13,57 @@ use crate::types::{Action, Genesis, Request, RequestError, Tariff};
 pub(crate) struct Admission<'a> {
     pub(crate) genesis: &'a Genesis,
     pub(crate) state: &'a State,
+    pub(crate) references: &'a UsedReferences,
     pub(crate) tariff: Tariff,
+    /// That of the block which would record it.
+    pub(crate) height: Height,
 }
 
 impl Admission<'_> {
-    /// What a request pays into the reserve. Anything that lets a stranger grow every node's state has a fee.
+    /// What a request pays into the reserve.
     pub(crate) fn fee(&self, request: &Request) -> Sats {
-        let params = &self.genesis.params;
-        match &request.action {
-            Action::Withdraw { script, .. } => self.tariff.withdrawal_fee(params, script),
-            Action::Transfer { to, .. } if !self.state.accounts.contains_key(to) => {
-                params.transfer_fee + params.account_fee
-            }
-            Action::Transfer { .. } | Action::Cancel => params.transfer_fee,
-            Action::Advertise { .. } => params.account_fee,
-            // Votes and approvals are free, because funding a member's key could reveal who holds it.
-            Action::Vote { .. } | Action::Approve { .. } => Sats::ZERO,
-            // A device holds no money.
-            Action::Stamp { .. } => Sats::ZERO,
+        self.tariff.fee(&self.genesis.params, &request.action, |to| self.state.accounts.contains_key(to))
+    }
+
+    /// The form in which a block would record a waiting request.
+    pub(crate) fn as_recorded<'r>(&self, request: &'r Request) -> Cow<'r, Request> {
+        if request.nonce().is_some() && self.references.contains(request) {
+            Cow::Owned(request.clone().into_duplicate())
+        } else {
+            Cow::Borrowed(request)
         }
     }
 
-    /// Every rule on a request but its nonce's, for an account with `available` to spend. Returns what is left.
+    /// Whether the account can make a waiting request, [as it would be recorded](Self::as_recorded), if it has
+    /// `available` to spend. Returns what is left.
     pub(crate) fn admit(&self, request: &Request, available: Sats) -> Result<Sats, RequestError> {
-        self.admit_with_fee(self.fee(request), request, available)
+        let request = self.as_recorded(request);
+        self.admit_with_fee(self.fee(&request), &request, available)
     }
 
+    /// Whether this chain has left the request its nonce or, if it is named, its reference and some time.
+    pub(crate) fn is_open(&self, request: &Request) -> bool {
+        match request.nonce() {
+            Some(nonce) => nonce >= self.state.account(&request.account).nonce,
+            None => self.check_reference(request).is_ok(),
+        }
+    }
+
+    /// The rules on a request's reference and last height.
+    pub(crate) fn check_reference(&self, request: &Request) -> Result<(), RequestError> {
+        // A sender who has seen the last height sealed may pay in some other way.
+        if let Some(last_height) = request.last_height().filter(|&last| last < self.height) {
+            return Err(RequestError::Expiring(last_height));
+        }
+        // An account uses a reference once. Clients sign again whenever they are in doubt, and would otherwise pay twice.
+        match (self.references.contains(request), request.is_duplicate()) {
+            (true, false) => Err(RequestError::ReferenceContested),
+            (false, true) => Err(RequestError::FalseDuplicate),
+            _ => Ok(()),
+        }
+    }
+
+    /// Every rule on a request but those on its nonce, its reference and its last height.
     pub(crate) fn admit_with_fee(
         &self,
         fee: Sats,
@@ -44,7 +71,7 @@ impl Admission<'_> {
         available: Sats,
     ) -> Result<Sats, RequestError> {
         match &request.action {
-            Action::Transfer { .. } | Action::Withdraw { .. } | Action::Cancel => {}
+            Action::Transfer { .. } | Action::Withdraw { .. } | Action::Cancel | Action::Duplicate(_) => {}
             Action::Vote { keep, closing } => {
                 turnout::check_vote(self.state, request.account, *keep, *closing)?
             }

@@ -1,4 +1,4 @@
-//! The consensus rules. They read no clock, disk or Basalt, so every node reaches the same verdict.
+//! The consensus rules. They read only the chain, and no clock or Basalt, so every node reaches the same verdict.
 
 mod admit;
 pub(crate) mod device_change;
@@ -10,6 +10,6 @@ pub(crate) mod turnout;
 mod validate;
 
 pub(crate) use admit::Admission;
-pub(crate) use execute::Executor;
+pub(crate) use execute::{Executor, Parent};
 pub(crate) use lottery::Lottery;
 pub(crate) use validate::{ValidBlock, WonBlock};

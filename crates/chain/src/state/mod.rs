@@ -1,12 +1,14 @@
 //! What a node holds: the state at one block, the tree of unsealed blocks, the seals, and the tables on disk.
 
 pub(crate) mod advances;
+mod references;
 mod seal_log;
 mod snapshot;
 pub(crate) mod tables;
 mod tree;
 
 pub use advances::UndoneCredit;
+pub(crate) use references::UsedReferences;
 pub(crate) use seal_log::SealLog;
 pub use snapshot::{Account, Candidacy};
 pub(crate) use snapshot::{Change, Delta, ExtensionDelta, State};

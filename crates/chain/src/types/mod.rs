@@ -1,5 +1,6 @@
 //! The data that nodes exchange, and the checks on it that need no state. Nothing here imports the rest of the crate.
 
+mod action;
 mod block;
 mod credit;
 mod device_change;
@@ -9,6 +10,7 @@ mod invalid_block;
 mod params;
 mod reference;
 mod request;
+mod request_codec;
 mod request_error;
 mod rig;
 mod seal;
@@ -16,6 +18,7 @@ mod seal_error;
 mod tariff;
 mod turnout;
 
+pub use action::{Action, Replaced, duplicate_id};
 pub use block::{
     Block, Body, Header, MAX_BLOCK_BYTES, MAX_BLOCK_CREDITS, MAX_BLOCK_ORPHANS, MAX_BLOCK_REQUESTS,
     SignedHeader,
@@ -28,8 +31,10 @@ pub use extension::Extension;
 pub use genesis::{BasaltStart, CHAIN_VERSION, Genesis, GenesisError, OLDEST_CHAIN_VERSION, first_vault};
 pub use invalid_block::InvalidBlock;
 pub use params::{BURIED_DEPTH, DAY_SLOTS, Params, SAVED_DEPTH};
-pub use reference::{BadReference, Reference};
-pub use request::{Action, CheckedRequest, Replaced, Request, Withdrawal, dust_limit};
+pub use reference::{BadReference, Reference, ReferenceKey};
+pub use request::{
+    CheckedRequest, Claim, DEFAULT_LIFETIME_BLOCKS, Once, Place, Request, Withdrawal, dust_limit,
+};
 pub use request_error::RequestError;
 pub use rig::{Hashrate, Rig, RigId, Ticket};
 pub use seal::{

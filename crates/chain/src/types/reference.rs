@@ -5,16 +5,19 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
-use primitives::codec;
+use primitives::{Digest, Key, codec};
 use serde::{Deserialize, Serialize};
 
 /// Text that the account signs with a request, such as an order number. It is empty unless the client gives one.
 ///
-/// It is part of the request's id, so two payments that are otherwise alike stay two. The chain does not hold
-/// references to be unique: only the nonce keeps a payment from being made twice.
+/// It is part of the request's id, so two payments that are otherwise alike stay two. The chain records
+/// each reference once for each account, and never forgets one.
 #[derive(Clone, Debug, Default, Display, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Reference(String);
+
+/// The hash of an account and one of its references.
+pub type ReferenceKey = [u8; 32];
 
 /// Text that cannot be a [`Reference`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,9 +33,9 @@ impl Reference {
         self.0.is_empty()
     }
 
-    /// Reads JSON's `null` as no reference, which is how many clients write an optional field.
-    pub(super) fn or_null<'de, D: serde::Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
-        <Option<Self> as Deserialize>::deserialize(json).map(Option::unwrap_or_default)
+    /// Anyone can use any reference, so each account has its own.
+    pub fn key(&self, account: Key) -> ReferenceKey {
+        Digest::of("account-reference", &(account, self)).0
     }
 }
 

@@ -2,99 +2,55 @@
 
 use bitcoin::{Script, ScriptBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
-use primitives::{
-    BlockId, Digest, Epoch, GenesisHash, Height, Key, RequestId, Sats, SecretKey, Seq, Signature, codec,
-};
+use primitives::{Digest, GenesisHash, Height, Key, RequestId, Sats, SecretKey, Seq, Signature, codec};
 use serde::{Deserialize, Serialize};
 
-use super::device_change::DeviceProposal;
-use super::reference::Reference;
+use super::action::{Action, Replaced, duplicate_id};
+use super::reference::{Reference, ReferenceKey};
 use super::request_error::RequestError;
 
-/// Bounds the decoder. No recipient that can be paid takes more than 35 bytes.
-const MAX_SCRIPT_BYTES: usize = 60;
+/// How far above the tip a client puts a named request's last height, unless it has a reason for another: a day.
+pub const DEFAULT_LIFETIME_BLOCKS: u64 = 2_880;
 
 /// Something that an account asks for, as it arrives: nothing about it has been checked.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
     /// Who asks.
-    #[serde(with = "primitives::as_bech32")]
     pub account: Key,
-    /// How many of the account's requests come before this one. Each number is recorded once.
-    pub nonce: u64,
+    /// What keeps it from being recorded twice.
+    pub once: Once,
     /// What is asked.
     pub action: Action,
     /// The client's own name for it. It is part of the id.
-    #[serde(default, deserialize_with = "Reference::or_null", skip_serializing_if = "Reference::is_empty")]
     pub reference: Reference,
-    /// The account's signature over the network, the request's [`id`](Self::id) and any maximum fee.
+    /// The account's signature over the network, the request's [`id`](Self::id), any maximum fee and any last height.
     pub signature: Signature,
 }
 
-/// What a request does.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Action {
-    /// Moves money to another Larkspur account.
-    Transfer {
-        /// The recipient.
-        #[serde(with = "primitives::as_bech32")]
-        to: Key,
-        /// What it gets.
-        amount: Sats,
-    },
-    /// Joins the queue of payments on Basalt. The account pays the fee on top.
-    Withdraw {
-        /// The recipient.
-        #[borsh(
-            serialize_with = "codec::write",
-            deserialize_with = "codec::read_at_most::<MAX_SCRIPT_BYTES, _, _>"
-        )]
-        script: ScriptBuf,
-        /// Exactly what it gets.
-        amount: Sats,
-        /// The most that the account will pay as the fee. The request waits while the fee is higher.
-        ///
-        /// It is signed, but is no part of the id. A withdrawal that is signed again with a higher maximum is thus
-        /// the same withdrawal, and its sender need not find out which version was recorded.
-        max_fee: Sats,
-    },
-    /// Makes the account's key a producer key. The request's signature is the proof of possession.
-    Advertise {
-        /// A key that gives way to this one, and can never be elected again.
-        replaces: Option<Replaced>,
-    },
-    /// Only uses up the nonce, so that no other request which was signed with it can be recorded.
-    Cancel,
-    /// A member's statement that hashrate is gone for good, so that faster elections should no longer set the usual rate.
-    Vote {
-        /// The oldest election to keep.
-        keep: Epoch,
-        /// The last block of the newest election that the member had seen.
-        closing: BlockId,
-    },
-    /// A device's or a member's consent to replacing a device.
-    Approve {
-        /// The change, and the new device's proof.
-        proposal: DeviceProposal,
-        /// The epoch of the last election that was not void. The approval lapses at the next.
-        elected: Epoch,
-    },
-    /// Does nothing. It shows a device that the block which records it is younger than the device's process.
-    Stamp {
-        /// A random number that the process drew when it started.
-        run: u64,
+/// What keeps a request from being recorded twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Once {
+    /// How many of the account's requests with nonces come before this one. Each number is recorded once.
+    Nonce(u64),
+    /// Its reference alone. It waits for no other request, and its sender need remember nothing.
+    Named {
+        /// The highest block that may record it. It is signed but is no part of the id, so a request that is signed
+        /// again with another is the same request.
+        last_height: Height,
     },
 }
 
-/// An advertised key's consent to being replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Replaced {
-    /// The old key.
-    pub key: Key,
-    /// Its signature over the network and the new key.
-    pub signature: Signature,
+/// What an account's requests compete for. A mempool holds one request for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    /// That of a request with a nonce.
+    Nonce(u64),
+    /// That of a named request.
+    Reference(ReferenceKey),
 }
+
+/// An account and a claim.
+pub type Place = (Key, Claim);
 
 /// A withdrawal that a block has recorded.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -140,17 +96,43 @@ impl Request {
         action: Action,
         reference: Reference,
     ) -> Self {
-        let account = secret.key();
-        let id = with_reference(action.id(account, nonce), &reference);
-        let signature = secret.sign(&request_digest(network, id, &action));
-        Self { account, nonce, action, reference, signature }
+        Self::sign_as(network, secret, Once::Nonce(nonce), action, reference)
+    }
+
+    /// Signs a withdrawal, a transfer or a cancellation that only its reference names.
+    pub fn named(
+        network: GenesisHash,
+        secret: &SecretKey,
+        reference: Reference,
+        action: Action,
+        last_height: Height,
+    ) -> Self {
+        Self::sign_as(network, secret, Once::Named { last_height }, action, reference)
+    }
+
+    /// Signs a request of either kind.
+    pub fn sign_as(
+        network: GenesisHash,
+        secret: &SecretKey,
+        once: Once,
+        action: Action,
+        reference: Reference,
+    ) -> Self {
+        let unsigned = Self { account: secret.key(), once, action, reference, signature: Signature([0; 64]) };
+        Self { signature: secret.sign(&unsigned.digest(network)), ..unsigned }
+    }
+
+    /// Signs `action` with this request's reference, and its nonce or last height.
+    #[must_use]
+    pub fn signed_again(&self, network: GenesisHash, secret: &SecretKey, action: Action) -> Self {
+        Self::sign_as(network, secret, self.once, action, self.reference.clone())
     }
 
     /// The same request, signed so that its owner can tell on any machine that it was meant to empty the account.
     #[must_use]
     pub fn marked_as_all(self, network: GenesisHash, secret: &SecretKey) -> Self {
-        let digest = request_digest(network, self.id(), &self.action);
-        Self { signature: secret.sign_with_mark(&digest, &Digest::of("withdraw-all", &network)), ..self }
+        let mark = Digest::of("withdraw-all", &network);
+        Self { signature: secret.sign_with_mark(&self.digest(network), &mark), ..self }
     }
 
     /// Whether `secret` has [marked it](Self::marked_as_all). No rule of the chain reads that.
@@ -182,9 +164,82 @@ impl Request {
         Self::sign(network, secret, nonce, Action::Advertise { replaces })
     }
 
-    /// Names this request.
+    /// Names this request. A duplicate has an id of its own, or its sender would take it for paid.
     pub fn id(&self) -> RequestId {
-        with_reference(self.action.id(self.account, self.nonce), &self.reference)
+        if self.is_duplicate() { duplicate_id(self.signed_id()) } else { self.signed_id() }
+    }
+
+    /// The id of what the account signed.
+    pub fn signed_id(&self) -> RequestId {
+        let action = self.action.signed();
+        match self.once {
+            Once::Nonce(nonce) => with_reference(action.id(self.account, nonce), &self.reference),
+            Once::Named { .. } => action.named_id(self.account, &self.reference),
+        }
+    }
+
+    fn digest(&self, network: GenesisHash) -> Digest {
+        let terms = (network, self.signed_id(), self.action.signed().max_fee().unwrap_or_default());
+        match self.once {
+            Once::Nonce(_) => Digest::of("request", &terms),
+            Once::Named { last_height } => Digest::of("named-request", &(terms, last_height)),
+        }
+    }
+
+    /// Its nonce, unless it is named.
+    pub fn nonce(&self) -> Option<u64> {
+        if let Once::Nonce(nonce) = self.once { Some(nonce) } else { None }
+    }
+
+    /// Its last height, if it is named.
+    pub fn last_height(&self) -> Option<Height> {
+        if let Once::Named { last_height } = self.once { Some(last_height) } else { None }
+    }
+
+    /// Whether it is named, and no block above `height` may record it.
+    pub fn ends_by(&self, height: Height) -> bool {
+        self.last_height().is_some_and(|last| last <= height)
+    }
+
+    /// What it competes for with the account's other requests.
+    pub fn place(&self) -> Place {
+        let by_reference = || Claim::Reference(self.reference.key(self.account));
+        (self.account, self.nonce().map_or_else(by_reference, Claim::Nonce))
+    }
+
+    /// The id of the request that cancels it: one with only its nonce or, if it is named, with its reference.
+    pub fn cancellation_id(&self) -> RequestId {
+        match self.once {
+            Once::Nonce(nonce) => Action::Cancel.id(self.account, nonce),
+            Once::Named { .. } => Action::Cancel.named_id(self.account, &self.reference),
+        }
+    }
+
+    /// The key of its reference, if it has one.
+    pub fn reference_key(&self) -> Option<ReferenceKey> {
+        (!self.reference.is_empty()).then(|| self.reference.key(self.account))
+    }
+
+    /// Whether it offers a higher maximum fee than `other`, or the same for longer.
+    pub fn outbids(&self, other: &Self) -> bool {
+        (self.action.max_fee(), self.last_height()) > (other.action.max_fee(), other.last_height())
+    }
+
+    /// Whether it is an [`Action::Duplicate`].
+    pub fn is_duplicate(&self) -> bool {
+        matches!(self.action, Action::Duplicate(_))
+    }
+
+    /// The request as a block must record it once its reference is used.
+    #[must_use]
+    pub fn into_duplicate(self) -> Self {
+        Self { action: Action::Duplicate(Box::new(self.action)), ..self }
+    }
+
+    /// The request as its account signed it, however a block has recorded it.
+    #[must_use]
+    pub fn into_signed(self) -> Self {
+        if let Action::Duplicate(signed) = self.action { Self { action: *signed, ..self } } else { self }
     }
 
     /// The [terms](Action::terms) under which a client can find it without knowing its nonce. One with a reference has none.
@@ -209,7 +264,14 @@ impl Request {
 
     /// Runs the checks that need no state. What fails them can never be recorded.
     pub fn check(self, network: GenesisHash) -> Result<CheckedRequest, RequestError> {
-        match &self.action {
+        let can_be_named = !self.reference.is_empty()
+            && matches!(self.action, Action::Withdraw { .. } | Action::Transfer { .. } | Action::Cancel);
+        // With neither a nonce nor a reference, it could be recorded any number of times.
+        if self.nonce().is_none() && !can_be_named {
+            return Err(RequestError::CannotBeNamed);
+        }
+        match self.action.signed() {
+            Action::Duplicate(_) => return Err(RequestError::FalseDuplicate),
             // A transfer moves something.
             Action::Transfer { amount: Sats::ZERO, .. } => return Err(RequestError::NothingToTransfer),
             // Somebody must be able to spend it.
@@ -240,61 +302,10 @@ impl Request {
             }
         }
         // The account signed this very request, for this network.
-        let id = self.id();
-        if !self.account.verify(&request_digest(network, id, &self.action), &self.signature) {
+        if !self.account.verify(&self.digest(network), &self.signature) {
             return Err(RequestError::BadSignature);
         }
-        Ok(CheckedRequest { id, request: self })
-    }
-}
-
-impl Action {
-    /// The id of the request that asks for this, if it has no reference.
-    pub fn id(&self, account: Key, nonce: u64) -> RequestId {
-        let digest = match self {
-            Self::Advertise { replaces } => {
-                Digest::of("advertisement-id", &(account, nonce, replaces.map(|old| old.key)))
-            }
-            // The action's encoding, without the maximum fee.
-            Self::Withdraw { script, amount, .. } => Digest::of(
-                "payment-id",
-                &(account, nonce, 1_u8, bitcoin::consensus::serialize(script), amount),
-            ),
-            Self::Transfer { .. }
-            | Self::Cancel
-            | Self::Vote { .. }
-            | Self::Approve { .. }
-            | Self::Stamp { .. } => Digest::of("payment-id", &(account, nonce, self)),
-        };
-        RequestId(digest.0)
-    }
-
-    /// Names the account's requests that ask for this under any nonce, and have no reference.
-    pub fn terms(&self, account: Key) -> RequestId {
-        self.id(account, 0)
-    }
-
-    /// The same for its withdrawals of any amount to this one's recipient. `None` unless this is a withdrawal.
-    pub fn terms_of_any_amount(&self, account: Key) -> Option<RequestId> {
-        let Self::Withdraw { script, max_fee, .. } = self else { return None };
-        Some(Self::Withdraw { script: script.clone(), amount: Sats::MAX, max_fee: *max_fee }.terms(account))
-    }
-
-    /// What leaves the account, besides the fee.
-    pub fn amount(&self) -> Sats {
-        match *self {
-            Self::Transfer { amount, .. } | Self::Withdraw { amount, .. } => amount,
-            Self::Advertise { .. }
-            | Self::Cancel
-            | Self::Vote { .. }
-            | Self::Approve { .. }
-            | Self::Stamp { .. } => Sats::ZERO,
-        }
-    }
-
-    /// The maximum fee of a withdrawal. The fees of other requests are fixed, so they name none.
-    pub fn max_fee(&self) -> Option<Sats> {
-        if let Self::Withdraw { max_fee, .. } = *self { Some(max_fee) } else { None }
+        Ok(CheckedRequest { id: self.id(), request: self })
     }
 }
 
@@ -302,6 +313,11 @@ impl CheckedRequest {
     /// A request out of a block in this node's own store, which was checked on its way in.
     pub(crate) fn from_stored_block(request: Request) -> Self {
         Self { id: request.id(), request }
+    }
+
+    /// See [`Request::into_duplicate`]. The signature is the same.
+    pub(crate) fn to_duplicate(&self) -> Self {
+        Self { id: duplicate_id(self.id), request: self.request.clone().into_duplicate() }
     }
 
     /// Names the request.
@@ -325,10 +341,6 @@ pub fn dust_limit(script: &Script) -> Option<Sats> {
 
 fn with_reference(id: RequestId, reference: &Reference) -> RequestId {
     if reference.is_empty() { id } else { RequestId(Digest::of("reference", &(id, reference)).0) }
-}
-
-fn request_digest(network: GenesisHash, id: RequestId, action: &Action) -> Digest {
-    Digest::of("request", &(network, id, action.max_fee().unwrap_or_default()))
 }
 
 fn replacement_digest(network: GenesisHash, new: Key) -> Digest {

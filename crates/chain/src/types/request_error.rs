@@ -1,12 +1,12 @@
 //! Why a request is not taken, in words for the person who sent it.
 
-use primitives::{Key, Sats};
+use primitives::{Height, Key, Sats};
 
 /// Why a request cannot be recorded on top of one node's chain. A block that holds such a request is invalid.
 ///
-/// Only [`NonceUsed`](Self::NonceUsed) says that it never will be. Another node may hold the request, a deposit may
-/// arrive, and a reorg may undo its rival. A sender who takes any other refusal as final, and signs the same payment
-/// under a new nonce, can pay twice.
+/// Only [`NonceUsed`](Self::NonceUsed) and [`ReferenceUsed`](Self::ReferenceUsed) say that it never will be. Another
+/// node may hold the request, a deposit may arrive, and a reorg may undo its rival. A sender who takes any other refusal
+/// as final, and signs the same payment with neither its nonce nor its reference, can pay twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
     /// A signature does not verify.
@@ -50,9 +50,32 @@ pub enum RequestError {
     /// Another request with this nonce is waiting, or is in a block that a reorg can undo. Either may win.
     #[error("another request holds this nonce for now, and either of the two may be recorded in the end")]
     NonceContested,
-    /// Another request with this nonce is in a sealed block. This is the only refusal that is final.
+    /// Another request with this nonce is in a sealed block.
     #[error("another request has used this nonce in a sealed block, so this one can never be recorded")]
     NonceUsed,
+    /// Another request with this reference is waiting, or is in a block that a reorg can undo. Either may win.
+    #[error("another request holds this reference for now, and either of the two may be recorded in the end")]
+    ReferenceContested,
+    /// Another request with this reference is in a sealed block.
+    #[error("another request has used this reference in a sealed block, so this one can never be recorded")]
+    ReferenceUsed,
+    /// The chain has reached the request's last height, in a block that a reorg can undo.
+    #[error("the chain has reached the last height, {}, so only a reorg can still record what was signed", .0.0)]
+    Expiring(Height),
+    /// A sealed block has reached it. That says nothing of the same request with a later last height.
+    #[error("a sealed block has reached the last height, {}, so this signature can never be recorded", .0.0)]
+    Expired(Height),
+    /// It lacks a nonce, and a reference cannot stand in for one.
+    #[error(
+        "a request without a nonce must be a withdrawal, a transfer or a cancellation, and have a reference"
+    )]
+    CannotBeNamed,
+    /// A producer could otherwise cancel any request.
+    #[error("only a block can mark a request as a duplicate, and only if its reference is used")]
+    FalseDuplicate,
+    /// The old rules have no such request.
+    #[error("only a block with the extension can record such a request")]
+    NeedsExtension,
     /// Earlier requests are missing. The mempool tolerates a gap; a block does not.
     #[error("the nonce is too far ahead: the account's next is {next}")]
     NonceAhead {
@@ -111,6 +134,9 @@ pub enum RequestError {
     /// This node has no room.
     #[error("too many requests are waiting at this node: try again shortly, or at another")]
     MempoolFull,
+    /// This node has no room for more of the account's named requests.
+    #[error("too many of this account's requests are waiting: try again once some are recorded")]
+    AccountFull,
 }
 
 impl RequestError {
@@ -123,6 +149,8 @@ impl RequestError {
                 | Self::RecipientIsNoKey
                 | Self::NonStandardRecipient
                 | Self::Dust { .. }
+                | Self::CannotBeNamed
+                | Self::FalseDuplicate
         )
     }
 }

@@ -11,8 +11,9 @@
 //! `free_backlog + backlog_per_doubling * log2(k)` withdrawals are paid at a loss.
 
 use bitcoin::Script;
-use primitives::{FeeRate, Sats, VBytes};
+use primitives::{FeeRate, Key, Sats, VBytes};
 
+use super::action::Action;
 use super::block::{Block, Header};
 use super::params::Params;
 
@@ -57,6 +58,22 @@ impl Tariff {
         let between = u128::from(self.price.sat_per_kvb()).saturating_mul(step + excess % step) / step;
         let doubled = between.saturating_mul(1 << (excess / step).min(64));
         FeeRate::from_sat_per_kvb(u64::try_from(doubled).unwrap_or(u64::MAX))
+    }
+
+    /// What a request pays into the reserve. Anything that lets a stranger grow every node's state has a fee.
+    pub fn fee(self, params: &Params, action: &Action, has_account: impl FnOnce(&Key) -> bool) -> Sats {
+        match action {
+            Action::Withdraw { script, .. } => self.withdrawal_fee(params, script),
+            Action::Transfer { to, .. } => {
+                params.transfer_fee + if has_account(to) { Sats::ZERO } else { params.account_fee }
+            }
+            Action::Cancel | Action::Duplicate(_) => params.transfer_fee,
+            Action::Advertise { .. } => params.account_fee,
+            // Votes and approvals are free, because funding a member's key could reveal who holds it.
+            Action::Vote { .. } | Action::Approve { .. } => Sats::ZERO,
+            // A device holds no money.
+            Action::Stamp { .. } => Sats::ZERO,
+        }
     }
 
     /// The fee for a withdrawal to `script`. Every node keeps it for ever, so it pays no less than a transfer.

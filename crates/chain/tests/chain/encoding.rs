@@ -34,7 +34,8 @@ fn nothing_larger_than_the_stated_bound_decodes_as_a_block() {
     let orphan = net.block(&net.genesis.header(), 1, Body::default()).signed_header();
     let rewind = |undone| Rewind { undone: vec![credit.clone(); undone], kept: Some(credit.clone()) };
     let block = |requests, credits, orphans| {
-        let (credits, requests) = (vec![credit.clone(); credits], vec![request(59); requests]);
+        let (credits, requests) =
+            (vec![credit.clone(); credits], vec![request(59).into_duplicate(); requests]);
         let body = Body {
             credits,
             requests,

@@ -183,10 +183,13 @@ fn a_request_is_called_cancelled_only_once_its_cancellation_has_won_and_is_seale
         }
         miner.submit(winner.clone()).unwrap();
         net.feed(&mut chain, &net.grow(&mut miner, [0; 13]));
-        assert!(!chain.is_cancelled(mean.id()));
+        assert_eq!(chain.ending(mean.id()), None);
 
         net.seal_deep(&mut chain);
-        assert_eq!(chain.is_cancelled(mean.id()), *winner == cancellation);
+        assert_eq!(
+            chain.ending(mean.id()),
+            (*winner == cancellation).then_some(chain::Ending::NonceCancelled)
+        );
     }
 }
 

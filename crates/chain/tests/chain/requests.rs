@@ -63,7 +63,7 @@ fn terms_find_the_accounts_newest_request_with_them_in_the_mempool_and_through_r
     let (same, any) = (first.action.terms(key), first.action.terms_of_any_amount(key).unwrap());
     let found = |chain: &Chain| {
         [(same, u64::MAX), (same, 1), (any, u64::MAX), (any, 1), (other.action.terms(key), 0)]
-            .map(|(terms, last_nonce)| chain.request_like(key, terms, last_nonce).map(|it| it.nonce))
+            .map(|(terms, last_nonce)| chain.request_like(key, terms, last_nonce).and_then(|it| it.nonce()))
     };
     for request in [&first, &other, &last, &named] {
         chain.submit(request.clone()).unwrap();

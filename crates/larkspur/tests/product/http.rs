@@ -196,7 +196,7 @@ async fn a_bad_request_is_refused_with_its_reason_and_a_good_one_is_taken_once_h
     assert_eq!(warning.code(), Some(ErrorCode::RecipientIsVault));
     let good = sign(0, recipient(), 1_000);
     let (requests, expected): (Vec<_>, Vec<_>) = [
-        (Request { nonce: 1, ..good.clone() }, Some(ErrorCode::BadSignature)),
+        (Request { once: chain::Once::Nonce(1), ..good.clone() }, Some(ErrorCode::BadSignature)),
         (sign(0, recipient(), 293), Some(ErrorCode::Dust)),
         (sign(0, ScriptBuf::new_op_return([1]), 1_000), Some(ErrorCode::NonStandardRecipient)),
         (sign(0, recipient(), 1_000_000_000), Some(ErrorCode::InsufficientBalance)),

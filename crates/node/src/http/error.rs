@@ -63,9 +63,16 @@ impl From<RequestError> for HttpError {
             RequestError::NonceContested => ErrorCode::NonceContested,
             RequestError::NonceUsed => ErrorCode::NonceUsed,
             RequestError::NonceAhead { .. } => ErrorCode::NonceTooFar,
-            RequestError::MempoolFull => ErrorCode::Busy,
+            RequestError::ReferenceContested => ErrorCode::ReferenceContested,
+            RequestError::ReferenceUsed => ErrorCode::ReferenceUsed,
+            RequestError::Expiring(_) => ErrorCode::Expiring,
+            RequestError::Expired(_) => ErrorCode::Expired,
+            RequestError::MempoolFull | RequestError::AccountFull => ErrorCode::Busy,
             RequestError::NothingToTransfer
             | RequestError::RecipientIsNoKey
+            | RequestError::CannotBeNamed
+            | RequestError::FalseDuplicate
+            | RequestError::NeedsExtension
             | RequestError::AlreadyAdvertised
             | RequestError::DeviceKey
             | RequestError::NothingToReplace(_)

@@ -9,9 +9,10 @@ use bitcoin::{Script, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::{Action, Block, Chain, Credit, MAX_BLOCK_CREDITS, MAX_BLOCK_REQUESTS, Reference, Request};
 use cosign::{Custody, PayoutRecord};
-use primitives::{Digest, Height, Key, Seq};
+use primitives::{Digest, Height, Key, Sats, Seq};
 use store::{SharedStore, Table};
 
+use super::charges;
 use crate::{Handle, timeouts};
 
 /// An item's position is its block's height times this, plus its place in the block.
@@ -21,8 +22,12 @@ const _: () = assert!(MAX_BLOCK_CREDITS + MAX_BLOCK_REQUESTS <= POSITIONS_PER_BL
 /// One step reads about this many blocks and items, and as many payouts, because signing waits while it runs.
 const STEP: usize = 500;
 
-/// The last block that is indexed.
-const HEIGHT: Table<(), Height> = Table::new("index/height");
+/// The last block that is indexed, under the key [`LAYOUT`].
+const HEIGHT: Table<u64, Height> = Table::new("index/height");
+/// An index from before there were charges has its height under another key, so its blocks are all read again.
+const LAYOUT: u64 = 2;
+/// What a request paid as its fee, or a credit repaid of an advance, by position. Zeros are left out.
+const CHARGES: Table<u64, Sats> = Table::new("index/charges");
 /// By position.
 const ITEMS: Table<u64, (Height, Item)> = Table::new("index/items");
 /// The positions that each term finds. A read returns only the value, so it repeats the key.
@@ -110,23 +115,32 @@ impl Index {
     }
 
     fn add_blocks(&self, chain: &Chain) -> bool {
-        let (mut height, mut work) = (HEIGHT.get(&*self.store, &()).unwrap_or(Height::ZERO), 0);
+        let mut height = HEIGHT.get(&*self.store, &LAYOUT).unwrap_or_else(|| {
+            charges::begin(&*self.store, chain.genesis());
+            HEIGHT.put(&*self.store, &LAYOUT, &Height::ZERO);
+            Height::ZERO
+        });
+        let mut work = 0;
         while height < chain.sealed().height
             && work < STEP
             && let Some(block) = chain.block_at(height.next())
         {
             height = height.next();
             work += 1 + block.body.credits.len() + block.body.requests.len();
-            self.add_block(block);
-            HEIGHT.put(&*self.store, &(), &height);
+            let charges = charges::of(&*self.store, &block, &chain.genesis().params);
+            self.add_block(block, charges);
+            HEIGHT.put(&*self.store, &LAYOUT, &height);
         }
         height >= chain.sealed().height
     }
 
-    fn add_block(&self, Block { header, body, .. }: Block) {
+    fn add_block(&self, Block { header, body, .. }: Block, charges: Vec<Sats>) {
         let items =
             body.credits.into_iter().map(Item::Credit).chain(body.requests.into_iter().map(Item::Request));
-        for (position, item) in (header.height.0 * POSITIONS_PER_BLOCK..).zip(items) {
+        for ((position, item), charge) in (header.height.0 * POSITIONS_PER_BLOCK..).zip(items).zip(charges) {
+            if charge > Sats::ZERO {
+                CHARGES.put(&*self.store, &position, &charge);
+            }
             for term in item.terms() {
                 MATCHES.put(&*self.store, &(term, position), &(term, position));
             }
@@ -168,7 +182,9 @@ impl Index {
         std::iter::successors(at_or_below(from), move |position| at_or_below(position.checked_sub(1)?))
     }
 
-    pub(super) fn item(&self, position: u64) -> Option<(Height, Item)> {
-        ITEMS.get(&*self.store, &position)
+    /// The item at a position, with its block's height and its charge.
+    pub(super) fn item(&self, position: u64) -> Option<(Height, Item, Sats)> {
+        let (height, item) = ITEMS.get(&*self.store, &position)?;
+        Some((height, item, CHARGES.get(&*self.store, &position).unwrap_or_default()))
     }
 }

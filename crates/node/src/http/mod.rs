@@ -2,6 +2,7 @@
 //! other modules authenticate and limit clients.
 
 mod app;
+mod charges;
 mod cookie;
 mod cors;
 mod deposit_feed;

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use chain::{Request, RequestError, Submitted};
-use primitives::{Key, Millis, Now};
+use chain::{Place, Request, RequestError, Submitted};
+use primitives::{Millis, Now};
 
 use crate::context::Context;
 use crate::timeouts::{REQUEST_BATCH_INTERVAL, REQUEST_REBROADCAST_INTERVAL};
@@ -23,8 +23,8 @@ pub(crate) struct RequestRelay {
     /// Requests in the mempool that gossip has not seen. The mempool's bound is theirs too.
     unsent: Vec<Request>,
     send_at: Millis,
-    /// The accounts and nonces that were in the mempool at the last rebroadcast.
-    seen: BTreeSet<(Key, u64)>,
+    /// The places that were taken in the mempool at the last rebroadcast.
+    seen: BTreeSet<Place>,
     rebroadcast_at: Millis,
     /// Counts rebroadcasts, to take the peers and the parts of a large mempool in turn.
     round: usize,
@@ -100,13 +100,12 @@ impl RequestRelay {
     }
 
     fn rebroadcast(&mut self, cx: &mut Context) {
-        let place = |request: &Request| (request.account, request.nonce);
-        let mut seen = std::mem::replace(&mut self.seen, cx.chain.pending().map(place).collect());
+        let mut seen = std::mem::replace(&mut self.seen, cx.chain.pending().map(Request::place).collect());
         // Requests that lost their block count as lingering at once. Every node on the losing side has them, so
         // gossiping them from here would send each many times over.
         seen.extend(cx.take_requeued());
         let lingering: Vec<&Request> =
-            cx.chain.pending().filter(|&request| seen.contains(&place(request))).collect();
+            cx.chain.pending().filter(|&request| seen.contains(&request.place())).collect();
         if lingering.is_empty() || cx.peers.is_empty() {
             return;
         }

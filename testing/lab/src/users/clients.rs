@@ -262,7 +262,7 @@ impl Clients {
         }
         let Some(asked) = requests.asked.get_mut(&event).filter(|asked| asked.id == id) else { return };
         asked.refused = Some(error.message.clone());
-        let (secret, nonce) = (self.network.keyring.account(account), request.nonce);
+        let (secret, Some(nonce)) = (self.network.keyring.account(account), request.nonce()) else { return };
         let filler = Request::sign(self.network.hash, &secret, nonce, Action::Cancel);
         self.network.history.record(Entry::Filler {
             event,

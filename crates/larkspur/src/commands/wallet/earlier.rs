@@ -66,7 +66,7 @@ impl Wallet {
             if let Some(earlier) = self.signed_at_node(sample.account, &query).await? {
                 let id = earlier.id();
                 let again =
-                    Request { nonce: earlier.nonce, action: order.repeating(&earlier), ..sample.clone() };
+                    Request { once: earlier.once, action: order.repeating(&earlier), ..sample.clone() };
                 if again.id() != id || order.is_all && !self.was_for_all(&earlier).await? {
                     let problem =
                         format!("the reference {} already names another payment, {id}", sample.reference);
@@ -98,10 +98,10 @@ impl Wallet {
         options: &Options,
     ) -> anyhow::Result<()> {
         let last = self.outbox().await?.newest_with_reference_of(sample)?;
-        let Some(last) = last.filter(|it| options.nonce.is_none_or(|nonce| nonce <= it.nonce)) else {
+        let Some(last) = last.filter(|it| options.nonce <= it.nonce()) else {
             return Ok(());
         };
-        let cancellation = Action::Cancel.id(last.account, last.nonce);
+        let cancellation = last.cancellation_id();
         if with_retries(async || self.node.request(cancellation).await).await?.is_none_or(|it| !it.is_saved())
         {
             return Ok(());
@@ -159,7 +159,8 @@ impl Wallet {
         let Some(terms) = order.action.terms_of_any_amount(account).filter(|_| order.is_all) else {
             return Ok(last);
         };
-        let Some(found) = self.newest_like(account, terms, nonce).await?.filter(|it| it.nonce == nonce)
+        let Some(found) =
+            self.newest_like(account, terms, nonce).await?.filter(|it| it.nonce() == Some(nonce))
         else {
             return Ok(last);
         };
@@ -195,7 +196,7 @@ impl Wallet {
             }
             None => self.newest_like(sample.account, sample.action.terms(sample.account), u64::MAX).await?,
         };
-        let newest = last.into_iter().chain(known).max_by_key(|it| it.nonce);
+        let newest = last.into_iter().chain(known).max_by_key(Request::nonce);
         let Some(earlier) = newest.filter(|it| !outbox.was_closed(it.id(), &self.at_start)) else {
             return Ok(None);
         };
@@ -219,10 +220,10 @@ impl Wallet {
         last: Option<&Request>,
     ) -> anyhow::Result<()> {
         let outbox = self.outbox().await?;
-        let (first_nonce, mut last_nonce) = (last.map_or(0, |it| it.nonce), Some(u64::MAX));
+        let (first_nonce, mut last_nonce) = (last.and_then(Request::nonce).unwrap_or(0), Some(u64::MAX));
         while let Some(up_to) = last_nonce.filter(|&nonce| nonce >= first_nonce)
             && let Some(found) = self.newest_like(account, terms, up_to).await?
-            && found.nonce >= first_nonce
+            && let Some(nonce) = found.nonce().filter(|&nonce| nonce >= first_nonce)
         {
             let id = found.id();
             if last.is_none_or(|it| it.id() != id)
@@ -231,7 +232,7 @@ impl Wallet {
             {
                 return Err(made_already("a withdrawal to that address from another wallet", id).into());
             }
-            last_nonce = found.nonce.checked_sub(1);
+            last_nonce = nonce.checked_sub(1);
         }
         Ok(())
     }
@@ -259,7 +260,7 @@ impl Wallet {
         let is_genuine = request.account == account
             && query.id.is_none_or(|id| id == request.id())
             && query.like.is_none_or(|terms| request.terms().contains(&terms))
-            && query.last_nonce.is_none_or(|last| request.nonce <= last)
+            && query.last_nonce.is_none_or(|last| request.nonce() <= Some(last))
             && request.clone().check(self.outbox().await?.network).is_ok();
         if !is_genuine {
             let problem = "the node answered with a request that you did not sign, or did not ask for";

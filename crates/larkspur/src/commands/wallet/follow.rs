@@ -71,8 +71,8 @@ impl Wallet {
         }
         // The chain never saw a cancelled request, but the wallet knows its nonce.
         if let Name::Id(id) = name
-            && let Some(Request { account, nonce, .. }) = self.outbox().await?.find(id)?
-            && self.node.request(Action::Cancel.id(account, nonce)).await?.is_some_and(|it| it.is_saved())
+            && let Some(kept) = self.outbox().await?.find(id)?
+            && self.node.request(kept.cancellation_id()).await?.is_some_and(|it| it.is_saved())
         {
             return Err(api::Error::cancelled().into());
         }

@@ -7,11 +7,11 @@ use primitives::Bech32Key;
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
-use crate::http::index::{Index, account_term, recipient_term, reference_term};
+use crate::http::index::{Index, recipient_term, reference_term};
 use crate::http::limits::ClientQuota;
 use crate::http::view::View;
 
-/// An account's saved deposits and requests, and the transfers to it, newest first.
+/// Everything that has changed an account's saved balance, newest first.
 ///
 /// It needs `api.index`. To page, pass an answer's `next` as `from`.
 #[utoipa::path(get, path = "/accounts/{key}/history", tag = "accounts", params(("key" = String, Path), PageQuery), responses((status = OK, body = Page<Entry>)))]
@@ -22,7 +22,7 @@ pub(super) async fn account_history(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<Entry>>> {
     quota.spend_on(page.length())?;
-    read(&app, move |view, index| view.matches(index, account_term(key), page)).await
+    read(&app, move |view, index| view.history(index, key, page)).await
 }
 
 /// Find saved requests and deposits by reference, recipient or Basalt transaction, newest first.

@@ -4,12 +4,12 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use api::{
-    Account, AddressRole, Balance, Coin, ErrorCode, Page, PageQuery, Prices, Quote, VaultAddress,
-    VaultSummary,
+    Account, AddressRole, Balance, Coin, ErrorCode, Hold, HoldCause, Page, PageQuery, Prices, Quote,
+    VaultAddress, VaultSummary,
 };
 use bitcoin::hashes::Hash;
 use bitcoin::{Script, ScriptBuf, WPubkeyHash};
-use chain::RequestError;
+use chain::{Obstacle, RequestError};
 use cosign::Address;
 use primitives::{Epoch, Key, Sats};
 use vault::Vault;
@@ -40,7 +40,19 @@ impl View<'_> {
         self.chain.tariff().withdrawal_fee(&self.genesis.params, script)
     }
 
+    fn hold(&self, key: Key) -> Option<Hold> {
+        let (obstacle, request) = self.chain.hold_on(key)?;
+        let cause = match obstacle {
+            Obstacle::Gap(_) => HoldCause::MissingRequest,
+            Obstacle::Behind(_, RequestError::FeeTooLow { .. }) => HoldCause::FeeTooLow,
+            Obstacle::Behind(_, RequestError::InsufficientBalance { .. }) => HoldCause::InsufficientBalance,
+            _ => HoldCause::Other,
+        };
+        Some(Hold { nonce: self.chain.account(key).nonce, request, cause })
+    }
+
     pub(in crate::http) fn account(&self, key: Key) -> Account {
+        let hold = self.hold(key);
         let balance = |chain::Account { balance, nonce }| Balance { balance, nonce };
         Account {
             key,
@@ -49,7 +61,9 @@ impl View<'_> {
             advance: self.chain.advance(key),
             advertised: self.chain.candidacy(key).is_some(),
             next_nonce: self.chain.next_nonce(key),
-            held_up: self.chain.is_held_up(key),
+            available: self.chain.available(key),
+            held_up: hold.is_some(),
+            hold,
         }
     }
 

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use api::{
     Counts, Delay, DelayCause, Payment, RequestStatus, State, Waiting, WaitingCause, WithdrawalStatus,
 };
-use chain::{Obstacle, RequestError, SAVED_DEPTH, Withdrawal};
+use chain::{Ending, Obstacle, RequestError, SAVED_DEPTH, Withdrawal};
 use cosign::{Baton, PayoutRecord};
 use primitives::{BasaltHeight, RequestId, Seq};
 
@@ -24,8 +24,8 @@ pub(in crate::http) struct Queue<'a> {
 }
 
 impl View<'_> {
-    pub(in crate::http) fn is_cancelled(&self, id: RequestId) -> bool {
-        self.chain.is_cancelled(id)
+    pub(in crate::http) fn ending(&self, id: RequestId) -> Option<Ending> {
+        self.chain.ending(id)
     }
 
     /// Basalt counts payments along the chain that the baton relies on. On the losing side of a split this node's
@@ -164,6 +164,7 @@ fn waiting(obstacle: Obstacle) -> Waiting {
         }
         Obstacle::Refused(_) => (WaitingCause::Other, None),
         Obstacle::Behind(..) | Obstacle::Gap(_) => (WaitingCause::EarlierRequest, None),
+        Obstacle::Duplicate => (WaitingCause::Duplicate, None),
         Obstacle::OwnBlock(_) => (WaitingCause::OwnBlock, None),
     };
     Waiting { cause, message: obstacle.to_string(), fee }

@@ -3,7 +3,7 @@
 use api::{Entry, EntryKind, ErrorCode, Page, PageQuery, RequestQuery, RequestStatus};
 use bitcoin::Txid;
 use chain::{Action, Request};
-use primitives::{Bech32Key, Height, Key, Seq};
+use primitives::{Bech32Key, Height, Key, Sats, Seq};
 
 use super::View;
 use super::queue::Queue;
@@ -34,8 +34,24 @@ impl View<'_> {
     pub(in crate::http) fn matches(&self, index: &Index, term: Term, page: PageQuery) -> Page<Entry> {
         let (queue, mut positions) = (self.queue(), index.positions(term, page.from.unwrap_or(u64::MAX)));
         let items = positions.by_ref().take(page.length()).filter_map(|position| index.item(position));
-        let items = items.map(|(height, item)| entry(&queue, height, item)).collect();
+        let items = items.map(|(height, item, charge)| entry(&queue, height, item, charge)).collect();
         Page { items, next: positions.next() }
+    }
+
+    /// An account's entries. An opening balance comes last, at position 0, which no block uses.
+    pub(in crate::http) fn history(&self, index: &Index, key: Key, query: PageQuery) -> Page<Entry> {
+        let mut page = self.matches(index, index::account_term(key), query);
+        if page.next.is_none()
+            && let Some(&(_, amount)) = self.genesis.accounts.iter().find(|(account, _)| *account == key)
+        {
+            if page.items.len() < query.length() {
+                let opening = plain(EntryKind::Opening, Height::ZERO, key, amount);
+                page.items.push(Entry { to: Some(Bech32Key(key)), ..opening });
+            } else {
+                page.next = Some(0);
+            }
+        }
+        page
     }
 
     /// The withdrawals that a payout pays, or else the deposits that the transaction made.
@@ -55,22 +71,28 @@ impl View<'_> {
     }
 }
 
-fn entry(queue: &Queue, height: Height, item: Item) -> Entry {
-    let plain = |kind, account, amount| Entry {
+fn plain(kind: EntryKind, height: Height, account: Key, amount: Sats) -> Entry {
+    Entry {
         kind,
         height,
         account: Bech32Key(account),
         to: None,
         amount,
+        fee: Sats::ZERO,
+        repaid: Sats::ZERO,
         reference: None,
         deposit: None,
         request: None,
-    };
+    }
+}
+
+fn entry(queue: &Queue, height: Height, item: Item, charge: Sats) -> Entry {
     let request = match item {
         Item::Credit(credit) => {
             return Entry {
                 deposit: Some(credit.deposit),
-                ..plain(EntryKind::Deposit, credit.account, credit.amount)
+                repaid: charge,
+                ..plain(EntryKind::Deposit, height, credit.account, credit.amount)
             };
         }
         Item::Request(request) => request,
@@ -80,6 +102,7 @@ fn entry(queue: &Queue, height: Height, item: Item) -> Entry {
         Action::Withdraw { .. } => (EntryKind::Withdraw, None),
         Action::Advertise { .. } => (EntryKind::Advertise, None),
         Action::Cancel => (EntryKind::Cancel, None),
+        Action::Duplicate(_) => (EntryKind::Duplicate, None),
         Action::Vote { .. } => (EntryKind::Vote, None),
         Action::Approve { .. } => (EntryKind::Approve, None),
         Action::Stamp { .. } => (EntryKind::Stamp, None),
@@ -88,7 +111,8 @@ fn entry(queue: &Queue, height: Height, item: Item) -> Entry {
         to,
         reference: (!request.reference.is_empty()).then(|| request.reference.to_string()),
         request: queue.request(request.id()),
-        ..plain(kind, request.account, request.action.amount())
+        fee: charge,
+        ..plain(kind, height, request.account, request.action.amount())
     }
 }
 
@@ -100,6 +124,8 @@ fn withdrawal_entry(request: RequestStatus) -> Option<Entry> {
         account: Bech32Key(withdrawal.account),
         to: None,
         amount: withdrawal.amount,
+        fee: withdrawal.fee,
+        repaid: Sats::ZERO,
         reference: withdrawal.reference.clone(),
         deposit: None,
         request: Some(request),

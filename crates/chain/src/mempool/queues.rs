@@ -1,0 +1,84 @@
+//! Each account's waiting requests, and how they share its balance.
+//!
+//! Those with nonces come first, in their order, and then the named ones as they arrived. A request that is held
+//! reserves nothing against a named one that is ready, so it blocks none. Held requests do count against each other, so
+//! one balance backs at most twice what it can pay of named requests.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use primitives::{Key, Sats};
+
+use super::entry::Entry;
+use crate::rules::Admission;
+use crate::state::Account;
+use crate::types::{Claim, Place, Request};
+
+pub(super) type Entries = BTreeMap<Place, Entry>;
+
+/// An account's requests with nonces, by nonce.
+pub(super) fn numbered(entries: &Entries, account: Key) -> impl Iterator<Item = &Entry> {
+    entries.range((account, Claim::Nonce(0))..=(account, Claim::Nonce(u64::MAX))).map(|(_, entry)| entry)
+}
+
+/// Its named requests, in no useful order.
+pub(super) fn named(entries: &Entries, account: Key) -> impl Iterator<Item = &Entry> {
+    entries.range(named_places(account)).map(|(_, entry)| entry)
+}
+
+fn named_places(account: Key) -> RangeInclusive<Place> {
+    (account, Claim::Reference([0; 32]))..=(account, Claim::Reference([u8::MAX; 32]))
+}
+
+/// The account's other named requests. One with the same reference is left out, since only one of the two can be paid.
+pub(super) fn named_besides<'a>(
+    entries: &'a Entries,
+    request: &Request,
+) -> impl Iterator<Item = &'a Entry> + use<'a> {
+    let own = request.reference_key().map(Claim::Reference);
+    named(entries, request.account).filter(move |entry| Some(entry.place.1) != own)
+}
+
+/// How many requests are ahead of a new named one, and what they leave for it to spend.
+pub(super) fn ahead_of_named(entries: &Entries, request: &Request, tip: Admission<'_>) -> (u64, Sats) {
+    let (account, is_held) = (tip.state.account(&request.account), offers_too_little(request, tip));
+    let with_nonces =
+        ready(entries, request.account, account).filter(|it| it.request().reference != request.reference);
+    let ahead = with_nonces.chain(named_besides(entries, request).filter(|it| is_held || !it.is_held));
+    ahead.fold((0, account.balance), |(count, left), entry| (count + 1, left.saturating_sub(entry.cost)))
+}
+
+/// The requests with nonces that the next blocks can record.
+pub(super) fn ready(entries: &Entries, key: Key, mut account: Account) -> impl Iterator<Item = &Entry> {
+    numbered(entries, key).map_while(move |entry| {
+        let is_next = entry.request().nonce() == Some(account.nonce) && !entry.is_held;
+        let balance = account.balance.checked_sub(entry.cost).filter(|_| is_next)?;
+        account = Account { balance, nonce: account.nonce.saturating_add(1) };
+        Some(entry)
+    })
+}
+
+pub(super) fn offers_too_little(request: &Request, tip: Admission<'_>) -> bool {
+    request.action.max_fee().is_some_and(|most| tip.fee(request) > most)
+}
+
+/// Works out which requests are held at a new tip, whose price and balances may differ from the last one's.
+pub(super) fn mark_held(entries: &mut Entries, tip: Admission<'_>) {
+    let mut with_named = Vec::new();
+    for entry in entries.values_mut() {
+        entry.is_held = offers_too_little(entry.request(), tip);
+        with_named.extend(entry.request().nonce().is_none().then_some(entry.place.0));
+    }
+    with_named.dedup();
+    for key in with_named {
+        let account = tip.state.account(&key);
+        let mut left = account.balance.saturating_sub(ready(entries, key, account).map(|it| it.cost).sum());
+        let named = entries.range_mut(named_places(key)).map(|(_, entry)| entry);
+        let mut named = Vec::from_iter(named.filter(|entry| !entry.is_held));
+        named.sort_by_key(|entry| entry.arrival);
+        for entry in named {
+            let after = tip.admit(entry.request(), left);
+            (entry.is_held, left) = (after.is_err(), after.unwrap_or(left));
+        }
+    }
+}
