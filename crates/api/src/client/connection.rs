@@ -1,0 +1,189 @@
+//! A client's settings, and how it sends a call and reads the answer.
+
+use std::net::IpAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use reqwest::header::{AUTHORIZATION, HeaderValue};
+use reqwest::{RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+
+use super::error::{ClientError, Result, invalid_response};
+use crate::seen_so_far::SeenSoFar;
+use crate::{BehindQuery, SEEN_HEADER};
+
+/// The file in a node's data directory that holds its operator's credential. Each start of the node replaces it.
+pub const COOKIE_FILE: &str = "cookie";
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// This is half of the node's own timeout, so that no call is sent on a connection that the node is just closing.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// Talks to one node. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    pub(super) http: reqwest::Client,
+    pub(super) url: String,
+    pub(super) timeout: Duration,
+    /// That of a call whose answer may wait for the devices to name a payment.
+    pub(super) deposit_timeout: Duration,
+    /// The heights that the answers so far have reached, if this client asks for monotonic reads.
+    pub(super) seen: Option<SeenSoFar>,
+    pub(super) behind: BehindQuery,
+    /// The operator's credential, as it is sent.
+    authorization: Option<HeaderValue>,
+}
+
+impl Client {
+    /// A client for the node at `url`, such as `http://127.0.0.1:7780`. The scheme may be left out.
+    pub fn new(url: impl Into<String>) -> Self {
+        let http = builder().build().expect("a client without certificates has nothing to fail");
+        Self {
+            http,
+            url: base_url(&url.into()),
+            timeout: DEFAULT_TIMEOUT,
+            deposit_timeout: DEFAULT_TIMEOUT + crate::MAX_DEPOSIT_WAIT,
+            seen: None,
+            authorization: None,
+            behind: BehindQuery::default(),
+        }
+    }
+
+    /// The same client, able to reach an `https://` URL. It trusts the certificate authorities in the PEM file
+    /// `authority` and no others, or else those of the system.
+    #[cfg(feature = "tls")]
+    pub fn with_tls(self, authority: Option<&Path>) -> std::io::Result<Self> {
+        let roots = crate::tls::roots(authority)?;
+        let builder = roots.into_iter().fold(builder(), reqwest::ClientBuilder::add_root_certificate);
+        Ok(Self { http: builder.build().map_err(std::io::Error::other)?, ..self })
+    }
+
+    /// Whether its calls leave this machine as plain HTTP, which anyone on the way can alter.
+    pub fn is_exposed(&self) -> bool {
+        let Ok(url) = reqwest::Url::parse(&self.url) else { return false };
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        url.scheme() == "http" && !is_local
+    }
+
+    /// The same client, which from now on accepts no answer that is older than an earlier one. A node that is behind
+    /// answers [`NotReady`](ErrorCode::NotReady) instead. Clones, and clients made by [`at`](Self::at), share what they
+    /// have seen.
+    pub fn with_monotonic_reads(self) -> Self {
+        Self { seen: Some(self.seen.unwrap_or_default()), ..self }
+    }
+
+    /// How far the answers have reached, if its reads are [monotonic](Self::with_monotonic_reads).
+    pub fn seen(&self) -> crate::Seen {
+        self.seen.as_ref().map(SeenSoFar::get).unwrap_or_default()
+    }
+
+    /// Makes [monotonic reads](Self::with_monotonic_reads) outlast this process, by way of `file`. Heights mean nothing on
+    /// another network, so give each network a file of its own.
+    pub fn keep_seen_in(&self, file: &Path) -> std::io::Result<()> {
+        self.seen.iter().try_for_each(|seen| seen.keep_in(file))
+    }
+
+    /// The same client, talking to another node. It does not take this node's cookie there.
+    pub fn at(&self, url: &str) -> Self {
+        Self { url: base_url(url), authorization: None, ..self.clone() }
+    }
+
+    /// The same client, with the cookie from the node's data directory. It is good until the node restarts, and
+    /// of use only at the operator's port.
+    pub fn as_operator(&self, data_dir: &Path) -> std::io::Result<Self> {
+        let cookie = std::fs::read_to_string(data_dir.join(COOKIE_FILE))?;
+        let mut authorization =
+            HeaderValue::try_from(format!("Bearer {}", cookie.trim())).map_err(std::io::Error::other)?;
+        // This keeps it out of `Debug` output.
+        authorization.set_sensitive(true);
+        Ok(Self { authorization: Some(authorization), ..self.clone() })
+    }
+
+    /// The same client, giving up on each call after `timeout` rather than ten seconds, or 35 for a call about deposits.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, deposit_timeout: timeout, ..self }
+    }
+
+    /// Where the node is.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// A client whose lists of blocks and seals show the node's own chain, although it may be out of touch with the devices.
+    pub fn even_if_behind(&self) -> Self {
+        Self { behind: BehindQuery { even_if_behind: Some(true) }, ..self.clone() }
+    }
+
+    pub(super) async fn json<T: DeserializeOwned>(&self, call: RequestBuilder) -> Result<T> {
+        serde_json::from_slice(&body(self.send(call).await?).await?).map_err(invalid_response)
+    }
+
+    pub(super) async fn send(&self, mut call: RequestBuilder) -> Result<Response> {
+        if let Some(seen) = &self.seen {
+            call = call.header(SEEN_HEADER, seen.get().to_string());
+        }
+        if let Some(authorization) = &self.authorization {
+            call = call.header(AUTHORIZATION, authorization);
+        }
+        let response = call.send().await?;
+        let shown = response.headers().get(SEEN_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        if let (Some(seen), Some(shown)) = (&self.seen, shown) {
+            seen.advance(shown);
+        }
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        Err(serde_json::from_slice(&body(response).await?)
+            .map_or_else(|_| invalid_response(status), ClientError::Api))
+    }
+
+    pub(super) fn get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}/v1/{path}", self.url)).timeout(self.timeout)
+    }
+
+    pub(super) fn post(&self, path: &str) -> RequestBuilder {
+        self.http.post(format!("{}/v1/{path}", self.url)).timeout(self.timeout)
+    }
+}
+
+/// A node never redirects, and following a redirect could lead from HTTPS to plain HTTP.
+fn builder() -> reqwest::ClientBuilder {
+    reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .pool_idle_timeout(IDLE_TIMEOUT)
+}
+
+fn base_url(url: &str) -> String {
+    let scheme = if url.contains("://") { "" } else { "http://" };
+    format!("{scheme}{}", url.trim_end_matches('/'))
+}
+
+pub(super) async fn body(mut response: Response) -> Result<Vec<u8>> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        body.extend_from_slice(&chunk);
+        if body.len() > MAX_ANSWER_BYTES {
+            return Err(invalid_response("it is too long"));
+        }
+    }
+    Ok(body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_plain_http_to_another_machine_is_exposed() {
+        for url in ["127.0.0.1:7780", "http://localhost", "http://[::1]:7780", "https://node.example"] {
+            assert!(!Client::new(url).is_exposed(), "{url}");
+        }
+        for url in ["10.0.0.1:7780", "http://localhost.example"] {
+            assert!(Client::new(url).is_exposed(), "{url}");
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! A typed client: one method for each route. It never retries, since only the caller knows where else to ask.
+
+mod connection;
+mod deposits;
+mod error;
+mod events;
+mod network;
+mod operator;
+mod requests;
+mod sse;
+
+pub use connection::{COOKIE_FILE, Client};
+pub use error::ClientError;
+pub use events::EventStream;

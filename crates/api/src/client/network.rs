@@ -1,0 +1,109 @@
+//! The calls about the network as a whole: its blocks, its signers and its vault.
+
+use std::time::Duration;
+
+use chain::Genesis;
+use primitives::{BlockHash, Epoch, Height};
+
+use super::connection::Client;
+use super::error::{Result, invalid_response};
+use crate::{
+    BlockRef, BlockSummary, Coin, Committee, CommitteesQuery, Election, Encoded, Page, PageQuery, Signers,
+    Status, StatusQuery, VaultSummary,
+};
+
+impl Client {
+    /// Where the node stands. It answers even when it is not ready.
+    pub async fn status(&self) -> Result<Status> {
+        self.json(self.get("status")).await
+    }
+
+    /// The status, as soon as the tip is not `tip`, or after `wait`.
+    pub async fn status_after(&self, tip: BlockHash, wait: Duration) -> Result<Status> {
+        let query = StatusQuery { after_tip: Some(tip), wait: u64::try_from(wait.as_millis()).ok() };
+        self.json(self.get("status").query(&query).timeout(self.timeout.saturating_add(wait))).await
+    }
+
+    /// The network's genesis.
+    pub async fn genesis(&self) -> Result<Genesis> {
+        self.json(self.get("genesis")).await
+    }
+
+    /// Hands the node a block, as a peer would.
+    pub async fn submit_block(&self, block: &chain::Block) -> Result<BlockRef> {
+        self.json(self.post("blocks").json(&Encoded::of(block))).await
+    }
+
+    /// The best chain, by height. It starts at 1, since genesis is no block.
+    pub async fn blocks(&self, page: PageQuery) -> Result<Page<BlockSummary>> {
+        self.json(self.get("blocks").query(&page).query(&self.behind)).await
+    }
+
+    /// The block of the best chain at `height`, if the chain is that long.
+    pub async fn block(&self, height: Height) -> Result<Option<BlockSummary>> {
+        let page = self.blocks(PageQuery { from: Some(height.0), limit: Some(1) }).await?;
+        Ok(page.items.into_iter().find(|block| block.height == height))
+    }
+
+    /// The best chain's whole blocks, by height.
+    pub async fn raw_blocks(&self, page: PageQuery) -> Result<Page<chain::Block>> {
+        decoded(self.json(self.get("blocks/raw").query(&page).query(&self.behind)).await?)
+    }
+
+    /// The seals that changed the office, then the newest: all that it takes to check the sealed block.
+    pub async fn raw_seals(&self, page: PageQuery) -> Result<Page<chain::Seal>> {
+        decoded(self.json(self.get("seals/raw").query(&page).query(&self.behind)).await?)
+    }
+
+    /// Every committee that took office, oldest first.
+    pub async fn committees(&self) -> Result<Vec<Committee>> {
+        self.list_committees(CommitteesQuery { even_if_behind: None }).await
+    }
+
+    /// Those that the node knows, whatever its sync state. The newest may be missing.
+    pub async fn known_committees(&self) -> Result<Vec<Committee>> {
+        self.list_committees(CommitteesQuery { even_if_behind: Some(true) }).await
+    }
+
+    async fn list_committees(&self, query: CommitteesQuery) -> Result<Vec<Committee>> {
+        let (mut committees, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let page: Page<Committee> =
+                self.json(self.get("committees").query(&query).query(&PageQuery::starting_at(from))).await?;
+            next = page.next.filter(|next| *next > from);
+            committees.extend(page.items);
+        }
+        Ok(committees)
+    }
+
+    /// The election under way.
+    pub async fn election(&self) -> Result<Election> {
+        self.json(self.get("election")).await
+    }
+
+    /// Each layer's live weight against its threshold.
+    pub async fn signers(&self) -> Result<Signers> {
+        self.json(self.get("signers")).await
+    }
+
+    /// The devices in office, and every change to them.
+    pub async fn federation(&self) -> Result<crate::Federation> {
+        self.json(self.get("federation")).await
+    }
+
+    /// The books.
+    pub async fn vault(&self) -> Result<VaultSummary> {
+        self.json(self.get("vault")).await
+    }
+
+    /// The UTXOs at one epoch's address.
+    pub async fn coins(&self, epoch: Epoch, page: PageQuery) -> Result<Page<Coin>> {
+        self.json(self.get(&format!("vault/{}/coins", epoch.0)).query(&page)).await
+    }
+}
+
+fn decoded<T: borsh::BorshDeserialize>(page: Page<Encoded>) -> Result<Page<T>> {
+    let items =
+        page.items.iter().map(|item| item.decode().map_err(invalid_response)).collect::<Result<_>>()?;
+    Ok(Page { items, next: page.next })
+}

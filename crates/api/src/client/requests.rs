@@ -1,0 +1,75 @@
+//! The calls that submit requests, and that look up requests and accounts.
+
+use primitives::{Bech32Key, Key, RequestId, Seq};
+
+use super::connection::Client;
+use super::error::Result;
+use crate::{
+    Account, Entry, ErrorCode, Lookup, Outcome, Page, PageQuery, Quote, QuoteQuery, RequestQuery,
+    RequestStatus, SearchQuery, Submitted,
+};
+
+impl Client {
+    /// Submits a signed request. Submitting it again is harmless. Unless an error [is final](ClientError::is_final),
+    /// the request may still be recorded.
+    pub async fn submit(&self, request: &chain::Request) -> Result<Submitted> {
+        self.json(self.post("requests").json(request)).await
+    }
+
+    /// Submits up to [`MAX_PAGE`](crate::MAX_PAGE) requests in order, and says what became of each.
+    pub async fn submit_batch(&self, requests: &[chain::Request]) -> Result<Vec<Outcome>> {
+        self.json(self.post("requests/batch").json(requests)).await
+    }
+
+    /// Where a request is, if the node knows it. One that it does not know may be waiting at another node.
+    pub async fn request(&self, id: RequestId) -> Result<Option<RequestStatus>> {
+        optional(self.json(self.get(&format!("requests/{id}"))).await)
+    }
+
+    /// Where up to [`MAX_PAGE`](crate::MAX_PAGE) requests are, in the order asked.
+    pub async fn requests(&self, ids: Vec<RequestId>) -> Result<Vec<Option<RequestStatus>>> {
+        self.json(self.post("requests/lookup").json(&Lookup { ids })).await
+    }
+
+    /// One of an account's requests as it was signed, if it is recorded or waits in this node's mempool.
+    pub async fn signed_request(&self, key: Key, query: &RequestQuery) -> Result<Option<chain::Request>> {
+        self.json(self.get(&format!("accounts/{}/request", Bech32Key(key))).query(query)).await
+    }
+
+    /// The withdrawal at one place in the queue, if the queue is that long.
+    pub async fn withdrawal(&self, seq: Seq) -> Result<Option<RequestStatus>> {
+        optional(self.json(self.get(&format!("withdrawals/{}", seq.0))).await)
+    }
+
+    /// The queue, by `seq`.
+    pub async fn withdrawals(&self, page: PageQuery) -> Result<Page<RequestStatus>> {
+        self.json(self.get("withdrawals").query(&page)).await
+    }
+
+    /// An account's balance and nonce.
+    pub async fn account(&self, key: Key) -> Result<Account> {
+        self.json(self.get(&format!("accounts/{}", Bech32Key(key)))).await
+    }
+
+    /// An account's saved deposits and requests, and the transfers to it, newest first. The node must keep the index.
+    pub async fn account_history(&self, key: Key, page: PageQuery) -> Result<Page<Entry>> {
+        self.json(self.get(&format!("accounts/{}/history", Bech32Key(key))).query(&page)).await
+    }
+
+    /// What matches a reference, a recipient or a Basalt transaction, newest first. The node must keep the index.
+    pub async fn search(&self, query: &SearchQuery, page: PageQuery) -> Result<Page<Entry>> {
+        self.json(self.get("search").query(query).query(&page)).await
+    }
+
+    /// What a withdrawal costs, and how long it should take.
+    pub async fn quote(&self, query: &QuoteQuery) -> Result<Quote> {
+        self.json(self.get("quote").query(query)).await
+    }
+}
+
+fn optional<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
+        result => result.map(Some),
+    }
+}
