@@ -23,6 +23,9 @@ pub struct DepositAddressQuery {
     /// The most that a deposit may be charged, in satoshis. The default is a power of two that leaves room for the market fee rate to rise.
     /// If you choose anything but a power of two from 2^8 to 2^27, keep a record of it, because you need it to announce or reclaim a deposit.
     pub max_fee: Option<Sats>,
+    /// The account's own number for whoever will pay. Each deposit to the address names it. Number 0 is for the account itself, and for
+    /// any other the default of `max_fee` is always 32,768. Without a number, the address is a plain one.
+    pub customer: Option<u32>,
 }
 
 /// An account's own address, which any wallet can pay, any number of times.
@@ -41,8 +44,11 @@ pub struct DepositAddress {
     pub uri: String,
     /// About what a deposit is charged now if it is forwarded alone. Deposits that are forwarded together pay less.
     pub fee: Sats,
-    /// The most that a deposit can be charged. The address commits to it.
+    /// The most that a deposit can be charged. The address commits to it. If it has a `customer`, and the market fee rate asks for more, a
+    /// deposit can be charged up to a thousandth of its amount or 0.01 BTC, whichever is less.
     pub max_fee: Sats,
+    /// The customer number to which the address commits. A plain address has none.
+    pub customer: Option<u32>,
     /// The least amount that can pay any fee up to `max_fee`. A smaller deposit may have to wait for a lower fee.
     pub minimum: Sats,
     /// For about this long, at least, payments are forwarded. A later one can only be reclaimed.

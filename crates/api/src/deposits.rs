@@ -28,6 +28,8 @@ pub struct AnnounceDeposit {
     pub epoch: Option<Epoch>,
     /// The address's fee limit. By default the node tries the powers of two from 2^8 to 2^27.
     pub max_fee: Option<Sats>,
+    /// The address's customer number. By default the node tries the plain address and number 0.
+    pub customer: Option<u32>,
 }
 
 /// One account's part of one output of a depositor's transaction.
@@ -41,6 +43,8 @@ pub struct Deposit {
     /// Whose it is. It is null for a payment to the vault that names nobody.
     #[schema(value_type = Option<String>)]
     pub account: Option<Bech32Key>,
+    /// The customer number of its deposit address, if that has one. It is known whenever `epoch` is.
+    pub customer: Option<u32>,
     /// Where it is.
     pub state: DepositState,
     /// Whether the state is the last: it is `saved`, or it is `reclaimed` or `lost` with six confirmations.

@@ -15,6 +15,12 @@ use primitives::{Key, Sats};
 /// A deposit can be reclaimed once it has this many confirmations, which takes about a week.
 pub const RECLAIM_AFTER_BLOCKS: u16 = 1_008;
 
+/// The customer number that an account uses for its own deposits.
+pub const OWN_NUMBER: u32 = 0;
+
+/// The fee limit that customers' addresses state by default. It does not follow the market, so that one watch covers them all.
+pub const CUSTOMER_FEE_LIMIT: Sats = Sats(1 << 15);
+
 /// A payment to a numbered address may be charged one part in this many, if the market asks for it.
 const FEE_SHARE: u64 = 1_000;
 /// The most that this share comes to. It pays for a forward by the script at 500 sat/vB.

@@ -23,7 +23,7 @@ use crate::merkle::{self, Node};
 use crate::transaction;
 
 /// All the deposit addresses of one signer set. Deriving them takes only the two public values that make the set's own address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DepositAddresses {
     internal_key: XOnlyPublicKey,
     vault_root: Node,

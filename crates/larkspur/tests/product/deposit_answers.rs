@@ -119,7 +119,7 @@ async fn unknown_payments(network: &Network, count: usize) -> AnnounceDeposit {
     let txid = pay(network, &vec![(&unwatched(&like), Sats(1_000)); count]).await;
     network.basalt().mine(1).await.unwrap();
     let (epoch, max_fee) = (Some(like.epoch), Some(Sats(2)));
-    AnnounceDeposit { txid, account: Bech32Key(alice()), vout: None, epoch, max_fee }
+    AnnounceDeposit { txid, account: Bech32Key(alice()), vout: None, epoch, max_fee, customer: None }
 }
 
 /// At any time, some of the account's payments have yet to be named. There are more than the test has the patience for.
@@ -397,7 +397,8 @@ async fn a_saved_deposit_has_added_its_amount_to_the_balance_even_if_the_account
 async fn a_deposit_that_the_keys_of_its_old_set_have_taken_is_not_said_to_be_reclaimed_by_its_owner() {
     let mut network = with_basalt_paused().await;
     let (node, basalt, account) = (network.client("device-1"), network.basalt(), network.key("wallet"));
-    let query = api::DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: Some(Sats(256)) };
+    let query =
+        api::DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: Some(Sats(256)), customer: None };
     let to = answer(async || node.deposit_address(account, query).await).await.unwrap();
     let txid = pay(&network, &[(&to.script, COIN)]).await;
     let waiting = pay(&network, &[(&to.script, COIN)]).await;

@@ -30,7 +30,7 @@ async fn a_scan_at_a_node_with_an_empty_disk_finds_the_noted_addresses_and_fails
 {
     let mut network = with_basalt_paused().await;
     let (node, account) = (network.client("device-1"), network.key("wallet"));
-    let first = DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: None };
+    let first = DepositAddressQuery { epoch: Some(Epoch::ZERO), max_fee: None, customer: None };
     let old = answer(async || node.deposit_address(account, first).await).await.unwrap();
     let new: DepositAddress = from_value(network.run(&["wallet", "deposit"]).await.unwrap()).unwrap();
     NODES.into_iter().for_each(|node| network.kill(node));

@@ -210,7 +210,8 @@ impl Payment {
 }
 
 async fn ask_for_address(endpoint: Endpoint, asked: AddressDeposit) -> Result<ScriptBuf, api::ClientError> {
-    let query = DepositAddressQuery { epoch: Some(asked.epoch), max_fee: Some(asked.max_fee) };
+    let query =
+        DepositAddressQuery { epoch: Some(asked.epoch), max_fee: Some(asked.max_fee), customer: None };
     Ok(endpoint.api.deposit_address(asked.account, query).await?.script)
 }
 
@@ -225,6 +226,7 @@ async fn announce(
         vout: Some(outpoint.vout),
         epoch: Some(asked.epoch),
         max_fee: Some(asked.max_fee),
+        customer: None,
     };
     match endpoint.api.announce_deposit(payment).await {
         // A node takes the payment at once, but answers only when the devices have named it. If it is stuck, the payment falls due again.

@@ -81,7 +81,7 @@ impl Wallet {
         at_most: Option<Amount>,
     ) -> anyhow::Result<Instructions> {
         let max_fee = at_most.map(usual_limit).transpose()?;
-        let query = DepositAddressQuery { epoch: None, max_fee };
+        let query = DepositAddressQuery { epoch: None, max_fee, customer: None };
         let mut to = with_retries(async || self.node.deposit_address(account, query).await).await?;
         let vault = with_retries(async || self.node.committees().await)
             .await?
@@ -221,6 +221,7 @@ mod tests {
             uri: String::new(),
             fee: Sats::ZERO,
             max_fee,
+            customer: None,
             minimum: max_fee,
             good_for_seconds: 0,
             watched: true,

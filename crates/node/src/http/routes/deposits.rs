@@ -11,9 +11,9 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use bitcoin::{OutPoint, TxOut, Txid};
 use cosign::Announcement;
-use primitives::{Bech32Key, Epoch, Key, Sats};
+use primitives::{Bech32Key, Epoch, Key};
 use replica::Copies;
-use vault::{AddressTerms, RECLAIM_AFTER_BLOCKS, Vault};
+use vault::{AddressTerms, OWN_NUMBER, RECLAIM_AFTER_BLOCKS, Vault};
 
 use crate::http::App;
 use crate::http::error::{HttpError, Result};
@@ -41,10 +41,10 @@ pub(super) async fn deposit_address(
 ) -> Result<Json<DepositAddress>> {
     check_account(account)?;
     quota.spend_on(ADDRESS_COST)?;
-    let (vault, max_fee) = app.read(move |view| view.choose_address(query)).await??;
+    let (vault, terms) = app.read(move |view| view.choose_address(account, query)).await??;
     let address = app.mutate(move |replica, now| {
-        replica.watch_deposit_address(&vault, AddressTerms::plain(account, max_fee));
-        let address = View::new(replica, now).deposit_address(&vault, account, max_fee)?;
+        replica.watch_deposit_address(&vault, terms);
+        let address = View::new(replica, now).deposit_address(&vault, terms)?;
         let number = replica.copy_deposit_address(cosign::Address::of(&address.script)?);
         Some((address, number))
     });
@@ -174,8 +174,8 @@ pub(super) async fn announce(
 async fn copy_addresses(app: &App, quota: &ClientQuota, payments: &[(Vault, Announcement)]) -> Result<()> {
     let addresses = addresses_of(payments);
     quota.owe_for((addresses.len() * ADDRESS_COST).saturating_sub(MAX_PAGE));
-    for ((_, account, max_fee), vault) in addresses {
-        let address = cosign::Address::of(vault.deposit_address(account, max_fee).script_pubkey());
+    for ((_, terms), vault) in addresses {
+        let address = cosign::Address::of(vault.deposit_addresses().of(terms).script_pubkey());
         let number = app.mutate(move |replica, _| replica.copy_deposit_address(address?)).await?;
         if let Some(number) = number
             && !await_copy(app, number).await?
@@ -189,8 +189,8 @@ async fn copy_addresses(app: &App, quota: &ClientQuota, payments: &[(Vault, Anno
 }
 
 /// What each address of `payments` is derived from.
-fn addresses_of(payments: &[(Vault, Announcement)]) -> BTreeMap<(Epoch, Key, Sats), &Vault> {
-    payments.iter().map(|(vault, it)| ((it.epoch, it.deposit.account, it.deposit.max_fee), vault)).collect()
+fn addresses_of(payments: &[(Vault, Announcement)]) -> BTreeMap<(Epoch, AddressTerms), &Vault> {
+    payments.iter().map(|(vault, it)| ((it.epoch, it.deposit.terms()), vault)).collect()
 }
 
 fn check_account(account: Key) -> Result<()> {
@@ -201,18 +201,19 @@ fn check_account(account: Key) -> Result<()> {
 fn payments_among(
     outputs: Vec<(OutPoint, TxOut)>,
     vaults: &[Vault],
-    AnnounceDeposit { account: Bech32Key(account), max_fee, .. }: AnnounceDeposit,
+    AnnounceDeposit { account: Bech32Key(account), max_fee, customer, .. }: AnnounceDeposit,
 ) -> Vec<(Vault, Announcement)> {
     let limits = max_fee.map_or_else(|| api::usual_fee_limits().collect(), |limit| vec![limit]);
+    let customers = customer.map_or(vec![None, Some(OWN_NUMBER)], |it| vec![Some(it)]);
     let mut addresses = BTreeMap::new();
     for (vault, &max_fee) in vaults.iter().flat_map(|vault| limits.iter().map(move |limit| (vault, limit))) {
-        addresses
-            .insert(vault.deposit_address(account, max_fee).script_pubkey().to_owned(), (vault, max_fee));
+        for terms in customers.iter().map(|&customer| AddressTerms { account, max_fee, customer }) {
+            addresses.insert(vault.deposit_addresses().of(terms).script_pubkey().to_owned(), (vault, terms));
+        }
     }
     let payment = |(outpoint, output): (_, TxOut)| {
-        let &(vault, max_fee) = addresses.get(&output.script_pubkey)?;
-        let deposit =
-            cosign::Deposit { outpoint, amount: output.value.into(), account, max_fee, customer: None };
+        let &(vault, terms) = addresses.get(&output.script_pubkey)?;
+        let deposit = cosign::Deposit::new(outpoint, output.value.into(), terms);
         Some((vault.clone(), Announcement { epoch: vault.epoch(), deposit }))
     };
     outputs.into_iter().filter_map(payment).collect()
@@ -223,9 +224,7 @@ async fn track(app: &App, payments: Vec<(Vault, Announcement)>) -> Result<()> {
     let by_outpoint = BTreeMap::from_iter(payments.iter().map(|&(_, it)| (it.deposit.outpoint, it)));
     let watched = app.mutate(move |replica, _| {
         let addresses = addresses_of(&payments);
-        let watch = |((_, account, max_fee), vault)| {
-            replica.watch_deposit_address(vault, AddressTerms::plain(account, max_fee))
-        };
+        let watch = |((_, terms), vault)| replica.watch_deposit_address(vault, terms);
         addresses.into_iter().map(watch).filter(|&watched| !watched).count() == 0
     });
     let (is_watched, outpoints) = (watched.await?, Vec::from_iter(by_outpoint.keys().copied()));

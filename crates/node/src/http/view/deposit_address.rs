@@ -6,7 +6,7 @@ use bitcoin::hashes::Hash;
 use chain::{BURIED_DEPTH, Genesis, Hashrate};
 use cosign::{Address, FORWARDING_SETS};
 use primitives::{Epoch, Key, Sats};
-use vault::Vault;
+use vault::{AddressTerms, CUSTOMER_FEE_LIMIT, OWN_NUMBER, Vault};
 
 use super::View;
 use crate::http::error::{HttpError, Result};
@@ -39,8 +39,12 @@ impl View<'_> {
         named.map_or_else(|| self.forwarding(epoch), |vault| Ok(vec![vault.clone()]))
     }
 
-    /// The vault and the fee limit of the address that `query` means.
-    pub(in crate::http) fn choose_address(&self, query: DepositAddressQuery) -> Result<(Vault, Sats)> {
+    /// The vault and the terms of the address that `query` means.
+    pub(in crate::http) fn choose_address(
+        &self,
+        account: Key,
+        query: DepositAddressQuery,
+    ) -> Result<(Vault, AddressTerms)> {
         let vault = match query.epoch {
             Some(_) => self.forwarding(query.epoch)?.pop(),
             None => self.or_hurry(self.custody.home()).cloned(),
@@ -49,16 +53,19 @@ impl View<'_> {
             let mut limits = api::usual_fee_limits();
             limits.clone().find(|&limit| limit >= fees.suggested_limit).or(limits.next_back())
         });
-        vault.zip(query.max_fee.or(suggested)).ok_or_else(HttpError::no_address)
+        let DepositAddressQuery { max_fee, customer, .. } = query;
+        let fixed = customer.filter(|&it| it != OWN_NUMBER).map(|_| CUSTOMER_FEE_LIMIT);
+        let terms =
+            max_fee.or(fixed).or(suggested).map(|max_fee| AddressTerms { account, max_fee, customer });
+        vault.zip(terms).ok_or_else(HttpError::no_address)
     }
 
     pub(in crate::http) fn deposit_address(
         &self,
         vault: &Vault,
-        account: Key,
-        max_fee: Sats,
+        terms @ AddressTerms { account, max_fee, customer }: AddressTerms,
     ) -> Option<DepositAddress> {
-        let script = vault.deposit_address(account, max_fee).script_pubkey().to_owned();
+        let script = vault.deposit_addresses().of(terms).script_pubkey().to_owned();
         let address = api::address_of(&script)?;
         Some(DepositAddress {
             account,
@@ -67,6 +74,7 @@ impl View<'_> {
             address,
             fee: self.custody.forward_fees(self.chain)?.alone,
             max_fee,
+            customer,
             minimum: Sats(max_fee.0.saturating_add(1)),
             good_for_seconds: self.forwards_for_seconds(vault.epoch()),
             watched: self.custody.watched(Address::of(&script)?).is_some(),
