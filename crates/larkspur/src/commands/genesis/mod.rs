@@ -2,6 +2,8 @@
 //!
 //! The result depends on the plan alone, so each party can build it and compare hashes instead of trusting a copy.
 
+mod units;
+
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -125,6 +127,8 @@ fn describe_reserve(genesis: &Genesis, outputs: &[TxOut]) -> String {
 impl Plan {
     /// The genesis, and the outputs of Basalt's block 0. The baton comes first and holds the vault's money, and then its connector.
     fn build(mut self) -> anyhow::Result<(Genesis, Vec<TxOut>)> {
+        units::check(self.start_ms, self.speed, &self.params)?;
+        units::check_shares(&Vec::from_iter(self.rigs.iter().map(|rig| rig.share)))?;
         if self.params.reserve_target == Sats::ZERO {
             self.params.reserve_target = self.reserve.0;
         }
@@ -134,7 +138,6 @@ impl Plan {
         let seat = |producer: &Producer| Some(Member { key: producer.key, weight: producer.weight? });
         let committee: Vec<Member> = self.producers.iter().filter_map(seat).collect();
         let vault = chain::first_vault(&federation, &committee, &self.params, BasaltHeight::ZERO)?;
-        ensure!(self.rigs.iter().all(|rig| rig.share > 0.0), "every rig's share must be above 0");
         let mut owners = self.accounts.iter().map(|it| it.key).chain(self.rigs.iter().map(|rig| rig.owner));
         if let Some(key) = owners.find(|key| !key.is_valid()) {
             bail!("nobody can own {}: it is not a point on the curve", Bech32Key(key));
