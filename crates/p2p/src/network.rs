@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::{io, thread};
 
-use primitives::SecretKey;
+use primitives::{GenesisHash, SecretKey};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::command::Command;
@@ -39,6 +39,7 @@ pub struct Network {
 /// Starts to listen and to dial. Everything that arrives from then on is put in `inbox`.
 pub fn start(
     identity: &SecretKey,
+    genesis: GenesisHash,
     config: &Config,
     #[cfg(feature = "faults")] cut_off: Cut,
     inbox: Inbox,
@@ -50,6 +51,7 @@ pub fn start(
         let _context = runtime.enter();
         EventLoop::listen(
             identity,
+            genesis,
             config,
             #[cfg(feature = "faults")]
             cut_off,

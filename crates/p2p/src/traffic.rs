@@ -2,6 +2,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Mutex, PoisonError};
+use std::time::Instant;
+
+use primitives::GenesisHash;
+
+use crate::timeouts;
 
 /// How many of the admitted peers are not the federation's hosts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,6 +31,8 @@ pub struct Traffic {
     pub peers_banned: u64,
     /// The current peers that are not the federation's hosts.
     pub independent: IndependentPeers,
+    /// The genesis of the last peer that was lately refused for having another one. Any stranger can claim that.
+    pub other_genesis: Option<GenesisHash>,
 }
 
 #[derive(Default)]
@@ -35,6 +43,7 @@ pub(crate) struct Counters {
     peers_banned: AtomicU64,
     independent_peers: AtomicUsize,
     configured_peers: AtomicUsize,
+    other_genesis: Mutex<Option<(GenesisHash, Instant)>>,
 }
 
 impl Counters {
@@ -61,8 +70,16 @@ impl Counters {
         self.configured_peers.store(configured, Relaxed);
     }
 
+    pub(crate) fn met_other_genesis(&self, genesis: GenesisHash) {
+        *self.other_genesis.lock().unwrap_or_else(PoisonError::into_inner) = Some((genesis, Instant::now()));
+    }
+
     pub(crate) fn read(&self) -> Traffic {
+        let other_genesis = *self.other_genesis.lock().unwrap_or_else(PoisonError::into_inner);
         Traffic {
+            other_genesis: other_genesis
+                .filter(|it| it.1.elapsed() < timeouts::VERSION_LOG_PERIOD)
+                .map(|it| it.0),
             bytes_sent: self.bytes_sent.load(Relaxed),
             bytes_received: self.bytes_received.load(Relaxed),
             messages_dropped: self.messages_dropped.load(Relaxed),

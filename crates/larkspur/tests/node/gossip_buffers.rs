@@ -34,7 +34,14 @@ fn message(number: u32) -> Vec<u8> {
 /// Publishes the next message for each line of its input, and ends with that input.
 fn be_the_victim(listen: SocketAddr) {
     let (secret, config) = (SecretKey::from_seed(b"victim"), p2p::Config { listen, ..Default::default() });
-    let (network, _thread) = p2p::start(&secret, &config, Default::default(), Default::default()).unwrap();
+    let (network, _thread) = p2p::start(
+        &secret,
+        primitives::GenesisHash([1; 32]),
+        &config,
+        Default::default(),
+        Default::default(),
+    )
+    .unwrap();
     network.command(vec![p2p::Command::JoinFederation(true)]).unwrap();
     for (number, _) in (0..).zip(std::io::stdin().lock().lines()) {
         network.command(vec![p2p::Command::Publish(message(number).into())]).unwrap();
