@@ -1,5 +1,6 @@
 //! One redb table, with its failures sorted by what the operator must do.
 
+use std::cell::Cell;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
@@ -87,12 +88,24 @@ fn owned((key, value): (Bytes<'_>, Bytes<'_>)) -> Entry {
     (key.value().into(), value.value().into())
 }
 
+thread_local! {
+    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic on this thread would be the database's way of reporting a damaged file, from which the node recovers.
+pub fn is_in_database() -> bool {
+    IS_GUARDED.get()
+}
+
 /// redb panics on some files that it cannot make sense of, such as one that was cut short.
 fn guarded<T>(call: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, StoreError> {
     use io::ErrorKind::{InvalidData, UnexpectedEof};
     use redb::Error::{Corrupted, Io, PreviousIo, ValueTooLarge};
 
-    let Ok(result) = catch_unwind(AssertUnwindSafe(call)) else {
+    let was_guarded = IS_GUARDED.replace(true);
+    let outcome = catch_unwind(AssertUnwindSafe(call));
+    IS_GUARDED.set(was_guarded);
+    let Ok(result) = outcome else {
         return Err(StoreError::Corrupt("the database could not make sense of its file".into()));
     };
     result.map_err(|error| match error {
