@@ -45,7 +45,8 @@ export async function results(context, text, from) {
   const cards = unsaved.length ? [depositList("Deposits that are not saved", unsaved)] : [];
   for (const [title, path] of lists.filter(Boolean)) {
     const page = await find(`${path}limit=${PAGE}${from ? `&from=${from}` : ""}`);
-    if (page?.items.length) cards.push(list(title, text, page));
+    // The transaction's deposits have cards of their own, but a payout to a deposit address has withdrawals too.
+    if (page?.items.some((it) => !deposits || it.request)) cards.push(list(title, text, page));
   }
 
   const back = h("a.back", { href: "#/" }, "← Overview");
@@ -53,7 +54,7 @@ export async function results(context, text, from) {
     const [, ...found] = await withdrawal(context, request.id);
     return [back, ...cards, ...found];
   }
-  if (deposits) return [back, ...depositCards(deposits)];
+  if (deposits) return [back, ...depositCards(deposits), ...cards];
   if (account) return [back, balance(account, lacksIndex), ...cards];
   const advice = lacksIndex
     ? "This node keeps no index, so it finds a request only by its id or its number."
