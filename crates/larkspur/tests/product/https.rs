@@ -1,4 +1,4 @@
-//! A wallet that reaches its node through a TLS proxy.
+//! A wallet and an audit that reach their node through a TLS proxy.
 
 use std::sync::Arc;
 
@@ -82,4 +82,16 @@ async fn the_wallet_withdraws_over_https_and_refuses_every_bad_certificate() {
     with_system_roots.env("SSL_CERT_FILE", "ca.pem");
     let (_, said) = network.output(with_system_roots).await;
     assert!(said.contains("lark1"), "{said}");
+}
+
+#[tokio::test]
+async fn the_audit_trusts_the_same_authorities_as_the_wallet() {
+    let (network, authority) = (Network::running().await, Authority::new());
+    network.write("ca.pem", &authority.0.pem());
+    let audit =
+        ["audit", "--genesis", "genesis.json", "--node", &authority.proxy(&network, "127.0.0.1", 4000).await];
+
+    assert!(network.run(&audit).await.unwrap_err().what_to_do.contains("--ca-cert"));
+    let verdict = network.run(&[&audit[..], &["--ca-cert", "ca.pem"]].concat()).await.unwrap();
+    assert_eq!(verdict["passed"], true);
 }
