@@ -17,6 +17,10 @@ tests:
       - { series: 'larkspur_device_live{instance="a",seat="3",name="Acme"}', values: 1x20 }
       - { series: 'larkspur_device_live{instance="b",seat="3",name="Acme Ltd"}', values: 0x20 }
       - { series: 'larkspur_device_live{instance="a",seat="4",name="Restarting"}', values: 1x4 0x3 1x11 }
+      - { series: 'larkspur_payout_weight_spare{instance="a",layer="devices"}', values: 2x20 }
+      - { series: 'larkspur_payout_weight_spare{instance="b",layer="devices"}', values: -2x20 }
+      - { series: 'larkspur_deposits_delayed{instance="a"}', values: 0x20 }
+      - { series: 'larkspur_deposits_delayed{instance="b"}', values: 1x20 }
       - { series: 'larkspur_fee_limit_sats{instance="a"}', values: 250000000x20 }
       - { series: 'larkspur_fee_limit_left_sats{instance="a"}', values: 150000000x20 }
       - { series: 'larkspur_queue_age_basalt_blocks{instance="a"}', values: 2x20 }
@@ -50,6 +54,8 @@ tests:
       - { series: 'larkspur_weight_live{instance="a",layer="members"}', values: 50x20 }
       - { series: 'larkspur_weight_needed{instance="a",layer="members"}', values: 51x20 }
       - { series: 'larkspur_weight_in_office{instance="a",layer="members"}', values: 100x20 }
+      - { series: 'larkspur_payout_weight_spare{instance="a",layer="devices"}', values: -1x20 }
+      - { series: 'larkspur_deposits_delayed{instance="a"}', values: 1x20 }
       - { series: 'larkspur_device_live{instance="a",seat="2",name="Present"}', values: 1x20 }
       - { series: 'larkspur_device_live{instance="a",seat="3",name="Acme"}', values: 0x20 }
       - { series: 'larkspur_device_live{instance="d",seat="3",name="Acme"}', values: 0x20 }
@@ -77,6 +83,8 @@ tests:
           - { labels: '{alertname="LarkspurNodeNotReady"}', value: 2 }
           - { labels: '{alertname="LarkspurQuorumLost",layer="members"}', value: 1 }
           - { labels: '{alertname="LarkspurQuorumMarginThin",layer="devices"}', value: 1 }
+          - { labels: '{alertname="LarkspurSignersRefuse",layer="devices"}', value: 1 }
+          - { labels: '{alertname="LarkspurDepositsStalled"}', value: 1 }
           - { labels: '{alertname="LarkspurDeviceMissing"}', value: 2 }
           - { labels: '{alertname="LarkspurFeeLimitNear"}', value: 1 }
           - { labels: '{alertname="LarkspurQueueOld"}', value: 1 }

@@ -14,7 +14,7 @@ groups:
         expr: up{job="larkspur"} == 0 or larkspur_ready == 0
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} is down, behind, cut off, without its seat or not yet back from a start; /readyz says which" }
+        annotations: { summary: "{{ $labels.instance }} is down, behind, cut off, without its seat, failed by its Basalt server or not yet back from a start; /readyz says which" }
 
       # The best-connected host's view, so that one host's bad link pages nobody.
       - alert: LarkspurQuorumLost
@@ -22,6 +22,19 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "The {{ $labels.layer }} are below their quorum, so nothing is paid" }
+
+      # Only a device that has asked the signers knows, so one host's word is enough. It must itself hear a quorum.
+      - alert: LarkspurSignersRefuse
+        expr: min by (layer) (larkspur_payout_weight_spare and larkspur_weight_live >= larkspur_weight_needed) < 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Too few of the {{ $labels.layer }} that hold the baton sign; a device's /v1/signers says who and why" }
+
+      - alert: LarkspurDepositsStalled
+        expr: avg(larkspur_deposits_delayed) > 0.5
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "Deposits are not being forwarded; deposit_delay in a device's /v1/status says why" }
 
       # With 11 of 15, this is one device to spare or none.
       - alert: LarkspurQuorumMarginThin

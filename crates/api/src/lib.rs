@@ -60,7 +60,7 @@ pub use requests::{
 pub use role::{HeldSeat, Role, RoleKind, Version};
 pub use search::{Entry, EntryKind, SearchQuery};
 pub use seen::{SEEN_HEADER, Seen};
-pub use signers::{Candidate, Committee, CommitteesQuery, Election, Layer, Signer, Signers};
+pub use signers::{Candidate, Committee, CommitteesQuery, Election, LastAnswer, Layer, Signer, Signers};
 pub use status::{
     Alarm, Bump, BumpCause, CostlyPayout, Counts, Delay, DelayCause, HistoryQuery, Sample, Status,
     StatusQuery, SyncState,

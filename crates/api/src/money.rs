@@ -135,8 +135,8 @@ pub struct VaultSummary {
     pub secure_reserve: Sats,
     /// What the reserve has sent to old addresses to pay for sweeps. What they do not need comes back.
     pub fee_outputs: Sats,
-    /// This node's estimate of Basalt's market fee rate, in satoshis per 1,000 vB.
-    pub market_rate: FeeRate,
+    /// This node's estimate of Basalt's market fee rate, in satoshis per 1,000 vB. It is null while its Basalt server gives none.
+    pub market_rate: Option<FeeRate>,
     /// What is taken from a deposit with a memo.
     pub deposit_fee: Sats,
     /// About what a payment to a deposit address is charged if it is forwarded alone.

@@ -68,6 +68,8 @@ pub struct Election {
 /// Who can sign for the address in office, as far as this node hears.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Signers {
+    /// Whether the node is not ready. Only a device answers then: it tells whom it hears, but may not know the newest set.
+    pub may_be_behind: bool,
     /// The epoch in office.
     pub epoch: Epoch,
     /// The Basalt height from which the emergency thresholds apply.
@@ -83,13 +85,18 @@ pub struct Signers {
     pub members: Layer,
     /// How few members make a majority of the weight.
     pub fewest_members: usize,
+    /// The same for the set that holds the baton and so signs the payouts, while that is an earlier one.
+    #[schema(no_recursion)]
+    pub baton_holder: Option<Box<Signers>>,
 }
 
 /// One of the two layers that every spend needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Layer {
-    /// The weight heard from lately.
+    /// The weight that was heard from lately, and is ready.
     pub live: Weight,
+    /// The part of it that withholds its signatures.
+    pub withholding: Weight,
     /// The least weight that can sign.
     pub needed: Weight,
     /// The least weight that can sign after the deadline.
@@ -109,8 +116,27 @@ pub struct Signer {
     pub name: Option<String>,
     /// Its weight within its layer.
     pub weight: Weight,
-    /// Whether it was heard from lately.
+    /// Whether it was heard from lately, and is ready. While too few devices are ready, all wait for the missing ones, so being heard is enough.
     pub live: bool,
+    /// Whether it is connected, but not ready to sign.
+    pub waiting: bool,
+    /// Whether it keeps refusing or ignoring a transaction that is still waiting to be signed.
+    pub withholding: bool,
+    /// What it did when this device last asked it to sign.
+    pub last_answer: Option<LastAnswer>,
+}
+
+/// What a signer did when it was asked to sign.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LastAnswer {
+    /// One of `signed`, `signing`, `refused`, `invalid` and `silent`.
+    pub answer: String,
+    /// The rule that it named in a refusal, as `docs/signing-policy.md` lists it.
+    pub refusal: Option<String>,
+    /// The same for people.
+    pub message: String,
+    /// How long ago that was.
+    pub seconds_ago: u64,
 }
 
 impl Signers {

@@ -24,6 +24,8 @@ pub struct Status {
     pub sync_state: SyncState,
     /// Why the node is not ready, for people.
     pub reason: Option<String>,
+    /// What is wrong with this node's Basalt server, for people. The node then fails `/readyz`.
+    pub basalt_problem: Option<String>,
     /// The end of the best chain.
     pub tip: BlockRef,
     /// The newest block that can never be undone.
@@ -42,6 +44,8 @@ pub struct Status {
     pub prices: Prices,
     /// Why payments are late, if they are.
     pub delay: Option<Delay>,
+    /// Why deposits are not being forwarded, if that is so. Only a device can tell.
+    pub deposit_delay: Option<Delay>,
     /// Why the pending payout had its fee raised, if this node saw that happen.
     pub bump: Option<Bump>,
     /// How fast elections fill, and whether the last one was void.
@@ -66,9 +70,12 @@ impl Status {
     /// The `reason` of a node that may lack Basalt's newest blocks.
     pub const BEHIND_BASALT: &str = "this node is behind Basalt, or cannot reach it";
 
-    /// The reasons for `/readyz` to fail that a status shows: the node is not in sync, or it lacks a seat that it should hold.
+    /// The reasons for `/readyz` to fail that a status shows: its Basalt server fails it, the node is not in sync, or it lacks a seat that it should hold.
     pub fn why_not_ready(&self) -> Option<&str> {
-        self.reason.as_deref().or_else(|| self.role.as_ref()?.missing_seat.as_deref())
+        self.basalt_problem
+            .as_deref()
+            .or(self.reason.as_deref())
+            .or_else(|| self.role.as_ref()?.missing_seat.as_deref())
     }
 }
 
@@ -102,7 +109,7 @@ pub struct Counts {
     pub confirmed: u64,
 }
 
-/// Why payments are late.
+/// Why payments or deposits are late.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Delay {
     /// A fixed code for programs to match on.
@@ -119,6 +126,12 @@ pub enum DelayCause {
     DevicesBelowQuorum,
     /// Too little of the committee's weight is online.
     CommitteeBelowQuorum,
+    /// Enough signers are online, but too many of them refuse to sign or do not answer. Only a device can tell.
+    SignersRefuse,
+    /// This device's Basalt server has no fee estimate, or those of too many other signers have none.
+    NoEstimate,
+    /// Larkspur's producers have stopped making blocks.
+    AwaitingBlocks,
     /// Blocks at depth 12 are waiting for their seal.
     AwaitingSeal,
     /// The reserve cannot pay Basalt's fee.
@@ -137,7 +150,7 @@ pub enum DelayCause {
     Pinned,
     /// Basalt's blocks have left the pending payout out, and its fee is being raised.
     PassedOver,
-    /// Nothing that this node can see stands in the way, yet Basalt has no payout.
+    /// Nothing that this node can see stands in the way, yet Basalt has no payout, or no forward for the deposit.
     AwaitingSignatures,
     /// Something else; see the message.
     #[serde(other)]

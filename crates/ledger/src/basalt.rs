@@ -13,9 +13,9 @@ use vault::DepositAddress;
 use crate::books::commitment::Commitment;
 use crate::books::settlement;
 
-/// The confirmation target of [`MempoolSnapshot::urgent_rate`], in blocks.
+/// The confirmation target of [`Estimate::urgent`], in blocks.
 pub const URGENT_TARGET: u16 = 1;
-/// The confirmation target of [`MempoolSnapshot::patient_rate`]. It is far more than the sweeps that one payout's fee outputs
+/// The confirmation target of [`Estimate::patient`]. It is far more than the sweeps that one payout's fee outputs
 /// pay for, so that they do not bid against each other.
 pub const PATIENT_TARGET: u16 = 25;
 
@@ -215,14 +215,28 @@ pub struct Utxo {
 /// The mempool, as far as it concerns the vault.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MempoolSnapshot {
-    /// The estimate for [`URGENT_TARGET`].
-    pub urgent_rate: FeeRate,
-    /// The estimate for [`PATIENT_TARGET`].
-    pub patient_rate: FeeRate,
+    /// `None` if the server has none. Bitcoin Core must first see transactions mined.
+    pub estimate: Option<Estimate>,
     /// The transaction that spends the baton.
     pub payout: Option<PendingPayout>,
     /// The transactions that spend the coins that were asked about.
     pub sweeps: Vec<PendingSweep>,
+}
+
+/// A server's estimate of the market fee rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Estimate {
+    /// The rate for [`URGENT_TARGET`].
+    pub urgent: FeeRate,
+    /// The rate for [`PATIENT_TARGET`].
+    pub patient: FeeRate,
+}
+
+impl From<FeeRate> for Estimate {
+    /// A market in which waiting saves nothing.
+    fn from(rate: FeeRate) -> Self {
+        Self { urgent: rate, patient: rate }
+    }
 }
 
 /// A payout in the mempool.

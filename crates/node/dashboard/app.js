@@ -5,6 +5,7 @@ import { card, copy, h, pill, render } from "./dom.js";
 import { count, duration, plural, sentence } from "./format.js";
 import { overview } from "./overview.js";
 import { results } from "./search.js";
+import { whoCanSign } from "./signers.js";
 import { withdrawal } from "./withdrawal.js";
 
 const REFRESH_MS = 1000;
@@ -48,7 +49,7 @@ async function load() {
   let status;
   try {
     status = await get("status");
-    if (status.sync_state !== "ready") return { status };
+    if (status.sync_state !== "ready") return { status, signers: status.role?.kind === "device" && (await get("signers")) };
     genesis ??= await get("genesis");
     const id = location.hash.match(/^#\/withdrawal\/(.+)$/)?.[1];
     const context = { get, history, status, genesis };
@@ -86,7 +87,7 @@ function describe({ role, version }) {
   return `Its role is ${role.kind.replace("_", " ")}${where}, and it ${runs}.`;
 }
 
-function show({ status, content }) {
+function show({ status, content, signers }) {
   const [tone, word] = SYNC_STATES[status.sync_state];
   render(
     summary,
@@ -104,10 +105,14 @@ function show({ status, content }) {
 
   // A halted node gives one of its alarms as the reason.
   const alarms = (status.alarms ?? []).filter(({ message }) => !status.reason?.includes(message));
+  // Who is missing now matters more than an old page that says that all is well.
+  if (signers) shownAt = undefined;
   const age = shownAt && ` What you see is ${duration((Date.now() - shownAt) / 1000)} old.`;
   render(
     notices,
     !content && h(`p.notice.${tone}`, h("b", `${word}. `), sentence(status.reason), age),
+    status.basalt_problem && h("p.notice.bad", h("b", "Basalt. "), sentence(status.basalt_problem)),
+    !content && status.delay && h("p.notice.warn", h("b", "Payments are late. "), sentence(status.delay.message)),
     status.sync_state === "ready" &&
       status.role?.missing_seat &&
       h("p.notice.bad", h("b", "No seat. "), sentence(status.role.missing_seat)),
@@ -124,7 +129,7 @@ function show({ status, content }) {
 
   document.title = content ? "Larkspur" : `${word} · Larkspur`;
   if (content) shownAt = Date.now();
-  if (content || !shownAt) render(page, content ?? nothingToShow(status));
+  if (content || !shownAt) render(page, content ?? [nothingToShow(status), ...(signers ? whoCanSign(signers, status) : [])]);
   page.classList.toggle("stale", !content && Boolean(shownAt));
 }
 

@@ -33,7 +33,7 @@ export async function overview({ get, history, status, genesis }) {
     prices(status, vault, genesis),
     queue(samples),
     wait(samples),
-    whoCanSign(signers, election.election_rates),
+    ...whoCanSign(signers, status),
     race(election, signers, genesis),
     addresses(vault, samples, status, genesis),
     newest(latest),
@@ -85,7 +85,7 @@ function money({ holdings, owed, secure_reserve: reserve }) {
   );
 }
 
-function payments({ withdrawals: { recorded, saved, accepted, paid }, delay }, sample) {
+function payments({ withdrawals: { recorded, saved, accepted, paid }, delay, deposit_delay }, sample) {
   const stages = [
     ["Recorded", recorded - Math.max(saved, accepted), "recorded"],
     ["Saved", saved - accepted, "saved"],
@@ -98,7 +98,9 @@ function payments({ withdrawals: { recorded, saved, accepted, paid }, delay }, s
     : "Nothing holds the queue up.";
   const verdict = delay
     ? answer("warn", "No, they are late", `${sentence(delay.message)} Nothing is lost.`)
-    : answer("good", "Yes, in order", oldest);
+    : deposit_delay
+      ? answer("warn", "Deposits are late", `${sentence(deposit_delay.message)} Nothing is lost.`)
+      : answer("good", "Yes, in order", oldest);
   return card(
     "hero",
     "Are payments flowing?",
@@ -118,14 +120,16 @@ function prices({ prices: { base_rate, backlog, rate, withdrawal_fee, transfer_f
   const why =
     rate > base_rate
       ? `a backlog of ${count(backlog)} has raised the price from ${perVbyte(base_rate)}`
-      : "the price follows Basalt's market fee rate";
+      : vault.market_rate === null
+        ? "this node cannot tell whether the price is still the market's"
+        : "the price follows Basalt's market fee rate";
   return card(
     "full",
     "What does it cost?",
     why,
     figures(
       ["Price", perVbyte(rate)],
-      ["Market fee rate", perVbyte(vault.market_rate)],
+      ["Market fee rate", vault.market_rate === null ? "no estimate" : perVbyte(vault.market_rate)],
       ["Deposit", `${count(vault.forward_fee)} sat`],
       ["Deposit with a memo", `${count(vault.deposit_fee)} sat`],
       ["Withdrawal to P2WPKH", `${count(withdrawal_fee)} sat`],

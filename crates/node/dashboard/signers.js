@@ -1,26 +1,36 @@
-// Each layer's live weight against its threshold, and who is missing.
+// Each layer's live weight against its threshold, who is missing, and who does not sign.
 
 import { card, figures, h, pill } from "./dom.js";
-import { percent, plural, short } from "./format.js";
+import { percent, plural, sentence, short } from "./format.js";
 
-const ABSENT_NAMED = 6;
+const MOST_NAMED = 6;
 
-export function whoCanSign({ epoch, emergency, hears_all, devices, members, fewest_members }, { hashrate_of_majority }) {
+/** A card for the set in office, and one for an earlier set that still holds the baton while payments are late. */
+export function whoCanSign(office, { delay, election_rates }) {
+  const holder = delay && office.baton_holder;
+  return [
+    signerSet(office, "is in office", delay, election_rates.hashrate_of_majority),
+    holder && signerSet(holder, "holds the baton", delay, null),
+  ];
+}
+
+function signerSet({ epoch, emergency, hears_all, devices, members, fewest_members }, role, delay, hashrate_of_majority) {
   const needed = (layer) => (emergency ? layer.needed_in_emergency : layer.needed);
   // Any node but a device's host knows only of those that it hears or finds in the newest seal.
   const hedged = ({ live, total }, text) => (hears_all || live === total ? text : live ? `at least ${text}` : "none heard");
   const row = (name, layer, text, threshold) =>
-    bar(name, layer, needed(layer), hears_all, `${hedged(layer, text)}, needs ${threshold}`);
+    bar(name, layer, needed(layer), verdict(layer, needed(layer), hears_all, delay), hears_all, `${hedged(layer, text)}, needs ${threshold}`);
+  const online = ({ signers }) => (signers.some((signer) => signer.waiting) ? "ready" : "online");
   const heads = members.signers.filter((signer) => signer.live).length;
   return card(
     "",
     "Who can sign",
-    emergency ? pill("warn", "Emergency thresholds") : `epoch ${epoch} is in office`,
-    row("Federation", devices, `${devices.live} of ${devices.total} devices online`, needed(devices)),
+    emergency ? pill("warn", "Emergency thresholds") : `epoch ${epoch} ${role}`,
+    row("Federation", devices, `${devices.live} of ${devices.total} devices ${online(devices)}`, needed(devices)),
     row(
       "Committee",
       members,
-      `${percent(members.live, members.total)} of the weight online`,
+      `${percent(members.live, members.total)} of the weight ${online(members)}`,
       `over ${emergency ? "a third" : "50%"}`,
     ),
     !hears_all && h("p.muted", "Only a device's host hears every signer, so more may be online than this node can tell."),
@@ -34,28 +44,46 @@ export function whoCanSign({ epoch, emergency, hears_all, devices, members, fewe
   );
 }
 
-function bar(name, { signers, live, total }, needed, hearsAll, text) {
-  const [tone, word] = live >= needed ? ["good", "Quorum"] : hearsAll ? ["bad", "Below quorum"] : ["plain", "Unknown"];
+function verdict({ live, withholding }, needed, hearsAll, isLate) {
+  if (live < needed) return hearsAll ? ["bad", "Below quorum"] : ["plain", "Unknown"];
+  if (live - withholding < needed) return ["bad", "Too few sign"];
+  // Only a device asks the signers, so any other node cannot tell whether they are the cause.
+  return isLate && !hearsAll ? ["plain", "Online"] : ["good", "Quorum"];
+}
+
+function bar(name, { signers, total }, needed, [tone, word], hearsAll, text) {
   const blame = tone === "bad" ? "bad" : "";
+  const signs = ({ live, waiting, withholding }) => live && !waiting && !withholding;
+  const state = ({ live, waiting, last_answer }) =>
+    waiting ? "not ready" : live ? `online${last_answer ? `; ${last_answer.message}` : ""}` : "not heard";
   const seats = signers
-    .toSorted((a, b) => b.live - a.live)
-    .map(({ key, name, weight, live }) =>
-      h(`i.${live ? (blame ? "plain" : tone) : `off.${blame}`}`, {
-        style: `width:${(100 * weight) / total}%`,
-        title: `${name ?? short(key)}: weight ${weight}, ${live ? "online" : "not heard"}`,
+    .toSorted((a, b) => signs(b) - signs(a))
+    .map((it) =>
+      h(`i.${signs(it) ? (blame ? "plain" : tone) : `off.${blame}`}`, {
+        style: `width:${(100 * it.weight) / total}%`,
+        title: `${it.name ?? short(it.key)}: weight ${it.weight}, ${state(it)}`,
       }),
     );
+  const withholding = signers.filter((it) => it.withholding);
+  const reasons = [...new Set(withholding.map((it) => it.last_answer.message))];
   return h(
     "div.layer",
     h("div.row", h("h3", name), h("span.muted", text), pill(tone, word)),
     h("div.seats", seats, h("b.threshold", { style: `left:${(100 * needed) / total}%`, title: "threshold" })),
-    hearsAll && absentees(signers.filter((signer) => !signer.live), blame),
+    hearsAll && [
+      names("Missing:", signers.filter((it) => !it.live && !it.waiting), blame),
+      names("Not ready:", signers.filter((it) => it.waiting), ""),
+      reasons.map((why) => [
+        names("Not signing:", withholding.filter((it) => it.last_answer.message === why), blame),
+        h("p.muted", sentence(why)),
+      ]),
+    ],
   );
 }
 
 // Members come heaviest first, which is the order in which to call them.
-function absentees(absent, tone) {
-  const named = absent.slice(0, ABSENT_NAMED).map(({ key, name }) => h("code", { title: key }, name ?? short(key, 4)));
-  const others = absent.length - named.length;
-  return absent.length > 0 && h(`p.absent.${tone}`, "Missing:", named, others > 0 && `and ${others} more`);
+function names(label, signers, tone) {
+  const named = signers.slice(0, MOST_NAMED).map(({ key, name }) => h("code", { title: key }, name ?? short(key, 4)));
+  const others = signers.length - named.length;
+  return signers.length > 0 && h(`p.absent.${tone}`, label, named, others > 0 && `and ${others} more`);
 }

@@ -55,6 +55,7 @@ impl Roles {
     /// Members get no names, even if the settings list their keys.
     pub(crate) fn name_devices(&self, mut signers: Signers) -> Signers {
         signers.devices.signers.iter_mut().for_each(|device| device.name = self.name_of(device.key));
+        signers.baton_holder = signers.baton_holder.map(|it| self.name_devices(*it).into());
         signers
     }
 

@@ -42,7 +42,7 @@ impl Reports {
         own_key: Key,
         signing: Option<u16>,
     ) {
-        let (urgent_rate, patient_rate) = (mempool.snapshot.urgent_rate, mempool.snapshot.patient_rate);
+        let (urgent_rate, patient_rate) = (mempool.market.urgent, mempool.market.patient);
         let report = Report { urgent_rate, patient_rate, signing, payout: self.own_payout };
         if self.sent.is_none_or(|(sent, repeat)| sent != report || !repeat.is_running(cx.now)) {
             self.sent = Some((report, Timer::started(cx.now, timeouts::REPORT_EVERY)));
@@ -56,15 +56,15 @@ impl Reports {
         let highest = |own: FeeRate, rate: fn(&Report) -> FeeRate| {
             self.current(cx).map(rate).fold(own, FeeRate::max).min(own.scaled(5, 4))
         };
-        let own = mempool.snapshot.urgent_rate;
+        let own = mempool.market.urgent;
         MempoolView {
             lowest_urgent: self
                 .current(cx)
                 .map(|it| it.urgent_rate)
                 .fold(own, FeeRate::min)
                 .max(own.scaled(4, 5)),
-            highest_urgent: highest(mempool.snapshot.urgent_rate, |it| it.urgent_rate),
-            highest_patient: highest(mempool.snapshot.patient_rate, |it| it.patient_rate),
+            highest_urgent: highest(mempool.market.urgent, |it| it.urgent_rate),
+            highest_patient: highest(mempool.market.patient, |it| it.patient_rate),
             ..*mempool
         }
     }

@@ -1,9 +1,11 @@
 //! Each signer has its own Basalt node, and so its own estimate of the market fee rate and its own mempool.
 
+use std::collections::BTreeMap;
+
 use chain::Params;
-use chain::testing::device;
-use cosign::Delay;
-use primitives::Millis;
+use chain::testing::{device, producer};
+use cosign::{Delay, Duty, Refusal, Response};
+use primitives::{FeeRate, Millis};
 
 use crate::bench::{Bench, COIN, devices, members};
 use crate::pins::pin;
@@ -93,4 +95,74 @@ fn a_pin_is_evicted_although_a_needed_signer_estimates_a_fifth_less() {
         let bench = pinned_with_one_estimate_at(percent);
         assert_eq!(bench.paid().len(), 1, "at {percent}%: {:?}", bench.delay());
     }
+}
+
+#[test]
+fn nobody_pays_the_last_estimate_once_the_servers_have_none_or_stop_showing_their_mempools() {
+    let failures: [fn(&mut Bench); 2] =
+        [|it| it.without_estimate = &devices(0..15) | &members(0..4), |it| it.hides_mempool = true];
+    for fail in failures {
+        let mut bench = Bench::with(&[100 * COIN; 5], 10 * COIN, Params::default());
+        bench.set_market(300);
+        bench.mine(1);
+        fail(&mut bench);
+        bench.set_market(2);
+        bench.mine(3);
+        bench.signed.clear();
+        bench.save(&[50_000]);
+        bench.run(Millis(6_000));
+        assert_eq!((bench.signed.len(), bench.delay()), (0, Some(Delay::NoEstimate)));
+
+        (bench.without_estimate, bench.hides_mempool) = Default::default();
+        bench.mine_slowly(1);
+        assert_eq!(bench.paid(), bench.requested);
+        assert!(bench.witness().baton().unwrap().prices.rate <= FeeRate::from_sat_per_vb(4));
+    }
+}
+
+#[test]
+fn a_quorum_pays_around_signers_that_start_without_an_estimate_and_these_still_see_the_payout() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    bench.without_estimate = &devices([0, 7]) | &members([0]);
+    bench.restart_all(|disk| disk.after_crash());
+    bench.save(&[50_000]);
+    bench.run(Millis(4_000));
+    assert!(bench.witness().pending().is_some());
+    bench.mine(1);
+    assert_eq!(bench.paid(), bench.requested);
+}
+
+#[test]
+fn a_needed_member_without_an_estimate_still_signs_sweeps() {
+    let mut bench = with_a_bare_quorum();
+    bench.elect();
+    bench.run(Millis(1_200));
+    bench.without_estimate = members([1]);
+    bench.run(Millis(1_200));
+    bench.mine(1);
+    assert_eq!((finish(&mut bench), bench.coins_at(0)), (1, vec![]));
+}
+
+#[test]
+fn a_device_tells_who_withholds_a_payout_and_why_and_clears_them_once_they_sign() {
+    let mut bench = Bench::new(&[COIN; 5]);
+    (bench.without_estimate, bench.hung, bench.garbled) = (members([1]), members([3]), members([0]));
+    bench.run(Millis(1_200));
+    bench.save(&[50_000]);
+    bench.run(Millis(10_000));
+    let withheld = |bench: &Bench| {
+        let answers = bench.nodes[&device(0).key()].last_answers(bench.now);
+        BTreeMap::from_iter(
+            answers.filter(|it| it.withholds && it.duty == Duty::Payout).map(|it| (it.key, it.response)),
+        )
+    };
+    let expected =
+        [(0, Response::Invalid), (1, Response::Refused(Refusal::NoEstimate)), (3, Response::Silent)];
+    assert_eq!(withheld(&bench), expected.map(|(rank, it)| (producer(rank).key(), it)).into());
+
+    (bench.without_estimate, bench.hung, bench.garbled) = Default::default();
+    bench.mute = devices(1..15);
+    bench.stall_every_session();
+    bench.mine_slowly(2);
+    assert_eq!((bench.paid(), withheld(&bench)), (bench.requested.clone(), BTreeMap::new()));
 }

@@ -89,6 +89,18 @@ fn a_hostile_coordinator_gets_no_more_of_the_higher_limit_than_the_top_of_the_ba
 }
 
 #[test]
+fn a_signer_without_an_estimate_allows_only_the_stated_limit() {
+    let mut bench = Bench::with_connector(&[COIN; 5]);
+    (bench.mute, bench.without_estimate) = (devices(0..15), devices(0..15));
+    let deposit = pay_as_customer(&mut bench, 5 * COIN);
+    mine(&mut bench, 1);
+
+    let burning = most_expensive_forward(&bench, 0, &[deposit], SpendPath::KeyPath);
+    let verdicts = [burning.fee, STATED + Sats(1), Sats(500)].map(|fee| verdict(&bench, &burning, fee));
+    assert_eq!(verdicts, [Some(Refusal::NoEstimate), Some(Refusal::NoEstimate), None]);
+}
+
+#[test]
 fn no_estimate_lets_a_charge_pass_a_thousandth_of_the_payment_or_a_hundredth_of_a_coin() {
     let mut bench = Bench::with_connector(&[COIN; 5]);
     bench.mute = devices(0..15);

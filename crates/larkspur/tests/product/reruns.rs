@@ -48,7 +48,7 @@ async fn a_withdrawal_that_came_to_wait_and_is_run_again_with_a_higher_maximum_f
     basalt.pause().await.unwrap();
     basalt.set_market_rate(basalt::Rate::from_sat_per_vb(50)).await.unwrap();
     until("it sees the market", async || {
-        node.vault().await.ok().filter(|it| it.market_rate.sat_per_kvb() > 40_000)
+        node.vault().await.ok().filter(|it| it.market_rate.is_some_and(|it| it.sat_per_kvb() > 40_000))
     })
     .await;
     network.run(&["wallet", "withdraw", "0.2btc", RECIPIENT]).await.unwrap();

@@ -25,13 +25,16 @@ pub fn check(view: &View, estimate: FeeRate, rate: FeeRate, size: VBytes, fee: S
 /// Otherwise one hostile coordinator could give a miner a thousandth of every deposit.
 pub(crate) fn check_forward(
     view: &View,
-    estimate: FeeRate,
+    estimate: Option<FeeRate>,
     ForwardTerms { deposits, fee, .. }: &ForwardTerms,
     size: VBytes,
 ) -> Result<(), Refusal> {
     let charge = forward::charge(view, deposits.len(), *fee);
-    let is_as_stated = deposits.iter().all(|it| charge <= it.affordable_above_market());
-    require(is_as_stated || *fee <= top_of_band(view, estimate).fee_for(size), Refusal::FeeTooHigh)
+    if deposits.iter().all(|it| charge <= it.affordable_above_market()) {
+        return Ok(());
+    }
+    let estimate = estimate.ok_or(Refusal::NoEstimate)?;
+    require(*fee <= top_of_band(view, estimate).fee_for(size), Refusal::FeeTooHigh)
 }
 
 /// The highest rate that a signer with this estimate accepts.

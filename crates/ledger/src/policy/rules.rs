@@ -50,7 +50,7 @@ impl Approved {
 /// `lock` is the block that this signer last voted to seal, if that is still undecided.
 pub fn validate(
     view: &View,
-    estimate: FeeRate,
+    estimate: Option<FeeRate>,
     lock: Option<BlockId>,
     proposal: &Proposal,
 ) -> Result<Approved, Refusal> {
@@ -60,7 +60,7 @@ pub fn validate(
     require(proposal.basalt_height >= view.books.height(), Refusal::BehindOnBasalt)?;
     require(proposal.basalt_block == view.books.block(), Refusal::AheadOnBasalt)?;
     let approved = match &proposal.terms {
-        Terms::Payout(terms) => validate_payout(view, estimate, lock, terms)?,
+        Terms::Payout(terms) => validate_payout(view, estimate.ok_or(Refusal::NoEstimate)?, lock, terms)?,
         Terms::Sweep(terms) => Approved { spend: validate_sweep(view, terms)?, pledge: None },
         Terms::Forward(terms) => Approved { spend: validate_forward(view, estimate, terms)?, pledge: None },
         Terms::Joint(terms) => Approved { spend: validate_joint(view, estimate, terms)?, pledge: None },
@@ -127,7 +127,7 @@ fn validate_sweep(
 }
 
 /// Nor for a forward's, within the limits that its addresses state. A tighter bound could keep a stuck forward from being replaced.
-fn validate_forward(view: &View, estimate: FeeRate, terms: &ForwardTerms) -> Result<Spend, Refusal> {
+fn validate_forward(view: &View, estimate: Option<FeeRate>, terms: &ForwardTerms) -> Result<Spend, Refusal> {
     validate_spend_path(view, view.vault_of(terms.from), terms.spend_path)?;
     require(terms.deposits.iter().all(|it| view.forwards_for(it.account)), Refusal::NotReady)?;
     let spend = forward::build(view, terms)?;
@@ -136,7 +136,7 @@ fn validate_forward(view: &View, estimate: FeeRate, terms: &ForwardTerms) -> Res
 
 /// Both sets check the fee, because two sets can have the same leaf, and then either's signatures are good for the other's inputs. The
 /// second cannot know by which spend path the first has signed.
-fn validate_joint(view: &View, estimate: FeeRate, terms: &JointTerms) -> Result<Spend, Refusal> {
+fn validate_joint(view: &View, estimate: Option<FeeRate>, terms: &JointTerms) -> Result<Spend, Refusal> {
     validate_spend_path(view, view.vault_of(terms.signers), terms.forward.spend_path)?;
     require(terms.forward.deposits.iter().all(|it| view.forwards_for(it.account)), Refusal::NotReady)?;
     let (spend, terms) = (joint::build(view, terms)?, &terms.forward);

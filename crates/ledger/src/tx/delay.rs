@@ -46,4 +46,7 @@ pub enum Delay {
         /// How many blocks have left it out.
         blocks: u32,
     },
+    /// The node can neither plan nor sign a payout.
+    #[error("this node's Basalt server has no fee estimate, and a signer without one signs no payout")]
+    NoEstimate,
 }

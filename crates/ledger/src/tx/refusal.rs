@@ -60,6 +60,8 @@ pub enum Refusal {
     DifferentTransaction,
     #[error("it hands the baton over, and so starts a new timelock, while a withdrawal is overdue")]
     Overdue,
+    #[error("the signer's Basalt server has no fee estimate")]
+    NoEstimate,
 }
 
 /// What a refusal means for the one who asked.
@@ -81,7 +83,7 @@ impl Refusal {
             NotReady | Busy | AheadOnBasalt | UnknownEpoch | NotSealed | OffParentsChain | AgainstLock => {
                 Outlook::NotYet
             }
-            FeeTooLow | FeeTooHigh => Outlook::NotAtThisEstimate,
+            FeeTooLow | FeeTooHigh | NoEstimate => Outlook::NotAtThisEstimate,
             NotACoordinator | BehindOnBasalt | OutOfOffice | StaleSeal | BeforeDeadline
             | ImpossibleWitness | UnknownNonces | NothingNew | Delayed(_) | BooksDoNotBalance | Unfunded
             | NoConnector | OverBudget | DifferentTransaction | Overdue => Outlook::Never,

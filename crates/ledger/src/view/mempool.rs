@@ -5,9 +5,12 @@
 use bitcoin::OutPoint;
 use primitives::{BasaltHeight, Epoch, FeeRate};
 
-use crate::basalt::{MempoolSnapshot, PendingPayout};
+use crate::basalt::{Estimate, MempoolSnapshot, PendingPayout};
 use crate::books::baton::Baton;
 use crate::books::ledger::Books;
+
+/// An estimate that no poll has renewed expires after this many Basalt blocks. Each block makes a node poll, so only failures get there.
+const ESTIMATE_LASTS_BLOCKS: u32 = 2;
 
 /// The pending payout was replaced by a more expensive one, so that it need not wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +37,8 @@ pub enum BumpCause {
 #[derive(Default)]
 pub struct Mempool {
     snapshot: Option<MempoolSnapshot>,
+    /// Basalt's height when it came.
+    taken_at: BasaltHeight,
     /// The snapshot that is under way may have missed a payout of our own that we already know of.
     overtaken: bool,
     /// Counts changes, so that work which depends on the snapshot is not repeated.
@@ -55,7 +60,11 @@ struct Spends {
 pub struct MempoolView<'a> {
     pub snapshot: &'a MempoolSnapshot,
     pub version: u64,
-    /// The range of the devices' estimates. These are the snapshot's, unless a coordinator has heard of others.
+    /// This node's own estimate for the next block, unless its server has none or the last has expired. Nothing else may judge a fee.
+    pub estimate: Option<FeeRate>,
+    /// Its estimates, or else the posted price, which is good enough to tell users what a forward will cost.
+    pub market: Estimate,
+    /// The range of the devices' estimates. These are this node's, unless a coordinator has heard of others.
     pub lowest_urgent: FeeRate,
     pub highest_urgent: FeeRate,
     pub highest_patient: FeeRate,
@@ -84,19 +93,20 @@ impl<'a> MempoolView<'a> {
 }
 
 impl Mempool {
-    pub fn snapshot(&self) -> Option<&MempoolSnapshot> {
-        self.snapshot.as_ref()
-    }
-
     /// `None` until the mempool has been polled.
     pub fn view(&self, books: &Books) -> Option<MempoolView<'_>> {
         let (snapshot, baton) = (self.snapshot.as_ref()?, *books.baton());
+        let estimate =
+            snapshot.estimate.filter(|_| books.height() <= self.taken_at.plus(ESTIMATE_LASTS_BLOCKS));
+        let market = estimate.unwrap_or(baton.prices.rate.into());
         let empty = MempoolView {
             snapshot,
             version: self.version,
-            lowest_urgent: snapshot.urgent_rate,
-            highest_urgent: snapshot.urgent_rate,
-            highest_patient: snapshot.patient_rate,
+            estimate: estimate.map(|it| it.urgent),
+            market,
+            lowest_urgent: market.urgent,
+            highest_urgent: market.urgent,
+            highest_patient: market.patient,
             pending: None,
             newest_baton: baton,
             missed: 0,
@@ -122,7 +132,8 @@ impl Mempool {
         self.overtaken = false;
     }
 
-    pub fn update(&mut self, mut snapshot: MempoolSnapshot, lists_sweeps: bool) {
+    pub fn update(&mut self, mut snapshot: MempoolSnapshot, lists_sweeps: bool, height: BasaltHeight) {
+        self.taken_at = height;
         if let Some(known) = &self.snapshot {
             if self.overtaken {
                 snapshot.payout.clone_from(&known.payout);
@@ -149,7 +160,8 @@ impl Mempool {
             match self.spends.take().filter(|spends| spends.baton == baton).zip(old) {
                 Some((spends, old)) => {
                     let left_out = if old.entered < new.entered { offered(old) } else { spends.left_out };
-                    Spends { left_out, bump: bump(old, new, snapshot.urgent_rate).or(spends.bump), ..spends }
+                    let market = snapshot.estimate.map_or(FeeRate::ZERO, |it| it.urgent);
+                    Spends { left_out, bump: bump(old, new, market).or(spends.bump), ..spends }
                 }
                 None => Spends { baton, first_entered: new.entered, left_out: FeeRate::ZERO, bump: None },
             }

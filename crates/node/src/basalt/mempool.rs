@@ -8,13 +8,15 @@ use std::sync::Arc;
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use cosign::basalt::{
-    BasaltTx, MempoolSnapshot, PATIENT_TARGET, PackageStats, PendingPayout, PendingSweep, URGENT_TARGET,
+    BasaltTx, Estimate, MempoolSnapshot, PATIENT_TARGET, PackageStats, PendingPayout, PendingSweep,
+    URGENT_TARGET,
 };
 use primitives::{BasaltHeight, FeeRate, Sats, VBytes};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::error::Error;
+use super::health::{Health, Need};
 use super::rpc::{Answer, Call, Rpc};
 
 /// The one parameter of a call. As JSON values, the coins of a recycle would take megabytes.
@@ -76,6 +78,7 @@ struct Fees {
 /// The payout is not fetched again if it is `known`.
 pub(super) async fn snapshot(
     rpc: &Rpc,
+    health: &Health,
     baton: OutPoint,
     coins: &[OutPoint],
     known: Option<&Arc<BasaltTx>>,
@@ -94,7 +97,10 @@ pub(super) async fn snapshot(
         }
     }
     let (payout, sweeps) = tokio::try_join!(payout(rpc, pending, known), sweeps(rpc, swept))?;
-    Ok(MempoolSnapshot { urgent_rate: rate(&urgent)?, patient_rate: rate(&patient)?, payout, sweeps })
+    // Core needs a longer history for a far target than for a near one.
+    let estimate = rate(&urgent).map(|urgent| Estimate { urgent, patient: rate(&patient).unwrap_or(urgent) });
+    health.note(Need::Estimate, estimate.as_ref().err());
+    Ok(MempoolSnapshot { estimate: estimate.ok(), payout, sweeps })
 }
 
 pub(super) async fn urgent_rate(rpc: &Rpc) -> Result<FeeRate, Error> {

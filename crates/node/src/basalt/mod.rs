@@ -190,7 +190,7 @@ impl Client {
     async fn snapshot(&self, baton: OutPoint, coins: &[OutPoint]) -> Result<MempoolSnapshot, Error> {
         let pending = || self.pending.lock().unwrap_or_else(PoisonError::into_inner);
         let known = pending().clone();
-        let snapshot = mempool::snapshot(&self.rpc, baton, coins, known.as_ref()).await?;
+        let snapshot = mempool::snapshot(&self.rpc, &self.health, baton, coins, known.as_ref()).await?;
         *pending() = snapshot.payout.as_ref().map(|payout| payout.tx.clone());
         Ok(snapshot)
     }

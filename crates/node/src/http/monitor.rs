@@ -94,8 +94,11 @@ impl Monitor {
 
 /// Reads the node's status, which is available whether or not the node is ready.
 pub(super) async fn read_status(node: &Handle) -> Result<Status> {
-    let (identity, roles, independent) = (node.identity(), node.roles.clone(), node.traffic().independent);
-    Ok(node.call(move |replica, now| View::new(replica, now).status(identity, &roles, independent)).await?)
+    let (identity, roles, traffic) = (node.identity(), node.roles.clone(), node.traffic());
+    let basalt = node.basalt.clone();
+    Ok(node
+        .call(move |replica, now| View::new(replica, now).status(identity, &roles, traffic, &basalt))
+        .await?)
 }
 
 /// The status without what would give a member away. A producer and a follower hide their roles too, or a member would

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-use api::{Election, ElectionRate, ErrorCode, Layer, Sample, Signers, Status, VaultSummary};
+use api::{Election, ElectionRate, ErrorCode, Layer, Sample, Signer, Signers, Status, VaultSummary};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -21,7 +21,7 @@ use crate::http::error::{HttpError, Result};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// A node that is not in sync reports only on itself, so that stale data neither raises nor clears an alert.
+/// A node that is not in sync leaves out what could be stale, so that this neither raises nor clears an alert. It still tells whom it hears.
 pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse> {
     let mut metrics = Metrics(Registry::with_prefix("larkspur"));
     let status = app.status().await?;
@@ -30,16 +30,10 @@ pub(super) async fn metrics(State(app): State<App>) -> Result<impl IntoResponse>
     metrics.traffic(app.node.traffic());
     Usage::of(std::process::id()).inspect(|&usage| metrics.usage(usage));
     metrics.block_metrics(app.node.block_metrics.clone());
-    // A device can lose its lease along with the quorum, and must then still say who is missing.
-    if let Some(signers) =
-        app.read_unchecked(|view| view.knows_why_it_is_late().then(|| view.signers())).await?
-    {
-        metrics.signers(&app.node.roles.name_devices(signers));
-    }
-    if let Ok((sample, election, vault)) =
-        app.read_recent(|view| (view.sample(), view.election(), view.vault())).await
-    {
-        metrics.queue(&status, &sample);
+    let (signers, sample) = app.read_unchecked(|view| (view.signers(), view.telling_sample())).await?;
+    metrics.signers(&app.node.roles.name_devices(signers));
+    sample.inspect(|sample| metrics.queue(&status, sample));
+    if let Ok((election, vault)) = app.read_recent(|view| (view.election(), view.vault())).await {
         metrics.elections(&election);
         vault.inspect(|vault| metrics.vault(vault, &status, app.node.genesis().params.daily_fee_limit));
     }
@@ -153,7 +147,12 @@ impl Metrics {
         self.gauge(
             "payments_delayed",
             "1 while something holds payments up",
-            u8::from(status.delay.is_some()),
+            u8::from(status.delay.is_some() || (status.reason.is_some() && sample.oldest_wait_blocks > 0)),
+        );
+        self.gauge(
+            "deposits_delayed",
+            "1 while signers hold forwards up",
+            u8::from(status.deposit_delay.is_some()),
         );
     }
 
@@ -225,16 +224,50 @@ impl Metrics {
             "layer",
             each(&|layer| signers.needed(layer)),
         );
+        self.gauges(
+            "weight_withholding",
+            "The live weight that withholds its signatures",
+            "layer",
+            each(&|layer| layer.withholding),
+        );
+        self.payers(signers.baton_holder.as_deref().unwrap_or(signers));
         self.gauges("weight_in_office", "All of a layer's weight", "layer", each(&|layer| layer.total));
-        let devices = signers.devices.signers.iter().enumerate().map(|(seat, device)| {
-            let name = device.name.clone().unwrap_or_else(|| Bech32Key(device.key).to_string());
-            ([seat.to_string(), name], u8::from(device.live).into())
-        });
+        let devices = signers
+            .devices
+            .signers
+            .iter()
+            .enumerate()
+            .map(|(seat, device)| ([seat.to_string(), name_of(device)], u8::from(device.live).into()));
         self.family(
             "device_live",
             "1 if a device in office was heard from lately",
             ["seat", "name"],
             devices,
+        );
+    }
+
+    /// The set that holds the baton.
+    fn payers(&mut self, signers: &Signers) {
+        let layers = [("devices", &signers.devices), ("members", &signers.members)];
+        let spare =
+            |it: &Layer| f64::from(it.live.0) - f64::from(it.withholding.0) - f64::from(signers.needed(it).0);
+        self.gauges(
+            "payout_weight_spare",
+            "The weight that is willing to sign payouts, less what is needed",
+            "layer",
+            layers.map(|(name, layer)| (name, spare(layer))),
+        );
+        let seats =
+            layers.into_iter().flat_map(|(name, layer)| layer.signers.iter().map(move |it| (name, it)));
+        let answers = seats.filter_map(|(layer, signer)| {
+            let last = signer.last_answer.clone()?;
+            Some(([layer.into(), name_of(signer), last.answer, last.refusal.unwrap_or_default()], 1.0))
+        });
+        self.family(
+            "signer_answer",
+            "1 for each signer's last answer",
+            ["layer", "name", "answer", "refusal"],
+            answers,
         );
     }
 
@@ -297,4 +330,8 @@ impl Metrics {
         }
         self.0.register(name, help, family);
     }
+}
+
+fn name_of(signer: &Signer) -> String {
+    signer.name.clone().unwrap_or_else(|| Bech32Key(signer.key).to_string())
 }

@@ -1,23 +1,57 @@
 //! Why a deposit is late, although nothing is wrong with the deposit itself.
 
-use api::{Delay, DepositState};
+use std::collections::BTreeMap;
+
+use api::{Delay, DelayCause, DepositState};
 use primitives::Epoch;
 
 use super::View;
+use super::delay::BLOCKS_OF_GRACE;
 
 /// What holds deposits up, worked out once for all those of one answer.
 pub(super) struct DepositDelays {
     of_seals: Option<Delay>,
+    /// In an emergency, seals may have stopped while forwards and credits go on.
+    of_credits: Option<Delay>,
+    of_forwards: BTreeMap<Epoch, Delay>,
+    /// Whether this is a device that proposes no forward, for want of a fee estimate.
+    lacks_estimate: bool,
 }
 
 impl DepositDelays {
     pub(super) fn new(view: &View) -> Self {
-        Self { of_seals: view.missing_quorum().or_else(|| view.missing_seal()) }
+        Self {
+            of_seals: view.missing_quorum().or_else(|| view.missing_seal()).or_else(|| view.missing_blocks()),
+            of_credits: view.late_seal(),
+            of_forwards: view.stalled_forwards().collect(),
+            lacks_estimate: view.replica.is_device() && view.custody.market_rate().is_none(),
+        }
     }
 
-    /// For a deposit that has been in `state` for `confirmations` blocks. `set` must sign its forward, if it needs one.
-    pub(super) fn of(&self, state: DepositState, _confirmations: u32, _set: Option<Epoch>) -> Option<Delay> {
-        use DepositState::*;
-        self.of_seals.clone().filter(|_| matches!(state, Unconfirmed | Received | Confirming | Credited))
+    /// For a deposit that has been in `state` for `confirmations` blocks. `set` must sign its forward, if it can have one.
+    pub(super) fn of(&self, state: DepositState, confirmations: u32, set: Option<Epoch>) -> Option<Delay> {
+        let own = match state {
+            DepositState::Unconfirmed | DepositState::Received => {
+                set.and_then(|set| self.of_forward(set, confirmations))
+            }
+            DepositState::Confirming => None,
+            DepositState::Credited => self.of_credits.clone(),
+            _ => return None,
+        };
+        self.of_seals.clone().or(own)
+    }
+
+    /// Any node can see that a forward is late, although only a device can see why.
+    fn of_forward(&self, set: Epoch, confirmations: u32) -> Option<Delay> {
+        let missed = confirmations.saturating_sub(1);
+        let late = || {
+            let (cause, why) = if self.lacks_estimate {
+                (DelayCause::NoEstimate, "and this device proposes none without a fee estimate".into())
+            } else {
+                (DelayCause::AwaitingSignatures, format!("which the signers of {set} must make"))
+            };
+            Delay { cause, message: format!("{missed} Basalt blocks have come without its forward, {why}") }
+        };
+        self.of_forwards.get(&set).cloned().or_else(|| (missed >= BLOCKS_OF_GRACE).then(late))
     }
 }

@@ -1,6 +1,7 @@
 //! A read-only view of the replica at one instant, in the API's types. All of this runs on the replica's thread.
 
 mod blocks;
+mod delay;
 mod deposit_address;
 mod deposit_delay;
 mod deposits;

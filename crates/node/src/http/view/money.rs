@@ -140,7 +140,7 @@ impl View<'_> {
             reserve: balance.reserve,
             secure_reserve: self.custody.secure_reserve(self.chain)?,
             fee_outputs: balance.fee_outputs,
-            market_rate: self.custody.market_rate()?,
+            market_rate: self.custody.market_rate(),
             deposit_fee: self.custody.baton()?.prices.deposit_fee,
             forward_fee: self.custody.forward_fees(self.chain)?.alone,
             forwarding: self.custody.forwarding(self.chain).map(Vault::epoch).collect(),

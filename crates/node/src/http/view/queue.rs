@@ -10,6 +10,8 @@ use cosign::{Baton, PayoutRecord};
 use primitives::{BasaltHeight, RequestId, Seq};
 
 use super::View;
+use super::delay::BLOCKS_OF_GRACE;
+use crate::timeouts;
 
 /// A payment's output takes 31 to 43 vB. Only the expected time depends on this.
 const TYPICAL_PAYMENT_VBYTES: u64 = 35;
@@ -19,6 +21,7 @@ pub(in crate::http) struct Queue<'a> {
     view: &'a View<'a>,
     pub(in crate::http) counts: Counts,
     delay: Option<Delay>,
+    is_unmined: bool,
     /// Neighbours in the queue mostly share their payout.
     last_payout: RefCell<Option<PayoutRecord>>,
 }
@@ -49,13 +52,30 @@ impl View<'_> {
         Counts { recorded, saved, accepted: pending.max(paid), paid, confirmed }
     }
 
+    /// Whether a withdrawal is late in getting a payout.
+    pub(super) fn is_unsigned(&self, counts: Counts) -> bool {
+        self.header_at_saved_depth(counts.accepted).is_some_and(|it| self.age(&it) > timeouts::DELAY_GRACE)
+    }
+
+    /// Whether a withdrawal has missed more Basalt blocks than chance explains.
+    pub(super) fn is_unmined(&self, counts: Counts) -> bool {
+        self.header_at_saved_depth(counts.paid)
+            .is_some_and(|it| self.basalt_blocks_since(&it) >= BLOCKS_OF_GRACE)
+    }
+
     pub(in crate::http) fn basalt_height(&self) -> Option<BasaltHeight> {
         self.custody.basalt_height()
     }
 
     pub(in crate::http) fn queue(&self) -> Queue<'_> {
         let counts = self.counts();
-        Queue { view: self, counts, delay: self.delay(counts), last_payout: RefCell::default() }
+        Queue {
+            view: self,
+            counts,
+            delay: self.delay(counts),
+            is_unmined: self.is_unmined(counts),
+            last_payout: RefCell::default(),
+        }
     }
 
     /// Block arrivals on both chains are memoryless, so the time since the last block does not matter.
@@ -102,7 +122,7 @@ impl Queue<'_> {
     ) -> RequestStatus {
         let (state, depth) = (self.state(seq), self.view.chain.tip().height.next().since(height));
         let ahead = seq.0.checked_sub(self.counts.paid);
-        let delay = self.delay.clone().filter(|delay| holds_up(delay, state));
+        let delay = self.delay.clone().filter(|delay| holds_up(delay, state, self.is_unmined));
         let withdrawal = WithdrawalStatus {
             seq,
             account,
@@ -171,11 +191,15 @@ fn waiting(obstacle: Obstacle) -> Waiting {
 }
 
 /// A payout that Basalt has accepted needs nothing more from the signers, unless the market fee rate has risen above
-/// its own.
-fn holds_up(delay: &Delay, state: State) -> bool {
+/// its own, or blocks leave it out. One that is merely full holds up only those behind it.
+fn holds_up(delay: &Delay, state: State, is_unmined: bool) -> bool {
     match state {
         State::Paid => false,
-        State::Pending => matches!(delay.cause, DelayCause::FeesTooHigh | DelayCause::ReserveEmpty),
+        State::Pending => match delay.cause {
+            DelayCause::FeesTooHigh | DelayCause::ReserveEmpty => true,
+            DelayCause::AwaitingBasalt | DelayCause::AwaitingCoins | DelayCause::AwaitingBlocks => false,
+            _ => is_unmined,
+        },
         State::Submitted | State::Recorded | State::Saved => true,
     }
 }

@@ -1,18 +1,15 @@
 //! The node's sync state, the reason why payments are late, and the alarms.
 
-use api::{Alarm, Bump, BumpCause, Counts, Delay, DelayCause, ErrorCode, Sample, Status, SyncState};
+use api::{Alarm, Bump, BumpCause, Delay, DelayCause, ErrorCode, Sample, Status, SyncState};
 use chain::{BURIED_DEPTH, Header, MAX_CLOCK_SKEW, SAVED_DEPTH};
-use p2p::IndependentPeers;
+use p2p::Traffic;
 use primitives::{Millis, Seq};
 
 use super::View;
+use crate::basalt::{self, Need};
 use crate::http::error::HttpError;
 use crate::role::Roles;
-use crate::timeouts;
 use crate::{Identity, elections};
-
-/// A payout that arrives just before a Basalt block can miss it. Missing this many needs a reason.
-const BLOCKS_OF_GRACE: u32 = 2;
 
 /// The reason why a node may not answer, because its answer could be stale.
 pub(in crate::http) struct Unready {
@@ -70,6 +67,18 @@ impl View<'_> {
             .then(|| Unready { sync_state: SyncState::CatchingUp, reason: Status::BEHIND_BASALT.into() })
     }
 
+    /// A call that failed counts only once the node lacks what it was for.
+    fn basalt_problem(&self, basalt: &basalt::Client) -> Option<String> {
+        let lacks_estimate = self.custody.market_rate().is_none();
+        let needs = [
+            (Need::Blocks, !self.custody.follows_basalt(self.now)),
+            (Need::Mempool, lacks_estimate),
+            (Need::Estimate, lacks_estimate),
+            (Need::Settings, true),
+        ];
+        needs.into_iter().filter(|&(_, counts)| counts).find_map(|(need, _)| basalt.trouble(need))
+    }
+
     /// A device is connected to the signers itself. If they fall below quorum in the middle of a seal, it cannot tell
     /// what is saved, but it can still report the cause, and that is when people need it.
     pub(in crate::http) fn knows_why_it_is_late(&self) -> bool {
@@ -81,10 +90,18 @@ impl View<'_> {
         &self,
         node: Identity,
         roles: &Roles,
-        independent: IndependentPeers,
+        Traffic { independent, other_genesis, .. }: Traffic,
+        basalt: &basalt::Client,
     ) -> Status {
         let (sync_state, reason) =
             self.unready().map_or((SyncState::Ready, None), |it| (it.sync_state, Some(it.reason)));
+        // A node that has a peer of its own network does not blame its file on a stranger's word.
+        let reason = match other_genesis.filter(|_| self.replica.peers().next().is_none()) {
+            Some(theirs) => {
+                reason.map(|it| format!("{it}, and the peers that it has met have another genesis, {theirs}"))
+            }
+            None => reason,
+        };
         let withdrawals = self.counts();
         let delay = self.knows_why_it_is_late().then(|| self.delay(withdrawals)).flatten();
         Status {
@@ -95,6 +112,7 @@ impl View<'_> {
             role: Some(roles.of(self.replica)),
             sync_state,
             reason,
+            basalt_problem: self.basalt_problem(basalt),
             tip: self.chain.tip().into(),
             sealed: self.chain.sealed().into(),
             seal_number: self.chain.last_seal_number(),
@@ -107,6 +125,11 @@ impl View<'_> {
             election_rates: elections::of(self.chain),
             incoming_device: self.chain.incoming_device().map(|it| self.approved_change(it)),
             delay,
+            deposit_delay: self
+                .knows_why_it_is_late()
+                .then(|| self.stalled_forwards().next())
+                .flatten()
+                .map(|it| it.1),
             bump: self.custody.bump().map(describe),
             costly_payouts: self.custody.costly_payouts().map(costly).collect(),
             peers: self.replica.peers().count(),
@@ -114,6 +137,12 @@ impl View<'_> {
             configured_peers: independent.configured,
             now_ms: self.now.wall,
         }
+    }
+
+    /// The sample, unless it could hide a wait or show a false one. Whatever else a node lacks, what Basalt has not paid is waiting.
+    pub(in crate::http) fn telling_sample(&self) -> Option<Sample> {
+        let shows_a_wait = |it: &Sample| it.oldest_wait_seconds > 0.0 && self.behind_basalt().is_none();
+        Some(self.sample()).filter(|it| self.knows_why_it_is_late() || shows_a_wait(it))
     }
 
     pub(in crate::http) fn sample(&self) -> Sample {
@@ -127,51 +156,6 @@ impl View<'_> {
             oldest_wait_blocks: oldest.map_or(0, |since| self.basalt_blocks_since(&since)),
             coins_to_sweep: self.custody.addresses().iter().map(|it| it.worth_sweeping).sum(),
         }
-    }
-
-    /// The first thing that stands between the queue and Basalt, if anything does.
-    pub(super) fn delay(&self, counts: Counts) -> Option<Delay> {
-        self.missing_quorum().or_else(|| self.missing_seal()).or_else(|| self.missing_payout(counts))
-    }
-
-    pub(super) fn missing_seal(&self) -> Option<Delay> {
-        let header_at_saved_depth = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))?;
-        // In an emergency, payments do not wait for seals.
-        (self.age(&header_at_saved_depth) > timeouts::DELAY_GRACE && !self.is_emergency()).then(|| Delay {
-            cause: DelayCause::AwaitingSeal,
-            message: format!(
-                "the seal is {} blocks behind: too few signers may be online, or this node cannot reach them",
-                self.chain.deep().height.since(self.chain.sealed().height)
-            ),
-        })
-    }
-
-    /// Custody finds the reason by planning a payout, which is too much work to do while all is well.
-    fn missing_payout(&self, counts: Counts) -> Option<Delay> {
-        let unsigned = self
-            .header_at_saved_depth(counts.accepted)
-            .is_some_and(|since| self.age(&since) > timeouts::DELAY_GRACE);
-        let unmined = self
-            .header_at_saved_depth(counts.paid)
-            .is_some_and(|it| self.basalt_blocks_since(&it) >= BLOCKS_OF_GRACE);
-        if !unsigned && !unmined {
-            return None;
-        }
-        let Some(delay) = self.custody.delay(self.chain, self.now) else {
-            let message = "the next payout is still waiting for signatures".into();
-            return unsigned.then_some(Delay { cause: DelayCause::AwaitingSignatures, message });
-        };
-        let cause = match delay {
-            cosign::Delay::ReserveEmpty => DelayCause::ReserveEmpty,
-            cosign::Delay::MarketAboveCap { .. } => DelayCause::FeesTooHigh,
-            cosign::Delay::AwaitingSweeps | cosign::Delay::Gathering => DelayCause::AwaitingCoins,
-            cosign::Delay::Full | cosign::Delay::BasaltUnreachable => DelayCause::AwaitingBasalt,
-            cosign::Delay::Pinned => DelayCause::Pinned,
-            cosign::Delay::PassedOver { .. } => DelayCause::PassedOver,
-            cosign::Delay::FeeLimit => DelayCause::FeeLimit,
-            cosign::Delay::EstimatesDiffer => DelayCause::EstimatesDiffer,
-        };
-        Some(Delay { cause, message: delay.to_string() })
     }
 
     fn alarms(&self, delay: Option<&Delay>) -> Vec<Alarm> {
@@ -232,7 +216,7 @@ impl View<'_> {
     }
 
     /// The header that put withdrawal `seq` at depth 12. A wait is counted from it, so no restart resets one.
-    fn header_at_saved_depth(&self, seq: u64) -> Option<Header> {
+    pub(super) fn header_at_saved_depth(&self, seq: u64) -> Option<Header> {
         let withdrawal = self.chain.withdrawals(Seq(seq), 1).pop()?;
         self.chain.header_at(withdrawal.height.plus(SAVED_DEPTH - 1))
     }
@@ -242,7 +226,7 @@ impl View<'_> {
     }
 
     /// A header records the Basalt height that was buried when it was made, which gives away Basalt's tip then.
-    fn basalt_blocks_since(&self, header: &Header) -> u32 {
+    pub(super) fn basalt_blocks_since(&self, header: &Header) -> u32 {
         let then = header.basalt_height.plus(BURIED_DEPTH - 1);
         self.custody.basalt_height().map_or(0, |now| now.0.saturating_sub(then.0))
     }

@@ -1,0 +1,184 @@
+//! Each signer's last answer to this coordinator, so that people can see who holds a transaction up. No rule reads it.
+//!
+//! It only watches the messages go by. A signer has an entry only once it was asked, so strangers cannot fill it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bitcoin::Txid;
+use ledger::timer::Timer;
+use ledger::tx::proposal::{Proposal, Terms};
+use ledger::tx::refusal::Refusal;
+use primitives::{Epoch, Key, Millis};
+
+use crate::protocol::message::{Message, NoncesId};
+use crate::timeouts;
+
+/// More proposals than are ever open at once.
+const MAX_PROPOSALS: usize = 256;
+/// Beyond this many entries, those that say nothing about the present are dropped.
+const MAX_ENTRIES: usize = 1_024;
+
+/// What signers are asked to sign. A signer may refuse one and sign another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Duty {
+    /// The payouts.
+    Payout,
+    /// The forwards of this set.
+    Forward(Epoch),
+    /// The sweeps of this set.
+    Sweep(Epoch),
+}
+
+/// What a signer did with a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Response {
+    /// It sent its signatures.
+    Signed,
+    /// It says that it is still signing.
+    Signing,
+    /// It gave a reason not to sign.
+    Refused(Refusal),
+    /// Its signatures were not valid.
+    Invalid,
+    /// It has not answered.
+    Silent,
+}
+
+/// A signer's last answer about one duty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LastAnswer {
+    /// The signer.
+    pub key: Key,
+    /// What it was asked to sign.
+    pub duty: Duty,
+    /// What it did.
+    pub response: Response,
+    /// How long ago it was last asked or heard.
+    pub age: Millis,
+    /// Whether it has lately failed to sign for longer than a race with a new block explains.
+    pub withholds: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Answers {
+    /// The newest first, each with the nonces of its session.
+    proposals: VecDeque<(Txid, Vec<NoncesId>, Duty)>,
+    entries: BTreeMap<(Duty, Key), Entry>,
+}
+
+#[derive(Default)]
+struct Entry {
+    response: Option<Response>,
+    /// When it was last asked or heard.
+    at: Millis,
+    /// When it was first asked since it was last heard.
+    awaited_since: Option<Millis>,
+    /// The first and the last of its refusals in a row.
+    refusals: Option<(Millis, Millis)>,
+    /// Most signatures are never checked, so after invalid ones the next count as invalid too, for a while or until some pass.
+    distrust: Timer,
+    is_logged: bool,
+}
+
+impl Answers {
+    pub(super) fn sent(&mut self, now: Millis, to: &[Key], message: &Message) {
+        let (Proposal { txid, terms, .. }, nonces) = match message {
+            Message::Proposal(proposal) => (proposal, Vec::new()),
+            Message::SessionProposal(it) => (&it.proposal, it.nonces.clone()),
+            _ => return,
+        };
+        let duty = Duty::of(terms);
+        self.proposals.push_front((*txid, nonces, duty));
+        self.proposals.truncate(MAX_PROPOSALS);
+        if self.entries.len() > MAX_ENTRIES {
+            self.entries.retain(|_, entry| entry.is_recent(now));
+        }
+        for &key in to {
+            let entry = self.entries.entry((duty, key)).or_default();
+            if !entry.is_recent(now) {
+                *entry = Entry { response: entry.response, ..Entry::default() };
+            }
+            (entry.at, entry.awaited_since) = (now, entry.awaited_since.or(Some(now)));
+            let withheld = entry.response(now).filter(|_| entry.withholds(now));
+            if let (false, Some(response)) =
+                (std::mem::replace(&mut entry.is_logged, withheld.is_some()), withheld)
+            {
+                tracing::warn!(signer = %key, ?response, "a signer refuses or fails to sign a {}", terms.kind());
+            }
+        }
+    }
+
+    /// Takes an answer about the transaction `txid`.
+    pub(super) fn received(&mut self, now: Millis, from: Key, txid: Txid, response: Response) {
+        self.note(now, self.duty_of(txid), from, response);
+    }
+
+    /// Takes the verdict on the signatures that `from` sent for `txid`.
+    pub(super) fn verified(&mut self, from: Key, txid: Txid, valid: bool) {
+        if let Some(entry) = self.duty_of(txid).and_then(|duty| self.entries.get_mut(&(duty, from))) {
+            (entry.response, entry.distrust) = if valid {
+                (Some(Response::Signed), Timer::default())
+            } else {
+                (Some(Response::Invalid), Timer::started(entry.at, timeouts::ANSWER_TELLS_FOR))
+            };
+        }
+    }
+
+    fn duty_of(&self, txid: Txid) -> Option<Duty> {
+        self.proposals.iter().find(|it| it.0 == txid).map(|it| it.2)
+    }
+
+    /// Takes the second round of a session.
+    pub(super) fn signed_with(&mut self, now: Millis, from: Key, nonces: NoncesId) {
+        let duty = self.proposals.iter().find(|it| it.1.contains(&nonces)).map(|it| it.2);
+        self.note(now, duty, from, Response::Signed);
+    }
+
+    fn note(&mut self, now: Millis, duty: Option<Duty>, from: Key, response: Response) {
+        let Some(entry) = duty.and_then(|duty| self.entries.get_mut(&(duty, from))) else { return };
+        let first_refusal = entry.refusals.map_or(now, |(first, _)| first);
+        entry.refusals = matches!(response, Response::Refused(_)).then_some((first_refusal, now));
+        let is_distrusted = response == Response::Signed && entry.distrust.is_running(now);
+        let response = if is_distrusted { Response::Invalid } else { response };
+        (entry.response, entry.at, entry.awaited_since) = (Some(response), now, None);
+    }
+
+    pub(super) fn last(&self, now: Millis) -> impl Iterator<Item = LastAnswer> {
+        self.entries.iter().filter_map(move |(&(duty, key), entry)| {
+            let (response, withholds) = (entry.response(now)?, entry.withholds(now));
+            Some(LastAnswer { key, duty, response, age: now.since(entry.at), withholds })
+        })
+    }
+}
+
+impl Entry {
+    fn is_recent(&self, now: Millis) -> bool {
+        now.since(self.at) < timeouts::ANSWER_TELLS_FOR
+    }
+
+    fn is_silent(&self, now: Millis) -> bool {
+        self.awaited_since.is_some_and(|since| now.since(since) >= timeouts::WITHHOLDS_AFTER)
+    }
+
+    fn response(&self, now: Millis) -> Option<Response> {
+        if self.is_silent(now) { Some(Response::Silent) } else { self.response }
+    }
+
+    fn withholds(&self, now: Millis) -> bool {
+        let keeps_refusing =
+            self.refusals.is_some_and(|(first, last)| last.since(first) >= timeouts::WITHHOLDS_AFTER);
+        self.is_recent(now)
+            && (keeps_refusing || matches!(self.response(now), Some(Response::Silent | Response::Invalid)))
+    }
+}
+
+impl Duty {
+    fn of(terms: &Terms) -> Self {
+        match terms {
+            Terms::Payout(_) => Self::Payout,
+            Terms::Sweep(terms) => Self::Sweep(terms.from),
+            Terms::Forward(terms) => Self::Forward(terms.from),
+            Terms::Joint(terms) => Self::Forward(terms.signers),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Why payments and forwards are late. A node names a cause only if it can see that this alone would hold them up.
+
+use api::{Counts, Delay, DelayCause};
+use chain::SAVED_DEPTH;
+use cosign::{Duty, LastAnswer, Refusal, Response};
+use primitives::{Epoch, Key, Weight};
+use vault::{SignerSet, Tier};
+
+use super::View;
+use super::signers::in_words;
+use crate::timeouts;
+
+/// A transaction that arrives just before a Basalt block can miss it. Missing this many needs a reason.
+pub(super) const BLOCKS_OF_GRACE: u32 = 2;
+/// By chance alone, a gap of this many block times comes once in 500 million blocks.
+const STOPPED_AFTER_BLOCK_TIMES: u64 = 20;
+
+impl View<'_> {
+    /// The first thing that stands between the queue and Basalt, if anything does.
+    pub(super) fn delay(&self, counts: Counts) -> Option<Delay> {
+        self.missing_quorum()
+            .or_else(|| self.missing_seal())
+            .or_else(|| self.missing_payout(counts))
+            .or_else(|| self.missing_blocks())
+    }
+
+    pub(super) fn missing_quorum(&self) -> Option<Delay> {
+        self.too_few_online(&self.chain.office().signers)
+    }
+
+    /// In an emergency, payments do not wait for seals.
+    pub(super) fn missing_seal(&self) -> Option<Delay> {
+        self.late_seal().filter(|_| !self.is_emergency())
+    }
+
+    pub(super) fn late_seal(&self) -> Option<Delay> {
+        let header_at_saved_depth = self.chain.header_at(self.chain.sealed().height.plus(SAVED_DEPTH))?;
+        (self.age(&header_at_saved_depth) > timeouts::DELAY_GRACE).then(|| Delay {
+            cause: DelayCause::AwaitingSeal,
+            message: format!(
+                "the seal is {} blocks behind: too few signers may be online, or this node cannot reach them",
+                self.chain.deep().height.since(self.chain.sealed().height)
+            ),
+        })
+    }
+
+    /// Without blocks nothing is recorded or credited, and no seal is ever late.
+    pub(super) fn missing_blocks(&self) -> Option<Delay> {
+        let usual = self
+            .genesis
+            .real_time(self.genesis.params.block_seconds.saturating_mul(STOPPED_AFTER_BLOCK_TIMES));
+        (self.age(&self.chain.tip_header()) > usual + timeouts::DELAY_GRACE).then(|| Delay {
+            cause: DelayCause::AwaitingBlocks,
+            message:
+                "Larkspur's blocks have stopped: its producers may be offline, or this node cannot reach them"
+                    .into(),
+        })
+    }
+
+    /// Custody finds the reason by planning a payout, which is too much work to do while all is well.
+    fn missing_payout(&self, counts: Counts) -> Option<Delay> {
+        let is_unsigned = self.is_unsigned(counts);
+        if !is_unsigned && !self.is_unmined(counts) {
+            return None;
+        }
+        // Without the signers, no fee is being raised and no pin evicted either.
+        if let Some(delay) =
+            self.custody.home().and_then(|home| self.lacks_signers(home.signers(), Duty::Payout))
+        {
+            return Some(delay);
+        }
+        let Some(delay) = self.custody.delay(self.chain, self.now) else {
+            let message = "the next payout is still waiting for signatures".into();
+            return is_unsigned.then_some(Delay { cause: DelayCause::AwaitingSignatures, message });
+        };
+        let cause = match delay {
+            cosign::Delay::ReserveEmpty => DelayCause::ReserveEmpty,
+            cosign::Delay::MarketAboveCap { .. } => DelayCause::FeesTooHigh,
+            cosign::Delay::AwaitingSweeps | cosign::Delay::Gathering => DelayCause::AwaitingCoins,
+            cosign::Delay::Full | cosign::Delay::BasaltUnreachable => DelayCause::AwaitingBasalt,
+            cosign::Delay::Pinned => DelayCause::Pinned,
+            cosign::Delay::PassedOver { .. } => DelayCause::PassedOver,
+            cosign::Delay::FeeLimit => DelayCause::FeeLimit,
+            cosign::Delay::EstimatesDiffer => DelayCause::EstimatesDiffer,
+            // A member must answer as a follower does, or this would give it away.
+            cosign::Delay::NoEstimate if self.replica.is_device() => DelayCause::NoEstimate,
+            cosign::Delay::NoEstimate => {
+                let message =
+                    "the next payout is late, and this node cannot tell why without a fee estimate".into();
+                return Some(Delay { cause: DelayCause::Other, message });
+            }
+        };
+        Some(Delay { cause, message: delay.to_string() })
+    }
+
+    /// The sets that have deposits to forward and too few signers for it.
+    pub(super) fn stalled_forwards(&self) -> impl Iterator<Item = (Epoch, Delay)> {
+        self.custody.open_duties().filter_map(|duty| {
+            let Duty::Forward(epoch) = duty else { return None };
+            Some((epoch, self.lacks_signers(&self.chain.office_of(epoch)?.signers, duty)?))
+        })
+    }
+
+    fn lacks_signers(&self, set: &SignerSet, duty: Duty) -> Option<Delay> {
+        self.too_few_online(set).or_else(|| self.too_many_withhold(set, duty))
+    }
+
+    /// Only a device is connected to every signer, so only a device can tell that a quorum is missing.
+    fn too_few_online(&self, set: &SignerSet) -> Option<Delay> {
+        let (cause, layer, figures) = self.shortfall(set, "online", |key| self.live.contains(key))?;
+        self.replica.is_device().then(|| Delay { cause, message: format!("{layer} has {figures}") })
+    }
+
+    fn too_many_withhold(&self, set: &SignerSet, duty: Duty) -> Option<Delay> {
+        let counts = |it: &LastAnswer| it.withholds && it.duty == duty && self.live.contains(&it.key);
+        let withheld = Vec::from_iter(self.custody.last_answers(self.now).filter(counts));
+        let answer_of = |key: &Key| withheld.iter().find(|it| it.key == *key);
+        let (lacking, layer, figures) = self
+            .shortfall(set, "willing to sign", |key| self.live.contains(key) && answer_of(key).is_none())?;
+        // Members come heaviest first.
+        let (who, answer) = match lacking {
+            DelayCause::DevicesBelowQuorum => ("device", set.devices().iter().find_map(answer_of)?),
+            _ => ("member", set.members().iter().find_map(|it| answer_of(&it.key))?),
+        };
+        let cause = match answer.response {
+            Response::Refused(Refusal::FeeTooLow | Refusal::FeeTooHigh) => DelayCause::EstimatesDiffer,
+            Response::Refused(Refusal::NoEstimate) => DelayCause::NoEstimate,
+            _ => DelayCause::SignersRefuse,
+        };
+        let key = answer.key.to_string();
+        Some(Delay { cause, message: format!("{layer} has {figures}; {who} {key:.8} {}", in_words(answer)) })
+    }
+
+    /// The layer of `set` in which those that `count` are no quorum: its cause, its name, and how much of it is in that `state`.
+    fn shortfall(
+        &self,
+        set: &SignerSet,
+        state: &str,
+        counts: impl Fn(&Key) -> bool,
+    ) -> Option<(DelayCause, String, String)> {
+        let tier = self.lowest_tier(set);
+        let name = |layer| match set.epoch() {
+            epoch if epoch == self.chain.office().epoch() => format!("the {layer}"),
+            epoch => format!("the {layer} of {epoch}"),
+        };
+        let (devices, needed) =
+            (set.devices().iter().filter(|key| counts(key)).count(), set.devices_needed(tier));
+        if devices < needed {
+            let figures =
+                format!("{devices} of its {} devices {state} and needs {needed}", set.devices().len());
+            return Some((DelayCause::DevicesBelowQuorum, name("federation"), figures));
+        }
+        let weight: Weight = set.members().iter().filter(|it| counts(&it.key)).map(|it| it.weight).sum();
+        (weight < set.weight_needed(tier)).then(|| {
+            let total: Weight = set.members().iter().map(|it| it.weight).sum();
+            let percent = u64::from(weight.0) * 100 / u64::from(total.0.max(1));
+            let needed = if tier == Tier::Emergency { "a third" } else { "50%" };
+            let figures = format!("{percent}% of its weight {state} and needs over {needed}");
+            (DelayCause::CommitteeBelowQuorum, name("committee"), figures)
+        })
+    }
+}
