@@ -19,6 +19,7 @@ use std::time::Instant;
 
 use bitcoin::consensus::encode::{deserialize_hex, serialize};
 use bitcoin::{Block, BlockHash, OutPoint, Transaction};
+use chain::Params;
 use cosign::basalt::{BasaltBlock, BasaltTx, Fetched, MempoolSnapshot, Reply, Request};
 use serde_json::json;
 use tracing::debug;
@@ -46,6 +47,8 @@ pub struct Client {
     reclaimed: Mutex<witnesses::Scripts>,
     /// When the server last met the [requirements], unless a fetch has failed since.
     checked_at: Mutex<Option<Instant>>,
+    /// The settings that the server's relay limits must suit.
+    params: Params,
     health: Health,
 }
 
@@ -58,8 +61,14 @@ impl Client {
             pending: Mutex::default(),
             reclaimed: Mutex::default(),
             checked_at: Mutex::default(),
+            params: Params::default(),
             health: Health::default(),
         })
+    }
+
+    /// The same for a network with these settings. Only a test network's relay limits differ from the defaults.
+    pub(crate) fn for_network(self, params: &Params) -> Self {
+        Self { params: params.clone(), ..self }
     }
 
     /// A client for a command, once the server has answered. The `url` may lack its scheme.
@@ -141,7 +150,7 @@ impl Client {
         let checked_at = || self.checked_at.lock().unwrap_or_else(PoisonError::into_inner);
         let recent = checked_at().take().filter(|at| at.elapsed() < timeouts::BASALT_CHECK_INTERVAL);
         if recent.is_none() {
-            self.health.note(Need::Settings, requirements::check(&self.rpc).await?);
+            self.health.note(Need::Settings, requirements::check(&self.rpc, &self.params).await?);
         }
         let fetched = blocks::fetch(&self.rpc, self.peer.as_ref(), height, parent).await?;
         *checked_at() = recent.or(Some(Instant::now()));

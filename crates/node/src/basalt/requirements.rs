@@ -62,7 +62,7 @@ struct MempoolInfo {
 }
 
 /// Fails if a node must not follow this server, at least for now.
-pub(super) async fn check(rpc: &Rpc) -> Result<Option<Flaw>, Error> {
+pub(super) async fn check(rpc: &Rpc, params: &Params) -> Result<Option<Flaw>, Error> {
     // That is nobody's tip, so the answer comes at once.
     let wait = ("waitfornewblock", json!([1, BlockHash::all_zeros()]));
     let [chain, wait, mempool] =
@@ -77,12 +77,11 @@ pub(super) async fn check(rpc: &Rpc) -> Result<Option<Flaw>, Error> {
     if !mempool.loaded {
         return Err(Error::WarmingUp("it is loading its mempool".into()));
     }
-    Ok(flaw(&chain, &mempool))
+    Ok(flaw(&chain, &mempool, params))
 }
 
-/// A network that holds money has the default limits, which [`cosign::check_relay_limits`] ensures.
-fn flaw(chain: &ChainInfo, mempool: &MempoolInfo) -> Option<Flaw> {
-    let (expected, memo) = (Params::default(), mempool.maxdatacarriersize);
+fn flaw(chain: &ChainInfo, mempool: &MempoolInfo, expected: &Params) -> Option<Flaw> {
+    let memo = mempool.maxdatacarriersize;
     let increment = FeeRate::of(mempool.incrementalrelayfee.into(), VBytes(1000));
     let flaws = [
         chain.pruned.then_some(Flaw::Prunes),

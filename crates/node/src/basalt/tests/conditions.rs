@@ -43,7 +43,7 @@ async fn a_server_whose_settings_will_fail_later_is_followed_and_the_setting_is_
         let config = Config {
             data_dir: directory.path().into(),
             credential: "test".into(),
-            rules,
+            rules: rules.clone(),
             ..Config::default()
         };
         let server = Server::bind(config).await.unwrap();
@@ -54,6 +54,13 @@ async fn a_server_whose_settings_will_fail_later_is_followed_and_the_setting_is_
         let client = Client::connect(&address.to_string()).await.unwrap();
         block(&client, 0, None).await;
         assert!(client.trouble(Need::Settings).unwrap().contains(setting));
+
+        // A test network may have chosen those limits itself.
+        let params =
+            Params { max_cluster_size: primitives::VBytes(rules.max_cluster_vbytes), ..Params::default() };
+        let client = Client::connect(&address.to_string()).await.unwrap().for_network(&params);
+        block(&client, 0, None).await;
+        assert_eq!(client.trouble(Need::Settings).is_none(), params != Params::default());
     }
 }
 
