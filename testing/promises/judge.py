@@ -13,6 +13,8 @@ from record import Record
 
 # The list is frozen, so the checks that were written after it are named here.
 LATER_CHECKS = {
+    5: ["holders_follow_the_baton"],
+    7: ["handovers_name_every_set"],
     15: ["status_fresh", "payments_stay_known"],
     16: ["knows_what_is_paid", "knows_payments"],
     30: ["paid_monotonic"],

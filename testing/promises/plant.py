@@ -121,6 +121,63 @@ def nothing_is_signed_for_whole_epochs_on_a_quiet_machine(record):
     record.lines["starved"] = []
 
 
+@caught_by("every_boundary")
+def payouts_skip_sets_while_an_act_seems_to_have_taken_the_quorum(record):
+    the_baton_skips_sets_in_a_split_that_leaves_a_quorum(record)
+    record.lines["fault"][0].nodes = [f"device-{number}" for number in range(8)]
+
+
+@caught_by("every_boundary")
+def the_newest_set_never_gets_the_baton(record):
+    *_, home, newest, later = record.vault.held
+    for tx in record.vault.payouts:
+        if tx.outs[0][1] in (newest, later):
+            tx.outs[0] = (tx.outs[0][0], home)
+    epoch = record.epoch_of[newest]
+    forget_sets(record, [each for each in record.scripts if each > epoch])
+    del record.blocks[(epoch + 2) * record.params.epoch_blocks - 1 :]
+
+
+@caught_by("holders_follow_the_baton")
+def an_election_closes_on_a_holder_that_never_had_the_baton(record):
+    record.elections.closers[1].holder = 2
+
+
+@caught_by("holders_follow_the_baton")
+def a_block_names_a_holder_that_has_passed_the_baton_on(record):
+    record.blocks[-1].holder = 0
+
+
+def skip_one_set(record, lapsed):
+    """The baton goes past the first set that it went to, and the next handover lists that set."""
+    home, skipped, heir, *_ = record.vault.held
+    first, second = (next(tx for tx in record.vault.payouts if tx.outs[0][1] == script) for script in (skipped, heir))
+    for tx in record.vault.payouts:
+        if tx.outs[0][1] == skipped:
+            tx.outs[0] = (tx.outs[0][0], home)
+    before, after = commitment_of(first), commitment_of(second)
+    handover = after.handover[:8] + before.handover[8:] + bytes.fromhex(skipped[4:]) + bytes([lapsed]) + after.handover[8:]
+    first.outs[1] = (0, before._replace(handover=b"").script().hex())
+    second.outs[1] = (0, after._replace(handover=handover).script().hex())
+    return record.epoch_of[skipped]
+
+
+@caught_by("handovers_name_every_set")
+def a_set_that_took_office_is_called_lapsed(record):
+    skip_one_set(record, lapsed=True)
+
+
+@caught_by("handovers_name_every_set")
+def a_set_that_never_took_office_is_not_called_lapsed(record):
+    forget_sets(record, [skip_one_set(record, lapsed=False)])
+
+
+@caught_by("no_false_halt")
+def a_node_halts_long_after_the_recovery_from_a_deep_reorg(record):
+    record.lines["fault"].insert(0, SimpleNamespace(t=record.lines["act"][0].t, do="reorg", depth=6, nodes=["basalt"]))
+    record.replies("/status")[-1].reply["alarms"] = [{"name": "credit_undone", "stops_signing": True}]
+
+
 def forget_sets(record, epochs):
     for call in record.replies("/committees.*"):
         call.reply["items"] = [each for each in call.reply["items"] if each["epoch"] not in epochs]
@@ -221,7 +278,9 @@ def a_node_lags_by_a_moment(record):
 @caught_by("catches_up", "never_stale", "fresh_10s", "knows_what_is_paid")
 def a_restarted_node_forgets(record):
     paid_at = {id: call.t for call, id, status, _ in reversed(record.told) if status and status["state"] == "paid"}
-    deny(record, lambda call, id: paid_at.get(id, call.t) < call.born - 11)
+    undone = {output for _, tx in record.accepted if record.unmined[tx.txid] for output in tx.outs}
+    firm = {request.id for request in record.ledger.queue if (request.amount, request.script) not in undone}
+    deny(record, lambda call, id: id in firm and paid_at.get(id, call.t) < call.born - 11)
 
 
 @caught_by("seen_monotonic")

@@ -136,6 +136,9 @@ class Elections:
                 self.rates = {epoch: rate for epoch, rate in self.rates.items() if epoch >= keep}
 
     def renew(self, signers, block):
+        # `holders_follow_the_baton` checks the header's word against Basalt.
+        if block.holder not in self.sets:
+            return
         holders, week = self.sets[block.holder], max(12, self.params.emergency_delay_blocks // 4)
         overdue = any(block.paid < closer.withdrawals for closer in self.closers if closer.basalt_height + week <= block.basalt_height)
         are_voters = holders.members == self.voters.members

@@ -236,7 +236,8 @@ def alarms(run):
         elif not has_recovered and not line["stops_signing"]:
             yield "no alarm", node
     for line in halts if has_recovered else []:
-        if line["stops_signing"] != ["credit_undone"] or line["ms"] < min(run.deep_reorgs, default=math.inf):
+        is_due = line["ms"] >= min(run.deep_reorgs, default=math.inf) and line["sealed"][0] < run.rewound_at
+        if line["stops_signing"] != ["credit_undone"] or not is_due:
             yield "halted", f"{line['node']}: {line['stops_signing']}"
     first = min(line["ms"] for line in halts)
     for tx in run.vault_spends:

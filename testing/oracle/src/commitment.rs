@@ -27,10 +27,13 @@ impl Commitment {
         borsh::BorshDeserialize::deserialize(&mut data(payout)?).ok()
     }
 
-    /// The output keys of the addresses that it lists as skipped. A byte after each says whether its set has lapsed.
-    pub(crate) fn skipped(payout: &Transaction) -> Vec<[u8; 32]> {
+    /// The output keys of the addresses that it lists as skipped, each with whether it says that the set has lapsed.
+    pub(crate) fn skipped(payout: &Transaction) -> Vec<([u8; 32], bool)> {
         let entries = data(payout).and_then(|data| data.get(BEFORE_SKIPPED..)).unwrap_or_default();
-        entries.chunks(32 + 1).filter_map(|entry| entry.first_chunk().copied()).collect()
+        entries
+            .chunks(32 + 1)
+            .filter_map(|entry| Some((*entry.first_chunk()?, entry.get(32) == Some(&1))))
+            .collect()
     }
 }
 

@@ -83,8 +83,8 @@ pub struct Spend {
     pub baton_to: Option<Epoch>,
     /// Its commitment, if it is a payout.
     pub commitment: Option<Commitment>,
-    /// The output keys that its commitment lists as skipped.
-    pub skipped: Vec<[u8; 32]>,
+    /// The output keys that its commitment lists as skipped, each with whether it is called lapsed.
+    pub skipped: Vec<([u8; 32], bool)>,
     /// Its outputs that leave the vault, by their places in [`VaultHistory::payments`].
     pub payments: Range<usize>,
     /// How many deposits it brings in, if it is a forward.

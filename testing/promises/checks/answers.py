@@ -172,9 +172,11 @@ def formats_match_version(record):
 
 
 def no_false_halt(record):
-    deep_reorg = min((fault.t for fault in record.faults("reorg") if fault.depth >= 6), default=math.inf)
+    """A deep reorg excuses `credit_undone` only until every node has been ready again."""
+    reorgs, readies = [fault.t for fault in record.faults("reorg") if fault.depth >= 6], [ready.t for ready in record.lines["ready"]]
+    recoveries = [(reorg, min((ready for ready in readies if ready > reorg), default=math.inf)) for reorg in reorgs]
     for call in record.replies("/status"):
         alarms = {alarm["name"] for alarm in call.reply["alarms"] if alarm["stops_signing"]}
-        if call.t > deep_reorg:
+        if any(reorg < call.t and call.t0 < ready for reorg, ready in recoveries):
             alarms.discard("credit_undone")
         yield not alarms, alarms and f"{call.node} halted with {alarms} {record.when(call.t)}"

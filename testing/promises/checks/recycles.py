@@ -1,12 +1,14 @@
 """Elections, and the moving of the vault after them."""
 
-from basalt_format import CONNECTOR_SATS, THRESHOLD, weight_of
+from basalt_format import CONNECTOR_SATS, THRESHOLD, commitment_of, signer_set, weight_of
 
 SEAL_DEPTH, CREDIT_DEPTH = 12, 6
 # How long a set may take to derive its address and sign its handover, once it is in office and nothing stops it.
 HANDOVER_SECONDS = 8
 # A payout may rely on a block that is this far behind the newest sealed one.
 STALE_BLOCKS = 7
+# How long a payout that was begun before a change of office may take to reach Basalt.
+SIGNING_SECONDS = 2
 
 
 class Doubt(str):
@@ -25,6 +27,32 @@ def one_committee(record):
                 record.scripts[due.epoch],
             )
             yield ok, ok or f"{call.node} has another set or address for epoch {told['epoch']}"
+
+
+def holders_follow_the_baton(record):
+    """A renewal seats the header's `holder`, so that must be the set that had the baton at the header's Basalt height.
+
+    If a reorg has replaced that height, it may be an earlier one, or one that a replaced block up to there gave the baton to.
+    """
+    moves = [(height, record.epoch_of.get(script)) for script, height in record.vault.held.items()]
+    lost_blocks = [entry for entry in record.basalt_log if entry.event == "disconnected"]
+    homes = {tx.txid: record.epoch_of.get(tx.outs[0][1]) for _, tx in record.accepted if record.unmined[tx.txid] and commitment_of(tx)}
+    lost_moves = [(entry.height, homes[txid]) for entry in lost_blocks for txid in entry.txids if txid in homes]
+    replaced = {entry.height for entry in lost_blocks}
+    for block in record.blocks:
+        final, lost = ([epoch for height, epoch in each if height <= block.basalt_height] for each in (moves, lost_moves))
+        due = final + lost if block.basalt_height in replaced else final[-1:]
+        yield block.holder in due, f"block {block.height} names epoch {block.holder} as the holder, and Basalt shows {final[-1]}"
+
+
+def handovers_name_every_set(record):
+    """A payout lists the sets that were elected between its two addresses, and calls those lapsed that no node showed in office."""
+    home, sets = 0, sorted(record.elections.sets.items())
+    for tx in record.vault.payouts:
+        to = record.epoch_of.get(tx.outs[0][1], home)
+        due = [(record.scripts.get(epoch) or signer_set(each).script.hex(), epoch not in record.scripts) for epoch, each in sets if home < epoch < to]
+        yield tx.skipped == due, f"{tx.txid}, from epoch {home} to {to}, lists {tx.skipped} as skipped, and not {due}"
+        home = to
 
 
 def _outages(record):
@@ -102,10 +130,13 @@ def _chances(record, epoch, starved=()):
     outages, chances = list(_outages(record)), []
     for height, time in _mined_at(record).items():
         since = max([start, *(till for began, till in outages if began <= time)])
-        denied = sum(each.share * max(0, min(time, each.till) - max(since, each.since)) for each in starved)
-        if time < end and time - since - denied > HANDOVER_SECONDS:
+        if time < end and time - since - _denied(starved, since, time) > HANDOVER_SECONDS:
             chances.append(height)
     return chances
+
+
+def _denied(starved, since, till):
+    return sum(each.share * max(0, min(till, each.till) - max(since, each.since)) for each in starved)
 
 
 def _mined_at(record):
@@ -119,23 +150,36 @@ def _signed_in_office(record, epoch):
         tx.txid
         for tx in record.vault.payouts
         if epoch * length + STALE_BLOCKS <= tx.relies_on < (epoch + 1) * length
-        and not any(since <= mined_at[tx.height] <= till for since, till in outages)
+        and (not any(since <= mined_at[tx.height] <= till for since, till in outages) or _was_free_to_hand_over(record, tx, epoch))
     ]
+
+
+def _was_free_to_hand_over(record, tx, epoch):
+    """An outage can hold up the seating, or make the policy keep the baton where it is. This says that it did neither to a payout."""
+    home, heir = (record.elections.sets.get(each) for each in (record.epoch_of.get(tx.coins[0][1]), epoch))
+    if not home or not heir or home.devices != heir.devices or tx.height >= home.deadline:
+        return False
+    week = max(12, record.params.emergency_delay_blocks // 4)
+    if any(block.withdrawals > tx.paid_before and block.basalt_height + week <= tx.height for block in record.blocks):
+        return False
+    seated = min(call.t for call in record.replies("/committees.*") if any(each["epoch"] == epoch for each in call.reply["items"]))
+    return seated + SIGNING_SECONDS < min(time for time, each in record.accepted if each.txid == tx.txid)
 
 
 def _skip(record, epoch):
     skipped = f"the baton skipped {_describe(record, epoch)}"
-    if record.scripts[epoch] not in record.vault.named:
+    if record.scripts[epoch] not in record.vault.named and epoch < max(record.scripts):
         return False, f"{skipped}, and no handover names it"
     if payouts := _signed_in_office(record, epoch):
         return False, f"{skipped}, although the payouts {payouts} were signed meanwhile"
     if chances := _chances(record, epoch, record.lines["starved"]):
         return False, f"{skipped}; Basalt mined {chances} undisturbed"
-    return not _chances(record, epoch), Doubt(f"{skipped}, while other work took the cores")
+    return not _chances(record, epoch), Doubt(f"{skipped}, while other work took the cores or the disk")
 
 
 def every_boundary(record):
     """The baton may skip a set only if no Basalt block could have held its handover, and the next handover names it.
+    The newest set is held to the same, but that no handover has come to name it.
 
     An epoch may have no set at all only if no quorum could seal during its whole term, or if its election was void and an outage
     had kept the handover before it from being buried.
@@ -143,7 +187,7 @@ def every_boundary(record):
     newest = max(record.scripts)
     # Otherwise nothing would be missed if sets stopped taking office for good.
     overtaken = [epoch for epoch in range(newest + 1, len(record.elections.closers)) if epoch in record.elections.sets]
-    for epoch in [*range(1, newest), *overtaken]:
+    for epoch in [*range(1, newest + 1), *overtaken]:
         script = record.scripts.get(epoch)
         if script in record.vault.held:
             yield True, ""
@@ -152,7 +196,7 @@ def every_boundary(record):
         elif epoch in record.elections.sets:
             yield _unseated(record, epoch)
         else:
-            yield _had_outage(record, epoch), f"no set took office for {_describe(record, epoch)}"
+            yield _had_outage(record, epoch), f"no set took office for {_describe(record, epoch)}{_starvation(record, epoch)}"
 
 
 def _unseated(record, epoch):
@@ -170,9 +214,19 @@ def _unseated(record, epoch):
     return known_until == end, Doubt(f"{unseated}, while a quorum was back and not all nodes were ready")
 
 
-def _had_outage(record, epoch):
+def _election(record, epoch):
+    """When its first and its last block were made."""
     length = record.params.epoch_blocks
-    start, end = (record.time_of(record.blocks[index]) for index in ((epoch - 1) * length, epoch * length - 1))
+    return [record.time_of(record.blocks[index]) for index in ((epoch - 1) * length, epoch * length - 1)]
+
+
+def _starvation(record, epoch):
+    seconds = _denied(record.lines["starved"], *_election(record, epoch))
+    return f"; other work had the cores or the disk for {seconds:.0f} s of that election" if seconds >= 1 else ""
+
+
+def _had_outage(record, epoch):
+    start, end = _election(record, epoch)
     return any(since <= end and start <= till for since, till in _outages(record) if since < till)
 
 
