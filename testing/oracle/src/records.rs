@@ -1,6 +1,6 @@
 //! What the oracle is given.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use api::{BlockSummary, Committee, Replacement};
@@ -35,6 +35,8 @@ pub struct Records {
     pub replaced: BTreeMap<RequestId, Replacement>,
     /// The name of each honest node, and every different committee that it ever reported.
     pub committees: Vec<(String, Vec<Committee>)>,
+    /// The sets that some node had not seen take office when it saw a later one do so. Only hostile devices can cause that.
+    pub passed_over: BTreeSet<Epoch>,
     /// The books of each node that was asked at the end.
     pub books: Vec<Books>,
     /// Answers that clients already saw to be wrong during the run.
@@ -59,6 +61,7 @@ impl Records {
             address_deposits: BTreeMap::new(),
             replaced: BTreeMap::new(),
             committees: Vec::new(),
+            passed_over: BTreeSet::new(),
             books: Vec::new(),
             wrong_answers: Vec::new(),
             faults: 0,

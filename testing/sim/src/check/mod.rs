@@ -95,6 +95,8 @@ pub struct Checker {
     queue: Vec<RequestId>,
     saved: BTreeSet<RequestId>,
     offices: BTreeMap<Epoch, Vault>,
+    /// The epochs that were ever missing between two offices of a host.
+    passed_over: BTreeSet<Epoch>,
     /// The addresses that were called safe to forget, each with the number of transactions that had been signed by then.
     forgotten: BTreeMap<Epoch, usize>,
     history: freshness::History,
@@ -175,6 +177,9 @@ impl Checker {
     }
 
     fn observe_offices(&mut self, host: HostId, chain: &Chain) -> Result<(), Violation> {
+        for (office, next) in chain.offices().iter().zip(chain.offices().iter().skip(1)) {
+            self.passed_over.extend((office.epoch().0 + 1..next.epoch().0).map(Epoch));
+        }
         for signers in chain.offices().iter().map(|office| &office.signers) {
             let epoch = signers.epoch();
             if let Some(shown) = self.offices.get(&epoch) {

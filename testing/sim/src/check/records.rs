@@ -34,6 +34,7 @@ impl Checker {
             submitted: submitted.enumerate().collect(),
             address_deposits: address_deposits.collect(),
             committees: vec![("a host".into(), self.offices().map(committee).collect())],
+            passed_over: self.passed_over.clone(),
             books: replicas.map(|replica| books(replica, cluster, users)).collect(),
             ..Records::new(cluster.genesis().clone())
         }
