@@ -2,8 +2,8 @@
 
 use chain::testing::{Network, Setup, account, recipient};
 use chain::{
-    Action, Ending, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle, Once, Params, Request,
-    RequestError, RequestStatus, Submitted,
+    Action, DEFAULT_LIFETIME_BLOCKS, Ending, MAX_PENDING_PER_ACCOUNT, MAX_PENDING_WITHDRAWALS, Obstacle,
+    Once, Params, Request, RequestError, RequestStatus, Submitted,
 };
 use primitives::{Height, Sats};
 
@@ -200,6 +200,24 @@ fn one_balance_backs_only_as_many_as_it_can_pay_whether_they_are_held_or_ready_o
     assert_eq!(taken(100, |_| NAMED, withdraw(40_000)), 2);
     assert_eq!(taken(200, Once::Nonce, withdraw(7_000)), 2);
     assert_eq!(taken(300, |_| NAMED, withdraw(2_000)), 2);
+}
+
+/// It never pays, and its expiry frees the balance for the next.
+#[test]
+fn one_that_is_held_and_soon_expires_is_kept_but_not_relayed() {
+    let net = Network::default();
+    let mut chain = net.chain();
+    for (number, (once, action, outcome)) in [
+        (until(100), underpriced(9_000), Submitted::Known),
+        (until(100), withdraw(9_000), Submitted::New),
+        (until(DEFAULT_LIFETIME_BLOCKS), underpriced(9_000), Submitted::New),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        assert_eq!(chain.submit(numbered(&net, 0, once, number, action)), Ok(outcome));
+    }
+    assert_eq!(chain.pending_count(), 3);
 }
 
 #[test]
