@@ -9,10 +9,10 @@ use std::time::{Duration, SystemTime};
 use api::Encoded;
 use bitcoin::OutPoint;
 use chain::testing::{Network, Setup, account, device, federation, producer};
-use chain::{Body, Genesis, Request};
+use chain::{Action, Body, Genesis, Once, Request};
 use node::config::{Api, Basalt, Config, Keys, Operator, P2p, RigConfig};
 use node::keys;
-use primitives::{Bech32Key, Millis, Sats, SecretKey};
+use primitives::{Bech32Key, Height, Millis, Sats, SecretKey};
 use reqwest::StatusCode;
 use serde_json::{Value, json};
 
@@ -26,7 +26,14 @@ static STAGE: LazyLock<(SocketAddr, Network)> = LazyLock::new(|| RUNTIME.block_o
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let (network, key) = (&STAGE.1, account(0).key());
     let (paid, next) = (network.withdrawal(0, 0, Sats(50_000)), network.withdrawal(0, 1, Sats(60_000)));
+    let cancel = |once| {
+        let reference = "rent".parse().expect("it is plain text");
+        Request::sign_as(network.id(), &account(3), once, Action::Cancel, reference)
+    };
     let batch = [
+        cancel(Once::Named { last_height: Height::MAX }),
+        cancel(Once::Nonce(0)),
+        cancel(Once::Nonce(1)).into_duplicate(),
         Request::transfer(network.id(), &account(1), 0, key, Sats(1)),
         Request::advertise(network.id(), &account(2), 0, Some(&account(3))),
     ];

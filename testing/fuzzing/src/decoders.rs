@@ -3,7 +3,7 @@
 //! Oracle: a value has one encoding only, since ids and signatures are taken over it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use chain::{Attestation, Block, Request, Seal};
+use chain::{Attestation, Block, Once, Request, Seal};
 use futures::executor::block_on;
 use p2p::{Control, Frame, Purpose};
 
@@ -29,7 +29,9 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         Control::Welcome { addresses: vec![address], full: false },
     ];
     let mut bodies: Vec<_> = replica::messages().map(|message| message[1..].to_vec()).collect();
-    bodies.push(encode(&network.withdrawal(0, 0, primitives::Sats(50_000))));
+    let request = network.withdrawal(0, 0, primitives::Sats(50_000));
+    let named = Request { once: Once::Named { last_height: primitives::Height(9) }, ..request.clone() };
+    bodies.extend([&request, &named, &request.clone().into_duplicate()].map(encode));
     bodies.push(encode(&network.chain().office().signers));
     bodies.extend(controls.iter().map(encode));
     let frames = controls.map(Frame::Control).into_iter().chain([Frame::Message([7; 40].into())]);

@@ -11,7 +11,7 @@ use std::sync::{Arc, LazyLock};
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::testing::{Network, Setup, account, device, federation, producer};
-use chain::{Request, SAVED_DEPTH};
+use chain::{Once, Request, SAVED_DEPTH};
 use cosign::basalt;
 use cosign::testing::ScriptedBasalt;
 use cosign::{Announcement, Deposit};
@@ -99,7 +99,14 @@ impl Story {
         network.grow(&mut chain, (1..SAVED_DEPTH).map(|_| 0));
         disk.sync().expect("the disk is sound");
 
+        // The block records the second of these as a duplicate.
+        let cancel = |once| {
+            let reference = "rent".parse().expect("it is plain text");
+            Request::sign_as(network.id(), &account(2), once, chain::Action::Cancel, reference)
+        };
         let requests = [
+            cancel(Once::Named { last_height: primitives::Height(99) }),
+            cancel(Once::Nonce(1)),
             network.withdrawal(1, 0, Sats(60_000)),
             Request::transfer(network.id(), &account(2), 0, account(3).key(), Sats(1)),
             Request::advertise(network.id(), &account(3), 0, None),

@@ -1,6 +1,7 @@
 //! A network that release 0.1.0 founded, filled and left in mid-recycle goes on under this build, with all its files.
 #![cfg(test)]
 
+mod references;
 mod released;
 mod stores;
 

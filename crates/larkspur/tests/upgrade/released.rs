@@ -132,6 +132,10 @@ impl Released {
         until(&format!("{node} has the answer to {path}"), async || ask().await.filter(&holds)).await
     }
 
+    pub(crate) fn client(&self, node: &str) -> api::Client {
+        api::Client::new(self.url(node, OPERATOR_PORT))
+    }
+
     fn url(&self, node: &str, first_port: usize) -> String {
         format!("http://{}", self.addresses[&(first_port + NODES.iter().position(|it| *it == node).unwrap())])
     }
