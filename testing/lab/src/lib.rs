@@ -12,6 +12,7 @@
 //! | `users`, `faults` | carry out the scenario's events |
 //! | [`run`] | puts these together |
 //! | [`history`] | writes a year of both chains, and measures a cluster that goes on from it |
+//! | [`serving`] | measures how many users a node serves, and what they cost the network |
 
 pub mod cluster;
 pub mod evidence;
@@ -22,6 +23,7 @@ mod options;
 pub mod report;
 pub mod run;
 pub mod scenario;
+pub mod serving;
 mod time;
 mod users;
 

@@ -4,15 +4,23 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use lab::report::{AddressDeposits, Figures, Report};
 
-use super::generate::Recipe;
+use super::generate::{Kind, Size};
 use super::scenario::{self, Setup};
+use super::serving;
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub(crate) struct Args {
+    #[command(subcommand)]
+    other: Option<Other>,
+    /// The kind of run.
+    #[arg(required = true)]
+    preset: Option<Kind>,
     #[command(flatten)]
-    recipe: Recipe,
+    size: Size,
     #[command(flatten)]
     setup: Setup,
     /// Where to keep the scenario and the results. Without it, they are kept only if the run fails.
@@ -20,8 +28,18 @@ pub(crate) struct Args {
     out: Option<PathBuf>,
 }
 
-pub(crate) fn run(Args { recipe, setup, out }: Args) -> anyhow::Result<ExitCode> {
-    let generated = recipe.generate(setup.seed)?;
+/// The benchmarks that play no scenario.
+#[derive(clap::Subcommand)]
+enum Other {
+    /// Measure how many users a node serves, and what they cost the network. Every answer is checked.
+    Serving(serving::Args),
+}
+
+pub(crate) fn run(Args { other, preset, size, setup, out }: Args) -> anyhow::Result<ExitCode> {
+    if let Some(Other::Serving(args)) = other {
+        return serving::run(args);
+    }
+    let generated = size.generate(preset.context("name the kind of run")?, setup.seed)?;
     setup.can_play(&generated.scenario)?;
     let mut scratch = tempfile::Builder::new().prefix("larkspur-bench-").tempdir()?;
     let dir = out.clone().unwrap_or_else(|| scratch.path().into());
@@ -58,6 +76,7 @@ pub(super) fn print_figures(Report { figures, passed, .. }: &Report) {
         line(&format!("{}_cpu_seconds", role.role), decimal(Some(role.cpu_seconds)));
         line(&format!("{}_sent_kib_per_second", role.role), decimal(role.sent_kib_per_second));
     }
+    line("all_cpu_seconds", decimal(Some(figures.roles.iter().map(|role| role.cpu_seconds).sum())));
     line("p50_propagation_ms", figures.network.propagation_ms.map(|delay| delay.p50));
     line("p99_propagation_ms", figures.network.propagation_ms.map(|delay| delay.p99));
     line("fork_percent", decimal(figures.network.fork_rate.map(|share| share * 100.0)));

@@ -20,6 +20,8 @@ mod recover;
 #[cfg(feature = "lab")]
 mod scenario;
 #[cfg(feature = "lab")]
+mod serving;
+#[cfg(feature = "lab")]
 mod sim;
 #[cfg(feature = "lab")]
 mod spread;
@@ -41,7 +43,7 @@ pub(crate) enum Command {
     /// Write a scenario file with uneven traffic.
     #[cfg(feature = "lab")]
     Generate(generate::Args),
-    /// Generate a scenario, play it, and print its figures.
+    /// Generate a scenario, play it, and print its figures, or measure how many users a node serves.
     #[cfg(feature = "lab")]
     Bench(bench::Args),
     /// Write a long history of both chains, or measure what one costs real nodes.

@@ -42,12 +42,8 @@ pub(super) struct Setup {
     /// Seeds the keys, the first committee, Basalt's miner and the clients.
     #[arg(long, value_name = "S", default_value_t = 1)]
     pub(super) seed: u64,
-    /// Run the nodes from another `larkspur`, such as an older one. Basalt, the clients and the checks stay this one's.
-    #[arg(long, value_name = "FILE")]
-    node_binary: Option<PathBuf>,
-    /// Run the nodes from this `larkspurd`. It has no fault controls, so events that need them are refused.
-    #[arg(long, value_name = "FILE", conflicts_with = "node_binary")]
-    larkspurd: Option<PathBuf>,
+    #[command(flatten)]
+    program: Nodes,
     /// Let one node of each machine derive each address for all, unless they are `larkspurd`. It saves CPU time, so figures no longer compare with other runs'.
     // It saves each node a derivation of 0.59 to 0.97 s for each address; the gain over a whole run was not measured. It is off
     // because real nodes each derive their own. Turn it on for hundreds of nodes on one machine. See
@@ -59,6 +55,28 @@ pub(super) struct Setup {
     // block. It is off because it only slows the nodes. Set it to test a change to seating. See journal/deriving-addresses.md.
     #[arg(long, value_name = "SECONDS", conflicts_with = "larkspurd")]
     derive_seconds: Option<u64>,
+}
+
+/// Which program runs the nodes.
+#[derive(clap::Args)]
+pub(super) struct Nodes {
+    /// Run the nodes from another `larkspur`, such as an older one. Basalt, the clients and the checks stay this one's.
+    #[arg(long, value_name = "FILE")]
+    node_binary: Option<PathBuf>,
+    /// Run the nodes from this `larkspurd`. It has no fault controls, so events that need them are refused.
+    #[arg(long, value_name = "FILE", conflicts_with = "node_binary")]
+    larkspurd: Option<PathBuf>,
+}
+
+impl Nodes {
+    pub(super) fn find(&self) -> anyhow::Result<Option<NodeBinary>> {
+        let find = |path: &Path| path.canonicalize().with_context(|| format!("finding {}", path.display()));
+        Ok(match (&self.node_binary, &self.larkspurd) {
+            (Some(binary), _) => Some(NodeBinary::Larkspur(find(binary)?)),
+            (_, Some(binary)) => Some(NodeBinary::Daemon(find(binary)?)),
+            (None, None) => None,
+        })
+    }
 }
 
 pub(crate) fn run(Args { file, out, setup }: Args) -> anyhow::Result<ExitCode> {
@@ -79,11 +97,11 @@ impl Setup {
     /// Refuses a scenario that these nodes cannot play.
     pub(super) fn can_play(&self, scenario: &Scenario) -> anyhow::Result<()> {
         anyhow::ensure!(
-            self.larkspurd.is_none() || scenario.basalt_limits == 1,
+            self.program.larkspurd.is_none() || scenario.basalt_limits == 1,
             "basalt_limits: larkspurd accepts only Bitcoin's limits"
         );
         match scenario.events.iter().position(|event| event.action.needs_fault_controls()) {
-            Some(index) if self.larkspurd.is_some() => {
+            Some(index) if self.program.larkspurd.is_some() => {
                 anyhow::bail!("events[{index}]: it needs fault controls, and larkspurd has none")
             }
             _ => Ok(()),
@@ -92,16 +110,10 @@ impl Setup {
 
     pub(super) fn options(&self, out: &Path, measured: Option<Range<ChainTime>>) -> anyhow::Result<Options> {
         let binary = std::env::current_exe().context("finding this program")?;
-        let find = |path: &Path| path.canonicalize().with_context(|| format!("finding {}", path.display()));
-        let node_binary = match (&self.node_binary, &self.larkspurd) {
-            (Some(binary), _) => Some(NodeBinary::Larkspur(find(binary)?)),
-            (_, Some(binary)) => Some(NodeBinary::Daemon(find(binary)?)),
-            (None, None) => None,
-        };
         let &Self { nodes, speed, seed, .. } = self;
         Ok(Options {
             binary,
-            node_binary,
+            node_binary: self.program.find()?,
             out: out.into(),
             nodes: nodes.into(),
             speed,

@@ -14,6 +14,7 @@ mod old_addresses;
 mod rejoining;
 mod rigging;
 mod scenarios;
+mod serving;
 mod splits;
 mod spread;
 mod stage;

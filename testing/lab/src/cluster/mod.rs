@@ -2,6 +2,7 @@
 //!
 //! Nothing that a [`Cluster`] starts outlives it, however it ends. Several can run side by side.
 
+pub mod cores;
 mod faults;
 pub(crate) mod founding;
 mod ids;

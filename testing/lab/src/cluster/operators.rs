@@ -7,7 +7,7 @@ use api::Replacement;
 use chain::Request;
 use primitives::{Key, RequestId};
 
-use super::{Cluster, Condition, NodeId};
+use super::{Cluster, Condition, NodeId, Past};
 
 impl Cluster {
     /// Starts a second machine with `node`'s signing keys and rigs, an identity of its own and an empty disk.
@@ -19,6 +19,18 @@ impl Cluster {
         twin.service.start()?;
         self.nodes.push(twin);
         self.cut(self.sides.clone(), self.cut_is_silent)?;
+        Ok(id)
+    }
+
+    /// Starts a node with the first producer's peers, and none of its keys or rigs.
+    pub(crate) fn add_follower(&mut self, past: Option<Past<'_>>) -> anyhow::Result<NodeId> {
+        let (id, sockets) = (NodeId::Follower, [self.ports.take()?, self.ports.take()?, self.ports.take()?]);
+        let mut follower =
+            self.managed(NodeId::Producer(0))?.twin(id, &self.keyring.identity(id), sockets)?;
+        follower.change(|it| (it.keys.signing, it.keys.rig_owners, it.rigs) = Default::default())?;
+        past.map(|past| past.give_to_node(&follower.service)).transpose()?;
+        follower.service.start()?;
+        self.nodes.push(follower);
         Ok(id)
     }
 

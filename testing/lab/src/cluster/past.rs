@@ -33,8 +33,9 @@ impl Past<'_> {
         copy_dir(&self.basalt_dir(), &basalt.dir.join(DATA_DIR))
     }
 
-    /// The nodes share one file, since a copy of a year for each would fill the disk.
+    /// The nodes share one file, since a copy of a year for each would fill the disk. A `larkspurd` cannot share.
     pub(super) fn give_to_node(self, node: &Service) -> io::Result<()> {
-        node::disk::copy_on_write(&self.node_dir(), &node.dir.join(DATA_DIR))
+        let copy = if node.is_daemon() { copy_dir } else { node::disk::copy_on_write };
+        copy(&self.node_dir(), &node.dir.join(DATA_DIR))
     }
 }

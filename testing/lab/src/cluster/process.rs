@@ -57,6 +57,17 @@ impl Process {
         self.paused
     }
 
+    /// How often its present threads have given up the processor. Only Linux tells.
+    pub(super) fn wakes(&self) -> u64 {
+        let of_thread = |thread: std::fs::DirEntry| {
+            let status = std::fs::read_to_string(thread.path().join("status")).ok()?;
+            let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?;
+            count.trim().parse::<u64>().ok()
+        };
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.id()));
+        threads.into_iter().flatten().flatten().filter_map(of_thread).sum()
+    }
+
     /// How it ended, if it has.
     pub(super) fn exit_status(&mut self) -> Option<ExitStatus> {
         self.child.try_wait().ok().flatten()

@@ -148,6 +148,11 @@ impl Cluster {
         Ok(self.service(node.into())?.usage_since_start())
     }
 
+    /// How often a running node's threads have gone to sleep and been woken.
+    pub(crate) fn wakes_since_start(&self, node: NodeId) -> anyhow::Result<u64> {
+        Ok(self.managed(node)?.service.wakes())
+    }
+
     /// Stops every process and deletes the stores. Dropping a cluster stops it too, and leaves them.
     pub fn stop(mut self) -> anyhow::Result<()> {
         // All stand still first, so that the last to go do not fill their logs with the loss of the first.

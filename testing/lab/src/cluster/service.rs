@@ -82,6 +82,10 @@ impl Service {
         self.elsewhere.is_none()
     }
 
+    pub(super) fn is_daemon(&self) -> bool {
+        self.program.subcommand.is_none()
+    }
+
     /// The same program, in the directory `name` beside this one's.
     pub(super) fn sibling(&self, name: &str) -> io::Result<Self> {
         Self::new(self.group.clone(), self.program.clone(), self.dir.with_file_name(name))
@@ -162,6 +166,10 @@ impl Service {
     pub(super) fn usage_since_start(&mut self) -> Usage {
         self.measure();
         self.this_life
+    }
+
+    pub(super) fn wakes(&self) -> u64 {
+        self.process.as_ref().map_or(0, Process::wakes)
     }
 
     /// Copies the disk as a crash at this instant would leave it. The process stands still meanwhile.

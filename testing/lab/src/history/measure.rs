@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::Size;
 use super::traffic::{self, Users};
-use crate::cluster::{Cluster, Derivation, NodeId, Options, Past, ProcessId, Usage};
+use crate::cluster::{Cluster, Derivation, NodeId, Options, Past, ProcessId, Usage, cores};
 
 const PRODUCER_NODES: usize = 6;
 /// It leads the seals and the payouts.
@@ -196,29 +196,12 @@ async fn sync(cluster: &mut Cluster) -> anyhow::Result<Sync> {
     cluster.kill(PRODUCER)?;
     cluster.wipe(PRODUCER)?;
     let began = Instant::now();
-    on_cores(SYNC_CORES, || cluster.restart(PRODUCER))??;
+    cores::start_on(&cores::last(SYNC_CORES)?, || cluster.restart(PRODUCER))??;
     let status = wait_for(cluster, PRODUCER, SYNC_POLL, |it| it.sync_state == SyncState::Ready).await?;
     let (time, Usage { peak_kib, cpu }) = (began.elapsed(), cluster.usage_since_start(PRODUCER)?);
     ensure!(status.sealed.height >= sealed, "the node was ready at height {}", status.sealed.height);
     let store_bytes = bytes_in(&cluster.data_dir(PRODUCER).context("the node has no directory")?)?;
     Ok(Sync { time, cpu, peak_kib, store_bytes, restart: restart(cluster, PRODUCER).await? })
-}
-
-/// A process that `start` begins inherits this thread's cores.
-#[cfg(target_os = "linux")]
-fn on_cores<T>(cores: usize, start: impl FnOnce() -> T) -> anyhow::Result<T> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-    let (all, mut few) = (sched_getaffinity(None)?, CpuSet::new());
-    (0..CpuSet::MAX_CPU).rev().filter(|&core| all.is_set(core)).take(cores).for_each(|core| few.set(core));
-    sched_setaffinity(None, &few)?;
-    let started = start();
-    sched_setaffinity(None, &all)?;
-    Ok(started)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn on_cores<T>(_: usize, start: impl FnOnce() -> T) -> anyhow::Result<T> {
-    Ok(start())
 }
 
 /// The CPU time of some nodes together, and the most memory of any.

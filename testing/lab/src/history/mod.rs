@@ -8,7 +8,7 @@ mod larkspur;
 mod measure;
 mod plan;
 mod size;
-mod traffic;
+pub(crate) mod traffic;
 mod write;
 
 pub use measure::{Costs, Payouts, Restart, Sync, Trial, measure};

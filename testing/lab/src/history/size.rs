@@ -31,16 +31,16 @@ pub struct Size {
 }
 
 impl Size {
-    pub(super) const KEYRING: Keyring = Keyring { seed: 1 };
+    pub(crate) const KEYRING: Keyring = Keyring { seed: 1 };
     /// Of the cluster that goes on from the history. Genesis fixes it.
-    pub(super) const SPEED: u32 = 100;
+    pub(crate) const SPEED: u32 = 100;
 
-    pub(super) fn blocks(self) -> u64 {
+    pub(crate) fn blocks(self) -> u64 {
         u64::from(self.epochs) * u64::from(self.epoch_blocks)
     }
 
     /// The network, without events.
-    pub(super) fn scenario(self) -> Scenario {
+    pub(crate) fn scenario(self) -> Scenario {
         let scale = Scale { keys: PRODUCER_KEYS, epoch_blocks: self.epoch_blocks, ..Scale::default() };
         let quiet = generate(Preset::Quiet, scale, Self::KEYRING.seed).scenario;
         Scenario { name: "history".into(), vault_outputs: vec![COIN; COINS], events: Vec::new(), ..quiet }
@@ -51,7 +51,7 @@ impl Size {
         Ok(fs::write(dir.join(FILE), serde_json::to_vec(&self)?)?)
     }
 
-    pub(super) fn load(dir: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn load(dir: &Path) -> anyhow::Result<Self> {
         let bytes = fs::read(dir.join(FILE));
         Ok(serde_json::from_slice(&bytes.with_context(|| format!("{} holds no history", dir.display()))?)?)
     }

@@ -19,7 +19,7 @@ pub struct Percentiles {
 }
 
 impl Percentiles {
-    pub(super) fn of(mut samples: Vec<i64>) -> Option<Self> {
+    pub(crate) fn of(mut samples: Vec<i64>) -> Option<Self> {
         samples.sort_unstable();
         let at =
             |percent: usize| samples.get((samples.len() * percent).div_ceil(100).checked_sub(1)?).copied();
