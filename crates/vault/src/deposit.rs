@@ -12,7 +12,7 @@
 use bitcoin::hashes::Hash;
 use bitcoin::key::{TweakedPublicKey, XOnlyPublicKey};
 use bitcoin::relative::LockTime;
-use bitcoin::secp256k1::Scalar;
+use bitcoin::secp256k1::{Parity, PublicKey, Scalar};
 use bitcoin::taproot::{TAPROOT_LEAF_MASK, TAPROOT_LEAF_TAPSCRIPT};
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Script, ScriptBuf, Sequence, TapNodeHash, Transaction, TxIn, TxOut, Witness};
@@ -20,33 +20,37 @@ use primitives::{Key, SECP, Sats, SecretKey};
 
 use crate::address_terms::{AddressTerms, RECLAIM_AFTER_BLOCKS};
 use crate::merkle::{self, Node};
-use crate::transaction;
+use crate::{bulk_tweak, transaction};
+
+const IS_A_TWEAK: &str = "nobody can find a hash that is no valid tweak";
 
 /// All the deposit addresses of one signer set. Deriving them takes only the two public values that make the set's own address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DepositAddresses {
-    internal_key: XOnlyPublicKey,
+    /// With an even y, as BIP 341 takes it.
+    internal_key: PublicKey,
     vault_root: Node,
 }
 
 impl DepositAddresses {
     /// Those of the vault with this internal key and Merkle root. `None` if the key is not a point.
     pub fn new(internal_key: Key, vault_root: [u8; 32]) -> Option<Self> {
-        Some(Self { internal_key: XOnlyPublicKey::from_slice(&internal_key.0).ok()?, vault_root })
+        let internal_key = XOnlyPublicKey::from_slice(&internal_key.0).ok()?.public_key(Parity::Even);
+        Some(Self { internal_key, vault_root })
     }
 
     /// Joins the leaf of `terms` to the vault's tree.
     pub fn of(&self, terms: AddressTerms) -> DepositAddress {
-        let (internal_key, reclaim_script) = (Key(self.internal_key.serialize()), terms.reclaim_script());
-        let root = merkle::branch(&self.vault_root, &merkle::leaf(reclaim_script.as_bytes()));
-        let tweak = merkle::tweak(&internal_key.0, &root);
+        let (internal_key, reclaim_script) =
+            (XOnlyPublicKey::from(self.internal_key), terms.reclaim_script());
+        let tweak = self.tweak(&reclaim_script);
         let (output_key, parity) = Scalar::from_be_bytes(tweak)
             .ok()
-            .and_then(|tweak| self.internal_key.add_tweak(&SECP, &tweak).ok())
-            .expect("nobody can find a hash that is no valid tweak");
+            .and_then(|tweak| internal_key.add_tweak(&SECP, &tweak).ok())
+            .expect(IS_A_TWEAK);
         DepositAddress {
             terms,
-            internal_key,
+            internal_key: Key(internal_key.serialize()),
             vault_root: self.vault_root,
             reclaim_script,
             script_pubkey: ScriptBuf::new_p2tr_tweaked(TweakedPublicKey::dangerous_assume_tweaked(
@@ -57,14 +61,33 @@ impl DepositAddresses {
         }
     }
 
-    /// The Taproot output key of the address with `terms`.
+    /// The Taproot output key of the address with `terms`. For many addresses, this is three times as quick as [`Self::of`].
     pub fn output_key(&self, terms: AddressTerms) -> [u8; 32] {
-        *self.of(terms).script_pubkey.as_bytes().last_chunk().expect("a Taproot script ends with its key")
+        self.output_point(terms).serialize()
+    }
+
+    /// The script that pays it, made in the same way.
+    pub fn script_of(&self, terms: AddressTerms) -> ScriptBuf {
+        ScriptBuf::new_p2tr_tweaked(TweakedPublicKey::dangerous_assume_tweaked(self.output_point(terms)))
+    }
+
+    fn output_point(&self, terms: AddressTerms) -> XOnlyPublicKey {
+        let tweak = Scalar::from_be_bytes(self.tweak(&terms.reclaim_script())).ok();
+        tweak.and_then(|tweak| bulk_tweak::add(&self.internal_key, tweak)).expect(IS_A_TWEAK).into()
+    }
+
+    fn tweak(&self, reclaim_script: &Script) -> [u8; 32] {
+        let root = merkle::branch(&self.vault_root, &merkle::leaf(reclaim_script.as_bytes()));
+        merkle::tweak(&XOnlyPublicKey::from(self.internal_key).serialize(), &root)
     }
 
     /// The script of the set's own address.
     pub fn vault_script(&self) -> ScriptBuf {
-        ScriptBuf::new_p2tr(&SECP, self.internal_key, Some(TapNodeHash::from_byte_array(self.vault_root)))
+        ScriptBuf::new_p2tr(
+            &SECP,
+            self.internal_key.into(),
+            Some(TapNodeHash::from_byte_array(self.vault_root)),
+        )
     }
 }
 

@@ -71,7 +71,14 @@ fn the_deposit_address_in_the_documents_is_ours() {
         .map(|name| field(name).parse::<primitives::Key>().unwrap());
     let max_fee = primitives::Sats(field("max_fee").parse().unwrap());
 
-    let ours = vault::DepositAddress::new(internal_key, root.0, account, max_fee).unwrap();
-    let address = bitcoin::Address::from_script(ours.script_pubkey(), bitcoin::Network::Regtest).unwrap();
-    assert_eq!(address.to_string(), field("address"));
+    let addresses = vault::DepositAddresses::new(internal_key, root.0).unwrap();
+    for (customer, name) in [(None, "address"), (Some(field("customer").parse().unwrap()), "numbered")] {
+        let terms = vault::AddressTerms { account, max_fee, customer };
+        let script = addresses.script_of(terms);
+        assert_eq!(*addresses.of(terms).script_pubkey(), script);
+        assert_eq!(
+            bitcoin::Address::from_script(&script, bitcoin::Network::Regtest).unwrap().to_string(),
+            field(name)
+        );
+    }
 }
