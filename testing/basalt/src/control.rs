@@ -39,6 +39,8 @@ pub enum Condition {
     WarmingUp,
     /// It has more calls waiting than `-rpcworkqueue` allows.
     FullQueue,
+    /// Its mempool is so full that it takes no transaction.
+    FullMempool,
     /// It accepts nobody's password.
     WrongPassword,
     /// It has deleted the blocks below this height.

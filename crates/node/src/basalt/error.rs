@@ -14,8 +14,7 @@ pub(super) const OUT_OF_RANGE: i64 = -8;
 /// The transaction is already mined.
 pub(super) const ALREADY_MINED: i64 = -27;
 const WARMING_UP: i64 = -28;
-/// It has no such method.
-pub(super) const NO_SUCH_METHOD: i64 = -32601;
+const NO_SUCH_METHOD: i64 = -32601;
 
 /// A server's own words end up in the log and the status. Core's help texts run to pages.
 const MAX_QUOTED_CHARS: usize = 400;
@@ -59,6 +58,11 @@ pub enum Error {
         "the Basalt server's version is too old, since its `waitfornewblock` takes no tip; a node needs Bitcoin Core 30 or later"
     )]
     TooOld,
+    /// The server does not know the call.
+    #[error(
+        "the Basalt server lacks a call that is needed, so its version is too old; use Bitcoin Core 30 or later"
+    )]
+    NoSuchMethod,
     /// The server cannot say what the market fee rate is.
     #[error("the Basalt server has no fee estimate: {0}")]
     NoEstimate(String),
@@ -88,6 +92,7 @@ impl Error {
     pub(super) fn of_refusal(code: i64, message: &str) -> Self {
         match code {
             WARMING_UP => Self::WarmingUp(quoted(message)),
+            NO_SUCH_METHOD => Self::NoSuchMethod,
             MISCELLANEOUS if message.contains("pruned") => Self::Pruned,
             _ => Self::Refused { code, message: quoted(message) },
         }

@@ -22,7 +22,7 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::blocks::Tip;
-use super::error::{Error, MISCELLANEOUS, NO_SUCH_METHOD};
+use super::error::{Error, MISCELLANEOUS};
 use super::rpc::Rpc;
 
 /// Core's default from version 30 on. A forward's memo names each of its deposits.
@@ -68,7 +68,7 @@ pub(super) async fn check(rpc: &Rpc, params: &Params) -> Result<Option<Flaw>, Er
     let [chain, wait, mempool] =
         rpc.calls([("getblockchaininfo", json!([])), wait, ("getmempoolinfo", json!([]))]).await?;
     wait.parse::<IgnoredAny>().map_err(|error| match error {
-        Error::Refused { code: MISCELLANEOUS | NO_SUCH_METHOD, .. } => Error::TooOld,
+        Error::Refused { code: MISCELLANEOUS, .. } => Error::TooOld,
         error => error,
     })?;
     chain.parse::<Tip>()?.check_synced()?;

@@ -14,6 +14,9 @@ use crate::timeouts;
 /// The limit on what is kept of a response, which is far above the 4 MB of a full block.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
 
+/// A lookup of deposits that fails is not made again before the next block, so a queue that is full for a moment must not fail it.
+const RETRIES: u32 = 2;
+
 /// A method and its positional parameters.
 pub(super) type Call<P = Value> = (&'static str, P);
 
@@ -54,7 +57,7 @@ impl Rpc {
             .read_timeout(timeouts::BASALT_RPC_READ)
             .timeout(timeouts::BASALT_RPC_TOTAL)
             .pool_max_idle_per_host(4);
-        Ok(Self { http: http.build()?, url, retries: 0 })
+        Ok(Self { http: http.build()?, url, retries: RETRIES })
     }
 
     /// Makes the calls in one round trip. The server runs them in order, and the answers are in that order too.

@@ -1,5 +1,7 @@
 //! The client against the states that Bitcoin Core can be in.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use basalt::control::Condition;
 use basalt::{Rate, Rules};
 
@@ -24,6 +26,33 @@ async fn a_server_that_cannot_be_followed_is_refused_with_the_cause_and_followed
     controls.play(Condition::Healthy).await.unwrap();
     block(&client, 1, None).await;
     assert_eq!((client.trouble(Need::Blocks), client.trouble(Need::Settings)), (None, None));
+}
+
+#[tokio::test]
+async fn a_call_that_an_old_server_lacks_is_blamed_on_its_version() {
+    let directory = tempfile::tempdir().unwrap();
+    let (controls, client, coins) = start(&directory).await;
+    controls.play(Condition::Version(23)).await.unwrap();
+
+    assert!(client.spenders(&coins).await.unwrap_err().to_string().contains("Core 30 or later"));
+}
+
+#[tokio::test]
+async fn a_queue_that_is_full_for_a_moment_hides_no_deposit() {
+    let calls = Arc::new(AtomicUsize::new(0));
+    let answer = move || async move {
+        let output = json!({"bestblock": "11".repeat(32), "confirmations": 1, "value": 1.0, "scriptPubKey": {"hex": "51"}});
+        match calls.fetch_add(1, Ordering::Relaxed) {
+            0 => Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
+            _ => Ok(axum::Json(json!([{"id": 0, "result": output}]))),
+        }
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+
+    let reply = client.serve(Request::Outputs(vec![OutPoint { vout: 0, ..OutPoint::null() }])).await;
+    assert!(matches!(reply, Reply::Outputs(found) if found.len() == 1));
 }
 
 #[tokio::test]

@@ -122,11 +122,16 @@ async fn dispatch(
         "getblockstats" => blocks::stats(service, params).await,
         "waitfornewblock" => blocks::wait_for_new_block(service, params).await,
         "waitforblockheight" => blocks::wait_for_height(service, params).await,
+        "sendrawtransaction" if condition == Condition::FullMempool => {
+            Err(Code::Rejected.saying("mempool full"))
+        }
         "sendrawtransaction" => transactions::send(service, client, params).await,
         "testmempoolaccept" => transactions::test_accept(service, params).await,
         "getrawtransaction" => transactions::get(service, client, params).await,
         "gettxout" => transactions::output(service, params).await,
-        "gettxspendingprevout" => mempool::spenders(service, client, params).await,
+        "gettxspendingprevout" if !condition.is_older_than(24) => {
+            mempool::spenders(service, client, params).await
+        }
         "getmempoolentry" => mempool::entry(service, client, params).await,
         "getmempoolcluster" => mempool::cluster(service, client, params).await,
         "getrawmempool" => mempool::list(service, client, params).await,
